@@ -9,50 +9,30 @@ import io.cordon.client.audit.Finding;
 import io.cordon.client.audit.HistoryAuditor;
 import io.cordon.gateway.Json;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 
 @Command(
     name = "audit",
     description =
         "Download the certified management history and check P2, P3, P4 and capacity. Exits 1 on a violation.")
-@SuppressWarnings("NullAway.Init")
 final class AuditCommand implements Callable<Integer> {
   @Mixin GenesisOptions genesis;
   @Mixin ServiceOptions services;
 
-  @Option(
-      names = "--key",
-      paramLabel = "FILE",
-      description =
-          "A client key with the audit role, to verify each exclusion's evidence. Default: auditor.key next to the genesis file, if it exists.")
-  @Nullable Path keyFile;
-
-  @Option(
-      names = "--timeout",
-      paramLabel = "SECONDS",
-      defaultValue = "60",
-      converter = TimeoutConverter.class,
-      description = "For each download. Default: 60.")
-  long timeoutMs;
+  @Mixin AuditOptions audit;
 
   @Mixin OutputOptions output;
 
   @Override
   public Integer call() throws IOException {
     try (CordonClient client = genesis.connectClient()) {
-      Path auditKeyFile = genesis.resolveAuditKey(keyFile);
-      ClientKey key =
-          keyFile != null || Files.exists(auditKeyFile) ? client.loadKey(auditKeyFile) : null;
-      History history = client.fetchHistory(timeoutMs);
+      ClientKey key = audit.loadKey(client, genesis.file).orElse(null);
+      History history = client.fetchHistory(audit.timeoutMs);
       long logTimeMs = history.state().getLogTimeMs();
       List<Finding> findings =
           new ArrayList<>(
@@ -100,7 +80,7 @@ final class AuditCommand implements Callable<Integer> {
     int verifiedCount = 0;
     for (DomainExclusion exclusion : exclusions) {
       try {
-        checker.exportExclusion(client, key, exclusion, timeoutMs);
+        checker.exportExclusion(client, key, exclusion, audit.timeoutMs);
         verifiedCount++;
       } catch (IOException e) {
         findings.add(new Finding("P3", null, "epoch " + exclusion.epoch() + ": " + e.getMessage()));

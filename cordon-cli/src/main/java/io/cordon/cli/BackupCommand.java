@@ -4,7 +4,6 @@ import io.cordon.cli.backup.BackupDirectory;
 import io.cordon.cli.backup.BackupDownloader;
 import io.cordon.cli.backup.ObjectBackup;
 import io.cordon.cli.setup.ClusterDirectory;
-import io.cordon.cli.setup.ClusterInitializer;
 import io.cordon.client.ClientKey;
 import io.cordon.client.CordonClient;
 import io.cordon.protocol.files.DurableFiles;
@@ -23,16 +22,10 @@ import picocli.CommandLine.Option;
     name = "backup",
     description =
         "Download certified checkpoints that hold every write confirmed so far. A backup holds all data, unencrypted.")
-@SuppressWarnings("NullAway.Init")
 final class BackupCommand implements Callable<Integer> {
   @Mixin GenesisOptions genesis;
 
-  @Option(
-      names = "--output",
-      required = true,
-      paramLabel = "DIR",
-      description = "An absent or empty directory.")
-  Path outputDirectory;
+  @Mixin OutputDirectoryOptions destination;
 
   @Option(
       names = "--key",
@@ -60,7 +53,7 @@ final class BackupCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    ClusterInitializer.checkEmptyDirectory(outputDirectory);
+    Path outputDirectory = destination.getEmptyDirectory();
     try (CordonClient client = genesis.connectClient()) {
       List<Integer> objects = objectOptions.listObjects(client.getCluster());
       ClientKey key =

@@ -7,7 +7,6 @@ import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Option;
 
 /** The options of commands that send requests. */
-@SuppressWarnings("NullAway.Init")
 final class ClientKeyOptions {
   @Option(names = "--key", required = true, paramLabel = "FILE", description = "A client key file.")
   Path keyFile;

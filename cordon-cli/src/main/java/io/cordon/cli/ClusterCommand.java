@@ -16,17 +16,24 @@ import picocli.CommandLine.Option;
     description = "Start or stop every manager of a cluster directory on this machine.",
     subcommands = {ClusterCommand.Up.class, ClusterCommand.Down.class})
 final class ClusterCommand {
-  @Command(
-      name = "up",
-      description = "Start the managers that are not running, and return when all objects serve.")
-  @SuppressWarnings("NullAway.Init")
-  static final class Up implements Callable<Integer> {
+  static final class DirectoryOptions {
     @Option(
         names = "--dir",
         required = true,
         paramLabel = "DIR",
         description = "The output of init.")
-    Path directory;
+    private Path directory;
+
+    LocalCluster getCluster() {
+      return new LocalCluster(new ClusterDirectory(directory));
+    }
+  }
+
+  @Command(
+      name = "up",
+      description = "Start the managers that are not running, and return when all objects serve.")
+  static final class Up implements Callable<Integer> {
+    @Mixin DirectoryOptions directory;
 
     @Option(
         names = "--timeout",
@@ -40,7 +47,7 @@ final class ClusterCommand {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-      int count = new LocalCluster(new ClusterDirectory(directory)).startManagers(timeoutMs);
+      int count = directory.getCluster().startManagers(timeoutMs);
       output.printReport(
           Json.createObject().put("started_managers", count),
           List.of("Started " + count + " managers; all objects serve."));
@@ -49,20 +56,14 @@ final class ClusterCommand {
   }
 
   @Command(name = "down", description = "Stop the managers that 'up' started. Their data stays.")
-  @SuppressWarnings("NullAway.Init")
   static final class Down implements Callable<Integer> {
-    @Option(
-        names = "--dir",
-        required = true,
-        paramLabel = "DIR",
-        description = "The output of init.")
-    Path directory;
+    @Mixin DirectoryOptions directory;
 
     @Mixin OutputOptions output;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-      int count = new LocalCluster(new ClusterDirectory(directory)).stopManagers();
+      int count = directory.getCluster().stopManagers();
       output.printReport(
           Json.createObject().put("stopped_managers", count),
           List.of("Stopped " + count + " managers."));

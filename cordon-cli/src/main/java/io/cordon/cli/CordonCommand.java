@@ -31,7 +31,7 @@ import picocli.CommandLine.Option;
       AuditCommand.class,
       ChangeCommand.class,
       EpochsCommand.class,
-      DrainHostCommand.class,
+      DrainCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
       ServiceCommand.class

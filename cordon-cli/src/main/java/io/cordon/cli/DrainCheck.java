@@ -35,8 +35,8 @@ record DrainCheck(
       return blockers;
     }
     int domain = roster.getDomainOf(host);
-    if (hasStayingMajority(domain)) {
-      if (!hasStayingValidator(domain)) {
+    if (hasRemainingMajority(domain)) {
+      if (!hasRemainingValidator(domain)) {
         blockers.add("no other standby has taken over the validator role yet");
       }
       return blockers;
@@ -51,30 +51,30 @@ record DrainCheck(
           "domain %s would have no majority of ready standbys; wait for them, or drain these hosts too: %s"
               .formatted(roster.getDomain(domain).getName(), String.join(" ", otherNames)));
     }
-    long stayingCount =
+    long remainingCount =
         roster.getActiveDomains().stream()
-            .filter(other -> hasStayingMajority(other) && hasStayingValidator(other))
+            .filter(other -> hasRemainingMajority(other) && hasRemainingValidator(other))
             .count();
-    if (stayingCount < roster.getQuorum()) {
+    if (remainingCount < roster.getQuorum()) {
       blockers.add(
           "%d domains would keep running, and the log needs %d"
-              .formatted(stayingCount, roster.getQuorum()));
+              .formatted(remainingCount, roster.getQuorum()));
     }
     return blockers;
   }
 
-  private boolean hasStayingMajority(int domain) {
+  private boolean hasRemainingMajority(int domain) {
     List<Integer> standbys = roster.getStandbys(domain);
-    return standbys.stream().filter(this::isStayingStandby).count()
+    return standbys.stream().filter(this::isRemainingStandby).count()
         >= Quorums.getMajority(standbys.size());
   }
 
-  private boolean hasStayingValidator(int domain) {
+  private boolean hasRemainingValidator(int domain) {
     return roster.getStandbys(domain).stream()
-        .anyMatch(host -> isStayingStandby(host) && getStatus(host).getValidator());
+        .anyMatch(host -> isRemainingStandby(host) && getStatus(host).getValidator());
   }
 
-  private boolean isStayingStandby(int host) {
+  private boolean isRemainingStandby(int host) {
     return !isDraining(host)
         && getStatus(host).getRecovered()
         && getStatus(host).getNotReadyReason().isEmpty();

@@ -14,7 +14,6 @@ import picocli.CommandLine.Mixin;
     name = "epochs",
     description =
         "Save the certified memberships next to the genesis file, so that the cluster stays reachable when its genesis hosts are replaced.")
-@SuppressWarnings("NullAway.Init")
 final class EpochsCommand implements Callable<Integer> {
   private static final long TIMEOUT_MS = 10_000;
 

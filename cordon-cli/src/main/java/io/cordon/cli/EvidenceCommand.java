@@ -1,6 +1,8 @@
 package io.cordon.cli;
 
 import com.google.protobuf.ByteString;
+import io.cordon.cli.setup.ClusterDirectory;
+import io.cordon.client.ClientKey;
 import io.cordon.client.CordonClient;
 import io.cordon.gateway.Json;
 import io.cordon.protocol.files.InvalidFileException;
@@ -9,7 +11,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -23,7 +24,6 @@ final class EvidenceCommand {
       name = "export",
       description =
           "Save the verified record of a domain's exclusion. It can contain request data.")
-  @SuppressWarnings("NullAway.Init")
   static final class Export implements Callable<Integer> {
     @Mixin GenesisOptions genesis;
     @Mixin ServiceOptions services;
@@ -42,34 +42,24 @@ final class EvidenceCommand {
         description = "The record to write.")
     Path recordFile;
 
-    @Option(
-        names = "--key",
-        paramLabel = "FILE",
-        description =
-            "A client key with the audit role. Default: auditor.key next to the genesis file.")
-    @Nullable Path keyFile;
-
-    @Option(
-        names = "--timeout",
-        paramLabel = "SECONDS",
-        defaultValue = "60",
-        converter = TimeoutConverter.class,
-        description = "Default: 60.")
-    long timeoutMs;
+    @Mixin AuditOptions audit;
 
     @Mixin OutputOptions output;
 
     @Override
     public Integer call() throws IOException {
       try (CordonClient client = genesis.connectClient()) {
-        Path auditKeyFile = genesis.resolveAuditKey(keyFile);
-        if (keyFile == null && !Files.exists(auditKeyFile)) {
-          throw new InvalidFileException(
-              auditKeyFile, "does not exist; give an audit key with --key");
-        }
+        ClientKey key =
+            audit
+                .loadKey(client, genesis.file)
+                .orElseThrow(
+                    () ->
+                        new InvalidFileException(
+                            genesis.file.resolveSibling(ClusterDirectory.AUDITOR_KEY_FILE_NAME),
+                            "does not exist; give an audit key with --key"));
         ByteString record =
             new RecordChecker(client.getCluster(), services.createCatalog(genesis.file))
-                .exportExclusion(client, client.loadKey(auditKeyFile), domainName, timeoutMs);
+                .exportExclusion(client, key, domainName, audit.timeoutMs);
         Files.write(recordFile, record.toByteArray());
         output.printReport(
             Json.createObject()

@@ -21,7 +21,6 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "gateway",
     description = "Serve HTTP/JSON for one client key, and verify every receipt.")
-@SuppressWarnings("NullAway.Init")
 final class GatewayCommand implements Callable<Integer> {
   private static final Pattern HOST_AND_PORT = Pattern.compile("(.+):(\\d{1,5})");
 

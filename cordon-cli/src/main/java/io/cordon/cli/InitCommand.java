@@ -1,89 +1,28 @@
 package io.cordon.cli;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.cordon.cli.setup.ClusterDirectory;
 import io.cordon.cli.setup.ClusterInitializer;
-import io.cordon.gateway.Json;
-import io.cordon.protocol.ClusterIdentity;
-import io.cordon.protocol.Roster;
-import io.cordon.protocol.crypto.Digests;
-import io.cordon.protocol.crypto.Ed25519;
-import io.cordon.protocol.proto.Genesis;
-import io.cordon.protocol.proto.Role;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 
 @Command(
     name = "init",
     sortOptions = false,
     description = "Write a new cluster's genesis file, host directories and keys.")
-@SuppressWarnings("NullAway.Init")
 final class InitCommand implements Callable<Integer> {
   @Mixin NewClusterOptions clusterOptions;
 
-  @Option(
-      names = "--output",
-      required = true,
-      paramLabel = "DIR",
-      description = "An absent or empty directory.")
-  Path outputDirectory;
+  @Mixin OutputDirectoryOptions destination;
 
   @Mixin OutputOptions output;
 
   @Override
   public Integer call() throws IOException {
-    printCluster(
-        ClusterInitializer.initializeCluster(clusterOptions.readSpec(), outputDirectory), output);
+    NewClusterReport.printCluster(
+        ClusterInitializer.initializeCluster(
+            clusterOptions.readSpec(), destination.getEmptyDirectory()),
+        output);
     return CordonCommand.EXIT_SUCCESS;
-  }
-
-  static void printCluster(ClusterDirectory directory, OutputOptions output) throws IOException {
-    ClusterIdentity cluster = new ClusterIdentity(directory.readGenesis(), Ed25519.INSTANCE);
-    Roster roster = cluster.getGenesisRoster();
-    List<String> warnings = listWarnings(cluster);
-    ObjectNode report =
-        Json.createObject()
-            .put("cluster_id", Digests.formatHex(cluster.getClusterId()))
-            .put("genesis", directory.getGenesisFile().toString())
-            .put("domain_count", roster.getDomainCount())
-            .put("host_count", roster.getHostCount())
-            .put("object_count", cluster.getObjectCount())
-            .put("max_faulty_domains", roster.getMaxFaulty())
-            .set("warnings", Json.convertToTree(warnings));
-    List<String> lines = new ArrayList<>();
-    lines.add(
-        "Wrote %s: %d domains (f = %d), %d hosts, %d objects."
-            .formatted(
-                directory.getRoot(),
-                roster.getDomainCount(),
-                roster.getMaxFaulty(),
-                roster.getHostCount(),
-                cluster.getObjectCount()));
-    lines.add("Cluster id: " + report.path("cluster_id").asText());
-    warnings.forEach(warning -> lines.add("Warning: " + warning));
-    output.printReport(report, lines);
-  }
-
-  private static List<String> listWarnings(ClusterIdentity cluster) {
-    Genesis genesis = cluster.getGenesis();
-    List<String> warnings = new ArrayList<>();
-    if (cluster.getGenesisRoster().getMaxFaulty() == 0) {
-      warnings.add("with fewer than 4 domains, no domain may fail or be compromised");
-    }
-    int domainCount = cluster.getGenesisRoster().getDomainCount();
-    if (genesis.getObjectsList().stream().anyMatch(o -> o.getReplicaCount() == domainCount)) {
-      warnings.add("a group spans every domain, so a lost domain's replica cannot be replaced");
-    }
-    if (genesis.getClientsList().stream()
-        .noneMatch(c -> c.getRolesList().contains(Role.ROLE_REGISTER))) {
-      warnings.add("no client has the register role");
-    }
-    return warnings;
   }
 }

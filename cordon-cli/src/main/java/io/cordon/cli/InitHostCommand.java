@@ -1,7 +1,6 @@
 package io.cordon.cli;
 
 import com.google.protobuf.ByteString;
-import io.cordon.cli.setup.ClusterInitializer;
 import io.cordon.client.CordonClient;
 import io.cordon.gateway.Json;
 import io.cordon.manager.HostDirectory;
@@ -28,7 +27,6 @@ import picocli.CommandLine.Option;
     name = "init-host",
     description =
         "Write the directory of a host that generated its own key. For a host that was added after genesis, it asks the running cluster.")
-@SuppressWarnings("NullAway.Init")
 final class InitHostCommand implements Callable<Integer> {
   private static final long TIMEOUT_MS = 10_000;
 
@@ -41,12 +39,7 @@ final class InitHostCommand implements Callable<Integer> {
       description = "The key from keygen.")
   Path keyFile;
 
-  @Option(
-      names = "--output",
-      required = true,
-      paramLabel = "DIR",
-      description = "An absent or empty directory.")
-  Path outputDirectory;
+  @Mixin OutputDirectoryOptions destination;
 
   @Mixin OutputOptions output;
 
@@ -54,7 +47,7 @@ final class InitHostCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     ByteString privateKey = KeyFile.readKey(keyFile).privateKey();
     ByteString publicKey = Ed25519.INSTANCE.derivePublicKey(privateKey);
-    ClusterInitializer.checkEmptyDirectory(outputDirectory);
+    Path outputDirectory = destination.getEmptyDirectory();
     Roster roster = genesis.readIdentity().getGenesisRoster();
     OptionalInt host = findHost(roster, publicKey);
     if (host.isPresent()) {

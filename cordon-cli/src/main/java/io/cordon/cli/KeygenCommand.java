@@ -19,7 +19,6 @@ import picocli.CommandLine.Option;
     name = "keygen",
     description =
         "Generate a private key for a host, client or operator, and print its public key.")
-@SuppressWarnings("NullAway.Init")
 final class KeygenCommand implements Callable<Integer> {
   @Option(
       names = "--output",

@@ -10,7 +10,6 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 @Command(name = "manager", description = "Run one manager in the foreground until SIGTERM.")
-@SuppressWarnings("NullAway.Init")
 final class ManagerCommand implements Callable<Integer> {
   @Option(
       names = "--config",

@@ -8,7 +8,6 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options of commands that write a new cluster. */
-@SuppressWarnings("NullAway.Init")
 final class NewClusterOptions {
   @Mixin SpecOptions specOptions;
 

@@ -16,14 +16,16 @@ final class ObjectOptions {
   List<Integer> objects = new ArrayList<>();
 
   List<Integer> listObjects(ClusterIdentity cluster) {
-    for (int object : objects) {
-      if (!cluster.isKnownObject(object)) {
-        throw new IllegalArgumentException(
-            "--object is %d, expected 0 to %d".formatted(object, cluster.getObjectCount() - 1));
-      }
-    }
+    objects.forEach(object -> checkObject(cluster, object));
     return objects.isEmpty()
         ? IntStream.range(0, cluster.getObjectCount()).boxed().toList()
         : objects.stream().distinct().toList();
+  }
+
+  static void checkObject(ClusterIdentity cluster, int object) {
+    if (!cluster.isKnownObject(object)) {
+      throw new IllegalArgumentException(
+          "--object is %d, expected 0 to %d".formatted(object, cluster.getObjectCount() - 1));
+    }
   }
 }

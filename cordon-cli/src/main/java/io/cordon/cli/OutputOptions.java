@@ -8,7 +8,6 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** The {@code --json} option and the printing that it selects. */
-@SuppressWarnings("NullAway.Init")
 final class OutputOptions {
   @Option(names = "--json", description = "Print one JSON object instead of text.")
   boolean json;

@@ -3,6 +3,7 @@ package io.cordon.cli;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cordon.cli.setup.GenesisBuilder;
 import io.cordon.cluster.Placement;
+import io.cordon.manager.ClusterFiles;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.Genesis;
@@ -21,7 +22,6 @@ import picocli.CommandLine.Option;
     sortOptions = false,
     description =
         "Show placement, spare capacity, and what k compromised domains could do. It needs no cluster.")
-@SuppressWarnings("NullAway.Init")
 final class PlanCommand implements Callable<Integer> {
   @Mixin SpecOptions specOptions;
 
@@ -51,7 +51,7 @@ final class PlanCommand implements Callable<Integer> {
     }
     Genesis genesis =
         genesisFile != null
-            ? GenesisOptions.readValidGenesis(genesisFile)
+            ? ClusterFiles.readIdentity(genesisFile).getGenesis()
             : GenesisBuilder.buildGenesis(specOptions.readSpec()).genesis();
     Roster roster = new Roster(genesis.getMembership());
     if (coalitionSize != null && (coalitionSize < 1 || coalitionSize > roster.getDomainCount())) {

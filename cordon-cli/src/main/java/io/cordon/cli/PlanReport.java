@@ -109,7 +109,7 @@ final class PlanReport {
               "max_host_replica_count",
               hosts.stream().mapToInt(host -> loads[host]).max().orElse(0))
           .put("spare_capacity", capacity.getSum() - load)
-          .put("absorbs_host_loss", capacity.getSum() - capacity.getMax() >= load);
+          .put("tolerates_host_loss", capacity.getSum() - capacity.getMax() >= load);
     }
   }
 
@@ -131,13 +131,19 @@ final class PlanReport {
                 report.path("min_spare_domains")));
     TextTable domains =
         new TextTable(
-            "DOMAIN", "HOSTS", "STANDBYS", "REPLICAS", "MAX/HOST", "SPARE", "ABSORBS A HOST LOSS");
+            "DOMAIN",
+            "HOSTS",
+            "STANDBYS",
+            "REPLICAS",
+            "MAX/HOST",
+            "SPARE",
+            "TOLERATES A HOST LOSS");
     report.path("domains").forEach(domain -> domains.addRow(domain.valueStream().toArray()));
     lines.addAll(domains.formatLines());
     lines.addAll(
         List.of(
             "",
-            "Captured: a coalition holds an object's quorum, and can forge its receipts until exposed."));
+            "Captured: a coalition holds an object's quorum, and can forge its receipts until a lie is proven."));
     lines.add(
         "Blocked: it can withhold a quorum, which slows the object until its replicas are replaced.");
     lines.add(

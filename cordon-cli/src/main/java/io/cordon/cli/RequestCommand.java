@@ -28,7 +28,6 @@ import picocli.CommandLine.Option;
       "Send one JSON request and print its verified result.",
       "A denial is a certified result, and exits 0."
     })
-@SuppressWarnings("NullAway.Init")
 final class RequestCommand implements Callable<Integer> {
   private static final int MAX_INPUT_BYTES = 64 << 10;
 

@@ -22,7 +22,6 @@ final class ServiceCommand {
       name = "check",
       description =
           "Test a service jar for nondeterminism on sample requests. Exits 1 on a difference.")
-  @SuppressWarnings("NullAway.Init")
   static final class Check implements Callable<Integer> {
     @Option(
         names = "--jar",

@@ -17,7 +17,6 @@ import picocli.CommandLine.Option;
       "Show the certified state of domains, hosts, groups, purgatory and exclusions.",
       "Exits 1, and says why, if the log is stalled or an object has no quorum."
     })
-@SuppressWarnings("NullAway.Init")
 final class StatusCommand implements Callable<Integer> {
   @Mixin GenesisOptions genesis;
 
@@ -38,9 +37,8 @@ final class StatusCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     try (CordonClient client = genesis.connectClient()) {
       ClusterIdentity cluster = client.getCluster();
-      if (object != null && !cluster.isKnownObject(object)) {
-        throw new IllegalArgumentException(
-            "--object is %d, expected 0 to %d".formatted(object, cluster.getObjectCount() - 1));
+      if (object != null) {
+        ObjectOptions.checkObject(cluster, object);
       }
       VerifiedState state = null;
       String stateError = "";

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Builds the JSON of {@code cordon status}. Fields under {@code reported}, and {@code reachable},
- * are single hosts' words; the others are certified.
+ * are uncertified statements of single hosts; the others are certified.
  */
 final class StatusReport {
   private final ClusterIdentity cluster;

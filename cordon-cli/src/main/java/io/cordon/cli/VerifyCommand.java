@@ -20,7 +20,6 @@ import picocli.CommandLine.Mixin;
     name = "verify",
     description =
         "Verify an exclusion record, a receipt or a backup offline. Exits 1 if it is not valid.")
-@SuppressWarnings("NullAway.Init")
 final class VerifyCommand implements Callable<Integer> {
   private static final long MAX_FILE_BYTES = 128L << 20;
 

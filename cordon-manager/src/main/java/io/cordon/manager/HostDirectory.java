@@ -1,15 +1,11 @@
 package io.cordon.manager;
 
 import com.google.protobuf.ByteString;
-import io.cordon.cluster.GenesisValidator;
 import io.cordon.protocol.ClusterIdentity;
-import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Roster;
-import io.cordon.protocol.crypto.Ed25519;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.crypto.Signer;
 import io.cordon.protocol.files.DurableFiles;
-import io.cordon.protocol.files.EpochFile;
 import io.cordon.protocol.files.GenesisFile;
 import io.cordon.protocol.files.InvalidFileException;
 import io.cordon.protocol.files.KeyFile;
@@ -76,7 +72,8 @@ public final class HostDirectory {
       throw new InvalidFileException(
           directory, "is not a directory; expected a host directory written by cordon init");
     }
-    ClusterIdentity cluster = readCluster(directory.resolve(GenesisFile.FILE_NAME));
+    ClusterIdentity cluster =
+        ClusterFiles.readIdentityWithEpochs(directory.resolve(GenesisFile.FILE_NAME));
     Roster roster = cluster.getGenesisRoster();
     ManagerConfig config = ManagerConfig.readConfig(directory, roster);
     Path keyFile = directory.resolve(KEY_FILE_NAME);
@@ -128,16 +125,6 @@ public final class HostDirectory {
 
   Signer getSigner() {
     return signer;
-  }
-
-  private static ClusterIdentity readCluster(Path genesisFile) throws InvalidFileException {
-    Genesis genesis = GenesisFile.readGenesis(genesisFile);
-    try {
-      GenesisValidator.validateGenesis(genesis);
-    } catch (InvalidMessageException e) {
-      throw new InvalidFileException(genesisFile, String.valueOf(e.getMessage()));
-    }
-    return EpochFile.loadEpochs(new ClusterIdentity(genesis, Ed25519.INSTANCE), genesisFile);
   }
 
   /** Checks a signature, because deriving the public key would load a second library. */

@@ -139,12 +139,6 @@ public final class ClusterSpec {
     return this;
   }
 
-  public ClusterSpec setClientRoles(List<Role> roles) {
-    clients.replaceAll(
-        client -> new ClientSpec(client.name(), roles, client.rateLimit(), client.publicKey()));
-    return this;
-  }
-
   /** Sets the requests per second that one host accepts from each client. */
   public ClusterSpec setClientRateLimit(int rateLimit) {
     clients.replaceAll(

@@ -2,9 +2,8 @@ package io.cordon.cli.setup;
 
 import io.cordon.client.ClientOptions;
 import io.cordon.client.CordonClient;
+import io.cordon.manager.ClusterFiles;
 import io.cordon.protocol.ClusterIdentity;
-import io.cordon.protocol.crypto.Ed25519;
-import io.cordon.protocol.files.EpochFile;
 import io.cordon.protocol.files.InvalidFileException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -37,10 +36,7 @@ public final class LocalCluster {
    * it started. On failure it stops those again. On success they outlive this process.
    */
   public int startManagers(long timeoutMs) throws IOException, InterruptedException {
-    ClusterIdentity cluster =
-        EpochFile.loadEpochs(
-            new ClusterIdentity(directory.readGenesis(), Ed25519.INSTANCE),
-            directory.getGenesisFile());
+    ClusterIdentity cluster = ClusterFiles.readIdentityWithEpochs(directory.getGenesisFile());
     Map<Path, Process> started = new LinkedHashMap<>();
     try {
       for (Path hostDirectory : listHostDirectories()) {

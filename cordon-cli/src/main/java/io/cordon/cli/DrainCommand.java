@@ -25,8 +25,7 @@ import picocli.CommandLine.Option;
       "Move a host's replicas and validator role away, and wait until it is safe to stop.",
       "Exits 0 only then. The drain ends by itself when the manager has restarted."
     })
-@SuppressWarnings("NullAway.Init")
-final class DrainHostCommand implements Callable<Integer> {
+final class DrainCommand implements Callable<Integer> {
   private static final long QUERY_TIMEOUT_MS = 10_000;
   private static final long POLL_INTERVAL_MS = 250;
 

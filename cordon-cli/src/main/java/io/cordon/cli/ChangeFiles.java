@@ -1,0 +1,68 @@
+package io.cordon.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.cordon.gateway.Json;
+import io.cordon.protocol.Limits;
+import io.cordon.protocol.crypto.Digests;
+import io.cordon.protocol.files.InvalidFileException;
+import io.cordon.protocol.files.JsonFiles;
+import io.cordon.protocol.proto.OperatorAction;
+import io.cordon.protocol.proto.OperatorChange;
+import io.cordon.protocol.proto.SignedOperatorChange;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The JSON file that carries an operator change from signer to signer. */
+final class ChangeFiles {
+  private ChangeFiles() {}
+
+  static SignedOperatorChange readChange(Path file) throws InvalidFileException {
+    if (file.toString().matches("(?i).*\\.ya?ml")) {
+      throw new InvalidFileException(file, "is YAML; run 'cordon change prepare' on it first");
+    }
+    SignedOperatorChange change =
+        JsonFiles.readMessage(
+                file, Limits.MAX_CLIENT_MESSAGE_BYTES, SignedOperatorChange.newBuilder())
+            .build();
+    if (change.getChange().getActionsCount() == 0) {
+      throw new InvalidFileException(file, "change.actions is empty");
+    }
+    return change;
+  }
+
+  /** Writes an unsigned change. It never replaces a file, which may hold signatures. */
+  static void writeUnsignedChange(Path file, OperatorChange change, OutputOptions output)
+      throws IOException {
+    if (Files.exists(file)) {
+      throw new InvalidFileException(file, "already exists");
+    }
+    JsonFiles.writeMessage(
+        file, SignedOperatorChange.newBuilder().setChange(change).build(), "rw-r--r--");
+    List<String> lines = describeChange(change);
+    lines.add("Wrote " + file + "; next, operators run 'cordon change sign' on it.");
+    output.printReport(
+        Json.createObject()
+            .put("sequence", change.getSequence())
+            .put("action_count", change.getActionsCount())
+            .put("file", file.toString()),
+        lines);
+  }
+
+  /** Shows every signed field. */
+  static List<String> describeChange(OperatorChange change) {
+    List<String> lines = new ArrayList<>(List.of("Change " + change.getSequence() + ":"));
+    for (OperatorAction action : change.getActionsList()) {
+      lines.add("  " + Json.parseObject(JsonFiles.formatMessage(action).getBytes(UTF_8)));
+      if (!action.getSetService().getJarDigest().isEmpty()) {
+        lines.add(
+            "    sha256sum of the jar: "
+                + Digests.formatHex(action.getSetService().getJarDigest()));
+      }
+    }
+    return lines;
+  }
+}

@@ -1,0 +1,53 @@
+package io.cordon.cli;
+
+import io.cordon.cli.setup.ChangeReader;
+import io.cordon.client.CordonClient;
+import io.cordon.client.History;
+import io.cordon.protocol.ClusterIdentity;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "prepare",
+    description = "Check a change in YAML against the running cluster, and write the file to sign.")
+final class ChangePrepareCommand implements Callable<Integer> {
+  private static final long TIMEOUT_MS = 60_000;
+
+  @Mixin GenesisOptions genesis;
+
+  @Option(
+      names = "--output",
+      required = true,
+      paramLabel = "FILE",
+      description = "The new change file, in JSON.")
+  Path changeFile;
+
+  @CommandLine.Parameters(
+      paramLabel = "FILE",
+      description = "The actions in YAML; see docs/operator-changes.md.")
+  Path actionsFile;
+
+  @Mixin OutputOptions output;
+
+  @Override
+  public Integer call() throws IOException {
+    try (CordonClient client = genesis.connectClient()) {
+      History history = client.fetchHistory(TIMEOUT_MS);
+      ClusterIdentity cluster = client.getCluster();
+      ChangeReader.CurrentState current =
+          new ChangeReader.CurrentState(
+              cluster.getObjectCount(),
+              history.state().getRoster(),
+              history.state().getStanding(),
+              history.listClients(cluster.getGenesis()));
+      ChangeFiles.writeUnsignedChange(
+          changeFile, ChangeReader.readChange(actionsFile, current), output);
+      return CordonCommand.EXIT_SUCCESS;
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package io.cordon.cli;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.cordon.cli.backup.BackupDirectory;
+import io.cordon.cli.backup.CertifiedSnapshot;
+import io.cordon.cli.backup.ObjectBackup;
+import io.cordon.cli.setup.ClusterDirectory;
+import io.cordon.cli.setup.ClusterInitializer;
+import io.cordon.cli.setup.ClusterSpec;
+import io.cordon.cli.setup.InitialStates;
+import io.cordon.cli.setup.ServiceSpec;
+import io.cordon.manager.ServiceJar;
+import io.cordon.manager.StateFile;
+import io.cordon.protocol.ClusterIdentity;
+import io.cordon.protocol.crypto.Digests;
+import io.cordon.protocol.proto.Client;
+import io.cordon.protocol.proto.ExecutionConfig;
+import io.cordon.protocol.proto.ServiceVersion;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "cluster",
+    sortOptions = false,
+    description = "Like init, with the data, clients and service of a verified backup.")
+final class RestoreClusterCommand implements Callable<Integer> {
+  @Option(
+      names = "--backup",
+      required = true,
+      paramLabel = "DIR",
+      description = "A backup of all objects of the cluster that --genesis names.")
+  Path backupDirectory;
+
+  @Mixin GenesisOptions genesis;
+  @Mixin ServiceOptions services;
+  @Mixin NewClusterOptions clusterOptions;
+
+  @Mixin OutputDirectoryOptions destination;
+
+  @Mixin OutputOptions output;
+
+  @Override
+  public Integer call() throws IOException {
+    Path outputDirectory = destination.getEmptyDirectory();
+    ClusterIdentity source = genesis.readIdentity();
+    ClusterSpec spec = clusterOptions.readSpec();
+    if (spec.getObjectCount() != source.getObjectCount()) {
+      throw new IllegalArgumentException(
+          "the new cluster has %d objects, expected the backup's %d, by which keys are routed"
+              .formatted(spec.getObjectCount(), source.getObjectCount()));
+    }
+    List<Integer> objects = IntStream.range(0, source.getObjectCount()).boxed().toList();
+    BackupReport report = new BackupReport(output, objects);
+    List<ByteString> roots = new ArrayList<>();
+    CertifiedSnapshot newest = null;
+    for (int object : objects) {
+      ObjectBackup backup = new BackupDirectory(source, backupDirectory).readObject(object);
+      report.addObject(backup);
+      roots.add(backup.state().getRoot());
+      if (newest == null
+          || backup.snapshot().getStatement().getCommitIndex()
+              > newest.getStatement().getCommitIndex()) {
+        newest = backup.snapshot();
+      }
+    }
+    adoptConfig(spec.setInitialStateRoots(roots), source, requireNonNull(newest));
+    ClusterDirectory directory = ClusterInitializer.initializeCluster(spec, outputDirectory);
+    InitialStates.writeInitialStates(
+        directory, (object, file) -> Files.copy(StateFile.getPath(backupDirectory, object), file));
+    NewClusterReport.printCluster(directory, output);
+    return CordonCommand.EXIT_SUCCESS;
+  }
+
+  private void adoptConfig(ClusterSpec spec, ClusterIdentity source, CertifiedSnapshot snapshot)
+      throws IOException {
+    if (snapshot.getStatement().getLogTimeMs() > System.currentTimeMillis()) {
+      throw new IOException(
+          "the backup is of %s, later than this machine's clock; log time must not decrease"
+              .formatted(Instant.ofEpochMilli(snapshot.getStatement().getLogTimeMs())));
+    }
+    ExecutionConfig config = snapshot.reader().getConfig();
+    NavigableMap<Integer, Client> clients = new TreeMap<>();
+    Stream.concat(
+            source.getGenesis().getClientsList().stream(), config.getClientOverridesList().stream())
+        .forEach(client -> clients.put(client.getId(), client));
+    ServiceVersion version = config.getService();
+    ServiceJar jar =
+        version.getJarDigest().isEmpty()
+            ? null
+            : services
+                .createCatalog(genesis.file)
+                .findJar(version)
+                .orElseThrow(
+                    () ->
+                        new IllegalArgumentException(
+                            "the backup needs --service-jar with SHA-256 "
+                                + Digests.formatHex(version.getJarDigest())));
+    spec.setRestoredClients(clients).setService(new ServiceSpec(version, jar));
+    output.printProgress(
+        "The clients and the service are those of the backup, not of the spec; existing client keys stay valid.");
+  }
+}

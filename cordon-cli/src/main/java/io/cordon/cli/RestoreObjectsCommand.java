@@ -1,0 +1,93 @@
+package io.cordon.cli;
+
+import io.cordon.cli.backup.BackupDirectory;
+import io.cordon.cli.backup.ObjectBackup;
+import io.cordon.client.CordonClient;
+import io.cordon.client.VerifiedState;
+import io.cordon.manager.HostDirectory;
+import io.cordon.manager.StateFile;
+import io.cordon.protocol.Views;
+import io.cordon.protocol.proto.OperatorChange;
+import io.cordon.protocol.proto.View;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "objects",
+    description = "Write the operator change that restores objects whose every copy is lost.")
+final class RestoreObjectsCommand implements Callable<Integer> {
+  private static final long TIMEOUT_MS = 10_000;
+
+  @Option(
+      names = "--backup",
+      required = true,
+      paramLabel = "DIR",
+      description = "A backup of this cluster.")
+  Path backupDirectory;
+
+  @Mixin GenesisOptions genesis;
+  @Mixin ObjectOptions objectOptions;
+
+  @Option(
+      names = "--discard-members",
+      description = "Restore although members remain, which may have newer data.")
+  boolean discardsMembers;
+
+  @Option(
+      names = "--output",
+      required = true,
+      paramLabel = "FILE",
+      description = "The new change file, to sign and submit.")
+  Path changeFile;
+
+  @Mixin OutputOptions output;
+
+  @Override
+  public Integer call() throws IOException {
+    if (objectOptions.objects.isEmpty()) {
+      throw new IllegalArgumentException(
+          "--object is required, because a restore discards later writes");
+    }
+    try (CordonClient client = genesis.connectClient()) {
+      List<Integer> objects = objectOptions.listObjects(client.getCluster());
+      VerifiedState state = client.fetchStatus(TIMEOUT_MS);
+      BackupReport report = new BackupReport(output, objects);
+      OperatorChange.Builder change =
+          OperatorChange.newBuilder().setSequence(state.getStanding().getOperatorSequence());
+      for (int object : objects) {
+        View view = state.getView(object);
+        if (Views.hasQuorum(view)) {
+          throw new IOException("object " + object + " has a quorum, so it is not lost");
+        }
+        if (view.getMembersCount() > 0 && !discardsMembers) {
+          throw new IOException(
+              "object %d has %d members, from which it should recover by itself; see --discard-members"
+                  .formatted(object, view.getMembersCount()));
+        }
+        ObjectBackup backup =
+            new BackupDirectory(client.getCluster(), backupDirectory).readObject(object);
+        report.addObject(backup);
+        long height = state.getHead(object).getHeight();
+        output.printProgress(
+            "The restore discards %d later heights. Before submitting, copy %s into %s/ of every host directory."
+                .formatted(
+                    height - backup.getCheckpoint().getHeight(),
+                    StateFile.getPath(backupDirectory, object),
+                    HostDirectory.INITIAL_STATE_DIRECTORY_NAME));
+        change
+            .addActionsBuilder()
+            .getRestoreObjectBuilder()
+            .setObject(object)
+            .setExpectedHeight(height)
+            .setStateRoot(backup.state().getRoot());
+      }
+      ChangeFiles.writeUnsignedChange(changeFile, change.build(), output);
+      return CordonCommand.EXIT_SUCCESS;
+    }
+  }
+}
