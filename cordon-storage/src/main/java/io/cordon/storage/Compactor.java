@@ -73,7 +73,7 @@ final class Compactor {
    */
   private boolean hasTooMuchGarbage() {
     int liveFactor = reserve.isReleased() ? 1 : 2;
-    return chain.getCompleteBytes() > liveFactor * index.getLiveBytes() + options.segmentBytes();
+    return chain.getCompleteBytes() > liveFactor * index.getLiveBytes() + getSegmentBytes();
   }
 
   /** A store of one segment has nothing to compact, and so needs no reserve. */
@@ -83,16 +83,21 @@ final class Compactor {
         files.deleteFreeFiles();
       }
       if (reserve.isReleased() || chain.getActiveSegment().getId() > Segment.FIRST_ID) {
-        reserve.restoreSpace();
+        long largestBytes = Math.max(getSegmentBytes(), chain.getLargestSegmentBytes());
+        reserve.restoreSpace(options.getReserveBytes(largestBytes));
       }
     } catch (IOException e) {
       reportFailure(e);
     }
   }
 
+  private int getSegmentBytes() {
+    return options.getSegmentBytes(index.getLiveBytes());
+  }
+
   private boolean needsNextSegment() {
     return !chain.hasNextSegment()
-        && chain.getActiveSegment().getEndOffset() > options.segmentBytes() / 4;
+        && chain.getActiveSegment().getEndOffset() > getSegmentBytes() / 4;
   }
 
   private void releaseSegment(Segment segment) throws IOException {
@@ -122,15 +127,13 @@ final class Compactor {
   private void maintainFiles() {
     try {
       if (releasedSegment != null) {
-        files.removeSegment(
-            releasedSegment, reserve.isReleased() ? 0 : 2L * options.segmentBytes());
+        files.removeSegment(releasedSegment, reserve.isReleased() ? 0 : 2L * getSegmentBytes());
         chain.removeOldestSegment();
         releasedSegment = null;
       }
       if (needsNextSegment()) {
         long id = chain.getActiveSegment().getId() + 1;
-        chain.setNextSegment(
-            files.createSegment(id, options.prewrite() ? options.segmentBytes() : 0));
+        chain.setNextSegment(files.createSegment(id, options.prewrite() ? getSegmentBytes() : 0));
       }
       failing = false;
     } catch (IOException e) {

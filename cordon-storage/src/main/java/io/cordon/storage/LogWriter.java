@@ -74,8 +74,8 @@ final class LogWriter {
       }
     }
     // A segment ends a little early, so that its last group rarely grows the file.
-    boolean full =
-        segment.getEndOffset() + totalBytes >= options.segmentBytes() - options.segmentBytes() / 16;
+    int segmentBytes = options.getSegmentBytes(index.getLiveBytes());
+    boolean full = segment.getEndOffset() + totalBytes >= segmentBytes - segmentBytes / 16;
     GroupHeader header =
         new GroupHeader(
             bodyBytes,

@@ -58,6 +58,12 @@ final class SegmentChain implements Closeable {
     return completeSegments.stream().mapToLong(Segment::getEndOffset).sum();
   }
 
+  synchronized long getLargestSegmentBytes() {
+    return completeSegments.stream()
+        .mapToLong(Segment::getEndOffset)
+        .reduce(activeSegment.getEndOffset(), Math::max);
+  }
+
   @Override
   public synchronized void close() throws IOException {
     for (Segment segment : completeSegments) {

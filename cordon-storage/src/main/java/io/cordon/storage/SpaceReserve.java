@@ -19,14 +19,12 @@ final class SpaceReserve {
   private final Path directory;
   private final Path path;
   private final DiskFile.Opener opener;
-  private final int reserveBytes;
   private volatile State state;
 
-  SpaceReserve(Path directory, DiskFile.Opener opener, int reserveBytes) {
+  SpaceReserve(Path directory, DiskFile.Opener opener) {
     this.directory = directory;
     this.path = directory.resolve("reserve");
     this.opener = opener;
-    this.reserveBytes = reserveBytes;
     this.state = path.toFile().length() > 0 ? State.HELD : State.ABSENT;
   }
 
@@ -35,23 +33,27 @@ final class SpaceReserve {
   }
 
   /** Frees the space if it is held. A failure is retried with the next failed write. */
-  void releaseSpace() {
+  synchronized void releaseSpace() {
     if (state == State.HELD && (path.toFile().delete() || Files.notExists(path))) {
       state = State.RELEASED;
     }
   }
 
-  /** Creates the file unless that would leave less than half as much space for other writes. */
-  void restoreSpace() throws IOException {
-    if (state == State.HELD
-        || reserveBytes == 0
-        || opener.getUsableBytes(directory) < reserveBytes + reserveBytes / 2) {
+  /**
+   * Creates or extends the file, unless that would leave less than half of {@code reserveBytes} for
+   * other writes.
+   */
+  synchronized void restoreSpace(int reserveBytes) throws IOException {
+    long missingBytes = reserveBytes - (state == State.HELD ? path.toFile().length() : 0);
+    if (missingBytes <= 0 || opener.getUsableBytes(directory) < missingBytes + reserveBytes / 2) {
       return;
     }
     try (DiskFile file = opener.openFile(path)) {
       SegmentFiles.prewriteFile(file, reserveBytes);
     } catch (IOException e) {
-      Files.deleteIfExists(path);
+      if (state != State.HELD) {
+        Files.deleteIfExists(path);
+      }
       throw e;
     }
     state = State.HELD;

@@ -61,7 +61,7 @@ final class WriteAheadLog implements Storage, Closeable {
     this.context = context;
     files = new SegmentFiles(directory, context.opener());
     chain = new LogRecovery(files, index).recoverLog();
-    reserve = new SpaceReserve(directory, context.opener(), options.reserveBytes());
+    reserve = new SpaceReserve(directory, context.opener());
     compactor = new Compactor(options, queue, index, chain, files, reserve);
   }
 
