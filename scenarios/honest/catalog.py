@@ -216,6 +216,22 @@ SCENARIOS = {
         ],
     ),
     "overload": Scenario(
+        domains=7,
+        hosts_per_domain=1,
+        objects=20,
+        replicas=7,
+        rate=50,
+        seconds=55,
+        options=ONE_CPU_OPTIONS,
+        burst=Burst(rate=4_000, start_ms=15_000, end_ms=40_000),
+        conditions=[
+            *UNHARMED,
+            partial(c.check_shedding, start_ms=15_000, end_ms=40_000),
+            partial(c.check_resident_memory, limit_mib=512),
+            partial(c.check_service_from, start_ms=43_000),
+        ],
+    ),
+    "overload-four-managers": Scenario(
         domains=4,
         hosts_per_domain=1,
         objects=8,
