@@ -160,7 +160,7 @@ class ExclusionTest {
         .contains(driver.signHeader(members.getFirst(), 2, LogDriver.WRONG_ROOT));
     driver.runFor(30_000);
     assertThat(driver.getLatestCheckpoint(0).getHeight()).isEqualTo(2);
-    assertThat(driver.records).hasSize(1);
+    assertThat(driver.records).hasSize(LogDriver.INITIAL_RECORD_COUNT);
   }
 
   @Test

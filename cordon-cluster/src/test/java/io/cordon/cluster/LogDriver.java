@@ -48,6 +48,9 @@ final class LogDriver {
   static final ByteString CORRECT_ROOT = createDigest(-1);
   static final ByteString WRONG_ROOT = createDigest(-2);
 
+  /** The records of a cluster of one object after its start: the first view, and the spare. */
+  static final int INITIAL_RECORD_COUNT = 2;
+
   final TestCluster cluster;
   final ClusterStateMachine machine;
   final ClusterView view;

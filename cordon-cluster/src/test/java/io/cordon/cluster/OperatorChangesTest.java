@@ -40,11 +40,11 @@ class OperatorChangesTest {
   void tooFewDistinctSignaturesOrAReplayChangeNothing() {
     submitChange(signChange(List.of(0), revokeClient));
     submitChange(signChange(List.of(1, 1), revokeClient));
-    assertThat(driver.records).hasSize(1);
+    assertThat(driver.records).hasSize(LogDriver.INITIAL_RECORD_COUNT);
     SignedOperatorChange change = signChange(List.of(0, 2), revokeClient);
     submitChange(change);
     submitChange(change);
-    assertThat(driver.records).hasSize(2);
+    assertThat(driver.records).hasSize(LogDriver.INITIAL_RECORD_COUNT + 1);
     assertThat(driver.view.getClients().findActiveClient(1)).isNull();
     driver.orderBatch(0);
     assertThat(driver.entries.getLast().getConfigDigest())

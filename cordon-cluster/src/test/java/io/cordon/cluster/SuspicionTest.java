@@ -42,7 +42,7 @@ class SuspicionTest {
     LogDriver largeCluster = LogDriver.startGroup(40, 10, 7);
     largeCluster.checksRestore = false;
     largeCluster.runFor(3_600_000);
-    assertThat(largeCluster.records).allMatch(record -> record.getCommitIndex() == 0);
+    assertThat(largeCluster.records).hasSize(LogDriver.INITIAL_RECORD_COUNT);
   }
 
   @ParameterizedTest
@@ -107,7 +107,7 @@ class SuspicionTest {
     driver.runFor(2_000);
     driver.stallingDomains.clear();
     driver.runFor(30_000);
-    assertThat(driver.records).hasSize(1);
+    assertThat(driver.records).hasSize(LogDriver.INITIAL_RECORD_COUNT);
   }
 
   @Test

@@ -35,6 +35,7 @@ import io.cordon.protocol.proto.Membership;
 import io.cordon.protocol.proto.ObjectViews;
 import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.OrderHead;
+import io.cordon.protocol.proto.Parameters;
 import io.cordon.protocol.proto.Receipt;
 import io.cordon.protocol.proto.ReceiptRecord;
 import io.cordon.protocol.proto.Request;
@@ -67,6 +68,19 @@ final class SampleRecords {
       TestCluster.newBuilder()
           .setHostCounts(1, 4, 1, 1, 1, 1, 1)
           .setReplicaCounts(5, 5, 5)
+          // The committed vectors sign these values, so they do not follow the defaults.
+          .setParameters(
+              Parameters.newBuilder()
+                  .setRoundIntervalMs(20)
+                  .setIdleRoundIntervalMs(100)
+                  .setSuspicionTimeoutMs(4_000)
+                  .setGracePeriodMs(20_000)
+                  .setPurgatoryMs(30_000)
+                  .setCheckpointIntervalMs(1_000)
+                  .setMaxRequestLifetimeMs(30_000)
+                  .setBatchLifetimeMs(5_000)
+                  .setViewWindowMs(10_000)
+                  .build())
           .setScheme(Ed25519.INSTANCE)
           .customizeGenesis(
               genesis -> genesis.setName("vectors é€").getClientsBuilder(1).setRateLimit(300))

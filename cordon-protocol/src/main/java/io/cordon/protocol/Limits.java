@@ -33,7 +33,25 @@ public final class Limits {
           .setMaxRequestLifetimeMs(30_000)
           .setBatchLifetimeMs(5_000)
           .setViewWindowMs(10_000)
+          .setSpareCount(1)
           .build();
 
+  /** Every member of an active object puts one header in the log for each checkpoint. */
+  private static final int CHECKPOINT_INTERVAL_MS_PER_OBJECT = 10;
+
+  /** A lie that appears in no reply is found only at a checkpoint, so the interval stays short. */
+  private static final int MAX_DEFAULT_CHECKPOINT_INTERVAL_MS = 3_000;
+
   private Limits() {}
+
+  /** Returns the defaults for a new cluster of {@code objectCount} objects. */
+  public static Parameters createDefaultParameters(int objectCount) {
+    return DEFAULT_PARAMETERS.toBuilder()
+        .setCheckpointIntervalMs(
+            Math.clamp(
+                (long) objectCount * CHECKPOINT_INTERVAL_MS_PER_OBJECT,
+                DEFAULT_PARAMETERS.getCheckpointIntervalMs(),
+                MAX_DEFAULT_CHECKPOINT_INTERVAL_MS))
+        .build();
+  }
 }

@@ -103,7 +103,9 @@ final class InitHostsCommand implements Callable<Integer> {
       spec.setEndpoints((domain, host) -> endpoints.get(domain * hostsPerDomain + host))
           .setInitialStateRoots(preload.parseStateRoots())
           .setPinnedDomains(pinnedDomains)
-          .setParameters(Scenario.overrideParameters(Limits.DEFAULT_PARAMETERS, parameters));
+          .setParameters(
+              Scenario.overrideParameters(
+                  Limits.createDefaultParameters(spec.getObjectCount()), parameters));
       ClusterDirectory directory = ClusterInitializer.initializeCluster(spec, outputDirectory);
       output.printProgress(
           "wrote " + endpoints.size() + " hosts to " + directory.getHostsDirectory());

@@ -86,7 +86,7 @@ public final class ClusterSpec {
     spec.replicaCounts = List.copyOf(replicaCounts);
     spec.addLoopbackHosts(domainCount, hostsPerDomain, DEFAULT_PORT);
     spec.addClients("client", clientCount, List.of(Role.ROLE_REGISTER, Role.ROLE_DISPENSE), 0);
-    spec.parameters = computeLoopbackParameters(domainCount, hostsPerDomain);
+    spec.parameters = computeLoopbackParameters(domainCount, hostsPerDomain, objectCount);
     return spec;
   }
 
@@ -94,7 +94,8 @@ public final class ClusterSpec {
    * Slows the rounds of a cluster that shares this machine, so that the log alone does not use all
    * its cores: in each round, every standby processes a block of every domain.
    */
-  private static Parameters computeLoopbackParameters(int domainCount, int hostsPerDomain) {
+  private static Parameters computeLoopbackParameters(
+      int domainCount, int hostsPerDomain, int objectCount) {
     // A follower costs about half as much as a validator, because it verifies no signatures.
     int blockCount = domainCount * domainCount * (hostsPerDomain < 3 ? 1 : 2);
     int intervalMs =
@@ -102,7 +103,7 @@ public final class ClusterSpec {
             blockCount / Runtime.getRuntime().availableProcessors(),
             Limits.DEFAULT_PARAMETERS.getRoundIntervalMs(),
             MAX_LOOPBACK_ROUND_INTERVAL_MS);
-    return Limits.DEFAULT_PARAMETERS.toBuilder()
+    return Limits.createDefaultParameters(objectCount).toBuilder()
         .setRoundIntervalMs(intervalMs)
         .setIdleRoundIntervalMs(
             Math.max(intervalMs, Limits.DEFAULT_PARAMETERS.getIdleRoundIntervalMs()))

@@ -241,6 +241,7 @@ public final class SpecReader {
   }
 
   private void readParameters() throws InvalidFileException {
+    spec.parameters = Limits.createDefaultParameters(spec.objectCount);
     SpecValue parameters = root.findField("parameters");
     if (parameters == null) {
       return;
