@@ -51,6 +51,11 @@ record InterceptedEnvironment(Environment delegate, PeerMessageSink sink)
   }
 
   @Override
+  public long getBusyTimeMs() {
+    return delegate.getBusyTimeMs();
+  }
+
+  @Override
   public RandomGenerator getRandom() {
     return delegate.getRandom();
   }

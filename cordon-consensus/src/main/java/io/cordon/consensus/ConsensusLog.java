@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 
 /**
  * One host's part in the consensus log. On a standby it applies every commit to the application,
@@ -154,7 +155,22 @@ public final class ConsensusLog {
     }
   }
 
+  private long readInterval(ToLongFunction<RoundInterval> reader) {
+    Validator validator = failover.getValidator();
+    return validator == null ? 0 : reader.applyAsLong(validator.getInterval());
+  }
+
   private void registerGauges(Metrics metrics) {
+    metrics.registerGauge(
+        "consensus_validator", "1 if this host is the validator", () -> isValidator() ? 1 : 0);
+    metrics.registerGauge(
+        "consensus_interval_milliseconds",
+        "The validator's round interval under load",
+        () -> readInterval(RoundInterval::getIntervalMs));
+    metrics.registerGauge(
+        "consensus_requested_interval_milliseconds",
+        "The round interval that the validator's processor can sustain",
+        () -> readInterval(RoundInterval::getRequestedMs));
     metrics.registerGauge(
         "consensus_round", "Highest round with Q blocks", () -> log.getProgress().getQuorumRound());
     metrics.registerGauge(

@@ -18,10 +18,6 @@ final class ElectionTimeout {
   private static final int IGNORED_LATENESS = 2 * MAX_LATENESS_PER_GAP;
   private static final int TICKS_PER_DECREMENT = 12;
 
-  private static final int MAX_DOMAINS_WITHOUT_EXTRA_TICKS = 13;
-  private static final int MAX_EXTRA_TICKS_FOR_SIZE = 48;
-
-  private int extraTicksForSize;
   private int lateness;
   private int ticksSinceDecrement;
 
@@ -33,16 +29,6 @@ final class ElectionTimeout {
             IGNORED_LATENESS + MAX_TICKS - MIN_TICKS);
   }
 
-  /**
-   * A successor must connect to every other validator, so a needless takeover costs more in a large
-   * cluster, while the log misses one domain less. See journal/recovery-at-scale.md.
-   */
-  void setDomainCount(int domainCount) {
-    extraTicksForSize =
-        Math.clamp(
-            2L * (domainCount - MAX_DOMAINS_WITHOUT_EXTRA_TICKS), 0, MAX_EXTRA_TICKS_FOR_SIZE);
-  }
-
   void onTick() {
     if (++ticksSinceDecrement == TICKS_PER_DECREMENT) {
       ticksSinceDecrement = 0;
@@ -52,7 +38,7 @@ final class ElectionTimeout {
 
   /** Returns the ticks to add to every timeout that depends on the validator's heartbeats. */
   int getExtraTicks() {
-    return Math.max(extraTicksForSize, lateness - IGNORED_LATENESS);
+    return Math.max(0, lateness - IGNORED_LATENESS);
   }
 
   int getTicks() {

@@ -96,7 +96,6 @@ final class Failover {
   /** Adopts the standbys of the latest epoch. A changed list starts over with a cold start. */
   void updateStandbys() {
     long epoch = log.getChain().getRoster().getEpoch();
-    timeout.setDomainCount(log.getChain().getRoster().getActiveDomains().size());
     List<Integer> latest = listStandbys(epoch);
     while (epoch > 0 && listStandbys(epoch - 1).equals(latest)) {
       epoch--;

@@ -28,6 +28,7 @@ final class Pacer {
   private static final int PAYLOAD_ROUNDS = 3;
 
   private final Parameters parameters;
+  private final RoundInterval interval;
   private final long[] quorumDelaysMs = new long[SAMPLE_COUNT];
   private int sampleIndex;
   private long medianDelayMs;
@@ -35,7 +36,8 @@ final class Pacer {
   private long quorumTimeMs;
   private boolean quorumReached = true;
 
-  Pacer(Parameters parameters, long nowMs) {
+  Pacer(Parameters parameters, RoundInterval interval, long nowMs) {
+    this.interval = interval;
     this.parameters = parameters;
     this.proposalTimeMs = nowMs - parameters.getIdleRoundIntervalMs();
     this.quorumTimeMs = nowMs;
@@ -69,7 +71,7 @@ final class Pacer {
     boolean loaded =
         hasContent
             || (payloadRound > 0 && payloadRound + PAYLOAD_ROUNDS > committer.getCommittedRound());
-    return loaded ? parameters.getRoundIntervalMs() : parameters.getIdleRoundIntervalMs();
+    return loaded ? interval.getIntervalMs() : parameters.getIdleRoundIntervalMs();
   }
 
   long getMedianDelayMs() {
@@ -136,7 +138,7 @@ final class Pacer {
   }
 
   private long scaleTimeoutMs(int doublings) {
-    long baseMs = Math.max((parameters.getRoundIntervalMs() + 1) / 2, medianDelayMs * 3 / 4);
+    long baseMs = Math.max((interval.getIntervalMs() + 1) / 2, medianDelayMs * 3 / 4);
     return Math.min(baseMs << doublings, MAX_TIMEOUT_MS);
   }
 

@@ -26,6 +26,7 @@ final class Peers {
     Progress progress = Progress.getDefaultInstance();
     private long heardMs;
     private long ballot;
+    private long requestedIntervalMs;
 
     private Peer(int host, int domain) {
       this.host = host;
@@ -38,6 +39,7 @@ final class Peers {
   private final Map<Integer, Peer> peersByHost = new TreeMap<>();
   private final @Nullable Peer[] validators = new Peer[Limits.MAX_DOMAINS];
   private long validatorBallot;
+  private int requestedIntervalMs;
   private int preparedIndex;
 
   Peers(HostContext context, LocalLog log) {
@@ -52,6 +54,25 @@ final class Peers {
     validatorBallot = ballot;
   }
 
+  /** Sets the round interval that outgoing messages request. */
+  void setRequestedIntervalMs(int intervalMs) {
+    requestedIntervalMs = intervalMs;
+  }
+
+  /** Returns the round interval that each active domain requests, or 0 for a silent one. */
+  long[] listRequestedIntervalsMs() {
+    return log.getChain().getRoster().getActiveDomains().stream()
+        .mapToLong(
+            domain -> {
+              if (domain == context.domain()) {
+                return requestedIntervalMs;
+              }
+              Peer validator = findLiveValidator(domain);
+              return validator == null ? 0 : validator.requestedIntervalMs;
+            })
+        .toArray();
+  }
+
   /** Records a message of a known host, and returns whether it reveals a new validator. */
   boolean recordMessage(int host, ConsensusMessage message) {
     Roster roster = log.getChain().getRoster();
@@ -60,6 +81,7 @@ final class Peers {
     peer.progress = message.getProgress();
     peer.heardMs = context.environment().getMonotonicTimeMs();
     peer.ballot = message.getValidatorBallot();
+    peer.requestedIntervalMs = Integer.toUnsignedLong(message.getRequestedIntervalMs());
     if (peer.ballot == 0 || (validator != null && validator.host == host)) {
       return false;
     }
@@ -83,6 +105,7 @@ final class Peers {
     return message
         .setProgress(log.getProgress())
         .setValidatorBallot(validatorBallot)
+        .setRequestedIntervalMs(requestedIntervalMs)
         .build()
         .toByteString();
   }

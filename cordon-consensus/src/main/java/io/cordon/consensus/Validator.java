@@ -10,6 +10,7 @@ import io.cordon.consensus.proto.ConsensusMessage;
 import io.cordon.consensus.proto.Progress;
 import io.cordon.consensus.proto.Proposal;
 import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.proto.Parameters;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.Environment;
 import io.cordon.protocol.runtime.HostContext;
@@ -44,6 +45,7 @@ final class Validator {
   private final Peers peers;
   private final Election.Result election;
   private final BlockBuilder builder;
+  private final RoundInterval interval;
   private final Pacer pacer;
   private final HoldingQueries holdingQueries;
   private @Nullable ColdStart coldStart;
@@ -69,7 +71,9 @@ final class Validator {
     this.election = election;
     this.builder = new BlockBuilder(context, environment.getRandom().nextLong());
     this.holdingQueries = new HoldingQueries(context, log, peers);
-    this.pacer = new Pacer(context.cluster().getParameters(), environment.getMonotonicTimeMs());
+    Parameters parameters = context.cluster().getParameters();
+    this.interval = new RoundInterval(parameters, takeSample());
+    this.pacer = new Pacer(parameters, interval, environment.getMonotonicTimeMs());
   }
 
   /** Finishes the predecessor's proposal, or begins a cold start. */
@@ -96,6 +100,12 @@ final class Validator {
     if (coldStart != null) {
       coldStart.sendQueries();
     }
+    if (interval.isSampleDue(nowMs)) {
+      interval.addSample(takeSample());
+      peers.setRequestedIntervalMs(interval.getRequestedMs());
+    }
+    interval.selectInterval(
+        peers.listRequestedIntervalsMs(), log.getChain().getRoster().getMaxFaulty());
     long roundMs =
         Math.max(pacer.getIntervalMs(log.getCurrent().committer, false), pacer.getMedianDelayMs());
     if (nowMs - broadcastTimeMs
@@ -107,6 +117,17 @@ final class Validator {
       probeTimeMs = nowMs;
       peers.sendToSilentDomains(createAnnouncement());
     }
+  }
+
+  private RoundInterval.Sample takeSample() {
+    return new RoundInterval.Sample(
+        environment.getMonotonicTimeMs(),
+        environment.getBusyTimeMs(),
+        log.getCurrent().dag.getQuorumRound());
+  }
+
+  RoundInterval getInterval() {
+    return interval;
   }
 
   /** Tells a new validator of another domain about the block that went to its predecessor. */

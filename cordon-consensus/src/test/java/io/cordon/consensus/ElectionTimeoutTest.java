@@ -3,8 +3,6 @@ package io.cordon.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class ElectionTimeoutTest {
   private final ElectionTimeout timeout = new ElectionTimeout();
@@ -23,13 +21,6 @@ class ElectionTimeoutTest {
     assertThat(timeout.getTicks()).isEqualTo(ElectionTimeout.MAX_TICKS);
     runGaps(230, 3);
     assertThat(timeout.getTicks()).isEqualTo(ElectionTimeout.MIN_TICKS);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"13, 8", "14, 10", "40, 56", "100, 56"})
-  void aLargeClusterHasALongerMinimum(int domainCount, int expectedTicks) {
-    timeout.setDomainCount(domainCount);
-    assertThat(timeout.getTicks()).isEqualTo(expectedTicks);
   }
 
   private void runGaps(int gapCount, int ticksPerGap) {

@@ -49,6 +49,11 @@ final class SystemEnvironment implements Environment {
   }
 
   @Override
+  public long getBusyTimeMs() {
+    return ThreadBusyTime.readBusyTimeMs();
+  }
+
+  @Override
   public RandomGenerator getRandom() {
     return random;
   }

@@ -20,6 +20,14 @@ public interface Environment {
   /** Returns milliseconds from an arbitrary origin. It never decreases, and advances in a pause. */
   long getMonotonicTimeMs();
 
+  /**
+   * Returns how long the event loop has run or waited for a processor since the start, or 0 if the
+   * host cannot tell. It costs a system call, so sample it a few times a second at most.
+   */
+  default long getBusyTimeMs() {
+    return 0;
+  }
+
   /** Returns a generator whose sequence differs after every restart. It is not for keys. */
   RandomGenerator getRandom();
 

@@ -1,0 +1,84 @@
+package io.cordon.consensus;
+
+import io.cordon.protocol.proto.Parameters;
+import java.util.Arrays;
+
+/**
+ * Adapts the interval between rounds to the validators' processors. Without it the fastest Q
+ * validators would set the pace, and the others would fall behind until they count as silent.
+ *
+ * <p>Each validator requests the interval at which its event loop would be busy for {@link
+ * #TARGET_BUSY_PERCENT} of the time, and all use the (f + 1)-th longest request. Hostile domains
+ * therefore cannot move the interval outside the range of the correct requests. See
+ * journal/round-pacing.md.
+ */
+final class RoundInterval {
+  static final int TARGET_BUSY_PERCENT = 50;
+  static final int SAMPLE_INTERVAL_MS = 250;
+
+  /**
+   * A round's cost grows with the number of domains. In a small cluster, a busy loop is busy with
+   * requests, which longer rounds would only delay.
+   */
+  static final int MAX_MS_PER_DOMAIN = 3;
+
+  /** A sample closes this share of the gap to the request, so a request falls more slowly. */
+  private static final double INCREASE_WEIGHT = 0.3;
+
+  private static final double DECREASE_WEIGHT = 0.1;
+
+  /** The loop's cumulative busy time, and the DAG's quorum round, at one time. */
+  record Sample(long timeMs, long busyTimeMs, long round) {}
+
+  private final Parameters parameters;
+  private Sample previous;
+  private double requestedMs;
+  private long intervalMs;
+
+  RoundInterval(Parameters parameters, Sample first) {
+    this.parameters = parameters;
+    this.previous = first;
+    this.intervalMs = parameters.getRoundIntervalMs();
+  }
+
+  boolean isSampleDue(long nowMs) {
+    return nowMs - previous.timeMs() >= SAMPLE_INTERVAL_MS;
+  }
+
+  /** Updates the own request. A stalled log or a new epoch says nothing about a round's cost. */
+  void addSample(Sample sample) {
+    long roundCount = sample.round() - previous.round();
+    if (roundCount > 0) {
+      double busyMsPerRound = (double) (sample.busyTimeMs() - previous.busyTimeMs()) / roundCount;
+      double neededMs =
+          Math.min(busyMsPerRound * 100 / TARGET_BUSY_PERCENT, parameters.getIdleRoundIntervalMs());
+      requestedMs +=
+          (neededMs - requestedMs) * (neededMs > requestedMs ? INCREASE_WEIGHT : DECREASE_WEIGHT);
+    }
+    previous = sample;
+  }
+
+  /**
+   * Selects the interval.
+   *
+   * @param requestsMs one untrusted request for each active domain, 0 for a silent one
+   */
+  void selectInterval(long[] requestsMs, int maxFaulty) {
+    long[] sorted = requestsMs.clone();
+    Arrays.sort(sorted);
+    long limitMs =
+        Math.min((long) MAX_MS_PER_DOMAIN * sorted.length, parameters.getIdleRoundIntervalMs());
+    intervalMs =
+        Math.max(
+            parameters.getRoundIntervalMs(),
+            Math.min(sorted[sorted.length - 1 - maxFaulty], limitMs));
+  }
+
+  int getRequestedMs() {
+    return (int) Math.round(requestedMs);
+  }
+
+  long getIntervalMs() {
+    return intervalMs;
+  }
+}

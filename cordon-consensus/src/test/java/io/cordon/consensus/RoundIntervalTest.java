@@ -1,0 +1,65 @@
+package io.cordon.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cordon.protocol.Limits;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RoundIntervalTest {
+  private RoundInterval.Sample sample = new RoundInterval.Sample(0, 0, 0);
+  private final RoundInterval interval = new RoundInterval(Limits.DEFAULT_PARAMETERS, sample);
+
+  @Test
+  void requestConvergesOnTheTargetShareAndFallsAgainWithTheCost() {
+    addSamples(40, 5, 18);
+    assertThat(interval.getRequestedMs()).isEqualTo(1800 / RoundInterval.TARGET_BUSY_PERCENT);
+    addSamples(80, 5, 6);
+    assertThat(interval.getRequestedMs()).isEqualTo(600 / RoundInterval.TARGET_BUSY_PERCENT);
+  }
+
+  @Test
+  void stalledLogAndNewEpochLeaveTheRequest() {
+    addSamples(40, 5, 18);
+    int expectedMs = interval.getRequestedMs();
+    interval.addSample(new RoundInterval.Sample(20_000, 19_000, sample.round()));
+    interval.addSample(new RoundInterval.Sample(21_000, 20_000, 1));
+    assertThat(interval.getRequestedMs()).isEqualTo(expectedMs);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "13, 4000000000, 30",
+    "14, 90, 90",
+    "14, 4000000000, 100",
+    "13, 0, 30",
+    "26, 0, 30",
+    "27, 0, 20"
+  })
+  void thirteenOfFortyDomainsCannotMoveTheInterval(int count, long requestMs, long expectedMs) {
+    long[] requestsMs = new long[40];
+    Arrays.fill(requestsMs, 30);
+    Arrays.fill(requestsMs, 0, count, requestMs);
+    interval.selectInterval(requestsMs, 13);
+    assertThat(interval.getIntervalMs()).isEqualTo(expectedMs);
+  }
+
+  @Test
+  void busyValidatorsOfASmallClusterKeepTheConfiguredInterval() {
+    interval.selectInterval(new long[] {90, 90, 90, 90}, 1);
+    assertThat(interval.getIntervalMs()).isEqualTo(20);
+  }
+
+  private void addSamples(int sampleCount, int roundsPerSample, int busyMsPerRound) {
+    for (int index = 0; index < sampleCount; index++) {
+      sample =
+          new RoundInterval.Sample(
+              sample.timeMs() + RoundInterval.SAMPLE_INTERVAL_MS,
+              sample.busyTimeMs() + (long) roundsPerSample * busyMsPerRound,
+              sample.round() + roundsPerSample);
+      interval.addSample(sample);
+    }
+  }
+}
