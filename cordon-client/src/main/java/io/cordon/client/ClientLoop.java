@@ -3,6 +3,7 @@ package io.cordon.client;
 import com.google.protobuf.ByteString;
 import io.cordon.client.core.ClientCore;
 import io.cordon.client.core.ClientEnvironment;
+import io.cordon.client.core.ClientSession;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Messages;
@@ -48,9 +49,10 @@ final class ClientLoop implements ClientEnvironment, ClientTransport.Listener {
       ClusterIdentity cluster,
       ClientOptions options,
       ReceiptVerifier verifier,
+      ClientSession session,
       List<? extends Executor> workers) {
     this.workers = workers;
-    core = new ClientCore(cluster, options, this, verifier);
+    core = new ClientCore(cluster, options, this, verifier, session);
     transport = new ClientTransport(cluster, this);
   }
 

@@ -2,6 +2,7 @@ package io.cordon.client;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.cordon.client.core.ClientSession;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.crypto.Ed25519;
 import io.cordon.protocol.files.EpochFile;
@@ -56,6 +57,7 @@ public final class CordonClient implements AutoCloseable {
   private final ClusterIdentity cluster;
   private final List<ExecutorService> workers = new ArrayList<>();
   private final List<ClientLoop> loops = new ArrayList<>();
+  private final ClientSession session;
   private final ClusterQueries queries;
   private final Semaphore pendingPermits;
   private final byte[] requestIdPrefix = new byte[RANDOM_ID_PREFIX_BYTES];
@@ -70,9 +72,10 @@ public final class CordonClient implements AutoCloseable {
     for (int i = 0; i < options.threadCount(); i++) {
       workers.add(Executors.newSingleThreadExecutor(threads));
     }
+    session = new ClientSession(cluster, new SecureRandom());
     ReceiptVerifier verifier = new ReceiptVerifier(cluster);
     for (int i = 0; i < Math.max(1, options.threadCount() / WORKERS_PER_LOOP); i++) {
-      loops.add(new ClientLoop(cluster, options, verifier, workers));
+      loops.add(new ClientLoop(cluster, options, verifier, session, workers));
     }
     queries = new ClusterQueries(cluster, loops.getFirst()::callHost);
   }
@@ -169,6 +172,7 @@ public final class CordonClient implements AutoCloseable {
             .setRequestId(options.requestId() != null ? options.requestId() : createId(sequence))
             .setDeadlineMs(System.currentTimeMillis() + timeoutMs)
             .setObject(object)
+            .setSessionId(session.getId())
             .setPayload(ByteString.copyFrom(payload))
             .setRetentionMs(options.retentionMs());
     ClientLoop loop = loops.get(Math.floorMod(object, loops.size()));

@@ -130,6 +130,7 @@ public final class ClusterStateMachine {
         applyBlock(block);
       }
     }
+    ordering.orderVotedBatches();
     // The sweep can discard the checkpoint that a refutation started from.
     checkpoints.voidRefutedCheckpoints();
     lostBatches.abandonLostBatches();

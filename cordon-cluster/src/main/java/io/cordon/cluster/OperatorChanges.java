@@ -125,6 +125,7 @@ final class OperatorChanges {
     if (!config.equals(state.configs.getCurrent())) {
       state.configs.addConfig(config.toBuilder().setVersion(config.getVersion() + 1).build());
       state.changes.update.addConfigs(state.configs.getCurrent());
+      state.progress.setLastConfigChangeLogTimeMs(state.getLogTimeMs());
       discardUnusedConfigs();
     }
     if (!plan.membership.build().equals(state.roster.getMembership())) {

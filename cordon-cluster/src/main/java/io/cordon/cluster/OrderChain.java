@@ -19,6 +19,7 @@ final class OrderChain {
   private static final int CHECKPOINT_FLAG = 1;
   private static final int PUBLISHED_FLAG = 2;
   private static final int INLINE_FLAG = 4;
+  private static final int AUTHENTICATED_FLAG = 8;
 
   long lastCheckpointHeight;
   long lastCheckpointLogTimeMs;
@@ -50,6 +51,7 @@ final class OrderChain {
               .setAbandonedHeight(record.getAbandonedHeights(i))
               .setLogTimeMs(logTimeMs)
               .setConfigDigest(configs.getDigest(record.getConfigVersions(i)))
+              .setAuthenticated((flags & AUTHENTICATED_FLAG) != 0)
               .setCheckpoint((flags & CHECKPOINT_FLAG) != 0);
       OrderedBatch batch = appendEntry(entry, record.getConfigVersions(i), record.getVoterMasks(i));
       batch.published = (flags & PUBLISHED_FLAG) != 0;
@@ -91,6 +93,7 @@ final class OrderChain {
           .addVoterMasks(batch.voterMask)
           .addFlags(
               (entry.getCheckpoint() ? CHECKPOINT_FLAG : 0)
+                  | (entry.getAuthenticated() ? AUTHENTICATED_FLAG : 0)
                   | (batch.published ? PUBLISHED_FLAG : 0)
                   | (batch.inline ? INLINE_FLAG : 0));
       logTimeMs = entry.getLogTimeMs();

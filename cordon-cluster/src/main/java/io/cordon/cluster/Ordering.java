@@ -11,6 +11,8 @@ import io.cordon.protocol.proto.ObligationKind;
 import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.OrderHead;
 import io.cordon.protocol.proto.Vote;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Objects;
 
 /** Gives heights to batches that have a quorum of votes or are published inline. */
@@ -25,6 +27,11 @@ final class Ordering {
 
   /** A height that stays pending pins every later certified checkpoint. */
   private static final int MAX_CERTIFIED_CHECKPOINTS = 512;
+
+  private record VotedBatch(int object, VoteTallies.Key key) {}
+
+  /** The voters of each batch that has reached its quorum in the commit that is being applied. */
+  private final Map<VotedBatch, Long> quorumVoterMasks = new LinkedHashMap<>();
 
   private final ClusterState state;
   private final Suspicion suspicion;
@@ -58,12 +65,43 @@ final class Ordering {
       return;
     }
     VoteTallies.Key key = new VoteTallies.Key(vote.getBatchDigest(), vote.getExpiryMs());
-    if (group.tallies.addVote(key, voter) >= group.getQuorum() && canOrder(group)) {
-      appendEntry(
-          group,
-          OrderEntry.newBuilder().setBatchDigest(vote.getBatchDigest()),
-          group.tallies.removeTally(key));
+    VotedBatch batch = new VotedBatch(group.object, key);
+    if (quorumVoterMasks.get(batch) instanceof Long voterMask) {
+      quorumVoterMasks.put(batch, voterMask | voter.voterMask);
+    } else if (group.tallies.addVote(key, voter) >= group.getQuorum() && canOrder(group)) {
+      quorumVoterMasks.put(batch, group.tallies.removeTally(key));
     }
+  }
+
+  /** Follows the last block of a commit, so that the votes beyond a batch's quorum count too. */
+  void orderVotedBatches() {
+    quorumVoterMasks.forEach(
+        (batch, voterMask) -> {
+          GroupState group = state.groups.get(batch.object());
+          ByteString digest = batch.key().batchDigest();
+          if (group.chain.findByDigest(digest) instanceof OrderedBatch ordered) {
+            ordered.voterMask |= voterMask;
+          } else if (canOrder(group)) {
+            boolean authenticated = isAuthenticated(group, voterMask, batch.key().expiryMs());
+            appendEntry(
+                group,
+                OrderEntry.newBuilder().setBatchDigest(digest).setAuthenticated(authenticated),
+                voterMask);
+          }
+        });
+    quorumVoterMasks.clear();
+  }
+
+  /**
+   * Returns whether the voters include a correct member, if the group has any, and that member
+   * authenticated the batch under the configuration in force. A member votes only for an expiry
+   * within {@code maxExpiryDistanceMs} of its own log time, so for a later one it knew the change.
+   */
+  private boolean isAuthenticated(GroupState group, long voterMask, long expiryMs) {
+    int voterCount = Long.bitCount(voterMask);
+    int groupSize = Math.max(group.getView().getReplicaCount(), group.members.size());
+    return (voterCount >= groupSize || voterCount > state.roster.getMaxFaulty())
+        && expiryMs > state.progress.getLastConfigChangeLogTimeMs() + maxExpiryDistanceMs;
   }
 
   /** Orders the batch unless it has a height already, and makes the members owe their headers. */

@@ -9,6 +9,7 @@ import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.AddHost;
+import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.Checkpoint;
 import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.ExecutionConfig;
@@ -30,6 +31,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OperatorChangesTest {
   private LogDriver driver = LogDriver.startGroup(10, 1, 4);
@@ -131,6 +133,27 @@ class OperatorChangesTest {
     }
     assertThat(driver.records.stream().filter(ManagementRecord::hasViewChange))
         .allMatch(record -> Views.hasQuorum(record.getViewChange().getView()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {10_000, 10_001})
+  void aBatchIsAuthenticatedOnlyIfItsVotersMustHaveKnownTheConfiguration(long expiryDistanceMs) {
+    applyChange(
+        OperatorAction.newBuilder().setPutClient(Client.newBuilder().setId(100).setRevoked(true)));
+    long changeTimeMs =
+        driver.records.stream()
+            .filter(ManagementRecord::hasOperatorChange)
+            .findFirst()
+            .orElseThrow()
+            .getLogTimeMs();
+    List<Member> members = driver.getMembers(0);
+    Batch.Builder batch = driver.createBatch(0, members.getFirst()).toBuilder();
+    driver.addVotes(batch.setExpiryMs(changeTimeMs + expiryDistanceMs).build(), members);
+    driver.applyCommit();
+
+    assertThat(driver.entries.getLast().getBatchDigest())
+        .isEqualTo(MessageDigests.hashBatch(batch.build()));
+    assertThat(driver.entries.getLast().getAuthenticated()).isEqualTo(expiryDistanceMs > 10_000);
   }
 
   @Test

@@ -14,6 +14,7 @@ import io.cordon.protocol.proto.StateSummary;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class OrderingTest {
@@ -37,6 +38,34 @@ class OrderingTest {
     driver.addVotes(batch, members);
     driver.applyCommit();
     assertThat(driver.view.getHead(0).getHeight()).isEqualTo(head.getHeight() + 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"15, 5, true", "16, 5, false", "16, 6, true", "40, 6, false", "40, 7, true"})
+  void marksABatchAuthenticatedIfAllMembersOrMoreThanFDomainsVoted(
+      int domainCount, int voterCount, boolean expected) {
+    LogDriver log = LogDriver.startGroup(domainCount, 1, 7);
+    log.runFor(11_000);
+    List<Member> voters = log.getMembers(0).subList(0, voterCount);
+    Batch voted = log.createBatch(0, voters.getFirst());
+    log.addVotes(voted, voters);
+    log.applyCommit();
+
+    assertThat(log.entries.getLast().getBatchDigest()).isEqualTo(MessageDigests.hashBatch(voted));
+    assertThat(log.entries.getLast().getAuthenticated()).isEqualTo(expected);
+  }
+
+  @Test
+  void anInlineBatchIsNotAuthenticated() {
+    driver.runFor(11_000);
+    Batch inline = driver.createBatch(0, members.getFirst());
+    driver.addVotes(inline, members.subList(0, 4));
+    driver.getPayload(members.getFirst().getDomain()).addInlineBatches(inline);
+    driver.applyCommit();
+
+    assertThat(driver.entries.getLast().getBatchDigest())
+        .isEqualTo(MessageDigests.hashBatch(inline));
+    assertThat(driver.entries.getLast().getAuthenticated()).isFalse();
   }
 
   @Test

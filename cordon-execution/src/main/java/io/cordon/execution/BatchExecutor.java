@@ -99,7 +99,11 @@ public final class BatchExecutor {
       }
       Client caller;
       try {
-        caller = authenticator.verifyRequest(signedRequest, digest, entry.getObject(), clients);
+        caller =
+            entry.getAuthenticated()
+                ? RequestAuthenticator.checkRequest(
+                    signedRequest.getRequest(), entry.getObject(), clients)
+                : authenticator.verifyRequest(signedRequest, digest, entry.getObject(), clients);
       } catch (InvalidMessageException e) {
         return createRejection(ResultStatus.RESULT_STATUS_NOT_AUTHENTIC, index);
       }

@@ -15,11 +15,11 @@ import io.cordon.protocol.proto.SignedRequest;
 /**
  * Decides whether a request is well-formed and signed by an active client. It is thread-safe.
  *
- * <p>It remembers valid signatures, so the check on arrival also serves execution. The cache key
- * has every input of the verification, the public key included, so a hit cannot change an outcome.
+ * <p>It remembers valid signatures, so a repeated request costs no verification. The cache key has
+ * every input of the verification, the public key included, so a hit cannot change an outcome.
  */
 public final class RequestAuthenticator {
-  private static final int MAX_CACHED_SIGNATURES = 1 << 15;
+  private static final int MAX_CACHED_SIGNATURES = 1 << 12;
 
   private record SignatureInput(ByteString publicKey, ByteString digest, ByteString signature) {}
 
@@ -53,10 +53,29 @@ public final class RequestAuthenticator {
     return verifyRequest(signedRequest, digest, object, clients);
   }
 
-  Client verifyRequest(
+  /** {@code digest} is that of the request. */
+  public Client verifyRequest(
       SignedRequest signedRequest, ByteString digest, int object, ClientDirectory clients)
       throws InvalidMessageException {
-    Request request = signedRequest.getRequest();
+    Client client = checkRequest(signedRequest.getRequest(), object, clients);
+    if (trustsSignatures) {
+      return client;
+    }
+    SignatureInput input =
+        new SignatureInput(client.getPublicKey(), digest, signedRequest.getSignature());
+    if (validSignatures.get(input) == null) {
+      if (!cluster.isValidSignature(
+          input.publicKey(), Purpose.REQUEST, digest, input.signature())) {
+        throw new InvalidMessageException("signature of client %d is invalid", client.getId());
+      }
+      validSignatures.put(input, true);
+    }
+    return client;
+  }
+
+  /** Returns the active client that a well-formed request names. It authenticates nothing. */
+  public static Client checkRequest(Request request, int object, ClientDirectory clients)
+      throws InvalidMessageException {
     if (request.getObject() != object) {
       throw new InvalidMessageException(
           "request is for object %d, expected %d", request.getObject(), object);
@@ -67,15 +86,6 @@ public final class RequestAuthenticator {
     Client client = clients.findActiveClient(request.getClient());
     if (client == null) {
       throw new InvalidMessageException("client %d is unknown or revoked", request.getClient());
-    }
-    SignatureInput input =
-        new SignatureInput(client.getPublicKey(), digest, signedRequest.getSignature());
-    if (!trustsSignatures && validSignatures.get(input) == null) {
-      if (!cluster.isValidSignature(
-          input.publicKey(), Purpose.REQUEST, digest, input.signature())) {
-        throw new InvalidMessageException("signature of client %d is invalid", request.getClient());
-      }
-      validSignatures.put(input, true);
     }
     return client;
   }

@@ -43,6 +43,22 @@ class BatchExecutorTest {
   }
 
   @Test
+  void anAuthenticatedEntrySkipsTheSignatureButNotTheClientCheck() {
+    SignedRequest unsigned =
+        SignedRequest.newBuilder().setRequest(harness.createRequest("a")).build();
+    SignedRequest unknown =
+        SignedRequest.newBuilder().setRequest(harness.createRequest("b").setClient(99)).build();
+    assertThat(harness.executeBatch(List.of(unsigned)).results().getFirst().getStatus())
+        .isEqualTo(ResultStatus.RESULT_STATUS_NOT_AUTHENTIC);
+
+    harness.authenticated = true;
+    assertThat(harness.executeBatch(List.of(unsigned, unknown)).results())
+        .extracting(Result::getStatus)
+        .containsExactly(
+            ResultStatus.RESULT_STATUS_EXECUTED, ResultStatus.RESULT_STATUS_NOT_AUTHENTIC);
+  }
+
+  @Test
   void theHeaderBindsBothRootsAndEveryResult() {
     SignedRequest request = harness.cluster.signRequest(harness.createRequest("a").build());
     ExecutedBatch executed = harness.executeBatch(List.of(request, request));

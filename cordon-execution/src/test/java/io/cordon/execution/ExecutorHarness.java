@@ -27,6 +27,7 @@ final class ExecutorHarness {
   ObjectState state = ObjectState.EMPTY;
   long logTimeMs = START_MS;
   long height;
+  boolean authenticated;
   BiFunction<ServiceContext, byte[], byte[]> script = ExecutorHarness::incrementCounter;
 
   static byte[] incrementCounter(ServiceContext context, byte[] key) {
@@ -59,6 +60,7 @@ final class ExecutorHarness {
     OrderEntry entry =
         OrderEntry.newBuilder()
             .setHeight(height)
+            .setAuthenticated(authenticated)
             .setLogTimeMs(logTimeMs)
             .setBatchDigest(MessageDigests.hashBatch(batch))
             .setConfigDigest(clients.getConfigDigest())

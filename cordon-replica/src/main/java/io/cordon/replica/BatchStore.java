@@ -29,7 +29,10 @@ final class BatchStore {
     /** The highest height at which the batch is ordered, or 0. */
     private long height;
 
-    /** The digest of the configuration under which every request was found authentic. */
+    /** This host has authenticated every request, by its signature or by its session tag. */
+    boolean authenticated;
+
+    /** The digest of the configuration under which every signature was found valid. */
     @Nullable ByteString authenticConfigDigest;
 
     private StoredBatch(ByteString digest, Batch batch, long sequence) {

@@ -1,12 +1,18 @@
 package io.cordon.replica;
 
+import static io.cordon.protocol.crypto.SessionKeys.TAG_BYTES;
+
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.ManagerMessage;
 import io.cordon.protocol.proto.Receipt;
 import io.cordon.protocol.proto.Refusal;
 import io.cordon.protocol.proto.RefusalReason;
+import io.cordon.protocol.proto.RequestTags;
 import io.cordon.protocol.proto.SignedRequest;
 import io.cordon.protocol.runtime.ClientConnection;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A client request that this host has received and not yet answered. */
@@ -17,6 +23,7 @@ final class ClientCall {
   final ClientConnection connection;
   final SignedRequest request;
   private final long callId;
+  private final RequestTags tags;
 
   /** The digest of the configuration under which the request was found authentic. */
   @Nullable ByteString authenticConfigDigest;
@@ -26,10 +33,24 @@ final class ClientCall {
 
   long queuedAtMs;
 
-  ClientCall(ClientConnection connection, long callId, SignedRequest request) {
+  ClientCall(ClientConnection connection, long callId, SignedRequest request, RequestTags tags) {
     this.connection = connection;
     this.callId = callId;
     this.request = request;
+    boolean wellFormed =
+        tags.getHostsCount() <= Limits.MAX_REPLICA_COUNT
+            && tags.getTags().size() == tags.getHostsCount() * TAG_BYTES;
+    this.tags = wellFormed ? tags : RequestTags.getDefaultInstance();
+  }
+
+  /** Returns the tag of each of {@code calls} for {@code host}, or nothing if none has one. */
+  static ByteString collectTags(List<ClientCall> calls, int host) {
+    byte[] collected = new byte[calls.size() * TAG_BYTES];
+    boolean found = false;
+    for (int i = 0; i < calls.size(); i++) {
+      found |= calls.get(i).copyTag(host, collected, i * TAG_BYTES);
+    }
+    return found ? UnsafeByteOperations.unsafeWrap(collected) : ByteString.EMPTY;
   }
 
   int getClient() {
@@ -60,6 +81,16 @@ final class ClientCall {
 
   void sendUnknownOutcome() {
     sendReply(ManagerMessage.newBuilder().setOutcomeUnknown(true));
+  }
+
+  private boolean copyTag(int host, byte[] target, int offset) {
+    for (int i = 0; i < tags.getHostsCount(); i++) {
+      if (tags.getHosts(i) == host) {
+        tags.getTags().substring(i * TAG_BYTES, (i + 1) * TAG_BYTES).copyTo(target, offset);
+        return true;
+      }
+    }
+    return false;
   }
 
   private void sendReply(ManagerMessage.Builder reply) {

@@ -12,6 +12,7 @@ import io.cordon.replica.proto.TransferMessage;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,10 +39,11 @@ final class Outbox {
     this.outputs = outputs;
   }
 
-  void sendBatch(List<Integer> hosts, Batch batch) {
+  void sendBatch(List<Integer> hosts, Batch batch, IntFunction<ByteString> tagsByHost) {
     ByteString item = ReplicaMessage.newBuilder().addBatches(batch).build().toByteString();
     for (int host : hosts) {
-      appendItem(new Destination(host, Channel.REPLICA), item);
+      MessageLite tags = ReplicaMessage.newBuilder().addBatchTags(tagsByHost.apply(host)).build();
+      appendItem(new Destination(host, Channel.REPLICA), item.concat(tags.toByteString()));
     }
   }
 

@@ -7,11 +7,13 @@ import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.HeaderSignature;
+import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.ObligationKind;
 import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.RefusalReason;
 import io.cordon.replica.BatchStore.StoredBatch;
 import io.cordon.replica.ClientCall.Rejection;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -266,6 +268,7 @@ final class Proposer {
     }
     Batch batch = builder.build();
     StoredBatch stored = batches.addBatch(MessageDigests.hashBatch(batch), batch);
+    stored.authenticated = authentic;
     stored.authenticConfigDigest = authentic ? configDigest : null;
     PendingBatch pending = new PendingBatch(batch, stored, batchCalls, context);
     pendingBatches.put(stored.digest, pending);
@@ -275,9 +278,12 @@ final class Proposer {
     // Members vote in inline mode too, so a false stall cannot limit the object to the inline
     // budget.
     Group group = role.getGroup();
-    for (var replicas : List.of(group.getView().getMembersList(), group.getCandidatesList())) {
-      context.outbox.sendBatch(ReplicaRole.listOtherHosts(replicas, context.localHost), batch);
-    }
+    List<Member> recipients = new ArrayList<>(group.getView().getMembersList());
+    recipients.addAll(group.getCandidatesList());
+    context.outbox.sendBatch(
+        ReplicaRole.listOtherHosts(recipients, context.localHost),
+        batch,
+        host -> ClientCall.collectTags(batchCalls, host));
     if (isInlineMode()) {
       markInline(pending);
     }

@@ -97,12 +97,12 @@ final class Replica implements ExecutionPipeline.Listener {
     advanceCopy();
   }
 
-  void acceptProposal(int host, ByteString digest, Batch batch) {
+  void acceptProposal(int host, ByteString digest, Batch batch, ByteString tags) {
     if (batches.isMissing(digest)) {
       storeBatch(digest, batch);
       execution.advanceExecution();
     } else if (context.environment.getLogStorage().isWritable()) {
-      voter.acceptProposal(host, digest, batch);
+      voter.acceptProposal(host, digest, batch, tags);
     }
   }
 

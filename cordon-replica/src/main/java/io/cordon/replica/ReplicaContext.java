@@ -37,6 +37,7 @@ final class ReplicaContext {
   final ReplicaMetrics metrics;
   final SourceLimiter disputeLimiter = new SourceLimiter(/* tokensPerSecond= */ 64);
   final RequestAuthenticator authenticator;
+  final SessionAuthenticator sessions;
   final BatchExecutor executor;
 
   /** Executes batches whose signatures this host has verified before. */
@@ -91,6 +92,7 @@ final class ReplicaContext {
     resultHeaders = new ResultHeaders(cluster);
     disputedHeaders = new ResultHeaders(cluster.createSanctionIdentity());
     authenticator = new RequestAuthenticator(cluster);
+    sessions = new SessionAuthenticator(localHost, authenticator);
     executor = new BatchExecutor(cluster, authenticator);
     verifiedBatchExecutor =
         new BatchExecutor(cluster, RequestAuthenticator.createForVerifiedRequests(cluster));

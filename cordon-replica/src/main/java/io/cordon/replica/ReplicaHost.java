@@ -14,6 +14,8 @@ import io.cordon.protocol.proto.HeaderSignature;
 import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.Receipt;
 import io.cordon.protocol.proto.ReplicaStatus;
+import io.cordon.protocol.proto.RequestTags;
+import io.cordon.protocol.proto.SessionKey;
 import io.cordon.protocol.proto.SignedHeader;
 import io.cordon.protocol.proto.SignedRequest;
 import io.cordon.protocol.runtime.Channel;
@@ -96,8 +98,14 @@ public final class ReplicaHost {
   }
 
   /** Answers with a receipt or a refusal, or not at all if the outcome is unknown. */
-  public void onRequest(ClientConnection connection, long callId, SignedRequest request) {
-    intake.acceptCall(new ClientCall(connection, callId, request));
+  public void onRequest(
+      ClientConnection connection, long callId, SignedRequest request, RequestTags tags) {
+    intake.acceptCall(new ClientCall(connection, callId, request, tags));
+  }
+
+  /** Keeps the key with which a client session tags its requests for this host. */
+  public void onSessionKey(SessionKey key) throws InvalidMessageException {
+    context.sessions.acceptKey(key);
   }
 
   /** Compares the headers of an untrusted receipt with this host's own. */
@@ -137,10 +145,13 @@ public final class ReplicaHost {
   }
 
   private void handleReplicaMessage(int host, ReplicaMessage message) {
-    for (Batch batch : message.getBatchesList()) {
+    for (int i = 0; i < message.getBatchesCount(); i++) {
+      Batch batch = message.getBatches(i);
+      ByteString tags =
+          i < message.getBatchTagsCount() ? message.getBatchTags(i) : ByteString.EMPTY;
       for (Replica copy : replicas.getCopies(batch.getObject())) {
         if (copy.role.isRecentPeer(host)) {
-          copy.acceptProposal(host, MessageDigests.hashBatch(batch), batch);
+          copy.acceptProposal(host, MessageDigests.hashBatch(batch), batch, tags);
         }
       }
     }

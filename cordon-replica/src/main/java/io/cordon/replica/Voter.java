@@ -3,13 +3,14 @@ package io.cordon.replica;
 import com.google.protobuf.ByteString;
 import io.cordon.protocol.Batches;
 import io.cordon.protocol.ClientDirectory;
-import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.Views;
+import io.cordon.protocol.crypto.SessionKeys;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.Member;
-import io.cordon.protocol.proto.SignedRequest;
 import io.cordon.protocol.proto.Vote;
 import io.cordon.replica.BatchStore.StoredBatch;
+import io.cordon.replica.SessionAuthenticator.Verdict;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -21,6 +22,7 @@ final class Voter {
   static final int MAX_UNORDERED_PER_PROPOSER = 2 * Proposer.MAX_UNORDERED_BATCHES;
 
   private static final long REPEAT_INTERVAL_MS = 500;
+  private static final int MAX_TAG_BYTES = Limits.MAX_BATCH_REQUESTS * SessionKeys.TAG_BYTES;
 
   private final ReplicaContext context;
   private final ReplicaRole role;
@@ -38,7 +40,7 @@ final class Voter {
   }
 
   /** Handles a batch that is not known to be ordered. A candidate only keeps it. */
-  void acceptProposal(int host, ByteString digest, Batch batch) {
+  void acceptProposal(int host, ByteString digest, Batch batch, ByteString tags) {
     if (batches.findBatch(digest) != null || !(role.isMember() || role.isCandidate())) {
       return;
     }
@@ -49,13 +51,13 @@ final class Voter {
     StoredBatch stored = batches.addBatch(digest, batch);
     if (role.isMember()) {
       batches.syncWrites(() -> startVoting(stored));
-      context.batchQueue.addJob(host, new AuthenticationJob(stored, batch));
+      context.batchQueue.addJob(host, new AuthenticationJob(stored, batch, tags));
     }
   }
 
   /** Votes for {@code stored} if it has become both authentic and durable. */
   void startVoting(StoredBatch stored) {
-    if (stored.authenticConfigDigest != null
+    if (stored.authenticated
         && batches.isDurable(stored)
         && !dueTimesMs.containsKey(stored)
         && !isSettled(stored)) {
@@ -104,14 +106,18 @@ final class Voter {
     return context.getNowMs() + context.feed.getRepeatIntervalMs(REPEAT_INTERVAL_MS);
   }
 
-  private final class AuthenticationJob implements ComputeQueue.Job<Boolean> {
+  private final class AuthenticationJob implements ComputeQueue.Job<Verdict> {
     private final StoredBatch stored;
     private final Batch batch;
+    private final ByteString tags;
+
+    /** The log relies on this being the configuration at the check of the batch's expiry. */
     private final ClientDirectory clients = context.view.getClients();
 
-    AuthenticationJob(StoredBatch stored, Batch batch) {
+    AuthenticationJob(StoredBatch stored, Batch batch, ByteString tags) {
       this.stored = stored;
       this.batch = batch;
+      this.tags = tags.size() <= MAX_TAG_BYTES ? tags : ByteString.EMPTY;
     }
 
     @Override
@@ -120,29 +126,23 @@ final class Voter {
     }
 
     @Override
-    public @Nullable Supplier<Boolean> prepareTask() {
-      return isSettled(stored) ? null : this::isAuthentic;
+    public @Nullable Supplier<Verdict> prepareTask() {
+      return isSettled(stored)
+          ? null
+          : () -> context.sessions.authenticateBatch(batch, tags, clients);
     }
 
     @Override
-    public void acceptResult(Boolean authentic) {
-      if (authentic) {
-        stored.authenticConfigDigest = clients.getConfigDigest();
-        startVoting(stored);
-      } else {
+    public void acceptResult(Verdict verdict) {
+      if (verdict == Verdict.NOT_AUTHENTIC) {
         context.metrics.rejectedItems.accept(1);
+        return;
       }
-    }
-
-    private boolean isAuthentic() {
-      try {
-        for (SignedRequest request : batch.getRequestsList()) {
-          context.authenticator.verifyRequest(request, batch.getObject(), clients);
-        }
-        return true;
-      } catch (InvalidMessageException e) {
-        return false;
+      stored.authenticated = true;
+      if (verdict == Verdict.SIGNATURES) {
+        stored.authenticConfigDigest = clients.getConfigDigest();
       }
+      startVoting(stored);
     }
   }
 }

@@ -27,6 +27,7 @@ import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.proto.Receipt;
 import io.cordon.protocol.proto.ReplicaStatus;
 import io.cordon.protocol.proto.Request;
+import io.cordon.protocol.proto.RequestTags;
 import io.cordon.protocol.proto.ResultHeader;
 import io.cordon.protocol.proto.SignedHeader;
 import io.cordon.protocol.proto.SignedRequest;
@@ -133,7 +134,10 @@ final class ReplicaHarness {
     ClientConnection connection = new RecordingConnection(connectionId);
     getHost(host)
         .getEnvironment()
-        .runEvent(() -> getReplicas(host).onRequest(connection, callId, request));
+        .runEvent(
+            () ->
+                getReplicas(host)
+                    .onRequest(connection, callId, request, RequestTags.getDefaultInstance()));
     return callId;
   }
 

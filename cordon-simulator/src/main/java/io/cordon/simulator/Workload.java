@@ -193,6 +193,8 @@ final class Workload {
     return keys.signRequest(
         Request.newBuilder()
             .setClient(random.nextInt(keys.getGenesis().getClientsCount()))
+            // The client that submits the request tags it only if the session is its own.
+            .setSessionId(RandomChoices.drawElement(random, clients).getCore().getSessionId())
             .setRequestId(ByteString.copyFromUtf8(Long.toString(nextRequestId++)))
             .setDeadlineMs(scheduler.getWallTimeMs() + DEADLINE_MS)
             .setObject(encoded.getObjectIndex(keys.getIdentity().getObjectCount()))

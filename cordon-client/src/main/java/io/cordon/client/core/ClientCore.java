@@ -53,27 +53,39 @@ public final class ClientCore {
   private final ClusterIdentity cluster;
   private final ClientOptions options;
   private final ClientEnvironment environment;
+  private final ClientSession session;
   private final HostHealth health = new HostHealth();
   private final HedgePolicy hedging;
   private final ProposerSelector proposers;
   private final StateTracker tracker;
   private final ReceiptVerifier verifier;
   private final ReceiptForwarder forwarder;
+  private final RequestTagger tagger;
   private final Map<Long, PendingRequest> pendingRequests = new LinkedHashMap<>();
   private long lastCallId = -1;
   private long lastFailureSweepMs = Long.MIN_VALUE / 2;
   private boolean sweepScheduled;
 
+  /** Creates a core for a simulation: its session keys come from the environment's generator. */
   public ClientCore(ClusterIdentity cluster, ClientOptions options, ClientEnvironment environment) {
-    this(cluster, options, environment, new ReceiptVerifier(cluster));
+    this(
+        cluster,
+        options,
+        environment,
+        new ReceiptVerifier(cluster),
+        new ClientSession(cluster, environment.getRandom()));
   }
 
-  /** Creates a core that shares the signature cache of {@code verifier} with others. */
+  /**
+   * Creates a core that shares the signature cache of {@code verifier}, and its session, with
+   * others.
+   */
   public ClientCore(
       ClusterIdentity cluster,
       ClientOptions options,
       ClientEnvironment environment,
-      ReceiptVerifier verifier) {
+      ReceiptVerifier verifier,
+      ClientSession session) {
     this.cluster = cluster;
     this.options = options;
     this.environment = environment;
@@ -81,12 +93,19 @@ public final class ClientCore {
     proposers = new ProposerSelector(cluster.getObjectCount(), health);
     tracker = new StateTracker(cluster, environment, health, this::sweepRequests);
     this.verifier = verifier;
+    this.session = session;
+    tagger = new RequestTagger(session, environment);
     forwarder = new ReceiptForwarder(environment, options.receiptSampleInterval());
   }
 
   /** Starts following the certified state. It is the first event. */
   public void start() {
     tracker.start();
+  }
+
+  /** Returns the session id that a request must name to get tags. */
+  public ByteString getSessionId() {
+    return session.getId();
   }
 
   /** Returns the newest certified state, or null before the first. */
@@ -304,7 +323,12 @@ public final class ClientCore {
   private void sendRequest(PendingRequest pending, int host, long nowMs) {
     pending.recordSend(host, nowMs, health.getDisconnectCount(host));
     ClientMessage message =
-        ClientMessage.newBuilder().setCallId(pending.callId).setRequest(pending.request).build();
+        ClientMessage.newBuilder()
+            .setCallId(pending.callId)
+            .setRequest(pending.request)
+            .setTags(
+                tagger.createTags(pending.request.getRequest(), host, getCurrentState(), nowMs))
+            .build();
     environment.send(host, tracker.getRoster().getHost(host), message.toByteString());
   }
 

@@ -18,6 +18,7 @@ import io.cordon.protocol.proto.Receipt;
 import io.cordon.protocol.proto.Refusal;
 import io.cordon.protocol.proto.RefusalReason;
 import io.cordon.protocol.proto.Request;
+import io.cordon.protocol.proto.RequestTags;
 import io.cordon.protocol.proto.ResultStatus;
 import io.cordon.protocol.proto.SignedRequest;
 import io.cordon.protocol.proto.View;
@@ -55,6 +56,9 @@ final class ScriptedHosts implements ClientEnvironment {
   final List<Integer> requestHosts = new ArrayList<>();
   final List<Receipt> samples = new ArrayList<>();
   final List<Completion> completions = new ArrayList<>();
+  final List<Integer> sessionKeyHosts = new ArrayList<>();
+  RequestTags lastTags = RequestTags.getDefaultInstance();
+  ByteString sessionId = ByteString.EMPTY;
   int stateQueryCount;
   long deadlineMs;
   private final RandomGenerator random;
@@ -95,6 +99,7 @@ final class ScriptedHosts implements ClientEnvironment {
         Request.newBuilder()
             .setDeadlineMs(deadlineMs)
             .setObject(object)
+            .setSessionId(sessionId)
             .setRequestId(Digests.encodeLong(requestCount++))
             .build();
     core.submit(
@@ -138,10 +143,13 @@ final class ScriptedHosts implements ClientEnvironment {
     Reply reply = null;
     if (message.hasRequest()) {
       requestHosts.add(host);
+      lastTags = message.getTags();
       reply =
           requestBehaviors
               .getOrDefault(host, request -> createReceiptReply(request, LATENCY_MS))
               .apply(message.getRequest().getRequest());
+    } else if (message.hasSessionKey()) {
+      sessionKeyHosts.add(host);
     } else if (message.hasStateQuery()) {
       stateQueryCount++;
       CertifiedState state =

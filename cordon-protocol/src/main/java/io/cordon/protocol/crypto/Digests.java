@@ -19,7 +19,7 @@ public final class Digests {
    */
   public static final String NATIVE_SHA_256_PROPERTY = "cordon.sha256.native";
 
-  private static final boolean NATIVE_SHA_256 = Boolean.getBoolean(NATIVE_SHA_256_PROPERTY);
+  static final boolean NATIVE_SHA_256 = Boolean.getBoolean(NATIVE_SHA_256_PROPERTY);
   private static final ThreadLocal<MessageDigest> SHA_256 =
       ThreadLocal.withInitial(Digests::createSha256);
 

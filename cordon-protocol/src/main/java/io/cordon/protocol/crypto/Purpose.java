@@ -34,7 +34,9 @@ public enum Purpose {
   DRAIN_INSTRUCTION,
   BACKUP_REQUEST,
   RESTORED_STATE,
-  TLS_KEY;
+  TLS_KEY,
+  SESSION_KEY,
+  REQUEST_TAG;
 
   @SuppressWarnings("ImmutableEnumChecker") // Never written and never leaves the package.
   final byte[] tag =
