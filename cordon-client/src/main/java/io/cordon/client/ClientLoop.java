@@ -1,6 +1,7 @@
 package io.cordon.client;
 
 import com.google.protobuf.ByteString;
+import io.cordon.client.SigningQueue.Submission;
 import io.cordon.client.core.ClientCore;
 import io.cordon.client.core.ClientEnvironment;
 import io.cordon.client.core.ClientSession;
@@ -14,6 +15,8 @@ import io.cordon.protocol.proto.SignedRequest;
 import io.cordon.transport.ClientTransport;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -39,6 +42,8 @@ final class ClientLoop implements ClientEnvironment, ClientTransport.Listener {
   private final List<? extends Executor> workers;
   private final ClientTransport transport;
   private final ClientCore core;
+  private final SigningQueue signingQueue;
+  private final Map<Integer, List<Supplier<Runnable>>> tasksByWorker = new HashMap<>();
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final Map<Long, Call> calls = new ConcurrentHashMap<>();
   private final AtomicLong nextCallId = new AtomicLong(FIRST_QUERY_CALL_ID);
@@ -54,6 +59,7 @@ final class ClientLoop implements ClientEnvironment, ClientTransport.Listener {
     this.workers = workers;
     core = new ClientCore(cluster, options, this, verifier, session);
     transport = new ClientTransport(cluster, this);
+    signingQueue = new SigningQueue(transport.getEventLoop(), workers, this::submitSigned);
   }
 
   /** Starts following the certified state, unless that has begun. Any thread may call it. */
@@ -69,20 +75,9 @@ final class ClientLoop implements ClientEnvironment, ClientTransport.Listener {
         : "the client is closed";
   }
 
-  /** Any thread may call it. {@code callback} runs exactly once. */
-  void submit(SignedRequest request, long timeoutMs, Consumer<Outcome> callback) {
-    Runnable task =
-        () -> {
-          if (stopped) {
-            callback.accept(CordonClient.CLOSED);
-          } else {
-            ensureStarted();
-            core.submit(request, timeoutMs, callback);
-          }
-        };
-    if (!runOnLoop(task)) {
-      callback.accept(CordonClient.CLOSED);
-    }
+  /** Any thread may call it. The submission's callback runs exactly once. */
+  void submit(Submission submission) {
+    signingQueue.addSubmission(submission);
   }
 
   /** Sends one call from any thread. The future fails on a timeout or a connection failure. */
@@ -99,6 +94,7 @@ final class ClientLoop implements ClientEnvironment, ClientTransport.Listener {
 
   /** Ends the pending requests, then closes the connections. */
   void close() {
+    signingQueue.close();
     CompletableFuture<Boolean> aborted = new CompletableFuture<>();
     Runnable task =
         () -> {
@@ -169,12 +165,15 @@ final class ClientLoop implements ClientEnvironment, ClientTransport.Listener {
     if (stopped) {
       return;
     }
-    workers
-        .get(Math.floorMod(affinity, workers.size()))
-        .execute(
+    if (tasksByWorker.isEmpty()) {
+      runOnLoop(this::dispatchTasks);
+    }
+    tasksByWorker
+        .computeIfAbsent(Math.floorMod(affinity, workers.size()), _ -> new ArrayList<>())
+        .add(
             () -> {
               T result = task.get();
-              runOnLoop(() -> callback.accept(result));
+              return () -> callback.accept(result);
             });
   }
 
@@ -182,6 +181,29 @@ final class ClientLoop implements ClientEnvironment, ClientTransport.Listener {
   public void send(int host, Host endpoint, ByteString message) {
     if (!stopped) {
       transport.send(host, endpoint, message);
+    }
+  }
+
+  /** The receipts of a batch arrive together, and go to their worker and back together. */
+  private void dispatchTasks() {
+    if (!stopped) {
+      tasksByWorker.forEach((worker, tasks) -> workers.get(worker).execute(() -> runTasks(tasks)));
+    }
+    tasksByWorker.clear();
+  }
+
+  private void runTasks(List<Supplier<Runnable>> tasks) {
+    List<Runnable> callbacks = tasks.stream().map(Supplier::get).toList();
+    runOnLoop(() -> callbacks.forEach(Runnable::run));
+  }
+
+  private void submitSigned(Submission submission, SignedRequest request) {
+    if (stopped) {
+      submission.callback().accept(CordonClient.CLOSED);
+    } else {
+      ensureStarted();
+      long timeoutMs = TimeUnit.NANOSECONDS.toMillis(submission.expiryNs() - System.nanoTime());
+      core.submit(request, timeoutMs, submission.callback());
     }
   }
 

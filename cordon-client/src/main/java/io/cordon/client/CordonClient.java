@@ -15,7 +15,6 @@ import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.OperatorChangeOutcome;
 import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.SignedOperatorChange;
-import io.cordon.protocol.proto.SignedRequest;
 import io.cordon.protocol.proto.VerifiableRecord;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -28,7 +27,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
@@ -165,7 +163,7 @@ public final class CordonClient implements AutoCloseable {
     long maxTimeoutMs =
         (long) (cluster.getParameters().getMaxRequestLifetimeMs() * USABLE_LIFETIME_SHARE);
     long timeoutMs = Math.min(options.timeoutMs(), maxTimeoutMs);
-    long startNs = System.nanoTime();
+    long expiryNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMs);
     long sequence = requestCount.getAndIncrement();
     Request.Builder request =
         Request.newBuilder()
@@ -175,19 +173,9 @@ public final class CordonClient implements AutoCloseable {
             .setSessionId(session.getId())
             .setPayload(ByteString.copyFrom(payload))
             .setRetentionMs(options.retentionMs());
-    ClientLoop loop = loops.get(Math.floorMod(object, loops.size()));
-    try {
-      workers
-          .get(Math.floorMod(sequence, workers.size()))
-          .execute(
-              () -> {
-                SignedRequest signed = key.signRequest(request);
-                long elapsedMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs);
-                loop.submit(signed, timeoutMs - elapsedMs, callback);
-              });
-    } catch (RejectedExecutionException e) {
-      callback.accept(CLOSED);
-    }
+    loops
+        .get(Math.floorMod(object, loops.size()))
+        .submit(new SigningQueue.Submission(key, request, expiryNs, callback));
     return future;
   }
 

@@ -42,6 +42,11 @@ public final class ClientCore {
 
   private static final long SWEEP_INTERVAL_MS = 10;
 
+  /** A sweep visits every pending request, so many of them are swept less often. */
+  private static final int SWEPT_REQUESTS_PER_MS = 50;
+
+  private static final long MAX_SWEEP_INTERVAL_MS = 40;
+
   /** Exceeds the largest result with a signature of every member. */
   private static final int MAX_RECEIPT_BYTES = 64 << 10;
 
@@ -223,7 +228,10 @@ public final class ClientCore {
     }
     sweepScheduled = true;
     environment.schedule(
-        SWEEP_INTERVAL_MS,
+        Math.clamp(
+            pendingRequests.size() / SWEPT_REQUESTS_PER_MS,
+            SWEEP_INTERVAL_MS,
+            MAX_SWEEP_INTERVAL_MS),
         () -> {
           sweepScheduled = false;
           sweepRequests();
