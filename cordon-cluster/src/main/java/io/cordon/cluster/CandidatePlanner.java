@@ -2,11 +2,9 @@ package io.cordon.cluster;
 
 import io.cordon.cluster.proto.CandidateRecord;
 import io.cordon.cluster.proto.DomainPenalty;
-import io.cordon.cluster.proto.HostRecord;
 import io.cordon.cluster.proto.PlacementRecord;
-import io.cordon.protocol.Limits;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 
@@ -14,81 +12,78 @@ import java.util.List;
  * Places candidates, for vacancies, to move replicas back to better-ranked domains, and as spares.
  */
 final class CandidatePlanner {
-  static final int MAX_TRANSFERS_PER_HOST = 4;
+  /** Spares and moves start only below one running transfer for this many hosts. */
+  private static final int HOSTS_PER_BACKGROUND_TRANSFER = 6;
 
-  /** Moving back leaves transfer slots free for vacancies. */
-  private static final int MAX_MOVE_BACK_TRANSFERS_PER_HOST = 2;
-
+  private static final int MIN_BACKGROUND_TRANSFERS = 16;
   private static final int MAX_DOUBLINGS = 4;
 
   private final ClusterState state;
   private final ViewChanges viewChanges;
   private final Admission admission;
+  private final HostSelector hostSelector;
 
-  /** Recomputed for each plan. */
-  private final int[] transferCounts = new int[Limits.MAX_HOSTS];
-
-  CandidatePlanner(ClusterState state, ViewChanges viewChanges, Admission admission) {
+  CandidatePlanner(
+      ClusterState state, ViewChanges viewChanges, Admission admission, HostSelector hostSelector) {
     this.state = state;
     this.viewChanges = viewChanges;
     this.admission = admission;
+    this.hostSelector = hostSelector;
   }
 
-  /** Serves the groups that are nearest to losing their quorum first. */
+  /** Serves vacancies, those nearest to losing a quorum first, then moves and spares. */
   void placeCandidates() {
-    Arrays.fill(transferCounts, 0, state.hosts.size(), 0);
-    List<GroupState> unsettledGroups = new ArrayList<>();
+    hostSelector.countTransfers();
+    boolean transfersSlow = countLateDomains() > state.roster.getMaxFaulty();
+    List<GroupState> vacantGroups = new ArrayList<>();
+    List<GroupState> fullGroups = new ArrayList<>();
     for (GroupState group : state.groups) {
-      for (CandidateRecord.Builder candidate : group.candidates) {
-        // A stalled transfer gives up its slot, or a few objects without a source would block all.
-        if (!candidate.hasJoin()
-            && (candidate.getSpare()
-                || state.getActiveMs() < candidate.getPlacedMs() + state.timeouts.attemptMs)) {
-          transferCounts[candidate.getMember().getHost()]++;
-        }
-      }
-      int vacancyCount = admission.countVacancies(group);
-      advanceAttempt(group.placement, vacancyCount);
-      if (vacancyCount > 0
-          || (!state.progress.getRecentlyOverloaded()
-              && group.getRank(group.getWorstMember().domain) >= group.members.size())) {
-        unsettledGroups.add(group);
-      }
+      boolean vacant = admission.countVacancies(group) > 0;
+      advanceAttempt(group, vacant, transfersSlow);
+      (vacant ? vacantGroups : fullGroups).add(group);
     }
-    unsettledGroups.sort(
-        Comparator.<GroupState, Boolean>comparing(
-                group -> group.placement.getAttemptDeadlineMs() == 0)
-            .thenComparingInt(group -> group.members.size() - group.getQuorum()));
-    for (GroupState group : unsettledGroups) {
+    vacantGroups.sort(Comparator.comparingInt(group -> group.members.size() - group.getQuorum()));
+    for (GroupState group : vacantGroups) {
       if (planGroup(group, false) > 0) {
         planGroup(group, true);
       }
     }
-    if (state.cluster.getParameters().getSpareCount() > 0
-        && !state.progress.getRecentlyOverloaded()) {
-      state.groups.forEach(this::planSpare);
+    if (state.progress.getRecentlyOverloaded()) {
+      return;
+    }
+    for (GroupState group : fullGroups) {
+      if (group.getRank(group.getWorstMember().domain) >= group.members.size()) {
+        planGroup(group, false);
+      }
+      if (state.cluster.getParameters().getSpareCount() > 0 && group.candidates.isEmpty()) {
+        planSpare(group);
+      }
     }
   }
 
-  /**
-   * Places a spare in the domain that would get the candidate for the next vacancy. A host builds
-   * one spare at a time, and keeps one unit of its capacity for vacancies.
-   */
+  /** Each transfer loads the hosts of a whole group, and those of vacancies count too. */
+  private boolean hasBackgroundSlot() {
+    return hostSelector.getTotalTransferCount()
+        < Math.max(
+            MIN_BACKGROUND_TRANSFERS, state.roster.getHostCount() / HOSTS_PER_BACKGROUND_TRANSFER);
+  }
+
+  /** Places a spare in the first domain below the members that has room for it. */
   private void planSpare(GroupState group) {
-    if (admission.countVacancies(group) > 0 || !group.candidates.isEmpty()) {
+    if (!hasBackgroundSlot()) {
       return;
     }
     List<Integer> ranking = group.getRanking();
     int firstRank = group.getRank(group.getWorstMember().domain) + 1;
     for (int domain : ranking.subList(firstRank, ranking.size())) {
       List<Integer> hosts =
-          isEligibleDomain(group, domain, false) ? findEligibleHosts(domain) : List.of();
+          isEligibleDomain(group, domain, false)
+              ? hostSelector.filterSpareHosts(hostSelector.findEligibleHosts(domain, false))
+              : List.of();
       if (!hosts.isEmpty()) {
-        int host = hosts.getFirst();
-        if (transferCounts[host] == 0
-            && !isDedicatedStandby(domain, host)
-            && state.hostLoads[host] + 1 < state.roster.getHost(host).getCapacity()) {
-          transferCounts[host]++;
+        int host = hostSelector.selectSpareHost(group, hosts);
+        if (host != HostSelector.NO_HOST) {
+          hostSelector.recordTransfer(host);
           viewChanges.addCandidate(group, host, /* deadlineMs= */ 0).setSpare(true);
         }
         return;
@@ -96,16 +91,56 @@ final class CandidatePlanner {
     }
   }
 
-  private void advanceAttempt(PlacementRecord.Builder placement, int vacancyCount) {
-    if (vacancyCount == 0) {
-      placement.clearAttemptDeadlineMs().clearMissedAttemptCount();
-    } else if (state.getActiveMs() >= placement.getAttemptDeadlineMs()) {
-      if (placement.getAttemptDeadlineMs() != 0 && !state.progress.getOverloaded()) {
+  /** Counts the domains whose candidate for a vacancy has missed its attempt. */
+  private int countLateDomains() {
+    BitSet lateDomains = new BitSet();
+    for (GroupState group : state.groups) {
+      for (CandidateRecord.Builder candidate : group.candidates) {
+        if (group.hasVacancy()
+            && !candidate.getSpare()
+            && !candidate.hasJoin()
+            && state.getActiveMs() >= candidate.getDeadlineMs()) {
+          lateDomains.set(candidate.getMember().getDomain());
+        }
+      }
+    }
+    return lateDomains.cardinality();
+  }
+
+  /**
+   * @param transfersSlow more than f domains are late, so the cause is load, and more candidates
+   *     would add to it. That extends one attempt of a vacancy, so P4 keeps a bound.
+   */
+  private void advanceAttempt(GroupState group, boolean vacant, boolean transfersSlow) {
+    PlacementRecord.Builder placement = group.placement;
+    if (vacant != group.hasVacancy()) {
+      state.changes.markGroupChanged(group);
+    }
+    long nowMs = state.getActiveMs();
+    if (!vacant) {
+      placement.clearAttemptDeadlineMs().clearMissedAttemptCount().clearAttemptExtended();
+    } else if (!group.hasVacancy()) {
+      placement.setAttemptDeadlineMs(nowMs + state.timeouts.attemptMs);
+    } else if (nowMs >= placement.getAttemptDeadlineMs()) {
+      if (transfersSlow && !placement.getAttemptExtended()) {
+        extendAttempt(group, nowMs + state.timeouts.suspicionMs);
+        return;
+      }
+      if (!state.progress.getOverloaded()) {
         placement.setMissedAttemptCount(
             Math.min(MAX_DOUBLINGS, placement.getMissedAttemptCount() + 1));
       }
-      placement.setAttemptDeadlineMs(state.getActiveMs() + state.timeouts.attemptMs);
+      placement.setAttemptDeadlineMs(nowMs + state.timeouts.attemptMs);
     }
+  }
+
+  private static void extendAttempt(GroupState group, long deadlineMs) {
+    for (CandidateRecord.Builder candidate : group.candidates) {
+      if (candidate.getDeadlineMs() >= group.placement.getAttemptDeadlineMs()) {
+        candidate.setDeadlineMs(deadlineMs);
+      }
+    }
+    group.placement.setAttemptDeadlineMs(deadlineMs).setAttemptExtended(true);
   }
 
   /**
@@ -131,10 +166,10 @@ final class CandidatePlanner {
                 ? 1
                 : 0;
       } else if (isEligibleDomain(group, domain, lastResort)) {
-        List<Integer> hosts = findEligibleHosts(domain);
+        List<Integer> hosts = hostSelector.findEligibleHosts(domain, lastResort);
         if (!hosts.isEmpty()) {
           // A domain without a free transfer slot keeps its turn, and the attempt's deadline runs.
-          startTransfer(group, hosts, openCount > 0);
+          startTransfer(group, hosts, openCount > 0, lastResort);
           eligibleCount++;
           openCount -= lastResort || Admission.isAwaited(group, domain) ? 1 : 0;
         }
@@ -155,46 +190,43 @@ final class CandidatePlanner {
         && nowMs - state.domains.get(domain).getLastHeardMs() < state.timeouts.suspicionMs;
   }
 
-  /** Returns the hosts in order of preference. The validator's host is eligible only alone. */
-  private List<Integer> findEligibleHosts(int domain) {
-    List<Integer> hosts = new ArrayList<>();
-    for (int host : state.roster.getActiveHosts(domain)) {
-      HostRecord.Builder record = state.hosts.get(host);
-      if (!record.hasPurgatory()
-          && !record.getDown()
-          && !record.getDraining()
-          && state.hostLoads[host] < state.roster.getHost(host).getCapacity()) {
-        hosts.add(host);
-      }
+  private void startTransfer(
+      GroupState group, List<Integer> hosts, boolean forVacancy, boolean lastResort) {
+    if (!forVacancy && !hasBackgroundSlot()) {
+      return;
     }
-    hosts.sort(Placement.createHostOrder(state.roster, domain, state.hostLoads));
-    if (hosts.size() > 1) {
-      hosts.remove(state.roster.getStandbys(domain).getFirst());
-      // A wait for a transfer slot is better than a transfer that silences the domain's validator.
-      if (!isDedicatedStandby(domain, hosts.getFirst())) {
-        hosts.removeIf(host -> isDedicatedStandby(domain, host));
-      }
+    List<Integer> freeHosts =
+        hosts.stream().filter(host -> !hostSelector.isFull(host, lastResort)).toList();
+    List<Integer> choices = freeHosts.isEmpty() ? hosts : freeHosts;
+    int host =
+        forVacancy
+            ? hostSelector.selectVacancyHost(choices)
+            : hostSelector.selectMoveBackHost(choices);
+    if (host == HostSelector.NO_HOST) {
+      return;
     }
-    return hosts;
+    while (hostSelector.isFull(host, lastResort)) {
+      cancelSpare(host);
+    }
+    hostSelector.recordTransfer(host);
+    viewChanges.addCandidate(
+        group,
+        host,
+        forVacancy
+            ? group.placement.getAttemptDeadlineMs()
+            : state.getActiveMs() + state.timeouts.attemptMs);
   }
 
-  private boolean isDedicatedStandby(int domain, int host) {
-    return state.roster.isStandby(host) && Placement.hasDedicatedStandbys(state.roster, domain);
-  }
-
-  private void startTransfer(GroupState group, List<Integer> hosts, boolean forVacancy) {
-    for (int host : hosts) {
-      if (transferCounts[host]
-          < (forVacancy ? MAX_TRANSFERS_PER_HOST : MAX_MOVE_BACK_TRANSFERS_PER_HOST)) {
-        transferCounts[host]++;
-        viewChanges.addCandidate(
-            group,
-            host,
-            forVacancy
-                ? group.placement.getAttemptDeadlineMs()
-                : state.getActiveMs() + state.timeouts.attemptMs);
-        return;
-      }
-    }
+  private void cancelSpare(int host) {
+    GroupState owner =
+        state.groups.stream()
+            .filter(
+                group ->
+                    group.findSpare() instanceof CandidateRecord.Builder spare
+                        && spare.getMember().getHost() == host)
+            .findFirst()
+            .orElseThrow();
+    viewChanges.cancelCandidates(owner, CandidateRecord.Builder::getSpare);
+    hostSelector.recordCancelledSpare(host);
   }
 }

@@ -50,6 +50,7 @@ public final class ClusterStateMachine {
   private final Deadlines deadlines;
   private final Overload overload;
   private final Admission admission;
+  private final HostSelector hostSelector;
   private final CandidatePlanner planner;
   private final Exclusions exclusions;
   private final OperatorChanges operatorChanges;
@@ -83,7 +84,8 @@ public final class ClusterStateMachine {
     deadlines = new Deadlines(state);
     overload = new Overload(state);
     admission = new Admission(state, viewChanges);
-    planner = new CandidatePlanner(state, viewChanges, admission);
+    hostSelector = new HostSelector(state);
+    planner = new CandidatePlanner(state, viewChanges, admission, hostSelector);
     Epochs epochs = new Epochs(state, viewChanges, suspicion, deadlines);
     exclusions = new Exclusions(state, epochs);
     operatorChanges = new OperatorChanges(state, epochs, viewChanges);
@@ -215,6 +217,9 @@ public final class ClusterStateMachine {
         .forEach(replicaId -> admission.applyResignation(domain, replicaId));
     payload.getHostReportsList().forEach(report -> suspicion.applyHostReport(domain, report));
     payload.getDrainRequestsList().forEach(request -> suspicion.applyDrainRequest(domain, request));
+    payload
+        .getMemoryReportsList()
+        .forEach(report -> hostSelector.applyMemoryReport(domain, report));
     for (Corroboration corroboration : payload.getCorroborationsList()) {
       if (corroboration.hasWrongRoot()) {
         checkpoints.applyRefutation(domain, corroboration.getWrongRoot());

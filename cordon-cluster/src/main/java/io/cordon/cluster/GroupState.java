@@ -112,6 +112,11 @@ final class GroupState {
     return members.size() >= getQuorum();
   }
 
+  /** Returns whether the last plan found a vacancy. */
+  boolean hasVacancy() {
+    return placement.getAttemptDeadlineMs() != 0;
+  }
+
   List<Integer> getRanking() {
     return ranking;
   }
@@ -239,7 +244,10 @@ final class GroupState {
 
   Group buildGroup(Roster roster) {
     Group.Builder group =
-        Group.newBuilder().setView(getView()).addAllCheckpoints(getListedCheckpoints());
+        Group.newBuilder()
+            .setView(getView())
+            .setHasVacancy(hasVacancy())
+            .addAllCheckpoints(getListedCheckpoints());
     candidates.forEach(candidate -> group.addCandidates(candidate.getMember()));
     if (findSpare() instanceof CandidateRecord.Builder spare) {
       group.setSpareReplicaId(spare.getMember().getReplicaId());

@@ -43,6 +43,7 @@ public final class PayloadQueue {
     }
     addItems(host, PayloadSection.OPERATOR_CHANGES, payload.getOperatorChangesList());
     addItems(host, PayloadSection.DRAIN_REQUESTS, payload.getDrainRequestsList());
+    addItems(host, PayloadSection.MEMORY_REPORTS, payload.getMemoryReportsList());
   }
 
   public boolean isEmpty() {

@@ -20,7 +20,8 @@ public enum PayloadSection {
   INLINE_BATCHES(Payload.INLINE_BATCHES_FIELD_NUMBER, 96),
   CORROBORATIONS(Payload.CORROBORATIONS_FIELD_NUMBER, 8),
   OPERATOR_CHANGES(Payload.OPERATOR_CHANGES_FIELD_NUMBER, 64),
-  DRAIN_REQUESTS(Payload.DRAIN_REQUESTS_FIELD_NUMBER, 4);
+  DRAIN_REQUESTS(Payload.DRAIN_REQUESTS_FIELD_NUMBER, 4),
+  MEMORY_REPORTS(Payload.MEMORY_REPORTS_FIELD_NUMBER, 4);
 
   /** The smallest charge for an item, so that a quota bounds the item count too. */
   private static final int MIN_ITEM_BYTES = 32;

@@ -59,6 +59,9 @@ public final class Placement {
     for (View.Builder view : views) {
       placement.completeView(view);
     }
+    for (int object = 0; object < views.size(); object++) {
+      placement.rankSpareDomain(object);
+    }
     return placement;
   }
 
@@ -135,8 +138,23 @@ public final class Placement {
           "object %d has replica_count %d, but only %d domains have a host with free capacity",
           object, view.getReplicaCount(), view.getMembersCount());
     }
-    leadingDomains.add(List.copyOf(leaders));
+    leadingDomains.add(new ArrayList<>(leaders));
     initialViews.add(view.build());
+  }
+
+  /** Gives the rank after the members to the least loaded domain, so that spares spread evenly. */
+  private void rankSpareDomain(int object) {
+    List<Integer> leaders = leadingDomains.get(object);
+    if (leaders.size() == genesis.getObjects(object).getReplicaCount()) {
+      shuffleDomains(object, roster.getDomainCount()).stream()
+          .filter(domain -> !leaders.contains(domain))
+          .min(Comparator.comparingInt(domain -> domainLoads[domain]))
+          .ifPresent(
+              domain -> {
+                leaders.add(domain);
+                domainLoads[domain]++;
+              });
+    }
   }
 
   private boolean tryAddMember(View.Builder view, int domain) {

@@ -177,7 +177,7 @@ class ReplacementTest {
                 .collect(Collectors.groupingBy(Member::getHost, Collectors.counting()))
                 .values())
         .hasSize(39)
-        .allMatch(count -> count <= CandidatePlanner.MAX_TRANSFERS_PER_HOST);
+        .allMatch(count -> count <= HostSelector.MAX_TRANSFERS_PER_HOST);
     driver.runUntil(
         () -> IntStream.range(0, 300).allMatch(object -> driver.getMembers(object).size() == 7),
         5_000);

@@ -30,6 +30,11 @@ final class MemoryPolicy {
         .orElse(null);
   }
 
+  /** Returns the number of members and candidates. */
+  static int countActiveCopies(List<Replica> copies) {
+    return (int) copies.stream().filter(MemoryPolicy::isActive).count();
+  }
+
   /** Returns the copies whose state must be on disk only. */
   static List<Replica> selectEvictedCopies(List<Replica> copies, long limitBytes) {
     List<Replica> optional = new ArrayList<>();

@@ -7,6 +7,7 @@ import io.cordon.protocol.proto.ClusterUpdate;
 import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.GroupUpdate;
 import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.MemoryReport;
 import io.cordon.protocol.runtime.StorageKey;
 import io.cordon.replica.proto.ReplicaRecord;
 import java.util.ArrayList;
@@ -31,6 +32,9 @@ final class ReplicaSet {
 
   /** The id that this host has given up, for each object whose group still lists it. */
   private final Map<Integer, Long> resignedIds = new TreeMap<>();
+
+  /** It is repeated with the resignations that it explains. */
+  private @Nullable MemoryReport memoryReport;
 
   private long nextResignationMs = Long.MIN_VALUE;
   private boolean placementSeen;
@@ -105,8 +109,13 @@ final class ReplicaSet {
 
   void submitResignations() {
     nextResignationMs = context.getNowMs() + RESIGNATION_REPEAT_MS;
-    if (!resignedIds.isEmpty()) {
-      context.outbox.getPayload().addAllResignedReplicaIds(resignedIds.values());
+    if (resignedIds.isEmpty()) {
+      memoryReport = null;
+      return;
+    }
+    context.outbox.getPayload().addAllResignedReplicaIds(resignedIds.values());
+    if (memoryReport != null) {
+      context.outbox.getPayload().addMemoryReports(memoryReport);
     }
   }
 
@@ -117,6 +126,12 @@ final class ReplicaSet {
       String reason = "the host's states exceed " + limitBytes + " bytes of memory";
       excess.role.resign();
       resignId(excess.role.getObject(), excess.role.getReplicaId(), reason);
+      memoryReport =
+          MemoryReport.newBuilder()
+              .setHost(context.localHost)
+              .setCopyLimit(MemoryPolicy.countActiveCopies(listCopies()))
+              .build();
+      context.outbox.getPayload().addMemoryReports(memoryReport);
       if (excess.loader.isDownloading()) {
         deleteCopy(excess, reason);
       }

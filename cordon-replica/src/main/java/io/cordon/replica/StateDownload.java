@@ -5,6 +5,7 @@ import io.cordon.execution.ObjectState;
 import io.cordon.execution.StateAssembler;
 import io.cordon.execution.StateChunk;
 import io.cordon.protocol.proto.Checkpoint;
+import io.cordon.replica.TransferPacer.Priority;
 import io.cordon.replica.proto.ChunkReply;
 import io.cordon.replica.proto.ChunkRequest;
 import io.cordon.replica.proto.TransferMessage;
@@ -174,6 +175,7 @@ final class StateDownload {
       assembler.addChunk(chunk);
       snapshots.putChunk(chunk.getIndex(), bytes);
       periodChunkCount++;
+      context.transferPacer.recordChunk(Priority.getPriority(role));
       context.metrics.transferredBytes.accept(bytes.size());
     }
     if (missingChunks.isEmpty()) {
@@ -200,18 +202,19 @@ final class StateDownload {
 
   private void requestChunks(Source source) {
     long nowMs = context.getNowMs();
+    Priority priority = Priority.getPriority(role);
     while (!stopped
         && !source.corrupt
         && nowMs >= source.retryAtMs
         && source.requestTimesMs.size() + source.verifyingCount < source.window
-        && (!chunkCountKnown || context.transferPacer.hasCapacity(!role.isSpare()))
+        && (!chunkCountKnown || context.transferPacer.hasCapacity(priority))
         && context.environment.getSnapshotStorage().isWritable()) {
       int index = chunkCountKnown ? selectChunk(source, nowMs) : selectFirstChunk(source);
       if (index < 0) {
         return;
       }
       source.requestTimesMs.put(index, nowMs);
-      context.transferPacer.recordRequest();
+      context.transferPacer.recordRequest(priority);
       context.outbox.sendTransfer(
           source.host,
           TransferMessage.newBuilder()

@@ -42,6 +42,12 @@ class HostResourceTest {
     harness.cluster.runForMs(2_000);
     assertThat(harness.log.resignedIds.contains(replicaId)).isEqualTo(resigns);
     assertThat(harness.getReplicas(CANDIDATE).getStatuses()).hasSize(resigns ? 0 : 1);
+    assertThat(
+            harness.log.submissions.stream()
+                .flatMap(submission -> submission.payload().getMemoryReportsList().stream())
+                .distinct())
+        .hasSize(resigns ? 1 : 0)
+        .allMatch(report -> report.getHost() == CANDIDATE && report.getCopyLimit() == 0);
   }
 
   @Test
@@ -83,16 +89,36 @@ class HostResourceTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, 1, 0, 300", "true, 1, 1200, 2200", "false, 250, 1000, 2500"})
-  void aDownloadIsPacedForASpareAndOnABusyHost(
-      boolean spare, long computeMs, long minMs, long maxMs) {
+  @CsvSource({
+    "vacancy, 1, 0, 200",
+    "spare, 1, 300, 700",
+    "move, 1, 300, 700",
+    "vacancy, 250, 800, 1500"
+  })
+  void aDownloadIsPacedWithoutAVacancyAndOnABusyHost(
+      String reason, long computeMs, long minMs, long maxMs) {
     harness.runLoad(0, 1_500);
     harness.getHost(CANDIDATE).setComputeLatency(Latency.ofMs(computeMs, computeMs));
     long startMs = harness.getTimeMs();
     long replicaId = harness.group.addCandidate(CANDIDATE);
-    harness.group.spareReplicaId = spare ? replicaId : 0;
+    harness.group.spareReplicaId = reason.equals("spare") ? replicaId : 0;
+    harness.group.movesReplica = reason.equals("move");
     harness.waitUntil(() -> harness.getMetric(CANDIDATE, "replica_snapshots") > 0, maxMs);
     assertThat(harness.getTimeMs() - startMs).isGreaterThanOrEqualTo(minMs);
+  }
+
+  @Test
+  void theDownloadOfAGroupWithoutAQuorumPrecedesOneThatStartedEarlier() {
+    harness.runLoad(0, 1_500);
+    harness.getHost(CANDIDATE).setComputeLatency(Latency.ofMs(30, 30));
+    ScriptedGroup lastGroup = harness.log.groups.getLast();
+    lastGroup.removeReplica(lastGroup.findMember(3).getReplicaId());
+    lastGroup.removeReplica(lastGroup.findMember(4).getReplicaId());
+    harness.group.addCandidate(CANDIDATE);
+    lastGroup.addCandidate(CANDIDATE);
+    harness.waitUntil(() -> !listLoadedObjects(CANDIDATE).isEmpty(), 3_000);
+    assertThat(listLoadedObjects(CANDIDATE)).containsExactly(OBJECT_COUNT - 1);
+    harness.waitUntil(() -> listLoadedObjects(CANDIDATE).size() == 2, 3_000);
   }
 
   private void retireCopiesOfHost4() {

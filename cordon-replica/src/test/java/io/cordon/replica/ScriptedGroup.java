@@ -58,6 +58,9 @@ final class ScriptedGroup {
 
   long spareReplicaId;
 
+  /** Candidates move a replica to a better-ranked domain, and fill no vacancy. */
+  boolean movesReplica;
+
   ScriptedGroup(ClusterIdentity cluster, int object) {
     this.cluster = cluster;
     this.object = object;
@@ -215,6 +218,7 @@ final class ScriptedGroup {
     int first = Math.max(0, checkpoints.size() - listedCheckpointCount);
     return Group.newBuilder()
         .setSpareReplicaId(spareReplicaId)
+        .setHasVacancy(!movesReplica)
         .setView(view)
         .addAllCandidates(candidates)
         .addAllCopyBindings(copyBindings)

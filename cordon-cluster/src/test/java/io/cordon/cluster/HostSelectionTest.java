@@ -1,0 +1,154 @@
+package io.cordon.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cordon.fixtures.TestCluster;
+import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.proto.Group;
+import io.cordon.protocol.proto.ManagementRecord;
+import io.cordon.protocol.proto.Member;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Placement on the reference shape: 40 domains of 10 hosts, and 300 objects of 7 replicas. */
+class HostSelectionTest {
+  private static final int OBJECT_COUNT = 300;
+  private static final int REPLICA_COUNT = 7;
+
+  private LogDriver driver;
+
+  @Test
+  void sparesLeaveNoHostWithMoreThanNineCopies() {
+    startReferenceCluster();
+    assertThat(streamGroups()).allMatch(group -> group.getSpareReplicaId() != 0);
+    assertThat(countByHost(streamCopies()).values()).hasSize(280).allMatch(n -> n == 8 || n == 9);
+  }
+
+  @Test
+  void theTransfersAfterTheLossOfSixDomainsAreSpreadAndPrecedeNewSpares() {
+    startReferenceCluster();
+    int firstRecord = loseDomains(6, /* transferMs= */ 2_000);
+    driver.runFor(1_000);
+    List<Member> candidates = listPlacedSince(firstRecord);
+    assertThat(candidates).hasSizeGreaterThan(100);
+    assertThat(countByHost(candidates.stream()).values()).allMatch(count -> count <= 2);
+    assertThat(streamGroups().filter(group -> !group.getHasVacancy()))
+        .hasSizeGreaterThan(100)
+        .noneMatch(group -> candidates.stream().anyMatch(group.getCandidatesList()::contains));
+    driver.runUntil(this::areGroupsFull, 1_500);
+    driver.runUntil(() -> streamGroups().allMatch(g -> g.getSpareReplicaId() != 0), 12_000);
+  }
+
+  @Test
+  void transfersThatAreLateInMoreThanFDomainsGetOneExtensionInsteadOfMoreCandidates() {
+    startReferenceCluster();
+    loseDomains(6, /* transferMs= */ 20_000);
+    driver.runFor(4_000);
+    long candidateCount = countCandidatesForVacancies();
+    driver.runFor(4_700);
+    assertThat(countCandidatesForVacancies()).isEqualTo(candidateCount);
+    driver.runFor(500);
+    assertThat(countCandidatesForVacancies()).isGreaterThan(2 * candidateCount);
+  }
+
+  @Test
+  void membersDisplaceSparesWhenThirteenDomainsAreLost() {
+    // 27 domains have room for 2,160 copies, and 2,100 members need it.
+    startCluster(TestCluster.newBuilder().setDomains(40, 2).setCapacity(40));
+    assertThat(streamGroups()).allMatch(group -> group.getSpareReplicaId() != 0);
+    loseDomains(13, /* transferMs= */ 500);
+    driver.runUntil(this::areGroupsFull, 30_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 0, 1", "true, 60000, 0", "false, 0, 0"})
+  void aHostWithoutMemoryIsSkippedUntilItsOwnDomainsReportExpires(
+      boolean ownDomain, long waitMs, int skippedCount) throws InvalidMessageException {
+    driver = LogDriver.startGroup(13, 1, REPLICA_COUNT);
+    List<Integer> ranking = driver.getRanking(0);
+    int host = ranking.get(REPLICA_COUNT + 1);
+    driver
+        .getPayload(ownDomain ? host : ranking.getLast())
+        .addMemoryReportsBuilder()
+        .setHost(host)
+        .setCopyLimit(0);
+    driver.runFor(waitMs + 100);
+    driver.silentDomains.addAll(ranking.subList(0, 2));
+    driver.runFor(5_000);
+    assertThat(driver.getMemberDomains(0))
+        .hasSize(REPLICA_COUNT)
+        .contains(ranking.get(REPLICA_COUNT + 1 + skippedCount));
+    assertThat(driver.getMemberDomains(0).contains(host)).isEqualTo(skippedCount == 0);
+  }
+
+  @Test
+  void aHostWithoutMemoryIsTheLastResort() throws InvalidMessageException {
+    driver = LogDriver.startGroup(9, 1, REPLICA_COUNT);
+    int host = driver.getRanking(0).getLast();
+    driver.getPayload(host).addMemoryReportsBuilder().setHost(host).setCopyLimit(0);
+    driver.silentDomains.addAll(driver.getRanking(0).subList(0, 2));
+    driver.runFor(5_000);
+    assertThat(driver.getMemberDomains(0)).hasSize(REPLICA_COUNT).contains(host);
+  }
+
+  private void startReferenceCluster() {
+    startCluster(TestCluster.newBuilder().setDomains(40, 10).setCapacity(16));
+  }
+
+  private void startCluster(TestCluster.Builder builder) {
+    driver = new LogDriver(builder.setObjects(OBJECT_COUNT, REPLICA_COUNT));
+    driver.checksRestore = false;
+    driver.runFor(5_000);
+  }
+
+  /** Runs until the conviction, and returns the number of earlier records. */
+  private int loseDomains(int domainCount, long transferMs) {
+    int recordCount = driver.records.size();
+    IntStream.range(0, domainCount).forEach(driver.silentDomains::add);
+    driver.runUntil(() -> !areGroupsFull(), 5_000);
+    driver.transferMs = transferMs;
+    return recordCount;
+  }
+
+  private long countCandidatesForVacancies() {
+    return streamGroups().filter(Group::getHasVacancy).mapToLong(Group::getCandidatesCount).sum();
+  }
+
+  private List<Member> listPlacedSince(int firstRecord) {
+    return driver.records.stream()
+        .skip(firstRecord)
+        .filter(ManagementRecord::hasCandidateChange)
+        .filter(record -> !record.getCandidateChange().getCancelled())
+        .map(record -> record.getCandidateChange().getCandidate())
+        .toList();
+  }
+
+  private boolean areGroupsFull() {
+    return streamGroups().allMatch(group -> group.getView().getMembersCount() == REPLICA_COUNT);
+  }
+
+  private Stream<Group> streamGroups() {
+    return IntStream.range(0, OBJECT_COUNT).mapToObj(driver.view::getGroup);
+  }
+
+  private Stream<Member> streamCopies() {
+    return streamGroups()
+        .flatMap(
+            group ->
+                Stream.concat(
+                    group.getView().getMembersList().stream(), group.getCandidatesList().stream()));
+  }
+
+  private static Map<Integer, Long> countByHost(Stream<Member> copies) {
+    return copies
+        .map(Member::getHost)
+        .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()));
+  }
+}
