@@ -135,7 +135,8 @@ record AttackContext(
   }
 
   /** Returns the {@code EncodedBlock} of {@code content}, signed by this host. */
-  ByteString signBlock(BlockHeader.Builder header, BlockContent.Builder content) {
+  ByteString signBlock(
+      BlockHeader.Builder header, BlockContent.Builder content, ByteString parentIds) {
     ByteString bytes = content.build().toByteString();
     header.setContentDigest(Digests.computeDigest(Purpose.BLOCK_CONTENT, bytes));
     ByteString signature =
@@ -147,6 +148,7 @@ record AttackContext(
                 .setHost(host.host())
                 .setSignature(signature))
         .setContent(bytes)
+        .setParentIds(parentIds)
         .build()
         .toByteString();
   }

@@ -65,9 +65,8 @@ final class EquivocateBehavior implements Behavior {
                 i,
                 attack.signBlock(
                     header.toBuilder(),
-                    content.toBuilder()
-                        .clearPayload()
-                        .setTimestampMs(content.getTimestampMs() + 1)));
+                    content.toBuilder().clearPayload().setTimestampMs(content.getTimestampMs() + 1),
+                    block.getParentIds()));
         attack.countAction("twin_blocks", 1);
       }
     }

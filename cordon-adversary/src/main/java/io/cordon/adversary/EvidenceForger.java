@@ -116,7 +116,10 @@ final class EvidenceForger {
           default ->
               Messages.parseTrusted(
                       EncodedBlock.parser(),
-                      attack.signBlock(first.getHeader().toBuilder(), BlockContent.newBuilder()))
+                      attack.signBlock(
+                          first.getHeader().toBuilder(),
+                          BlockContent.newBuilder(),
+                          ByteString.EMPTY))
                   .getSignedHeader();
         };
     return EvidenceBuilders.buildTwinBlocks(first, second);

@@ -10,6 +10,7 @@ import io.cordon.consensus.proto.RangeRequest;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.crypto.Digests;
+import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.crypto.SignatureScheme;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.BlockHeader;
@@ -97,10 +98,11 @@ final class FloodBehavior implements Behavior {
 
   private ByteString createFutureBlock() {
     Roster roster = attack.getView().getRoster();
+    ByteString parentIds =
+        attack.drawBytes(roster.getActiveDomains().size() * Digests.DIGEST_BYTES);
     BlockContent.Builder content =
         BlockContent.newBuilder()
-            .setParentIds(
-                attack.drawBytes(roster.getActiveDomains().size() * Digests.DIGEST_BYTES));
+            .setParentsDigest(Digests.computeDigest(Purpose.BLOCK_PARENTS, parentIds));
     for (int domain = 0; domain < roster.getDomainCount(); domain++) {
       content.addParentAges(roster.isActiveDomain(domain) ? 1 : 0);
     }
@@ -113,7 +115,7 @@ final class FloodBehavior implements Behavior {
             .setBootId(attack.getRandom().nextLong());
     return ConsensusMessage.newBuilder()
         .setProgress(progress)
-        .setBlocks(BlockList.newBuilder().addBlocks(attack.signBlock(header, content)))
+        .setBlocks(BlockList.newBuilder().addBlocks(attack.signBlock(header, content, parentIds)))
         .build()
         .toByteString();
   }

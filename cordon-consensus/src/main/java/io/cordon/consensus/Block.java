@@ -29,7 +29,19 @@ final class Block {
   /** Keeps arithmetic on rounds, and the storage keys made from them, from overflowing. */
   static final long MAX_ROUND = 1L << 42;
 
+  /** The ids of a block's parents, their digest, and their encoding as a field of the block. */
+  record ParentIds(ByteString ids, ByteString digest, ByteString field) {
+    static ParentIds fromIds(ByteString ids) {
+      ByteString field = EncodedBlock.newBuilder().setParentIds(ids).build().toByteString();
+      return new ParentIds(field.substring(field.size() - ids.size()), hashParentIds(ids), field);
+    }
+  }
+
   private final ByteString encoding;
+
+  /** The encoding in which the block arrived. */
+  private final ByteString receivedEncoding;
+
   private final EncodedBlock message;
   private final BlockHeader header;
   private final BlockContent content;
@@ -39,12 +51,23 @@ final class Block {
 
   private Block(ByteString encoding) throws InvalidMessageException {
     this.encoding = encoding;
+    this.receivedEncoding = encoding;
     this.message = Messages.parseAliased(EncodedBlock.parser(), encoding);
     this.header = message.getSignedHeader().getHeader();
     this.content = Messages.parseAliased(BlockContent.parser(), message.getContent());
     this.key = BlockKey.fromHeader(header);
 
-    this.parentIdBytes = content.getParentIds().asReadOnlyByteBuffer().slice();
+    this.parentIdBytes = message.getParentIds().asReadOnlyByteBuffer().slice();
+  }
+
+  private Block(Block compact, ParentIds parents) {
+    this.encoding = compact.encoding.concat(parents.field());
+    this.receivedEncoding = compact.encoding;
+    this.message = compact.message.toBuilder().setParentIds(parents.ids()).build();
+    this.header = compact.header;
+    this.content = compact.content;
+    this.key = compact.key;
+    this.parentIdBytes = parents.ids().asReadOnlyByteBuffer().slice();
   }
 
   static Block decodeBlock(ByteString encoding) throws InvalidMessageException {
@@ -80,14 +103,17 @@ final class Block {
     }
   }
 
-  /** Creates a block without a signature, and sets the content digest of {@code header}. */
-  static Block createUnsigned(BlockHeader.Builder header, BlockContent content) {
-    ByteString contentBytes = content.toByteString();
+  /** Creates a block without a signature, and sets the digests in the two builders. */
+  static Block createUnsigned(
+      BlockHeader.Builder header, BlockContent.Builder content, ByteString parentIds) {
+    ByteString contentBytes =
+        content.setParentsDigest(hashParentIds(parentIds)).build().toByteString();
     header.setContentDigest(Digests.computeDigest(Purpose.BLOCK_CONTENT, contentBytes));
     return decodeTrusted(
         EncodedBlock.newBuilder()
             .setSignedHeader(SignedBlockHeader.newBuilder().setHeader(header))
             .setContent(contentBytes)
+            .setParentIds(parentIds)
             .build()
             .toByteString());
   }
@@ -104,8 +130,43 @@ final class Block {
         .toByteString();
   }
 
+  /** Returns this block's encoding without the parent ids. */
+  ByteString encodeCompact() {
+    return message.toBuilder().clearParentIds().build().toByteString();
+  }
+
+  /** Completes a compact block with the ids that have its {@link #getParentsDigest}. */
+  Block addParentIds(ParentIds parents) {
+    return new Block(this, parents);
+  }
+
+  boolean isCompact() {
+    return message.getParentIds().isEmpty() && countParents() > 0;
+  }
+
+  int countParents() {
+    int parentCount = 0;
+    for (int domain = 0; domain < content.getParentAgesCount(); domain++) {
+      parentCount += content.getParentAges(domain) == 0 ? 0 : 1;
+    }
+    return parentCount;
+  }
+
   /** Checks the rules that need neither cryptography nor other blocks. */
   void validateStructure(Roster roster) throws InvalidMessageException {
+    // A block that was compact has passed these checks.
+    if (!isRestored()) {
+      validateCompactStructure(roster);
+    }
+    if (message.getParentIds().size() != countParents() * Digests.DIGEST_BYTES) {
+      throw new InvalidMessageException(
+          "block has %d bytes of ids for %d parents",
+          message.getParentIds().size(), countParents());
+    }
+  }
+
+  /** Checks those rules of {@link #validateStructure} that do not concern the parent ids. */
+  void validateCompactStructure(Roster roster) throws InvalidMessageException {
     if (!roster.isActiveDomain(getDomain()) || getRound() < 1 || getRound() > MAX_ROUND) {
       throw new InvalidMessageException(
           "block has invalid domain %d or round %d", getDomain(), getRound());
@@ -127,20 +188,15 @@ final class Block {
           "block has %d parent ages, expected %d",
           content.getParentAgesCount(), roster.getDomainCount());
     }
-    int parentCount = 0;
     int previousRoundCount = 0;
     for (int domain = 0; domain < roster.getDomainCount(); domain++) {
       int age = content.getParentAges(domain);
       if (age != 0 && (age < 0 || age >= getRound() || !roster.isActiveDomain(domain))) {
         throw new InvalidMessageException("parent of domain %d has invalid age %d", domain, age);
       }
-      parentCount += age == 0 ? 0 : 1;
       previousRoundCount += age == 1 ? 1 : 0;
     }
-    if (content.getParentIds().size() != parentCount * Digests.DIGEST_BYTES) {
-      throw new InvalidMessageException(
-          "block has %d bytes of ids for %d parents", content.getParentIds().size(), parentCount);
-    }
+
     if (getRound() > 1 && previousRoundCount < roster.getQuorum()) {
       throw new InvalidMessageException(
           "block has %d parents in the previous round, expected %d",
@@ -154,6 +210,9 @@ final class Block {
         .equals(header.getContentDigest())) {
       throw new InvalidMessageException("block content does not match its header");
     }
+    if (!isRestored() && !hashParentIds(message.getParentIds()).equals(getParentsDigest())) {
+      throw new InvalidMessageException("block's parent ids do not match their digest");
+    }
     SignedBlockHeader signed = getSignedHeader();
     if (!isStandbyOf(roster, signed.getHost(), getDomain())) {
       throw new InvalidMessageException(
@@ -165,6 +224,15 @@ final class Block {
 
   ByteString getEncoding() {
     return encoding;
+  }
+
+  /** Returns the compact encoding if the block arrived in it, and otherwise the whole one. */
+  ByteString getReceivedEncoding() {
+    return receivedEncoding;
+  }
+
+  ByteString getParentsDigest() {
+    return content.getParentsDigest();
   }
 
   SignedBlockHeader getSignedHeader() {
@@ -230,6 +298,14 @@ final class Block {
       }
     }
     return true;
+  }
+
+  private boolean isRestored() {
+    return receivedEncoding.size() < encoding.size();
+  }
+
+  private static ByteString hashParentIds(ByteString ids) {
+    return Digests.computeDigest(Purpose.BLOCK_PARENTS, ids);
   }
 
   private static boolean isStandbyOf(Roster roster, int host, int domain) {

@@ -44,7 +44,7 @@ final class BlockBuilder {
               .setRound(selection.getRound())
               .setDomain(context.domain())
               .setBootId(bootId);
-      blocks.add(Block.createUnsigned(header, next.setParentIds(ids.toByteString()).build()));
+      blocks.add(Block.createUnsigned(header, next, ids.toByteString()));
     }
     return blocks;
   }

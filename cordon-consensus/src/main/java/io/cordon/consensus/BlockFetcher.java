@@ -38,6 +38,7 @@ final class BlockFetcher {
   private static final int MIN_RETRY_MS = 30;
   private static final int MAX_RETRY_DOUBLINGS = 3;
   private static final int MAX_PARALLEL_HOLDERS = 4;
+
   private static final int QUERY_INTERVAL_MS = 50;
 
   /** After a stall of this length, a block that another validator asks about is fetched. */
@@ -69,7 +70,10 @@ final class BlockFetcher {
 
   /** Arranges for the missing blocks that are due to be requested shortly. */
   void scheduleRequests() {
-    if (!scheduled && !log.getCurrent().intake.getSuspended().getMissingBlocks().isEmpty()) {
+    EpochLog current = log.getCurrent();
+    if (!scheduled
+        && (current.compactBlocks.hasUnrequestedBlocks()
+            || !current.intake.getSuspended().getMissingBlocks().isEmpty())) {
       scheduled = true;
       environment.schedule(
           peers.isBehindByRounds(LAG_ROUNDS) ? LAGGING_REQUEST_DELAY_MS : FIRST_REQUEST_DELAY_MS,
@@ -140,6 +144,10 @@ final class BlockFetcher {
     }
     referencesByHost.forEach(this::sendRequest);
     queryHolders(requestable, nowMs);
+    int compactCount = peers.isBehindByRounds(LAG_ROUNDS) ? 1 : MAX_REFERENCES;
+    for (CompactBlocks.Entry entry : current.compactBlocks.pollRequests(compactCount, nowMs)) {
+      sendRequest(entry.source.host(), List.of(entry.block.getKey().toReference()));
+    }
   }
 
   private void queryHolders(List<SuspendedBlocks.MissingBlock> requestable, long nowMs) {

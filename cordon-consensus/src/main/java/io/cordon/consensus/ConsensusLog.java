@@ -114,6 +114,10 @@ public final class ConsensusLog {
         Collections.unmodifiableMap(silenceMsByDomain));
   }
 
+  Dag getDag() {
+    return log.getCurrent().dag;
+  }
+
   private ConsensusStatus.Role getRole() {
     if (!failover.isStandby()) {
       return ConsensusStatus.Role.OBSERVER;

@@ -52,6 +52,14 @@ final class DagRound {
     return findVertex(child.getParentKey(domain, parentIndex));
   }
 
+  /**
+   * Copies the id of the slot's first vertex to {@code target}, or returns false if it is empty.
+   */
+  boolean copyFirstId(int domain, byte[] target, int offset) {
+    firstIds.get(domain * Digests.DIGEST_BYTES, target, offset, Digests.DIGEST_BYTES);
+    return firstVertices[domain] != null;
+  }
+
   @Nullable Vertex findVertex(BlockKey key) {
     for (Vertex vertex : getSlot(key.domain())) {
       if (vertex.block.getKey().id().equals(key.id())) {

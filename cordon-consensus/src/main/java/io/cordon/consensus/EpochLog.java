@@ -15,6 +15,7 @@ final class EpochLog {
   final Committer committer;
   final Dag dag;
   final BlockIntake intake;
+  final CompactBlocks compactBlocks;
   final Certifier certifier;
 
   private long checkpointRound;
@@ -26,6 +27,7 @@ final class EpochLog {
     committer = new Committer(roster, state);
     dag = committer.getDag();
     intake = new BlockIntake(context, dag, listener);
+    compactBlocks = new CompactBlocks(dag, intake);
     certifier = new Certifier(context, roster);
     checkpointRound = state.getRound();
   }

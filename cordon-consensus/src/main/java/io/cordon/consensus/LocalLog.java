@@ -137,7 +137,7 @@ final class LocalLog implements BlockIntake.Listener {
 
   private void offerBlock(Block block, BlockSource source) throws InvalidMessageException {
     if (block.getEpoch() == current.getEpoch()) {
-      current.intake.offerBlock(block, source);
+      current.compactBlocks.offerBlock(block, source);
     } else if (block.getEpoch() == current.getEpoch() + 1) {
       List<EarlyBlock> early = earlyBlocks.computeIfAbsent(source.domain(), _ -> new ArrayList<>());
       if (early.size() < MAX_EARLY_BLOCKS_PER_DOMAIN) {
@@ -173,6 +173,7 @@ final class LocalLog implements BlockIntake.Listener {
   @Override
   public void onBlockAccepted(Block block, BlockSource source) {
     current.certifier.countAttestations(block);
+    current.compactBlocks.onBlockAccepted(block);
     if (source.kind() != BlockSource.Kind.DISK) {
       store.appendBlock(block);
       listener.onBlockAccepted(block);
@@ -293,7 +294,7 @@ final class LocalLog implements BlockIntake.Listener {
     for (EarlyBlock early : blocks) {
       try {
         if (early.block().getEpoch() == current.getEpoch()) {
-          current.intake.offerBlock(early.block(), early.source());
+          current.compactBlocks.offerBlock(early.block(), early.source());
         }
       } catch (InvalidMessageException _) {
         // An invalid block must not affect the blocks of other domains.

@@ -69,7 +69,11 @@ final class MessageHandler {
     }
     int domain = roster.getDomainOf(host);
     try {
-      ConsensusMessage message = Messages.parseMessage(ConsensusMessage.parser(), bytes);
+      // A block that aliases its message retains all of it, which another domain could pad.
+      ConsensusMessage message =
+          channel == Channel.FAILOVER && domain == context.domain()
+              ? Messages.parseAliased(ConsensusMessage.parser(), bytes)
+              : Messages.parseMessage(ConsensusMessage.parser(), bytes);
       boolean newValidator = peers.recordMessage(host, message);
       switch (channel) {
         case CONSENSUS -> onConsensusMessage(host, domain, message);

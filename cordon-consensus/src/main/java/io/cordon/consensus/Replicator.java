@@ -97,8 +97,8 @@ final class Replicator {
 
   void addBlock(Block block) {
     if (followers.size() > 1) {
-      bufferedBlocks.add(block.getEncoding());
-      bufferedBytes += block.getEncoding().size();
+      bufferedBlocks.add(block.getReceivedEncoding());
+      bufferedBytes += block.getReceivedEncoding().size();
       if (bufferedBytes >= MAX_BUFFERED_BYTES) {
         sendReplicate(List.of());
       }

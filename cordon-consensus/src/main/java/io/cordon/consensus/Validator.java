@@ -306,8 +306,13 @@ final class Validator {
       return;
     }
     broadcastTimeMs = environment.getMonotonicTimeMs();
-    peers.sendToValidators(
-        ConsensusMessage.newBuilder().setBlocks(BlockList.newBuilder().addAllBlocks(signed)));
+    BlockList.Builder blocks = BlockList.newBuilder();
+    for (ByteString encoding : signed) {
+      Block block = Block.decodeTrusted(encoding);
+      blocks.addBlocks(
+          CompactBlocks.isRestorable(current.dag, block) ? block.encodeCompact() : encoding);
+    }
+    peers.sendToValidators(ConsensusMessage.newBuilder().setBlocks(blocks));
     try {
       log.offerBlocks(signed, new BlockSource(BlockSource.Kind.OWN_DOMAIN, -1, context.domain()));
     } catch (InvalidMessageException e) {

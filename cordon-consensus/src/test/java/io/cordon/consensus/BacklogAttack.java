@@ -110,8 +110,7 @@ final class BacklogAttack {
     }
     Block unsigned =
         Block.createUnsigned(
-            BlockHeader.newBuilder().setRound(round).setDomain(domain),
-            content.setParentIds(ids).build());
+            BlockHeader.newBuilder().setRound(round).setDomain(domain), content, ids);
     return Block.decodeTrusted(
         unsigned.encodeSigned(domain, cluster.keys.createHostSigner(domain)));
   }

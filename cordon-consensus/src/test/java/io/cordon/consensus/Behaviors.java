@@ -9,6 +9,8 @@ import io.cordon.consensus.proto.EncodedBlock;
 import io.cordon.consensus.proto.HoldingAnswer;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.Messages;
+import io.cordon.protocol.crypto.Digests;
+import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.BlockHeader;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -74,9 +76,45 @@ final class Behaviors {
     BlockContent.Builder content =
         Messages.parseTrusted(BlockContent.parser(), message.getContent()).toBuilder();
     edit.accept(header, content);
+    ByteString contentBytes = content.build().toByteString();
+    header.setContentDigest(Digests.computeDigest(Purpose.BLOCK_CONTENT, contentBytes));
+    EncodedBlock.Builder forged = message.toBuilder().setContent(contentBytes);
+    forged.getSignedHeaderBuilder().setHeader(header);
     int host = message.getSignedHeader().getHost();
-    return Block.createUnsigned(header, content.build())
+    return Block.decodeTrusted(forged.build().toByteString())
         .encodeSigned(host, keys.createHostSigner(host));
+  }
+
+  /** Like {@link #forgeBlock}, and replaces the parent ids. */
+  static ByteString forgeParents(
+      TestCluster keys,
+      Block block,
+      ByteString ids,
+      BiConsumer<BlockHeader.Builder, BlockContent.Builder> edit) {
+    Block.ParentIds parents = Block.ParentIds.fromIds(ids);
+    return forgeBlock(
+        keys,
+        Block.decodeTrusted(block.encodeCompact()).addParentIds(parents),
+        (header, content) -> edit.accept(header, content.setParentsDigest(parents.digest())));
+  }
+
+  static ByteString getParentIds(Block block) {
+    return Messages.parseTrusted(EncodedBlock.parser(), block.getEncoding()).getParentIds();
+  }
+
+  /** Returns {@code block} with the parent ids that its sender has left out. */
+  static Block restoreParentIds(LogCluster cluster, int sender, Block block) {
+    if (!block.isCompact()) {
+      return block;
+    }
+    Dag dag = cluster.getHost(sender).log.getDag();
+    ByteString ids = ByteString.EMPTY;
+    for (int domain = 0; domain < dag.getRoster().getDomainCount(); domain++) {
+      for (Vertex parent : dag.getRound(block.getParentRound(domain)).getSlot(domain)) {
+        ids = ids.concat(parent.block.getKey().id());
+      }
+    }
+    return block.addParentIds(Block.ParentIds.fromIds(ids));
   }
 
   static ByteString encodeBlocks(List<ByteString> blocks) {
@@ -104,6 +142,7 @@ final class Behaviors {
       parsed.getBlocks().getBlocksList().stream()
           .map(Block::decodeTrusted)
           .filter(block -> receiver == receiverHost && block.getSignedHeader().getHost() == sender)
+          .map(block -> restoreParentIds(cluster, sender, block))
           .forEach(onBlock);
     };
   }

@@ -25,19 +25,14 @@ final class DagFloodTest {
 
   /** Returns {@code block} of the last domain with a full payload and another own parent. */
   private static Block forgeFullBlock(LogCluster cluster, Block block, List<Block> chain) {
+    ByteString ids = Behaviors.getParentIds(block);
+    if (!chain.isEmpty()) {
+      ids =
+          ids.substring(0, ids.size() - Digests.DIGEST_BYTES).concat(chain.getLast().getKey().id());
+    }
     return Block.decodeTrusted(
-        Behaviors.forgeBlock(
-            cluster.keys,
-            block,
-            (_, content) -> {
-              content.setPayload(FULL_PAYLOAD);
-              if (!chain.isEmpty()) {
-                ByteString ids = content.getParentIds();
-                content.setParentIds(
-                    ids.substring(0, ids.size() - Digests.DIGEST_BYTES)
-                        .concat(chain.getLast().getKey().id()));
-              }
-            }));
+        Behaviors.forgeParents(
+            cluster.keys, block, ids, (_, content) -> content.setPayload(FULL_PAYLOAD)));
   }
 
   private static void sendBlock(LogCluster cluster, Block block) {
@@ -111,13 +106,13 @@ final class DagFloodTest {
       }
       chain.add(
           Block.decodeTrusted(
-              Behaviors.forgeBlock(
+              Behaviors.forgeParents(
                   cluster.keys,
                   template,
+                  ByteString.copyFrom(ids),
                   (header, content) -> {
                     header.setRound(blockRound);
                     content.clearParentAges().addAllParentAges(List.of(1, 1, 1, 1));
-                    content.setParentIds(ByteString.copyFrom(ids));
                   })));
     }
     return chain;

@@ -123,13 +123,13 @@ final class HostileDomainTest {
             byte[] ids = new byte[4 * Digests.DIGEST_BYTES];
             random.nextBytes(ids);
             blocks.add(
-                Behaviors.forgeBlock(
+                Behaviors.forgeParents(
                     cluster.keys,
                     block,
+                    ByteString.copyFrom(ids),
                     (header, content) -> {
                       header.setRound(header.getRound() + distance);
                       content.clearParentAges().addAllParentAges(List.of(1, 1, 1, 1));
-                      content.setParentIds(ByteString.copyFrom(ids));
                     }));
           }
           cluster.injectMessage(3, 0, Channel.CONSENSUS, Behaviors.encodeBlocks(blocks));
@@ -155,19 +155,15 @@ final class HostileDomainTest {
     Consumer<Block> attack =
         block -> {
           int age = Committer.GARBAGE_DEPTH_ROUNDS + random.nextInt(1, 6);
+          ByteString ids = Behaviors.getParentIds(block);
+          int keptBytes = ids.size() - (block.getParentRound(6) == 0 ? 0 : Digests.DIGEST_BYTES);
+          ByteString invented = ByteString.copyFrom(new byte[Digests.DIGEST_BYTES]);
           ByteString forged =
-              Behaviors.forgeBlock(
+              Behaviors.forgeParents(
                   cluster.keys,
                   block,
-                  (_, content) -> {
-                    int keptBytes =
-                        content.getParentIds().size()
-                            - (content.getParentAges(6) == 0 ? 0 : Digests.DIGEST_BYTES);
-                    ByteString invented = ByteString.copyFrom(new byte[Digests.DIGEST_BYTES]);
-                    content.setParentAges(6, age);
-                    content.setParentIds(
-                        content.getParentIds().substring(0, keptBytes).concat(invented));
-                  });
+                  ids.substring(0, keptBytes).concat(invented),
+                  (_, content) -> content.setParentAges(6, age));
           ByteString message = Behaviors.encodeBlocks(List.of(forged));
           cluster.injectMessage(6, random.nextInt(5), Channel.CONSENSUS, message);
         };

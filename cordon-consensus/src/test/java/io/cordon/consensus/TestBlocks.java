@@ -32,15 +32,14 @@ final class TestBlocks {
       ages[parent.getDomain()] = (int) (round - parent.getRound());
       ids = ids.concat(parent.getKey().id());
     }
-    BlockContent content =
+    BlockContent.Builder content =
         BlockContent.newBuilder()
             .addAllParentAges(List.of(ages))
-            .setParentIds(ids)
             .setTimestampMs(++nextTimestampMs)
-            .setPayload(Digests.encodeLong(nextTimestampMs))
-            .build();
+            .setPayload(Digests.encodeLong(nextTimestampMs));
     Block unsigned =
-        Block.createUnsigned(BlockHeader.newBuilder().setRound(round).setDomain(domain), content);
+        Block.createUnsigned(
+            BlockHeader.newBuilder().setRound(round).setDomain(domain), content, ids);
     return Block.decodeTrusted(unsigned.encodeSigned(domain, keys.createHostSigner(domain)));
   }
 

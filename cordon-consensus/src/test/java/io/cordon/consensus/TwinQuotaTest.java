@@ -93,13 +93,13 @@ final class TwinQuotaTest {
   private Block createUnacceptableChild(Block twin) {
     ByteString ids = ByteString.copyFrom(new byte[3 * Digests.DIGEST_BYTES]);
     return Block.decodeTrusted(
-        Behaviors.forgeBlock(
+        Behaviors.forgeParents(
             cluster.keys,
             templates.getFirst(),
+            ids.concat(twin.getKey().id()),
             (header, content) -> {
               header.setRound(twin.getRound() + 1);
               content.clearParentAges().addAllParentAges(List.of(1, 1, 1, 1));
-              content.setParentIds(ids.concat(twin.getKey().id()));
             }));
   }
 
