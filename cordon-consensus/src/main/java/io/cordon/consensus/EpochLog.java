@@ -33,7 +33,7 @@ final class EpochLog {
   }
 
   /** Applies every commit that the DAG decides, up to the one that ends the epoch. */
-  void applyCommits(LogApplication application) {
+  void applyCommits(LogApplication application, CommitMetrics metrics) {
     do {
       long startIndex = committer.getCommitIndex();
       while (finalCheckpoint == null) {
@@ -42,6 +42,7 @@ final class EpochLog {
           break;
         }
         applyCommit(commit, application);
+        metrics.recordCommit(commit, committer);
       }
       if (committer.getCommitIndex() == startIndex) {
         return;

@@ -58,6 +58,7 @@ final class LocalLog implements BlockIntake.Listener {
   private final LogApplication application;
   private final Listener listener;
   private final LogStore store;
+  private final CommitMetrics metrics;
   private final Deque<StorageKey> recordsToReplay = new ArrayDeque<>();
 
   /** Blocks of the next epoch from domains that reached it first. */
@@ -76,6 +77,7 @@ final class LocalLog implements BlockIntake.Listener {
     this.application = application;
     this.listener = listener;
     this.store = new LogStore(context.environment());
+    this.metrics = new CommitMetrics(context);
     this.chain = store.loadChain(context.cluster());
     this.current = new EpochLog(context, getRoster(0), ConsensusState.getDefaultInstance(), this);
   }
@@ -187,7 +189,7 @@ final class LocalLog implements BlockIntake.Listener {
 
   private void advanceLog() {
     do {
-      current.applyCommits(application);
+      current.applyCommits(application, metrics);
       reportCertificate();
     } while (tryEnterNextEpoch() || tryReplayRecord() || tryOfferEarlyBlocks());
     updateProgress();

@@ -1,0 +1,43 @@
+package io.cordon.consensus;
+
+import io.cordon.protocol.runtime.HostContext;
+import io.cordon.protocol.runtime.Metrics;
+import java.util.function.LongConsumer;
+
+/** Counts how long commits take. */
+final class CommitMetrics {
+  /** An indirect decision needs the certificates of an anchor three rounds later. */
+  private static final int INDIRECT_LAG_ROUNDS = 5;
+
+  private final HostContext context;
+  private final LongConsumer lateCommitCounter;
+  private final LongConsumer ownBlockCounter;
+  private final LongConsumer ownLatencyCounter;
+
+  CommitMetrics(HostContext context) {
+    this.context = context;
+    Metrics metrics = context.environment().getMetrics();
+    lateCommitCounter =
+        metrics.registerCounter(
+            "consensus_late_commits", "Commits that were applied five or more rounds late");
+    ownBlockCounter =
+        metrics.registerCounter("consensus_own_blocks", "Committed blocks of this domain");
+    ownLatencyCounter =
+        metrics.registerCounter(
+            "consensus_own_block_latency_ms", "Time from their creation to their commit");
+  }
+
+  void recordCommit(Commit commit, Committer committer) {
+    if (committer.getDag().getQuorumRound() - committer.getCommittedRound()
+        >= INDIRECT_LAG_ROUNDS) {
+      lateCommitCounter.accept(1);
+    }
+    for (Commit.Block block : commit.blocks()) {
+      if (block.domain() == context.domain()) {
+        ownBlockCounter.accept(1);
+        ownLatencyCounter.accept(
+            Math.max(0, context.environment().getWallTimeMs() - block.timestampMs()));
+      }
+    }
+  }
+}
