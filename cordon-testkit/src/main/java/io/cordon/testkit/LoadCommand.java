@@ -70,11 +70,18 @@ final class LoadCommand implements Callable<Integer> {
       description = "Read at most N written prescriptions at the end. Default: ${DEFAULT-VALUE}.")
   int readBackLimit = 100_000;
 
+  @Option(
+      names = "--max-outstanding",
+      paramLabel = "N",
+      description = "Skip a timed request that is due while N have no outcome. Default: no limit.")
+  int maxOutstanding = Integer.MAX_VALUE;
+
   @Mixin OutputOptions output;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     InputException.requireAtLeast("--read-back", readBackLimit, 0);
+    InputException.requireAtLeast("--max-outstanding", maxOutstanding, 1);
     Shard ownShard = Shard.parseShard(shard);
     Long startNs = startAt == null ? null : HistoryClock.toNanos(parseStartTime(startAt));
     Genesis genesis = cluster.readGenesis();
@@ -113,7 +120,7 @@ final class LoadCommand implements Callable<Integer> {
               + " ms after --start-at");
     }
     output.printProgress("sending " + load.getTimedCount() + " timed requests");
-    double maxSendLagMs = load.runTimed(startNs == null ? nowNs : startNs);
+    double maxSendLagMs = load.runTimed(startNs == null ? nowNs : startNs, maxOutstanding);
     return new Report.Run(maxSendLagMs, load.runReadBack(readBackLimit), List.of());
   }
 

@@ -81,17 +81,11 @@ public final class LoadRunner {
 
   /**
    * Sends each request at its scheduled time, whatever is outstanding, and waits for all outcomes.
-   * Signing and verification run on the client's threads, so one thread keeps the schedule.
+   * Signing and verification run on the client's threads, so one thread keeps the schedule. A
+   * request that is due while {@code maxOutstanding} have no outcome is skipped. Above the
+   * cluster's capacity, that is a closed loop with so many clients.
    *
    * @return the longest delay of a send behind its schedule, in milliseconds
-   */
-  public double runTimed(long startNs) throws InterruptedException {
-    return runTimed(startNs, Integer.MAX_VALUE);
-  }
-
-  /**
-   * Like {@link #runTimed(long)}, but skips a request that is due while {@code maxOutstanding} have
-   * no outcome. Above the cluster's capacity, that is a closed loop with so many clients.
    */
   public double runTimed(long startNs, int maxOutstanding) throws InterruptedException {
     Semaphore permits = new Semaphore(maxOutstanding);

@@ -128,7 +128,7 @@ class LoadRunnerTest {
       throws IOException, InterruptedException {
     Path file = directory.resolve("history.jsonl");
     try (HistoryWriter writer = new HistoryWriter(file)) {
-      new LoadRunner(sender, writer, trace, 4, shard).runTimed(startNs);
+      new LoadRunner(sender, writer, trace, 4, shard).runTimed(startNs, Integer.MAX_VALUE);
     }
     return HistoryEntry.readHistories(List.of(file));
   }
