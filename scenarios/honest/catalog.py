@@ -34,7 +34,11 @@ class Scenario:
 RECOVERED = [c.check_all_decided, c.check_only_targets_in_purgatory, c.check_replacements]
 UNHARMED = [c.check_all_decided, c.check_no_purgatory, c.check_no_conviction]
 # On one shared processor the optimizing compilers would leave no capacity even for the base load.
-ONE_CPU_OPTIONS = "--read-back 2000 --manager-jvm-option=-XX:TieredStopAtLevel=1"
+# The collector and heap are those of a one-core host, whatever the size of this machine.
+ONE_CPU_JVM_OPTIONS = "-XX:TieredStopAtLevel=1 -XX:-UseParallelGC -XX:+UseSerialGC -Xms160m -Xmn64m"
+ONE_CPU_OPTIONS = "--read-back 2000 " + " ".join(
+    f"--manager-jvm-option={option}" for option in ONE_CPU_JVM_OPTIONS.split()
+)
 PIN_FIVE_DOMAINS = " ".join(f"--pin-domain d0{index}" for index in range(5))
 
 # 60 objects give a host as many replicas as 300 objects give each of 400 hosts.
@@ -227,6 +231,7 @@ SCENARIOS = {
         conditions=[
             *UNHARMED,
             partial(c.check_shedding, start_ms=15_000, end_ms=40_000),
+            partial(c.check_overload_latency, start_ms=20_000, end_ms=40_000),
             partial(c.check_resident_memory, limit_mib=512),
             partial(c.check_service_from, start_ms=43_000),
         ],
@@ -243,6 +248,7 @@ SCENARIOS = {
         conditions=[
             *UNHARMED,
             partial(c.check_shedding, start_ms=8_000, end_ms=28_000),
+            partial(c.check_overload_latency, start_ms=13_000, end_ms=28_000),
             partial(c.check_resident_memory, limit_mib=512),
             partial(c.check_service_from, start_ms=31_000),
         ],

@@ -12,6 +12,8 @@ MIB = 1 << 20
 REPLACEMENT_LIMIT_MS = 30_000
 RESUMPTION_LIMIT_MS = 3_000
 FAILOVER_LIMIT_MS = 500
+OVERLOAD_RECEIPT_LIMIT_MS = 2_500
+OVERLOAD_REFUSAL_LIMIT_MS = 500
 
 
 def check_no_crash_or_violation(result: RunResult) -> Verdict:
@@ -178,6 +180,20 @@ def check_shedding(result: RunResult, start_ms: int, end_ms: int) -> Verdict:
         3 * len(certified) <= len(requests) and idle_count == 0 and 2 * shed_count >= len(failed),
         f"burst: {len(requests)} sent, {len(certified)} certified with p50 {latency_ms:.0f} ms,"
         f" {shed_count} refused as overloaded, {idle_count} seconds without a receipt",
+    )
+
+
+def check_overload_latency(result: RunResult, start_ms: int, end_ms: int) -> Verdict:
+    """In a sustained overload no queue may stand, before a receipt or before a failure."""
+    latencies_ms = defaultdict(list)
+    for request in result.list_requests(start_ms, end_ms):
+        latencies_ms[request.is_certified()].append(request.end_ms - request.send_ms)
+    receipt_ms = median(latencies_ms[True] or [float("inf")])
+    failure_ms = median(latencies_ms[False] or [0])
+    return (
+        receipt_ms <= OVERLOAD_RECEIPT_LIMIT_MS and failure_ms <= OVERLOAD_REFUSAL_LIMIT_MS,
+        f"median from {start_ms} to {end_ms} ms: {receipt_ms:.0f} ms to a receipt,"
+        f" {failure_ms:.0f} ms to a failure",
     )
 
 

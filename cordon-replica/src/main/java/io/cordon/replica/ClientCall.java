@@ -33,6 +33,8 @@ final class ClientCall {
 
   long queuedAtMs;
 
+  private @Nullable AdmissionWindow window;
+
   ClientCall(ClientConnection connection, long callId, SignedRequest request, RequestTags tags) {
     this.connection = connection;
     this.callId = callId;
@@ -59,6 +61,16 @@ final class ClientCall {
 
   int getObject() {
     return request.getRequest().getObject();
+  }
+
+  /** Counts the call in {@code hostWindow} until its reply. */
+  void enterWindow(AdmissionWindow hostWindow) {
+    window = hostWindow;
+    hostWindow.addCall();
+  }
+
+  boolean isInWindow() {
+    return window != null;
   }
 
   void sendReceipt(Receipt.Builder receipt) {
@@ -94,6 +106,10 @@ final class ClientCall {
   }
 
   private void sendReply(ManagerMessage.Builder reply) {
+    if (window != null) {
+      window.removeCall(reply.hasReceipt());
+      window = null;
+    }
     connection.send(reply.setCallId(callId).build().toByteString());
   }
 }

@@ -32,6 +32,7 @@ final class ReplicaContext {
   final InitialStateSource initialStates;
   final Outbox outbox;
   final FeedMonitor feed;
+  final AdmissionWindow admissionWindow;
   final HeaderSigner signer;
   final TransferPacer transferPacer;
   final ReplicaMetrics metrics;
@@ -86,6 +87,13 @@ final class ReplicaContext {
     this.initialStates = initialStates;
     outbox = new Outbox(environment, outputs);
     feed = new FeedMonitor(environment, view, cluster.getParameters().getIdleRoundIntervalMs());
+    admissionWindow = new AdmissionWindow(environment);
+    environment
+        .getMetrics()
+        .registerGauge(
+            "replica_admission_limited",
+            "1 while a shortage of processor time limits the unanswered calls",
+            () -> admissionWindow.isLimited() ? 1 : 0);
     signer = new HeaderSigner(host);
     transferPacer = new TransferPacer(environment);
     metrics = new ReplicaMetrics(environment.getMetrics());

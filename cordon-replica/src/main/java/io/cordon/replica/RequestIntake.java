@@ -178,6 +178,7 @@ final class RequestIntake {
         refuseCall(call, rejection);
         return null;
       }
+      call.enterWindow(context.admissionWindow);
       return () -> {
         try {
           context.authenticator.verifyRequest(call.request, call.getObject(), clients);

@@ -1,6 +1,7 @@
 package io.cordon.replica;
 
 import io.cordon.protocol.Roster;
+import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.SignedHeader;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -23,6 +24,12 @@ final class StartHeaders {
   /** Evidence covers no more heights, so an older start is useless. */
   private static final long MAX_AGE_HEIGHTS = 4_096;
 
+  /**
+   * A start pins a state and all later batches. A former member's is kept for twice the history
+   * that its last headers can be compared with, and then only during a dispute.
+   */
+  static final long FORMER_MEMBER_RETENTION_MS = 2 * Compactor.MIN_RETENTION_MS;
+
   private record Start(SignedHeader header, long stateHeight, long logTimeMs) {}
 
   private final ReplicaContext context;
@@ -30,6 +37,7 @@ final class StartHeaders {
   private final OrderLog order;
   private final CheckpointTracker checkpoints;
   private final Map<Long, Start> startsByReplica = new TreeMap<>();
+  private final Map<Long, Long> departureTimesMs = new TreeMap<>();
 
   StartHeaders(
       ReplicaContext context, ReplicaRole role, OrderLog order, CheckpointTracker checkpoints) {
@@ -71,9 +79,20 @@ final class StartHeaders {
         .removeIf(
             entry ->
                 entry.getValue().stateHeight() < order.getOrderedHeight() - MAX_AGE_HEIGHTS
-                    || (!isDisputing && role.findRecentMember(entry.getKey()) == null))) {
+                    || (!isDisputing && hasLeftLongAgo(entry.getKey())))) {
+      departureTimesMs.keySet().retainAll(startsByReplica.keySet());
       retainStates();
     }
+  }
+
+  private boolean hasLeftLongAgo(long replicaId) {
+    if (Views.findByReplicaId(role.getGroup().getView().getMembersList(), replicaId) != null) {
+      return false;
+    }
+    long activeMs = context.view.getActiveTimeMs();
+    long departureMs = departureTimesMs.computeIfAbsent(replicaId, _ -> activeMs);
+    return activeMs - departureMs >= FORMER_MEMBER_RETENTION_MS
+        || role.findRecentMember(replicaId) == null;
   }
 
   private boolean isRefreshDue(SignedHeader header) {

@@ -70,6 +70,16 @@ class RestartTest {
   }
 
   @Test
+  void aFormerMemberPinsNeitherHistoryNorState() {
+    harness.runLoad(0, COMPACTION_MS);
+    int earlierCount = countLogKeys();
+    harness.removeMember(3);
+    harness.runLoad(0, StartHeaders.FORMER_MEMBER_RETENTION_MS + 2_000);
+    assertThat(countLogKeys()).isLessThan(earlierCount * 12 / 10);
+    assertThat(harness.getMetric(1, "replica_state_versions")).isLessThanOrEqualTo(4);
+  }
+
+  @Test
   void replayDoesNotVerifyClientSignaturesAgain() {
     harness.runLoad(0, 2_000);
     harness.cluster.runForMs(1_000);

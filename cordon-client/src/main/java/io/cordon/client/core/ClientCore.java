@@ -141,7 +141,7 @@ public final class ClientCore {
     lastCallId += 2;
     PendingRequest pending = new PendingRequest(lastCallId, request, nowMs + timeoutMs, callback);
     pendingRequests.put(pending.callId, pending);
-    hedging.recordRequest();
+    hedging.recordRequest(nowMs);
     advanceRequest(pending, nowMs);
     scheduleSweep();
   }
@@ -316,8 +316,16 @@ public final class ClientCore {
     boolean free =
         host.isPresent()
             && (last.progress == Progress.FAILED
-                || health.isUnresponsive(last.host, last.lastSendMs));
+                || (health.isUnresponsive(last.host, last.lastSendMs)
+                    && !health.isSuspected(host.getAsInt())));
     if (!free && waitedMs < hedging.getRetryDelayMs() && !hedging.tryAcquireHedge(nowMs)) {
+      // Requests that waited here would take the budget oldest first, and be served too late.
+      if (health.isOverloaded(last.host, nowMs)
+          && health.isOverloaded(host.orElse(last.host), nowMs)
+          && pending.isShedByEveryAttempt()) {
+        completeRequest(
+            pending, pending.createFailure(RefusalCause.CLUSTER_UNAVAILABLE, "no retry budget"));
+      }
       return;
     }
     if (host.isEmpty()) {
@@ -343,7 +351,11 @@ public final class ClientCore {
   private void onRefusal(PendingRequest pending, Attempt attempt, ManagerMessage message) {
     Progress progress = Progress.FAILED;
     switch (message.getRefusal().getReason()) {
-      case REFUSAL_REASON_OVERLOADED, REFUSAL_REASON_RATE_LIMITED -> progress = Progress.SHED;
+      case REFUSAL_REASON_OVERLOADED -> {
+        progress = Progress.SHED;
+        health.recordOverloadRefusal(attempt.host, environment.getMonotonicTimeMs());
+      }
+      case REFUSAL_REASON_RATE_LIMITED -> progress = Progress.SHED;
       case REFUSAL_REASON_NOT_MEMBER, REFUSAL_REASON_NO_QUORUM -> tracker.requestRefresh();
       case REFUSAL_REASON_INVALID, REFUSAL_REASON_NOT_AUTHENTIC, REFUSAL_REASON_FORBIDDEN ->
           attempt.rejected = true;

@@ -8,6 +8,10 @@ final class HedgePolicy {
   static final int BUDGET_CAPACITY = 2_000;
   static final double BUDGET_PER_REQUEST = 0.1;
 
+  /** The budget holds the requests of about this period, so a light load cannot multiply itself. */
+  private static final double BUDGET_PERIOD_MS = 2_000;
+
+  private static final int MIN_BUDGET_CAPACITY = 64;
   private static final double BUDGET_PER_MS = 0.02;
   private static final double INITIAL_MEDIAN_MS = 100;
   private static final double MIN_MEDIAN_STEP = 1.0 / 64;
@@ -20,7 +24,8 @@ final class HedgePolicy {
 
   private double medianMs = INITIAL_MEDIAN_MS;
   private long sampleCount;
-  private double budget = BUDGET_CAPACITY;
+  private double spentBudget;
+  private double recentRequestCount;
   private long lastRefillMs;
 
   HedgePolicy(long nowMs) {
@@ -35,8 +40,10 @@ final class HedgePolicy {
         Math.clamp(latencyMs > medianMs ? medianMs * factor : medianMs / factor, 1, MAX_DELAY_MS);
   }
 
-  void recordRequest() {
-    budget = Math.min(BUDGET_CAPACITY, budget + BUDGET_PER_REQUEST);
+  void recordRequest(long nowMs) {
+    refillBudget(nowMs);
+    recentRequestCount++;
+    spentBudget = Math.max(0, spentBudget - BUDGET_PER_REQUEST);
   }
 
   long getHedgeDelayMs() {
@@ -57,12 +64,22 @@ final class HedgePolicy {
   }
 
   boolean tryAcquireHedge(long nowMs) {
-    budget = Math.min(BUDGET_CAPACITY, budget + (double) (nowMs - lastRefillMs) * BUDGET_PER_MS);
-    lastRefillMs = nowMs;
-    if (budget < 1) {
+    refillBudget(nowMs);
+    if (spentBudget + 1 > getBudgetCapacity()) {
       return false;
     }
-    budget--;
+    spentBudget++;
     return true;
+  }
+
+  private double getBudgetCapacity() {
+    return Math.clamp(recentRequestCount, MIN_BUDGET_CAPACITY, BUDGET_CAPACITY);
+  }
+
+  private void refillBudget(long nowMs) {
+    double elapsedMs = (double) (nowMs - lastRefillMs);
+    lastRefillMs = nowMs;
+    recentRequestCount /= 1 + elapsedMs / BUDGET_PERIOD_MS;
+    spentBudget = Math.clamp(spentBudget - elapsedMs * BUDGET_PER_MS, 0, getBudgetCapacity());
   }
 }

@@ -14,6 +14,11 @@ final class HostHealth {
   private static final int MAX_PENALTY_DOUBLINGS = 5;
   private static final long FAILURE_MEMORY_MS = 120_000;
   private static final int MAX_CONSECUTIVE_SLOW_REPLIES = 8;
+
+  /** Refusals after a pause or a partition end sooner than this, and a retry then succeeds. */
+  static final long SUSTAINED_OVERLOAD_MS = 3_000;
+
+  private static final long MAX_OVERLOAD_GAP_MS = 1_000;
   private static final long NEVER = Long.MIN_VALUE / 2;
 
   private static final class Entry {
@@ -22,6 +27,8 @@ final class HostHealth {
     int slowReplyCount;
     long lastFailureMs = NEVER;
     long lastReplyMs = NEVER;
+    long firstOverloadMs;
+    long lastOverloadMs = NEVER;
     long nextProbeMs;
     long disconnectCount;
 
@@ -66,6 +73,21 @@ final class HostHealth {
   /** Records any reply to a request, valid or not. */
   void recordReply(int host, long nowMs) {
     getEntry(host).lastReplyMs = nowMs;
+  }
+
+  void recordOverloadRefusal(int host, long nowMs) {
+    Entry entry = getEntry(host);
+    if (nowMs - entry.lastOverloadMs > MAX_OVERLOAD_GAP_MS) {
+      entry.firstOverloadMs = nowMs;
+    }
+    entry.lastOverloadMs = nowMs;
+  }
+
+  /** Returns true if the host has refused for overload in each of the last few seconds. */
+  boolean isOverloaded(int host, long nowMs) {
+    Entry entry = getEntry(host);
+    return nowMs - entry.lastOverloadMs <= MAX_OVERLOAD_GAP_MS
+        && entry.lastOverloadMs - entry.firstOverloadMs >= SUSTAINED_OVERLOAD_MS;
   }
 
   void recordDisconnect(int host, long nowMs) {

@@ -75,6 +75,10 @@ final class PendingRequest {
     return null;
   }
 
+  boolean isShedByEveryAttempt() {
+    return attempts.stream().allMatch(attempt -> attempt.progress == Progress.SHED);
+  }
+
   boolean isTriedInPass(int host) {
     Attempt attempt = findAttempt(host);
     return attempt != null && attempt.pass == pass;

@@ -106,6 +106,39 @@ class ClientCoreTest {
   }
 
   @Test
+  void slowdownUnderALightLoadDoesNotMultiplyIt() {
+    hosts.runLoad(1, 200);
+    hosts.scheduler.runForMs(20_000);
+    hosts.setAllBehaviors(request -> hosts.createReceiptReply(request, 2_500));
+    int earlierSendCount = hosts.requestHosts.size();
+    for (int index = 0; index < 500; index++) {
+      hosts.submitRequest(index % 14);
+      hosts.scheduler.runForMs(20);
+    }
+    hosts.scheduler.runForMs(5_000);
+    assertThat(hosts.completions).allMatch(c -> c.outcome() instanceof Outcome.Certified);
+    assertThat(hosts.requestHosts.size() - earlierSendCount).isLessThan(2 * 500);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {2_800, 6_000})
+  void refusedRequestsFailAtOnceOnlyInASustainedOverload(long overloadMs) {
+    hosts.setAllBehaviors(
+        _ -> ScriptedHosts.createRefusal(RefusalReason.REFUSAL_REASON_OVERLOADED));
+    hosts.schedule(overloadMs, hosts.requestBehaviors::clear);
+    hosts.runLoad(2, overloadMs);
+    long quickFailureCount =
+        hosts.completions.stream()
+            .filter(c -> c.outcome() instanceof Outcome.Unknown && c.latencyMs() < 100)
+            .count();
+    if (overloadMs < HostHealth.SUSTAINED_OVERLOAD_MS) {
+      assertAllCertified();
+    } else {
+      assertThat(quickFailureCount).isGreaterThan(5_000);
+    }
+  }
+
+  @Test
   void requestSurvivesARestartOfEveryMember() {
     hosts.setAllBehaviors(_ -> new Reply(1, null));
     hosts.schedule(3_000, hosts.requestBehaviors::clear);
