@@ -52,6 +52,24 @@ class RoundIntervalTest {
     assertThat(interval.getIntervalMs()).isEqualTo(20);
   }
 
+  @Test
+  void logSlowsDownOnlyWhileMoreThanFValidatorsAreBusy() {
+    LogCluster cluster = new LogCluster(13, 1, 1).startCluster();
+    for (int host = 0; host < 4; host++) {
+      cluster.getMachine(host).setBusyPercent(100);
+    }
+    cluster.runForMs(3_000);
+    assertThat(cluster.countCommits(1_000)).isBetween(48L, 51L);
+
+    cluster.getMachine(4).setBusyPercent(100);
+    cluster.runForMs(3_000);
+    assertThat(cluster.countCommits(1_000)).isBetween(24L, 27L);
+
+    cluster.getMachine(4).setBusyPercent(0);
+    cluster.runForMs(3_000);
+    assertThat(cluster.countCommits(1_000)).isBetween(48L, 51L);
+  }
+
   private void addSamples(int sampleCount, int roundsPerSample, int busyMsPerRound) {
     for (int index = 0; index < sampleCount; index++) {
       sample =
