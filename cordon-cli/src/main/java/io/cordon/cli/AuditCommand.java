@@ -8,10 +8,13 @@ import io.cordon.client.History;
 import io.cordon.client.audit.Finding;
 import io.cordon.client.audit.HistoryAuditor;
 import io.cordon.gateway.Json;
+import io.cordon.protocol.proto.Client;
+import io.cordon.protocol.proto.Role;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -33,6 +36,9 @@ final class AuditCommand implements Callable<Integer> {
     try (CordonClient client = genesis.connectClient()) {
       ClientKey key = audit.loadKey(client, genesis.file).orElse(null);
       History history = client.fetchHistory(audit.timeoutMs);
+      if (key != null) {
+        checkAuditRole(history.listClients(client.getCluster().getGenesis()), key);
+      }
       long logTimeMs = history.state().getLogTimeMs();
       List<Finding> findings =
           new ArrayList<>(
@@ -68,6 +74,17 @@ final class AuditCommand implements Callable<Integer> {
               : findings.size() + " violations.");
       output.printReport(report, lines);
       return findings.isEmpty() ? CordonCommand.EXIT_SUCCESS : CordonCommand.EXIT_FAILURE;
+    }
+  }
+
+  /** Hosts refuse evidence to any other key, which would be reported as a violation of P3. */
+  private static void checkAuditRole(Map<Integer, Client> clients, ClientKey key) {
+    Client client = clients.get(key.clientId());
+    if (client == null || client.getRevoked() || !client.getRolesList().contains(Role.ROLE_AUDIT)) {
+      throw new IllegalArgumentException(
+          "the key is that of client "
+              + key.clientId()
+              + ", which is revoked or lacks the audit role");
     }
   }
 

@@ -57,6 +57,12 @@ final class ChangeSignCommand implements Callable<Integer> {
                 OperatorSignature.newBuilder().setPublicKey(publicKey).setSignature(signature))
             .build();
     JsonFiles.writeMessage(changeFile, signed, "rw-r--r--");
+    if (!cluster.getGenesis().getOperators().getPublicKeysList().contains(publicKey)) {
+      output.printProgress(
+          "warning: "
+              + keyFile
+              + " is not an operator key in the genesis file; its signature counts only if a change has made it one");
+    }
     List<String> lines = ChangeFiles.describeChange(change.getChange());
     lines.add("Signed; signatures in the file: " + signed.getSignaturesCount() + ".");
     output.printReport(

@@ -5,8 +5,12 @@ import io.cordon.protocol.files.InvalidFileException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -76,9 +80,7 @@ public final class CordonCommand {
     if (!wrongInput && !(exception instanceof IOException)) {
       throw exception;
     }
-    // The message of a FileSystemException may be only a path.
-    String message =
-        exception instanceof FileSystemException ? exception.toString() : exception.getMessage();
+    String message = describeException(exception);
     commandLine
         .getErr()
         .println("error: " + String.valueOf(message).replaceAll("[\\p{Cc}&&[^\\n]]", "?"));
@@ -90,5 +92,16 @@ public final class CordonCommand {
       commandLine.getOut().println(Json.createObject().put("error", message).toPrettyString());
     }
     return wrongInput ? EXIT_USAGE : EXIT_FAILURE;
+  }
+
+  /** The message of these subclasses of FileSystemException is only a path. */
+  private static @Nullable String describeException(Exception exception) {
+    return switch (exception) {
+      case NoSuchFileException e -> e.getFile() + ": no such file or directory";
+      case AccessDeniedException e -> e.getFile() + ": permission denied";
+      case FileAlreadyExistsException e -> e.getFile() + ": already exists";
+      case FileSystemException e when e.getReason() == null -> e.toString();
+      default -> exception.getMessage();
+    };
   }
 }

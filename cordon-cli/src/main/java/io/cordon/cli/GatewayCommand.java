@@ -22,6 +22,7 @@ import picocli.CommandLine.Spec;
     name = "gateway",
     description = "Serve HTTP/JSON for one client key, and verify every receipt.")
 final class GatewayCommand implements Callable<Integer> {
+  private static final int MAX_PORT = 65_535;
   private static final Pattern HOST_AND_PORT = Pattern.compile("(.+):(\\d{1,5})");
 
   @Mixin GenesisOptions genesis;
@@ -94,7 +95,7 @@ final class GatewayCommand implements Callable<Integer> {
 
   private InetSocketAddress parseAddress() {
     Matcher matcher = HOST_AND_PORT.matcher(listenAddress);
-    if (!matcher.matches()) {
+    if (!matcher.matches() || Integer.parseInt(matcher.group(2)) > MAX_PORT) {
       throw new IllegalArgumentException("--listen is '" + listenAddress + "', expected HOST:PORT");
     }
     InetSocketAddress address =

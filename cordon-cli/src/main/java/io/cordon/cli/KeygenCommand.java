@@ -8,9 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Base64;
 import java.util.List;
-import java.util.OptionalInt;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -27,22 +25,13 @@ final class KeygenCommand implements Callable<Integer> {
       description = "The new key file.")
   Path keyFile;
 
-  @Option(
-      names = "--client-id",
-      paramLabel = "N",
-      description = "The id of a client that will be enrolled after genesis.")
-  @Nullable Integer clientId;
-
   @Mixin OutputOptions output;
 
   @Override
   public Integer call() throws IOException {
-    if (clientId != null && clientId < 0) {
-      throw new IllegalArgumentException("--client-id is " + clientId + ", expected at least 0");
-    }
+
     ByteString privateKey = Ed25519.generatePrivateKey();
-    new KeyFile(privateKey, clientId == null ? OptionalInt.empty() : OptionalInt.of(clientId))
-        .writeKey(keyFile);
+    new KeyFile(privateKey).writeKey(keyFile);
     String publicKey =
         Base64.getEncoder()
             .encodeToString(Ed25519.INSTANCE.derivePublicKey(privateKey).toByteArray());

@@ -2,6 +2,7 @@ package io.cordon.cli;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cordon.cli.setup.ClusterDirectory;
+import io.cordon.cli.setup.ClusterSpec;
 import io.cordon.gateway.Json;
 import io.cordon.manager.ClusterFiles;
 import io.cordon.protocol.ClusterIdentity;
@@ -54,8 +55,9 @@ final class NewClusterReport {
     if (genesis.getObjectsList().stream().anyMatch(o -> o.getReplicaCount() == domainCount)) {
       warnings.add("a group spans every domain, so a lost domain's replica cannot be replaced");
     }
-    if (genesis.getClientsList().stream()
-        .noneMatch(c -> c.getRolesList().contains(Role.ROLE_REGISTER))) {
+    if (genesis.getService().getName().equals(ClusterSpec.DEFAULT_SERVICE_NAME)
+        && genesis.getClientsList().stream()
+            .noneMatch(c -> c.getRolesList().contains(Role.ROLE_REGISTER))) {
       warnings.add("no client has the register role");
     }
     return warnings;

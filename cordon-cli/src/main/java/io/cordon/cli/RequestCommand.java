@@ -10,6 +10,7 @@ import io.cordon.gateway.GatewayBackend;
 import io.cordon.gateway.Json;
 import io.cordon.gateway.Problem;
 import io.cordon.gateway.ReceiptJson;
+import io.cordon.protocol.files.InvalidFileException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -54,6 +55,7 @@ final class RequestCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     ObjectNode request = Json.parseObject(readInput());
+    checkReceiptFile();
     Gateway.Settings settings = keyOptions.getSettings();
     RequestOptions options =
         idempotencyKey == null
@@ -74,6 +76,21 @@ final class RequestCommand implements Callable<Integer> {
         case Outcome.Unknown unknown ->
             printProblem(Problem.OUTCOME_UNKNOWN, "Unknown, may have executed", unknown.reason());
       };
+    }
+  }
+
+  /** Fails before the request is sent, because a receipt cannot be fetched a second time. */
+  private void checkReceiptFile() throws InvalidFileException {
+    if (receiptFile == null) {
+      return;
+    }
+    Path directory = receiptFile.toAbsolutePath().getParent();
+    boolean writable =
+        Files.exists(receiptFile)
+            ? !Files.isDirectory(receiptFile) && Files.isWritable(receiptFile)
+            : directory != null && Files.isDirectory(directory) && Files.isWritable(directory);
+    if (!writable) {
+      throw new InvalidFileException(receiptFile, "cannot be written; the request was not sent");
     }
   }
 

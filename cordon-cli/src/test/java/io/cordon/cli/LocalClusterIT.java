@@ -75,5 +75,10 @@ class LocalClusterIT {
     assertThat(runCommand(request, genesis, key, receipt, "c", REGISTER).assertExitCode(1).output())
         .contains("NOT_AUTHENTIC");
     runCommand("audit --genesis %s", genesis).assertExitCode(0);
+    assertThat(
+            runCommand("audit --genesis %s --key %s", genesis, directory.resolve("backup.key"))
+                .assertExitCode(2)
+                .error())
+        .contains("lacks the audit role");
   }
 }

@@ -68,6 +68,37 @@ class OfflineCommandsTest {
   }
 
   @Test
+  void requestIsNotSentIfItsReceiptCannotBeSaved() {
+    runCommand("init --domains 5 --output %s", directory).assertExitCode(0);
+    String command =
+        "request --genesis %s/genesis.json --key %s/clients/client-0000.key --receipt %s {}";
+    for (Path receipt : List.of(directory.resolve("absent/receipt.json"), directory)) {
+      assertThat(runCommand(command, directory, directory, receipt).assertExitCode(2).error())
+          .contains("the request was not sent");
+    }
+  }
+
+  @Test
+  void signingWarnsOfAKeyThatIsNotAGenesisOperators() throws IOException {
+    runCommand("init --domains 5 --output %s", directory).assertExitCode(0);
+    Path change =
+        Files.writeString(
+            directory.resolve("change.json"),
+            "{\"change\": {\"actions\": [{\"remove_host\": \"h\"}]}}");
+    String command = "change sign --genesis %s/genesis.json --key %s %s";
+    assertThat(
+            runCommand(command, directory, directory.resolve("auditor.key"), change)
+                .assertExitCode(0)
+                .error())
+        .contains("is not an operator key");
+    assertThat(
+            runCommand(command, directory, directory.resolve("operators/operator-0.key"), change)
+                .assertExitCode(0)
+                .error())
+        .isEmpty();
+  }
+
+  @Test
   void planShowsThePlacementThatInitCreates() {
     String counts = "--domains 10 --objects 20 --replicas 5,7 --pin-domain d03";
     runCommand("init " + counts + " --output %s", directory).assertExitCode(0);

@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +29,10 @@ public final class Gateway implements AutoCloseable {
   private static final int MAX_CONNECTIONS = 4096;
   private static final int TRANSFER_TIMEOUT_SECONDS = 60;
   private static final String JSON_TYPE = "application/json";
+
+  /** One element of the comma-separated list in a Prefer header (RFC 7240). */
+  private static final Pattern MINIMAL_PREFERENCE =
+      Pattern.compile("(?i)(^|,)\\s*return\\s*=\\s*\"?minimal\"?\\s*($|[,;])");
 
   static {
     // The JDK's server reads its limits from system properties, once.
@@ -95,12 +100,13 @@ public final class Gateway implements AutoCloseable {
 
   private void routeExchange(HttpExchange exchange) throws IOException {
     String path = exchange.getRequestURI().getPath();
-    String allowedMethod = path.equals("/v1/requests") ? "POST" : "GET";
+    List<String> allowedMethods =
+        path.equals("/v1/requests") ? List.of("POST") : List.of("GET", "HEAD");
     if (!List.of("/v1/requests", "/livez", "/readyz", "/openapi.yaml").contains(path)) {
       sendProblem(exchange, Problem.NOT_FOUND, "requests go to POST /v1/requests");
-    } else if (!exchange.getRequestMethod().equals(allowedMethod)) {
-      exchange.getResponseHeaders().set("Allow", allowedMethod);
-      sendProblem(exchange, Problem.METHOD_NOT_ALLOWED, "use " + allowedMethod);
+    } else if (!allowedMethods.contains(exchange.getRequestMethod())) {
+      exchange.getResponseHeaders().set("Allow", String.join(", ", allowedMethods));
+      sendProblem(exchange, Problem.METHOD_NOT_ALLOWED, "use " + allowedMethods.getFirst());
     } else if (path.equals("/v1/requests")) {
       handleRequest(exchange);
     } else if (path.equals("/openapi.yaml")) {
@@ -149,7 +155,8 @@ public final class Gateway implements AutoCloseable {
     switch (backend.submitRequest(encoded, options)) {
       case Outcome.Certified certified -> {
         boolean minimal =
-            "return=minimal".equalsIgnoreCase(exchange.getRequestHeaders().getFirst("Prefer"));
+            exchange.getRequestHeaders().getOrDefault("Prefer", List.of()).stream()
+                .anyMatch(MINIMAL_PREFERENCE.asPredicate());
         ObjectNode response = ReceiptJson.formatResponse(codec, request, certified, !minimal);
         sendBody(exchange, 200, JSON_TYPE, Json.encodeTree(response));
       }

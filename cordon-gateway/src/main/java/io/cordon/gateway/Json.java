@@ -46,8 +46,10 @@ public final class Json {
           location == null
               ? ""
               : " at line " + location.getLineNr() + ", column " + location.getColumnNr();
-      throw new IllegalArgumentException(
-          "malformed JSON" + position + ": " + e.getOriginalMessage(), e);
+      // Some messages end with advice on configuring the parser, which a user cannot follow.
+      String reason =
+          e.getOriginalMessage().replaceFirst(": enable `.*| \\(not recognized as one .*", "");
+      throw new IllegalArgumentException("malformed JSON" + position + ": " + reason, e);
     } catch (IOException e) {
       throw new IllegalArgumentException("malformed JSON: " + e.getMessage(), e);
     }

@@ -150,11 +150,35 @@ class GatewayTest implements GatewayBackend {
 
   @Test
   void minimalResponseOmitsTheRecord() throws Exception {
+    for (String value : List.of("return=minimal", "wait=5, Return = \"minimal\"; x")) {
+      assertThat(parseBody(sendPost(BODY, "Prefer", value), 200).path("receipt").has("record"))
+          .as(value)
+          .isFalse();
+    }
     assertThat(
-            parseBody(sendPost(BODY, "Prefer", "return=minimal"), 200)
+            parseBody(sendPost(BODY, "Prefer", "return=representation"), 200)
                 .path("receipt")
                 .has("record"))
-        .isFalse();
+        .isTrue();
+  }
+
+  @Test
+  void healthEndpointsAnswerHeadRequests() throws Exception {
+    HttpRequest request = createRequest("/readyz").HEAD().build();
+    assertThat(http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode())
+        .isEqualTo(200);
+    notReadyReason = Optional.of("stalled");
+    assertThat(http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode())
+        .isEqualTo(503);
+  }
+
+  @Test
+  void parseErrorsDoNotNameParserFeatures() throws Exception {
+    for (String body : List.of("{\"a\": NaN}", "// comment")) {
+      assertThat(parseBody(sendPost(body), 400).path("detail").asText())
+          .startsWith("malformed JSON at line 1")
+          .doesNotContain("Feature");
+    }
   }
 
   @Test

@@ -35,6 +35,8 @@ public final class ClusterSpec {
   public record ClientSpec(
       String name, List<Role> roles, int rateLimit, @Nullable ByteString publicKey) {}
 
+  public static final String DEFAULT_SERVICE_NAME = "prescriptions";
+
   static final String LOOPBACK_ADDRESS = "127.0.0.1";
   static final int DEFAULT_PORT = 7400;
   private static final int MAX_LOOPBACK_ROUND_INTERVAL_MS = 200;
@@ -42,7 +44,7 @@ public final class ClusterSpec {
   String name = "local";
   String seed = "";
   ServiceSpec service =
-      new ServiceSpec(ServiceVersion.newBuilder().setName("prescriptions").build(), null);
+      new ServiceSpec(ServiceVersion.newBuilder().setName(DEFAULT_SERVICE_NAME).build(), null);
   Parameters parameters = Limits.DEFAULT_PARAMETERS;
   int objectCount;
   List<Integer> replicaCounts = List.of();
