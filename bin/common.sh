@@ -15,6 +15,18 @@ run_maven() {
   (cd "$CORDON_ROOT" && mvn --batch-mode --no-transfer-progress "$@")
 }
 
+find_conda() { command -v micromamba || command -v mamba || command -v conda; }
+
+# Installs packages from conda-forge alone in directory $1. The other arguments name them.
+create_conda_environment() {
+  local conda
+  conda=$(find_conda) || {
+    echo "Installing ${*:2} needs micromamba, mamba or conda. Install one, or the package itself." >&2
+    exit 1
+  }
+  "$conda" create --yes --quiet --override-channels --channel conda-forge --prefix "$@"
+}
+
 # Succeeds if the published build of module $1 is newer than every source file and directory.
 is_build_current() {
   local stamp=$BUILDS_DIRECTORY/$1/stamp
