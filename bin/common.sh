@@ -37,11 +37,12 @@ is_build_current() {
 # Copies the jars that Maven built for module $1 into a new immutable directory, so that a later
 # build cannot change the classes under a running process. File $2 carries the build's start time.
 publish_build() {
-  local module=$1 start_stamp=$2 directory jar jars class_path=
+  local module=$1 start_stamp=$2 directory jar jars version class_path=
+  version=$(sed -n 's/^version=//p' "$CORDON_ROOT/$module/target/maven-archiver/pom.properties")
   directory=$(mktemp -d "$BUILDS_DIRECTORY/$module.XXXXXX")
   chmod 755 "$directory"
   IFS=: read -r -a jars <<<"$(<"$CORDON_ROOT/$module/target/class-path")"
-  for jar in "$CORDON_ROOT/$module/target/$module"-*[0-9T].jar "${jars[@]}"; do
+  for jar in "$CORDON_ROOT/$module/target/$module-$version.jar" "${jars[@]}"; do
     # Libraries never change, so a hard link is as good as a copy.
     [[ $jar != "$CORDON_ROOT"/cordon-* ]] && ln "$jar" "$directory" 2>/dev/null ||
       cp "$jar" "$directory"
