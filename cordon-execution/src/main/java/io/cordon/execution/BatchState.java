@@ -5,6 +5,12 @@ import java.util.TreeMap;
 
 /** The state while a batch executes: its start state, and the writes of the requests so far. */
 final class BatchState {
+  /**
+   * A page that is not written is purged only this long after an entry's expiry. Under steady load
+   * a write reaches it first, which saves one page for each request.
+   */
+  static final long PURGE_DELAY_MS = 2_000;
+
   /** Enough to reach one page at any depth, so that every batch makes progress. */
   private static final int MIN_PURGE_UNITS = 16 << 10;
 
@@ -35,6 +41,9 @@ final class BatchState {
   ObjectState commitWrites() {
     long purgeUnits = MIN_PURGE_UNITS + (long) PURGE_UNITS_PER_WRITE * writes.size();
     return startState.applyWrites(
-        writes, logTimeMs, Math.min(purgeUnits, ExecutionLimits.MAX_PURGE_UNITS));
+        writes,
+        logTimeMs,
+        logTimeMs - PURGE_DELAY_MS,
+        Math.min(purgeUnits, ExecutionLimits.MAX_PURGE_UNITS));
   }
 }

@@ -72,8 +72,9 @@ public final class ObjectState {
         rootNode, (node, offset) -> StateChunk.overlapsChunk(node, offset, index));
   }
 
-  ObjectState applyWrites(NavigableMap<KeyHash, Entry> writes, long logTimeMs, long purgeUnits) {
-    TrieUpdate update = new TrieUpdate(reader, writes, logTimeMs, purgeUnits);
+  ObjectState applyWrites(
+      NavigableMap<KeyHash, Entry> writes, long logTimeMs, long purgeTimeMs, long purgeUnits) {
+    TrieUpdate update = new TrieUpdate(reader, writes, logTimeMs, purgeTimeMs, purgeUnits);
     return new ObjectState(update.updateRoot(rootNode), reader);
   }
 }

@@ -1,6 +1,7 @@
 package io.cordon.execution;
 
 import io.cordon.protocol.Limits;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -16,6 +17,8 @@ final class Page extends Node {
       Math.max(ExecutionLimits.MAX_VALUE_BYTES, Limits.MAX_RESULT_PAYLOAD_BYTES) + 128;
 
   static final Page EMPTY = new Page(new byte[0], 0, Entry.NEVER_EXPIRES);
+
+  private static final int CACHE_LINE_BYTES = 64;
 
   final byte[] bytes;
 
@@ -55,13 +58,32 @@ final class Page extends Node {
 
   /** Returns a copy of the entry, which may have expired, or {@link Entry#ABSENT}. */
   Entry findEntry(KeyHash key) {
+    loadCacheLines();
     for (int offset = 0; offset < bytes.length; offset = getEntryEnd(bytes, offset)) {
-      if (key.compareToEncoded(bytes, offset) == 0) {
+      int order = key.compareToEncoded(bytes, offset);
+      if (order < 0) {
+        break;
+      }
+      if (order == 0) {
         return new Entry(
             Arrays.copyOfRange(bytes, offset + ENTRY_HEADER_BYTES, getEntryEnd(bytes, offset)),
             getExpiryMs(bytes, offset));
       }
     }
     return Entry.ABSENT;
+  }
+
+  /**
+   * A scan learns each entry's offset from the one before, so its cache misses come one at a time.
+   * These reads are independent and overlap. The fence keeps the compiler from removing them.
+   */
+  private void loadCacheLines() {
+    int sum = 0;
+    for (int offset = 0; offset < bytes.length; offset += CACHE_LINE_BYTES) {
+      sum += bytes[offset];
+    }
+    if (sum == Integer.MIN_VALUE) {
+      VarHandle.acquireFence();
+    }
   }
 }

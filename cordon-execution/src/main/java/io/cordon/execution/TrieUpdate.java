@@ -7,9 +7,10 @@ import java.util.NavigableMap;
 /**
  * Applies a set of writes in one copy-on-write pass, so that each changed node is hashed once.
  *
- * <p>Every page that is written loses its expired entries. The pass also purges other pages, from
- * left to right, until its purge budget is spent. What it opens depends only on summaries, so it
- * behaves the same on a full state and on one decoded from a proof.
+ * <p>Every page that is written loses its expired entries. The pass also purges other pages that
+ * have an entry which expired by {@code purgeTimeMs}, from left to right, until its purge budget is
+ * spent. What it opens depends only on summaries, so it behaves the same on a full state and on one
+ * decoded from a proof.
  */
 final class TrieUpdate {
   /** More writes than this into an empty page are divided before they are packed. */
@@ -19,14 +20,23 @@ final class TrieUpdate {
   private final KeyHash[] keys;
   private final Entry[] entries;
   private final long logTimeMs;
+  private final long purgeTimeMs;
   private long purgeUnits;
 
+  /** Holds one merged page at a time, and stays in the processor's cache. */
+  private byte[] mergeBuffer = new byte[0];
+
   TrieUpdate(
-      TrieReader reader, NavigableMap<KeyHash, Entry> writes, long logTimeMs, long purgeUnits) {
+      TrieReader reader,
+      NavigableMap<KeyHash, Entry> writes,
+      long logTimeMs,
+      long purgeTimeMs,
+      long purgeUnits) {
     this.reader = reader;
     this.keys = writes.keySet().toArray(new KeyHash[0]);
     this.entries = writes.values().toArray(new Entry[0]);
     this.logTimeMs = logTimeMs;
+    this.purgeTimeMs = purgeTimeMs;
     this.purgeUnits = purgeUnits;
   }
 
@@ -37,7 +47,7 @@ final class TrieUpdate {
   /** Applies the writes from index {@code start} up to, and excluding, {@code end}. */
   private Node updateNode(Node node, int depth, int start, int end) {
     if (start == end) {
-      if (node.entryCount == 0 || node.minExpiryMs > logTimeMs || purgeUnits <= 0) {
+      if (node.entryCount == 0 || node.minExpiryMs > purgeTimeMs || purgeUnits <= 0) {
         return node;
       }
       purgeUnits -= TrieCodec.LEVEL_BYTES;
@@ -51,8 +61,8 @@ final class TrieUpdate {
     if (node.entryCount == 0 && end - start > MAX_PACKED_WRITES) {
       return updateChildren(Page.EMPTY, Page.EMPTY, depth, start, end);
     }
-    ByteBuffer merged = mergeEntries(((Page) node).bytes, start, end);
-    return buildSubtree(merged.array(), depth, 0, merged.position());
+    int mergedBytes = mergeEntries(((Page) node).bytes, start, end);
+    return buildSubtree(mergeBuffer, depth, 0, mergedBytes);
   }
 
   private Node updateChildren(Node left, Node right, int depth, int start, int end) {
@@ -79,23 +89,31 @@ final class TrieUpdate {
             .array());
   }
 
-  private ByteBuffer mergeEntries(byte[] page, int start, int end) {
+  /** Fills {@code mergeBuffer}, and returns the number of bytes. */
+  private int mergeEntries(byte[] page, int start, int end) {
     int capacity = page.length;
     for (int i = start; i < end; i++) {
       capacity += Page.ENTRY_HEADER_BYTES + entries[i].value().length;
     }
-    ByteBuffer merged = ByteBuffer.allocate(capacity);
+    if (capacity > mergeBuffer.length) {
+      mergeBuffer = new byte[Math.max(capacity, Node.PAGE_BYTES * 5 / 4)];
+    }
+    ByteBuffer merged = ByteBuffer.wrap(mergeBuffer);
+    // The entries from runStart to offset are kept, and are not copied yet.
+    int runStart = 0;
     int offset = 0;
     int index = start;
     while (offset < page.length || index < end) {
       int order = index == end ? -1 : compareEntry(page, offset, keys[index]);
-      if (order <= 0) {
-        int entryEnd = Page.getEntryEnd(page, offset);
-        if (order < 0 && logTimeMs < Page.getExpiryMs(page, offset)) {
-          merged.put(page, offset, entryEnd - offset);
-        }
-        offset = entryEnd;
+      if (order < 0 && logTimeMs < Page.getExpiryMs(page, offset)) {
+        offset = Page.getEntryEnd(page, offset);
+        continue;
       }
+      merged.put(page, runStart, offset - runStart);
+      if (order <= 0) {
+        offset = Page.getEntryEnd(page, offset);
+      }
+      runStart = offset;
       if (order >= 0) {
         if (entries[index].isVisible(logTimeMs)) {
           Page.writeEntry(merged, keys[index], entries[index]);
@@ -103,7 +121,7 @@ final class TrieUpdate {
         index++;
       }
     }
-    return merged;
+    return merged.put(page, runStart, offset - runStart).position();
   }
 
   /** The end of the page sorts after every key. */
@@ -113,8 +131,7 @@ final class TrieUpdate {
 
   private static Node buildSubtree(byte[] packed, int depth, int start, int end) {
     if (end - start <= Node.PAGE_BYTES || Page.getEntryEnd(packed, start) == end) {
-      boolean isWholeArray = end - start == packed.length;
-      return Page.wrapEntries(isWholeArray ? packed : Arrays.copyOfRange(packed, start, end));
+      return Page.wrapEntries(Arrays.copyOfRange(packed, start, end));
     }
     int middle = start;
     while (middle < end && !KeyHash.readHash(packed, middle).isBitSet(depth)) {

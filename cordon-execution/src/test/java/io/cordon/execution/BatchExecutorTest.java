@@ -79,6 +79,8 @@ class BatchExecutorTest {
     harness.logTimeMs++;
     assertThat(getStatus(request)).isEqualTo(RESULT_STATUS_DEADLINE_PASSED);
     assertThat(harness.getCounter()).isEqualTo(1);
+    harness.logTimeMs += BatchState.PURGE_DELAY_MS;
+    harness.executeBatch(List.of());
     assertThat(harness.state.getEntryCount()).isEqualTo(1);
   }
 

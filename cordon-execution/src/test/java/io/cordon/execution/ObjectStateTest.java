@@ -56,7 +56,8 @@ class ObjectStateTest {
     Map<Integer, Entry> model = new TreeMap<>();
     ObjectState state = ObjectState.EMPTY;
     for (long nowMs = 0; nowMs < 25; nowMs++) {
-      state = state.applyWrites(drawWrites(random, nowMs, model), nowMs, random.nextInt(6000));
+      state =
+          state.applyWrites(drawWrites(random, nowMs, model), nowMs, nowMs, random.nextInt(6000));
       StateBuilder rebuilt = new StateBuilder();
       for (int key = 0; key < 300; key++) {
         Entry expected = model.getOrDefault(key, Entry.ABSENT);
@@ -66,7 +67,7 @@ class ObjectStateTest {
           rebuilt.put(encodeKey(key), expected.value(), expected.expiresAtMs());
         }
       }
-      assertThat(state.applyWrites(new TreeMap<>(), nowMs, UNLIMITED_PURGE).getRoot())
+      assertThat(state.applyWrites(new TreeMap<>(), nowMs, nowMs, UNLIMITED_PURGE).getRoot())
           .isEqualTo(rebuilt.buildState().getRoot());
     }
   }
@@ -81,7 +82,7 @@ class ObjectStateTest {
       int purgeUnits = random.nextInt(6000);
       ProofRecorder recorder = new ProofRecorder(state);
       ByteString recordedRoot =
-          recorder.getRecordedState().applyWrites(writes, nowMs, purgeUnits).getRoot();
+          recorder.getRecordedState().applyWrites(writes, nowMs, nowMs, purgeUnits).getRoot();
       ByteString proof = recorder.encodeProof();
       // The last purge step can cross the limit by one page of this test and one merged page.
       long chargedUnits = purgeUnits + 5100 + Node.PAGE_BYTES;
@@ -90,8 +91,8 @@ class ObjectStateTest {
       }
       assertThat((long) proof.size()).isLessThanOrEqualTo(chargedUnits);
       ObjectState partial = ObjectState.decodeProof(state.getRoot(), proof);
-      state = state.applyWrites(writes, nowMs, purgeUnits);
-      assertThat(partial.applyWrites(writes, nowMs, purgeUnits).getRoot())
+      state = state.applyWrites(writes, nowMs, nowMs, purgeUnits);
+      assertThat(partial.applyWrites(writes, nowMs, nowMs, purgeUnits).getRoot())
           .isEqualTo(state.getRoot())
           .isEqualTo(recordedRoot);
     }
@@ -100,7 +101,7 @@ class ObjectStateTest {
   @Test
   void anEarlierVersionIsUnchangedByLaterWrites() {
     ObjectState snapshot = buildState(100, 100, 50);
-    ObjectState purged = snapshot.applyWrites(new TreeMap<>(), 50, UNLIMITED_PURGE);
+    ObjectState purged = snapshot.applyWrites(new TreeMap<>(), 50, 50, UNLIMITED_PURGE);
     assertThat(purged.getRoot()).isEqualTo(ObjectState.EMPTY.getRoot());
     assertThat(snapshot.findValue(encodeKey(7), 49)).isPresent();
     assertThat(snapshot.findValue(encodeKey(7), 50)).isEmpty();
@@ -109,9 +110,10 @@ class ObjectStateTest {
   @Test
   void emptyBatchesPurgeInBoundedSteps() {
     ObjectState state = buildState(5000, 200, 10);
-    assertThat(new BatchState(state, 9).commitWrites().getRoot()).isEqualTo(state.getRoot());
+    assertThat(new BatchState(state, 9 + BatchState.PURGE_DELAY_MS).commitWrites().getRoot())
+        .isEqualTo(state.getRoot());
     while (state.getEntryCount() > 0) {
-      ObjectState next = new BatchState(state, 10).commitWrites();
+      ObjectState next = new BatchState(state, 10 + BatchState.PURGE_DELAY_MS).commitWrites();
       assertThat(state.getByteCount() - next.getByteCount()).isBetween(1L, 16L << 10);
       state = next;
     }

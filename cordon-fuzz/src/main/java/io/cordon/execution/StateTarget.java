@@ -54,7 +54,8 @@ public final class StateTarget implements FuzzTarget {
               Map.of(
                   KeyHash.hashServiceKey(key),
                   new Entry(new byte[random.nextInt(4096)], random.nextInt(KEY_COUNT))));
-      partial.applyWrites(writes, random.nextInt(KEY_COUNT), 1L << random.nextInt(20)).getRoot();
+      long logTimeMs = random.nextInt(KEY_COUNT);
+      partial.applyWrites(writes, logTimeMs, logTimeMs, 1L << random.nextInt(20)).getRoot();
       StateAssembler assembler = new StateAssembler(root);
       assembler.addChunk(StateChunk.verifyChunk(root, 0, mutant));
       checkInvariant(
