@@ -48,6 +48,16 @@ record KeyHash(long word0, long word1, long word2, long word3) implements Compar
     return order != 0 ? order : compareTo(readHash(bytes, offset));
   }
 
+  /** Compares the hashes at two offsets of {@code bytes}. */
+  static int compareEncoded(byte[] bytes, int firstOffset, int secondOffset) {
+    int order =
+        Long.compareUnsigned(
+            BigEndian.readLong(bytes, firstOffset), BigEndian.readLong(bytes, secondOffset));
+    return order != 0
+        ? order
+        : readHash(bytes, firstOffset).compareTo(readHash(bytes, secondOffset));
+  }
+
   @Override
   public int compareTo(KeyHash other) {
     if (word0 != other.word0) {

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.crypto.Digests;
-import java.io.ByteArrayOutputStream;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 
@@ -31,7 +30,7 @@ final class TrieCodec {
   }
 
   private final ByteBuffer input;
-  private final boolean[] path = new boolean[KeyHash.BITS];
+  private final long[] path = new long[KeyHash.BITS / Long.SIZE];
   private int branchCount;
 
   private TrieCodec(ByteBuffer input) {
@@ -41,10 +40,9 @@ final class TrieCodec {
   /** The root is always expanded, because no parent authenticates its totals. */
   static ByteString encodeTrie(Node root, Selection selection) {
     Selection withRoot = (node, offset) -> node == root || selection.isSelected(node, offset);
-    ByteArrayOutputStream output = new ByteArrayOutputStream();
-    output.write(FORMAT_VERSION);
-    encodeNode(root, 0, withRoot, output);
-    return UnsafeByteOperations.unsafeWrap(output.toByteArray());
+    ByteBuffer output = ByteBuffer.allocate(1 + countEncodedBytes(root, 0, withRoot));
+    encodeNode(root, 0, withRoot, output.put(FORMAT_VERSION));
+    return UnsafeByteOperations.unsafeWrap(output.array());
   }
 
   /** Decodes untrusted bytes, and checks that what they expand is canonical. */
@@ -66,23 +64,32 @@ final class TrieCodec {
     }
   }
 
-  private static void encodeNode(
-      Node node, long offset, Selection selection, ByteArrayOutputStream output) {
+  /** A second pass over the nodes costs less than the copies of a growing buffer. */
+  private static int countEncodedBytes(Node node, long offset, Selection selection) {
     if (node.entryCount == 0) {
-      output.write(EMPTY_MARKER);
+      return 1;
     } else if (!selection.isSelected(node, offset)) {
-      output.write(STUB_MARKER);
-      output.writeBytes(node.writeSummary(ByteBuffer.allocate(Node.SUMMARY_BYTES)).array());
+      return 1 + Node.SUMMARY_BYTES;
     } else if (TrieReader.UNRECORDED.openNode(node) instanceof Branch branch) {
-      output.write(BRANCH_MARKER);
+      return Math.addExact(
+          1 + countEncodedBytes(branch.left, offset, selection),
+          countEncodedBytes(branch.right, offset + branch.left.byteCount, selection));
+    }
+    return 1 + Character.BYTES + (int) node.byteCount;
+  }
+
+  private static void encodeNode(Node node, long offset, Selection selection, ByteBuffer output) {
+    if (node.entryCount == 0) {
+      output.put(EMPTY_MARKER);
+    } else if (!selection.isSelected(node, offset)) {
+      node.writeSummary(output.put(STUB_MARKER));
+    } else if (node instanceof Branch branch) {
+      output.put(BRANCH_MARKER);
       encodeNode(branch.left, offset, selection, output);
       encodeNode(branch.right, offset + branch.left.byteCount, selection, output);
     } else {
       byte[] bytes = ((Page) node).bytes;
-      output.write(PAGE_MARKER);
-      output.write(bytes.length >> Byte.SIZE);
-      output.write(bytes.length);
-      output.writeBytes(bytes);
+      output.put(PAGE_MARKER).putChar((char) bytes.length).put(bytes);
     }
   }
 
@@ -102,9 +109,10 @@ final class TrieCodec {
       throw new InvalidMessageException(
           "state encoding exceeds depth %d or %d branches", KeyHash.BITS, MAX_BRANCHES);
     }
-    path[depth] = false;
+    long bit = Long.MIN_VALUE >>> (depth % Long.SIZE);
+    path[depth / Long.SIZE] &= ~bit;
     Node left = decodeNode(depth + 1);
-    path[depth] = true;
+    path[depth / Long.SIZE] |= bit;
     Branch branch = new Branch(left, decodeNode(depth + 1));
     if (Node.fitsPage(branch.entryCount, branch.byteCount)) {
       throw new InvalidMessageException("branch at depth %d fits one page", depth);
@@ -128,7 +136,7 @@ final class TrieCodec {
   private Node decodePage(int depth) throws InvalidMessageException {
     byte[] bytes = new byte[input.getChar()];
     input.get(bytes);
-    KeyHash previousKey = null;
+    int lastOffset = -1;
     for (int offset = 0; offset < bytes.length; offset = Page.getEntryEnd(bytes, offset)) {
       int valueOffset = offset + Page.ENTRY_HEADER_BYTES;
       int maxEnd = Math.min(bytes.length, valueOffset + Page.MAX_STORED_VALUE_BYTES);
@@ -136,11 +144,14 @@ final class TrieCodec {
         throw new InvalidMessageException(
             "entry at page offset %d is truncated or too long", offset);
       }
-      KeyHash key = KeyHash.readHash(bytes, offset);
-      if (!isOnPath(key, depth) || (previousKey != null && previousKey.compareTo(key) >= 0)) {
+      if (lastOffset >= 0 && KeyHash.compareEncoded(bytes, lastOffset, offset) >= 0) {
         throw new InvalidMessageException("entry at page offset %d is out of key order", offset);
       }
-      previousKey = key;
+      lastOffset = offset;
+    }
+    // The keys ascend, so all have the path as a prefix if the first and the last do.
+    if (lastOffset >= 0 && !(isOnPath(bytes, 0, depth) && isOnPath(bytes, lastOffset, depth))) {
+      throw new InvalidMessageException("page at depth %d is out of key order", depth);
     }
     Page page = Page.wrapEntries(bytes);
     if (page.entryCount == 0 || !Node.fitsPage(page.entryCount, page.byteCount)) {
@@ -150,9 +161,12 @@ final class TrieCodec {
     return page;
   }
 
-  private boolean isOnPath(KeyHash key, int depth) {
-    for (int bit = 0; bit < depth; bit++) {
-      if (key.isBitSet(bit) != path[bit]) {
+  /** Returns whether the key at {@code offset} starts with the first {@code depth} path bits. */
+  private boolean isOnPath(byte[] page, int offset, int depth) {
+    for (int start = 0; start < depth; start += Long.SIZE) {
+      long difference =
+          path[start / Long.SIZE] ^ BigEndian.readLong(page, offset + start / Byte.SIZE);
+      if (Long.numberOfLeadingZeros(difference) < Math.min(Long.SIZE, depth - start)) {
         return false;
       }
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.cordon.protocol.InvalidMessageException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -15,6 +16,8 @@ import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StateChunkTest {
   private static final ObjectState STATE =
@@ -93,6 +96,43 @@ class StateChunkTest {
                         ObjectState.decodeProof(
                             trie.getHash(), TrieCodec.encodeTrie(trie, (_, _) -> true)))
                 .hasMessageContaining(reason));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 63, 64, 65, 128, 254})
+  void aPageIsRejectedIfItsFirstOrLastKeyLeavesThePathAtTheLastBit(int depth)
+      throws InvalidMessageException {
+    decodeFork(depth, createPage(2_000, -1), createPage(100, depth));
+    for (Page[] pages :
+        List.of(
+            new Page[] {createPage(100, -1, depth), createPage(2_000, depth)},
+            new Page[] {createPage(2_000, -1), createPage(100, -1, depth)})) {
+      assertThatThrownBy(() -> decodeFork(depth, pages[0], pages[1]))
+          .hasMessageContaining("key order");
+    }
+  }
+
+  /** Returns a page whose keys have one bit set each, or none for the index -1. */
+  private static Page createPage(int valueBytes, int... bitIndexes) {
+    ByteBuffer entries =
+        ByteBuffer.allocate(bitIndexes.length * (Page.ENTRY_HEADER_BYTES + valueBytes));
+    for (int bitIndex : bitIndexes) {
+      byte[] key = new byte[KeyHash.BYTES];
+      if (bitIndex >= 0) {
+        key[bitIndex / Byte.SIZE] = (byte) (0x80 >> (bitIndex % Byte.SIZE));
+      }
+      Page.writeEntry(entries, KeyHash.readHash(key, 0), new Entry(new byte[valueBytes], 1));
+    }
+    return Page.wrapEntries(entries.array());
+  }
+
+  /** Decodes a trie whose only fork is at {@code depth} of the leftmost path. */
+  private static void decodeFork(int depth, Page left, Page right) throws InvalidMessageException {
+    Node trie = new Branch(left, right);
+    for (int level = 0; level < depth; level++) {
+      trie = new Branch(trie, Page.EMPTY);
+    }
+    ObjectState.decodeProof(trie.getHash(), TrieCodec.encodeTrie(trie, (_, _) -> true));
   }
 
   @Test

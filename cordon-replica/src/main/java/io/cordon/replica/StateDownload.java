@@ -29,6 +29,11 @@ import java.util.function.Consumer;
  */
 final class StateDownload {
   private static final int MAX_WINDOW = 4;
+  private static final int MIN_WINDOW = 2;
+
+  /** Chunks beyond what keeps the receiver busy only delay its other messages. */
+  private static final int TOTAL_WINDOW = 8;
+
   private static final long MIN_HEDGE_DELAY_MS = 50;
   private static final long REQUEST_TIMEOUT_MS = 1_000;
   private static final long REFUSAL_BACKOFF_MS = 20;
@@ -166,7 +171,7 @@ final class StateDownload {
       return;
     }
     StateChunk chunk = verified.get();
-    source.window = MAX_WINDOW;
+    source.window = Math.clamp(TOTAL_WINDOW / sources.size(), MIN_WINDOW, MAX_WINDOW);
     source.refusalCount = 0;
     if (!chunkCountKnown) {
       listMissingChunks(chunk.getChunkCount());

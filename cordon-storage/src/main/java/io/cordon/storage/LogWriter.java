@@ -11,7 +11,10 @@ import org.slf4j.LoggerFactory;
 final class LogWriter {
   private static final Logger LOG = LoggerFactory.getLogger(LogWriter.class);
   private static final long RETRY_DELAY_MS = 100;
-  private static final int REUSED_BUFFER_BYTES = 256 << 10;
+  private static final int MIN_BUFFER_BYTES = 256 << 10;
+
+  /** It covers the groups of a state transfer. */
+  private static final int MAX_REUSED_BUFFER_BYTES = 5 << 20;
 
   interface Listener {
     void onGroupDurable(long groupBytes);
@@ -25,7 +28,7 @@ final class LogWriter {
   private final SegmentChain chain;
   private final SpaceReserve reserve;
   private final Listener listener;
-  private final ByteBuffer reusedBuffer = ByteBuffer.allocate(REUSED_BUFFER_BYTES);
+  private ByteBuffer reusedBuffer = ByteBuffer.allocate(MIN_BUFFER_BYTES);
   private volatile boolean failing;
 
   LogWriter(
@@ -60,10 +63,7 @@ final class LogWriter {
     Segment segment = chain.getActiveSegment();
     int bodyBytes = records.stream().mapToInt(LogRecord::getEncodedBytes).sum();
     int totalBytes = GroupHeader.BYTES + bodyBytes;
-    ByteBuffer group =
-        totalBytes <= REUSED_BUFFER_BYTES
-            ? reusedBuffer.slice(0, totalBytes)
-            : ByteBuffer.allocate(totalBytes);
+    ByteBuffer group = getGroupBuffer(totalBytes);
     ByteBuffer body = group.slice(GroupHeader.BYTES, bodyBytes);
     List<Placement> placements = new ArrayList<>();
     for (LogRecord record : records) {
@@ -96,6 +96,16 @@ final class LogWriter {
     queue.completeGroup(records.size(), bodyBytes);
     listener.onGroupDurable(header.getGroupBytes());
     return true;
+  }
+
+  private ByteBuffer getGroupBuffer(int byteCount) {
+    if (byteCount > MAX_REUSED_BUFFER_BYTES) {
+      return ByteBuffer.allocate(byteCount);
+    }
+    if (byteCount > reusedBuffer.capacity()) {
+      reusedBuffer = ByteBuffer.allocate(Math.min(MAX_REUSED_BUFFER_BYTES, 2 * byteCount));
+    }
+    return reusedBuffer.slice(0, byteCount);
   }
 
   private boolean commitWithRetries(Segment segment, GroupHeader header, ByteBuffer group)
