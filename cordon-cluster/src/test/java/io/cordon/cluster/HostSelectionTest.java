@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.proto.Domain;
+import io.cordon.protocol.proto.Genesis;
 import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.Member;
@@ -99,7 +101,18 @@ class HostSelectionTest {
   }
 
   private void startReferenceCluster() {
-    startCluster(TestCluster.newBuilder().setDomains(40, 10).setCapacity(16));
+    startCluster(
+        TestCluster.newBuilder()
+            .setDomains(40, 10)
+            .setCapacity(16)
+            .customizeGenesis(HostSelectionTest::keepThreeStandbys));
+  }
+
+  private static void keepThreeStandbys(Genesis.Builder genesis) {
+    for (Domain.Builder domain : genesis.getMembershipBuilder().getDomainsBuilderList()) {
+      List<Integer> standbys = List.copyOf(domain.getStandbysList().subList(0, 3));
+      domain.clearStandbys().addAllStandbys(standbys);
+    }
   }
 
   private void startCluster(TestCluster.Builder builder) {
