@@ -22,7 +22,6 @@ import io.cordon.protocol.proto.SignedOperatorChange;
 import io.cordon.protocol.proto.Standing;
 import io.cordon.protocol.proto.StateSummary;
 import io.cordon.protocol.proto.ViewChange;
-import io.cordon.protocol.proto.Vote;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -205,9 +204,7 @@ public final class ClusterStateMachine {
     int domain = block.domain();
     suspicion.applyBlock(block);
     Payload payload = parsePayload(block);
-    for (Vote vote : payload.getVotesList()) {
-      ordering.applyVote(block, vote);
-    }
+    ordering.collectVotes(block, payload);
     obligations.applyAnswers(domain, payload);
     payload.getChallengesList().forEach(challenge -> obligations.applyChallenge(domain, challenge));
     payload.getInlineBatchesList().forEach(batch -> ordering.applyInlineBatch(domain, batch));

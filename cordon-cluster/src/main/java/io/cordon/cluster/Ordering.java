@@ -4,13 +4,12 @@ import com.google.protobuf.ByteString;
 import io.cordon.cluster.proto.PendingCheckpoint;
 import io.cordon.protocol.Batches;
 import io.cordon.protocol.MessageDigests;
-import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.Checkpoint;
 import io.cordon.protocol.proto.ObligationKind;
 import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.OrderHead;
-import io.cordon.protocol.proto.Vote;
+import io.cordon.protocol.proto.Payload;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -28,11 +27,7 @@ final class Ordering {
   /** A height that stays pending pins every later certified checkpoint. */
   private static final int MAX_CERTIFIED_CHECKPOINTS = 512;
 
-  private record VotedBatch(int object, VoteTallies.Key key) {}
-
-  /** The voters of each batch that has reached its quorum in the commit that is being applied. */
-  private final Map<VotedBatch, Long> quorumVoterMasks = new LinkedHashMap<>();
-
+  private final CommitVotes votes;
   private final ClusterState state;
   private final Suspicion suspicion;
   private final Budgets budgets;
@@ -45,51 +40,70 @@ final class Ordering {
     this.state = state;
     this.suspicion = suspicion;
     this.budgets = budgets;
+    votes = new CommitVotes(state.groups.size());
     checkpointIntervalMs = state.cluster.getParameters().getCheckpointIntervalMs();
     maxExpiryDistanceMs = 2L * state.cluster.getParameters().getBatchLifetimeMs();
   }
 
-  void applyVote(DomainBlock block, Vote vote) {
-    GroupState group = state.findGroupOfReplica(vote.getReplicaId());
-    Replica voter = group == null ? null : group.findMember(vote.getReplicaId(), block.domain());
-    if (group == null
-        || voter == null
-        || vote.getBatchDigest().size() != Digests.DIGEST_BYTES
-        || !isValidExpiry(vote.getExpiryMs())) {
-      return;
-    }
-    suspicion.noteReplicaHeard(block, group, voter);
-    OrderedBatch ordered = group.chain.findByDigest(vote.getBatchDigest());
-    if (ordered != null) {
-      ordered.voterMask |= voter.isAccountable(ordered.entry.getHeight()) ? voter.voterMask : 0;
-      return;
-    }
-    VoteTallies.Key key = new VoteTallies.Key(vote.getBatchDigest(), vote.getExpiryMs());
-    VotedBatch batch = new VotedBatch(group.object, key);
-    if (quorumVoterMasks.get(batch) instanceof Long voterMask) {
-      quorumVoterMasks.put(batch, voterMask | voter.voterMask);
-    } else if (group.tallies.addVote(key, voter) >= group.getQuorum() && canOrder(group)) {
-      quorumVoterMasks.put(batch, group.tallies.removeTally(key));
-    }
+  void collectVotes(DomainBlock block, Payload payload) {
+    votes.addVotes(block, payload);
   }
 
   /** Follows the last block of a commit, so that the votes beyond a batch's quorum count too. */
   void orderVotedBatches() {
-    quorumVoterMasks.forEach(
-        (batch, voterMask) -> {
-          GroupState group = state.groups.get(batch.object());
-          ByteString digest = batch.key().batchDigest();
-          if (group.chain.findByDigest(digest) instanceof OrderedBatch ordered) {
-            ordered.voterMask |= voterMask;
-          } else if (canOrder(group)) {
-            boolean authenticated = isAuthenticated(group, voterMask, batch.key().expiryMs());
-            appendEntry(
-                group,
-                OrderEntry.newBuilder().setBatchDigest(digest).setAuthenticated(authenticated),
-                voterMask);
-          }
-        });
-    quorumVoterMasks.clear();
+    LinkedHashMap<VoteTallies.Key, Long> voterMasks = new LinkedHashMap<>();
+    for (int object = 0; object < state.groups.size(); object++) {
+      if (votes.getFirstVote(object) != CommitVotes.NO_VOTE) {
+        GroupState group = state.groups.get(object);
+        mergeVotes(group, voterMasks);
+        while (!voterMasks.isEmpty()) {
+          Map.Entry<VoteTallies.Key, Long> batch = voterMasks.pollFirstEntry();
+          applyVotes(group, batch.getKey(), batch.getValue());
+        }
+      }
+    }
+    votes.clear();
+  }
+
+  /** Adds the group's valid votes to {@code voterMasks}. A run of equal keys needs one lookup. */
+  private void mergeVotes(GroupState group, Map<VoteTallies.Key, Long> voterMasks) {
+    long runMask = 0;
+    for (int vote = votes.getFirstVote(group.object); vote != CommitVotes.NO_VOTE; ) {
+      DomainBlock block = votes.getBlock(vote);
+      Replica voter = group.findMember(votes.getReplicaId(vote), block.domain());
+      if (voter != null && isValidExpiry(votes.getExpiryMs(vote))) {
+        suspicion.noteReplicaHeard(block, group, voter);
+        runMask |= voter.voterMask;
+      }
+      int next = votes.getNextVote(vote);
+      if (runMask != 0 && (next == CommitVotes.NO_VOTE || !votes.haveSameKey(vote, next))) {
+        voterMasks.merge(votes.createKey(vote), runMask, (first, second) -> first | second);
+        runMask = 0;
+      }
+      vote = next;
+    }
+  }
+
+  private void applyVotes(GroupState group, VoteTallies.Key key, long voterMask) {
+    OrderedBatch ordered = group.chain.findByDigest(key.batchDigest());
+    if (ordered != null) {
+      for (Replica member : group.members) {
+        if (member.isAccountable(ordered.entry.getHeight())) {
+          ordered.voterMask |= voterMask & member.voterMask;
+        }
+      }
+    } else if (Long.bitCount(voterMask | group.tallies.getVoterMask(key)) >= group.getQuorum()
+        && canOrder(group)) {
+      long allVoters = voterMask | group.tallies.removeTally(key);
+      appendEntry(
+          group,
+          OrderEntry.newBuilder()
+              .setBatchDigest(key.batchDigest())
+              .setAuthenticated(isAuthenticated(group, allVoters, key.expiryMs())),
+          allVoters);
+    } else {
+      group.tallies.addVotes(key, voterMask);
+    }
   }
 
   /**

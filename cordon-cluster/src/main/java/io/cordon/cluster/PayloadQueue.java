@@ -64,7 +64,7 @@ public final class PayloadQueue {
     for (SectionQueue queue : queues.values()) {
       queue.moveItems(payload);
     }
-    return payload.build().toByteString();
+    return PackedVotes.packVotes(payload.build()).toByteString();
   }
 
   public void clear() {

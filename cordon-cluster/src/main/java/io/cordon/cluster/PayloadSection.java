@@ -72,6 +72,9 @@ public enum PayloadSection {
   }
 
   private static PayloadSection findSection(int fieldNumber) throws InvalidMessageException {
+    if (fieldNumber == Payload.VOTE_COLUMNS_FIELD_NUMBER) {
+      return VOTES;
+    }
     for (PayloadSection section : SECTIONS) {
       if (section.fieldNumber == fieldNumber) {
         return section;

@@ -46,18 +46,21 @@ final class VoteTallies {
     return voterMasks.size();
   }
 
-  /** Returns the number of members that have voted for the batch. */
-  int addVote(Key key, Replica voter) {
-    long voterMask = voterMasks.getOrDefault(key, 0L);
-    if ((voterMask & voter.voterMask) == 0) {
-      if (voter.openVoteCount >= MAX_OPEN_VOTES) {
-        removeVotes(voter, 1);
+  long getVoterMask(Key key) {
+    return voterMasks.getOrDefault(key, 0L);
+  }
+
+  void addVotes(Key key, long voterMask) {
+    long earlierMask = getVoterMask(key);
+    for (Replica member : members) {
+      if ((voterMask & ~earlierMask & member.voterMask) != 0) {
+        if (member.openVoteCount >= MAX_OPEN_VOTES) {
+          removeVotes(member, 1);
+        }
+        member.openVoteCount++;
       }
-      voter.openVoteCount++;
-      voterMask |= voter.voterMask;
-      voterMasks.put(key, voterMask);
     }
-    return Long.bitCount(voterMask);
+    voterMasks.put(key, earlierMask | voterMask);
   }
 
   /** Returns the voter mask of the removed tally, or 0 if there was none. */

@@ -19,7 +19,8 @@ class PayloadQueueTest {
   void theQuotasFitInOneBlock() {
     assertThat(Arrays.stream(PayloadSection.values()).mapToInt(PayloadSection::getQuotaBytes).sum())
         .isLessThanOrEqualTo(512 << 10);
-    assertThat(PayloadSection.values()).hasSameSizeAs(Payload.getDescriptor().getFields());
+    // The votes have two fields.
+    assertThat(Payload.getDescriptor().getFields()).hasSize(PayloadSection.values().length + 1);
   }
 
   @Test
@@ -28,7 +29,8 @@ class PayloadQueueTest {
     for (int repeat = 0; repeat < 2; repeat++) {
       queue.add(0, payload);
       queue.add(1, payload);
-      assertThat(PayloadSection.parsePayload(queue.takePayload())).isEqualTo(payload);
+      assertThat(PayloadSection.parsePayload(queue.takePayload()))
+          .isEqualTo(PackedVotes.packVotes(payload));
       assertThat(queue.isEmpty()).isTrue();
     }
   }
@@ -40,7 +42,9 @@ class PayloadQueueTest {
     queue.add(1, createVotes(2, 100).build());
     assertThat(queue.getItemCount()).isLessThan(6_000);
     Payload payload = PayloadSection.parsePayload(queue.takePayload());
-    assertThat(payload.getVotesList()).filteredOn(vote -> vote.getReplicaId() == 2).hasSize(100);
+    assertThat(PackedVotes.listVotes(payload))
+        .filteredOn(vote -> vote.getReplicaId() == 2)
+        .hasSize(100);
     assertThat(payload.getJoinsList()).hasSize(1);
   }
 

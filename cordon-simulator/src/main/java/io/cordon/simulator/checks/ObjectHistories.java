@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.cordon.api.Service;
 import io.cordon.cluster.CommitEffects;
 import io.cordon.cluster.DomainBlock;
+import io.cordon.cluster.PackedVotes;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.MessageDigests;
@@ -156,7 +157,7 @@ final class ObjectHistories implements ReferenceLog.Listener {
   private void addVotes(DomainBlock block) {
     List<Vote> votes;
     try {
-      votes = Messages.parseMessage(Payload.parser(), block.payload()).getVotesList();
+      votes = PackedVotes.listVotes(Messages.parseMessage(Payload.parser(), block.payload()));
     } catch (InvalidMessageException e) {
       return; // A compromised domain's malformed payload has no votes.
     }
