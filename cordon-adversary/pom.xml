@@ -33,7 +33,6 @@
     <dependency>
       <groupId>io.cordon</groupId>
       <artifactId>cordon-fixtures</artifactId>
-      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

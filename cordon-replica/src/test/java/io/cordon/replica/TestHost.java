@@ -1,6 +1,7 @@
 package io.cordon.replica;
 
 import com.google.protobuf.ByteString;
+import io.cordon.fixtures.ForwardingEnvironment;
 import io.cordon.protocol.ClusterView;
 import io.cordon.protocol.proto.ClusterUpdate;
 import io.cordon.protocol.proto.HostStatus;
@@ -9,13 +10,9 @@ import io.cordon.protocol.runtime.ClientConnection;
 import io.cordon.protocol.runtime.Environment;
 import io.cordon.protocol.runtime.EventHandler;
 import io.cordon.protocol.runtime.HostContext;
-import io.cordon.protocol.runtime.Metrics;
-import io.cordon.protocol.runtime.Network;
-import io.cordon.protocol.runtime.Storage;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.random.RandomGenerator;
 
 /** One process that runs only a {@link ReplicaHost}. */
 final class TestHost implements EventHandler {
@@ -40,7 +37,7 @@ final class TestHost implements EventHandler {
             context.host(),
             context.domain(),
             context.signer(),
-            new HangingEnvironment(context.environment(), this));
+            new HangingEnvironment(context.environment()));
     replicas = new ReplicaHost(wrapped, view, _ -> Optional.of(service), initialStates, outputs);
   }
 
@@ -70,15 +67,19 @@ final class TestHost implements EventHandler {
   }
 
   /** Never completes a task in which the service hangs. */
-  private record HangingEnvironment(Environment delegate, TestHost host) implements Environment {
+  private final class HangingEnvironment extends ForwardingEnvironment {
+    HangingEnvironment(Environment delegate) {
+      super(delegate);
+    }
+
     @Override
     public long getStateMemoryBytes() {
-      return host.stateMemoryBytes;
+      return stateMemoryBytes;
     }
 
     @Override
     public <T> void compute(Supplier<T> task, Consumer<T> callback) {
-      delegate.compute(
+      super.compute(
           () -> {
             try {
               return Optional.of(task.get());
@@ -87,51 +88,6 @@ final class TestHost implements EventHandler {
             }
           },
           result -> result.ifPresent(callback));
-    }
-
-    @Override
-    public long getWallTimeMs() {
-      return delegate.getWallTimeMs();
-    }
-
-    @Override
-    public long getMonotonicTimeMs() {
-      return delegate.getMonotonicTimeMs();
-    }
-
-    @Override
-    public RandomGenerator getRandom() {
-      return delegate.getRandom();
-    }
-
-    @Override
-    public void schedule(long delayMs, Runnable task) {
-      delegate.schedule(delayMs, task);
-    }
-
-    @Override
-    public void defer(Runnable task) {
-      delegate.defer(task);
-    }
-
-    @Override
-    public Network getNetwork() {
-      return delegate.getNetwork();
-    }
-
-    @Override
-    public Storage getLogStorage() {
-      return delegate.getLogStorage();
-    }
-
-    @Override
-    public Storage getSnapshotStorage() {
-      return delegate.getSnapshotStorage();
-    }
-
-    @Override
-    public Metrics getMetrics() {
-      return delegate.getMetrics();
     }
   }
 }
