@@ -7,7 +7,7 @@ import io.cordon.evidence.EvidenceRelay;
 import io.cordon.node.proto.HistoryMessage;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.Roster;
-import io.cordon.protocol.TokenBucket;
+import io.cordon.protocol.SourceLimiter;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.Corroborator;
@@ -39,7 +39,7 @@ final class EvidenceRepair {
   private final Storage storage;
   private final Standby standby;
   private final EvidenceRelay relay;
-  private final Map<Integer, TokenBucket> budgetsByDomain = new HashMap<>();
+  private final SourceLimiter byteLimiter = new SourceLimiter(BYTES_PER_SECOND_PER_DOMAIN);
   private final Map<ByteString, StorageKey> keysByDigest = new HashMap<>();
 
   /** A digest from a corroborator that lied stays here; each interval has one request in all. */
@@ -69,15 +69,12 @@ final class EvidenceRepair {
   void onRequest(int host, ByteString digest) {
     Roster roster = standby.getRoster();
     long nowMs = environment.getMonotonicTimeMs();
-    TokenBucket budget =
-        budgetsByDomain.computeIfAbsent(
-            roster.getDomainOf(host),
-            _ -> new TokenBucket(BYTES_PER_SECOND_PER_DOMAIN, BYTES_PER_SECOND_PER_DOMAIN, nowMs));
+    int domain = roster.getDomainOf(host);
     if (roster.isStandby(host)
         && keysByDigest.containsKey(digest)
-        && budget.tryAcquire(MIN_COST_BYTES, nowMs)
+        && byteLimiter.tryAcquire(domain, MIN_COST_BYTES, nowMs)
         && findEvidence(digest) instanceof Evidence evidence) {
-      budget.chargeTokens(evidence.getSerializedSize());
+      byteLimiter.chargeTokens(domain, evidence.getSerializedSize(), nowMs);
       sendMessage(host, HistoryMessage.newBuilder().setEvidence(evidence.toByteString()));
     }
   }

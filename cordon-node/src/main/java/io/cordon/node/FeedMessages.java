@@ -15,8 +15,8 @@ import io.cordon.protocol.proto.PurgatoryEntry;
 import io.cordon.protocol.proto.Standing;
 
 /**
- * Decodes the FEED channel. Its senders are hosts of this domain, whose word about the log is
- * trusted, so only indexes are checked and not whether the log could have produced the content.
+ * Decodes the FEED channel. Its senders are hosts of this domain, whose statements about the log
+ * are trusted, so only indexes are checked and not whether the log could have produced the content.
  */
 final class FeedMessages {
   /**

@@ -4,11 +4,9 @@ import io.cordon.node.proto.HistoryMessage;
 import io.cordon.node.proto.LinkedRecords;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Roster;
-import io.cordon.protocol.TokenBucket;
+import io.cordon.protocol.SourceLimiter;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.Environment;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.function.Supplier;
 
 /** Fetches the records that a {@link HistoryStore} lacks from other standbys, and serves theirs. */
@@ -19,7 +17,7 @@ final class HistoryRepair {
   private final Environment environment;
   private final Supplier<Roster> rosterSupplier;
   private final HistoryStore store;
-  private final Map<Integer, TokenBucket> budgetsByDomain = new HashMap<>();
+  private final SourceLimiter pageLimiter = new SourceLimiter(PAGES_PER_SECOND_PER_DOMAIN);
 
   HistoryRepair(Environment environment, Supplier<Roster> rosterSupplier, HistoryStore store) {
     this.environment = environment;
@@ -53,13 +51,7 @@ final class HistoryRepair {
   }
 
   private boolean tryAcquirePage(int domain) {
-    long nowMs = environment.getMonotonicTimeMs();
-    return budgetsByDomain
-        .computeIfAbsent(
-            domain,
-            unused ->
-                new TokenBucket(PAGES_PER_SECOND_PER_DOMAIN, PAGES_PER_SECOND_PER_DOMAIN, nowMs))
-        .tryAcquire(1, nowMs);
+    return pageLimiter.tryAcquire(domain, 1, environment.getMonotonicTimeMs());
   }
 
   private void sendMessage(int host, HistoryMessage.Builder message) {

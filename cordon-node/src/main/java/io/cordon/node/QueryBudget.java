@@ -1,6 +1,6 @@
 package io.cordon.node;
 
-import io.cordon.protocol.LruCache;
+import io.cordon.protocol.SourceLimiter;
 import io.cordon.protocol.TokenBucket;
 
 /**
@@ -10,36 +10,25 @@ import io.cordon.protocol.TokenBucket;
 final class QueryBudget {
   private static final int MIN_COST_BYTES = 16 << 10;
   private static final int HOST_BYTES_PER_SECOND = 16 << 20;
-  private static final int MAX_TRACKED_SOURCES = 4096;
 
-  private final int sourceBytesPerSecond;
   private final TokenBucket hostBucket;
-  private final LruCache<Long, TokenBucket> sourceBuckets = new LruCache<>(MAX_TRACKED_SOURCES);
+  private final SourceLimiter sourceLimiter;
 
   QueryBudget(int sourceBytesPerSecond, long nowMs) {
-    this.sourceBytesPerSecond = sourceBytesPerSecond;
+    this.sourceLimiter = new SourceLimiter(sourceBytesPerSecond);
     this.hostBucket = new TokenBucket(HOST_BYTES_PER_SECOND, HOST_BYTES_PER_SECOND, nowMs);
   }
 
   /** Takes the minimum cost of a query if both limits allow it. */
   boolean tryAdmitQuery(long sourceId, long nowMs) {
-    return getSourceBucket(sourceId, nowMs).tryAcquire(MIN_COST_BYTES, nowMs)
+    return sourceLimiter.tryAcquire(sourceId, MIN_COST_BYTES, nowMs)
         && hostBucket.tryAcquire(MIN_COST_BYTES, nowMs);
   }
 
   void chargeReply(long sourceId, int byteCount, long nowMs) {
     // A small reply is covered by the minimum cost.
     int excessBytes = Math.max(0, byteCount - MIN_COST_BYTES);
-    getSourceBucket(sourceId, nowMs).chargeTokens(excessBytes);
+    sourceLimiter.chargeTokens(sourceId, excessBytes, nowMs);
     hostBucket.chargeTokens(excessBytes);
-  }
-
-  private TokenBucket getSourceBucket(long sourceId, long nowMs) {
-    TokenBucket bucket = sourceBuckets.get(sourceId);
-    if (bucket == null) {
-      bucket = new TokenBucket(sourceBytesPerSecond, sourceBytesPerSecond, nowMs);
-      sourceBuckets.put(sourceId, bucket);
-    }
-    return bucket;
   }
 }
