@@ -6,7 +6,8 @@ package io.cordon.consensus;
  * a successor inherits together with the cost of the takeover.
  */
 final class ElectionTimeout {
-  static final int MIN_TICKS = 8;
+  /** The longest timeout that leaves a successor time to send its block within 500 ms. */
+  static final int MIN_TICKS = 11;
 
   /** A failover after this many ticks still ends well within the default suspicion timeout. */
   static final int MAX_TICKS = 64;
