@@ -1,0 +1,18 @@
+/**
+ * The manager process. {@link io.cordon.manager.Manager} gives a {@code Node} its sockets, stores
+ * and threads; see docs/manager.md.
+ *
+ * <ul>
+ *   <li>Start: {@code ManagerMain}, {@code HandlerFactory}, {@code HostDirectory}, {@code
+ *       ManagerConfig}, {@code ClusterFiles}, {@code JvmOptions}, {@code CompilerPriority}, {@code
+ *       SystemdNotifier}
+ *   <li>The environment of the cores: {@code SystemEnvironment}, {@code EventLoop}, {@code
+ *       WorkerPool}, {@code LoopMonitor}, {@code ThreadBusyTime}
+ *   <li>Service jars and state files: {@code ServiceCatalog}, {@code ServiceJar}, {@code
+ *       StateFile}, {@code InitialStateFiles}
+ *   <li>Monitoring: {@code MonitoringServer}, {@code LoopQuery}, {@code MetricRegistry}, {@code
+ *       PrometheusExporter}, {@code StatusPage}, {@code HtmlWriter}
+ *   <li>Logs: {@code LogConfigurator}, {@code JsonLogLayout}
+ * </ul>
+ */
+package io.cordon.manager;
