@@ -106,9 +106,7 @@ final class Admission {
     if (group.candidates.isEmpty()) {
       return;
     }
-    if (group.findSpare() instanceof CandidateRecord.Builder spare && isNeeded(group, spare)) {
-      viewChanges.activateSpare(group, spare);
-    }
+    activateSpares(group);
     int pendingCount = 0;
     for (CandidateRecord.Builder candidate : List.copyOf(group.candidates)) {
       if (candidate.getSpare() || isObsolete(group, candidate)) {
@@ -143,15 +141,45 @@ final class Admission {
    * Returns the end of the time in which the domain gets no candidate for this object. The first
    * resignation is free, so a host that lost its disk is replaced within its domain.
    */
-  long getBackoffEndMs(DomainPenalty penalty) {
+  private long getBackoffEndMs(DomainPenalty penalty) {
     return penalty.getLastOffenceMs()
         + (penalty.getOffenceCount() < 2
             ? 0
             : Timeouts.doubleDuration(state.timeouts.purgatoryMs, penalty.getOffenceCount() - 2));
   }
 
+  /** With {@code lastResort}, a domain in backoff is eligible one attempt after its offence. */
+  boolean isEligibleDomain(GroupState group, int domain, boolean lastResort) {
+    long nowMs = state.getActiveMs();
+    DomainPenalty penalty = group.penalties.get(domain);
+    if (penalty != null
+        && nowMs < getBackoffEndMs(penalty)
+        && !(lastResort && nowMs >= penalty.getLastOffenceMs() + state.timeouts.attemptMs)) {
+      return false;
+    }
+    return state.roster.isActiveDomain(domain)
+        && nowMs - state.domains.get(domain).getLastHeardMs() < state.timeouts.suspicionMs;
+  }
+
   void removeDecayedPenalties(GroupState group) {
     group.penalties.values().removeIf(penalty -> countOffences(penalty) == 0);
+  }
+
+  /** Activates one spare for each vacancy. The others wait for the vacancies that are expected. */
+  private void activateSpares(GroupState group) {
+    if (group.candidates.stream().noneMatch(spare -> spare.getSpare() && isNeeded(group, spare))) {
+      return;
+    }
+    int vacancyCount = countVacancies(group);
+    long activatedCount =
+        group.candidates.stream()
+            .filter(other -> other.getActivated() && state.getActiveMs() < other.getDeadlineMs())
+            .count();
+    for (CandidateRecord.Builder spare : SparePlanner.listSpares(state, group)) {
+      if (vacancyCount == 0 ? isNeeded(group, spare) : activatedCount++ < vacancyCount) {
+        viewChanges.activateSpare(group, spare);
+      }
+    }
   }
 
   private boolean isDraining(Replica member) {

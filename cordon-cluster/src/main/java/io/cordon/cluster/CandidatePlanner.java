@@ -1,27 +1,24 @@
 package io.cordon.cluster;
 
 import io.cordon.cluster.proto.CandidateRecord;
-import io.cordon.cluster.proto.DomainPenalty;
 import io.cordon.cluster.proto.PlacementRecord;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Places candidates, for vacancies, to move replicas back to better-ranked domains, and as spares.
  */
 final class CandidatePlanner {
-  /** Spares and moves start only below one running transfer for this many hosts. */
-  private static final int HOSTS_PER_BACKGROUND_TRANSFER = 6;
-
-  private static final int MIN_BACKGROUND_TRANSFERS = 16;
   private static final int MAX_DOUBLINGS = 4;
 
   private final ClusterState state;
   private final ViewChanges viewChanges;
   private final Admission admission;
   private final HostSelector hostSelector;
+  private final SparePlanner sparePlanner;
 
   CandidatePlanner(
       ClusterState state, ViewChanges viewChanges, Admission admission, HostSelector hostSelector) {
@@ -29,6 +26,7 @@ final class CandidatePlanner {
     this.viewChanges = viewChanges;
     this.admission = admission;
     this.hostSelector = hostSelector;
+    sparePlanner = new SparePlanner(state, viewChanges, admission, hostSelector);
   }
 
   /** Serves vacancies, those nearest to losing a quorum first, then moves and spares. */
@@ -48,6 +46,10 @@ final class CandidatePlanner {
         planGroup(group, true);
       }
     }
+    boolean hasSpares = state.cluster.getParameters().getSpareCount() > 0;
+    if (hasSpares) {
+      sparePlanner.planEarlySpares();
+    }
     if (state.progress.getRecentlyOverloaded()) {
       return;
     }
@@ -55,38 +57,8 @@ final class CandidatePlanner {
       if (group.getRank(group.getWorstMember().domain) >= group.members.size()) {
         planGroup(group, false);
       }
-      if (state.cluster.getParameters().getSpareCount() > 0 && group.candidates.isEmpty()) {
-        planSpare(group);
-      }
-    }
-  }
-
-  /** Each transfer loads the hosts of a whole group, and those of vacancies count too. */
-  private boolean hasBackgroundSlot() {
-    return hostSelector.getTotalTransferCount()
-        < Math.max(
-            MIN_BACKGROUND_TRANSFERS, state.roster.getHostCount() / HOSTS_PER_BACKGROUND_TRANSFER);
-  }
-
-  /** Places a spare in the first domain below the members that has room for it. */
-  private void planSpare(GroupState group) {
-    if (!hasBackgroundSlot()) {
-      return;
-    }
-    List<Integer> ranking = group.getRanking();
-    int firstRank = group.getRank(group.getWorstMember().domain) + 1;
-    for (int domain : ranking.subList(firstRank, ranking.size())) {
-      List<Integer> hosts =
-          isEligibleDomain(group, domain, false)
-              ? hostSelector.filterSpareHosts(hostSelector.findEligibleHosts(domain, false))
-              : List.of();
-      if (!hosts.isEmpty()) {
-        int host = hostSelector.selectSpareHost(group, hosts);
-        if (host != HostSelector.NO_HOST) {
-          hostSelector.recordTransfer(host);
-          viewChanges.addCandidate(group, host, /* deadlineMs= */ 0).setSpare(true);
-        }
-        return;
+      if (hasSpares) {
+        sparePlanner.planSpare(group);
       }
     }
   }
@@ -165,7 +137,7 @@ final class CandidatePlanner {
             state.getActiveMs() < candidate.getDeadlineMs() && Admission.isAwaited(group, domain)
                 ? 1
                 : 0;
-      } else if (isEligibleDomain(group, domain, lastResort)) {
+      } else if (admission.isEligibleDomain(group, domain, lastResort)) {
         List<Integer> hosts = hostSelector.findEligibleHosts(domain, lastResort);
         if (!hosts.isEmpty()) {
           // A domain without a free transfer slot keeps its turn, and the attempt's deadline runs.
@@ -178,21 +150,9 @@ final class CandidatePlanner {
     return openCount;
   }
 
-  private boolean isEligibleDomain(GroupState group, int domain, boolean lastResort) {
-    long nowMs = state.getActiveMs();
-    DomainPenalty penalty = group.penalties.get(domain);
-    if (penalty != null
-        && nowMs < admission.getBackoffEndMs(penalty)
-        && !(lastResort && nowMs >= penalty.getLastOffenceMs() + state.timeouts.attemptMs)) {
-      return false;
-    }
-    return state.roster.isActiveDomain(domain)
-        && nowMs - state.domains.get(domain).getLastHeardMs() < state.timeouts.suspicionMs;
-  }
-
   private void startTransfer(
       GroupState group, List<Integer> hosts, boolean forVacancy, boolean lastResort) {
-    if (!forVacancy && !hasBackgroundSlot()) {
+    if (!forVacancy && !hostSelector.hasBackgroundSlot()) {
       return;
     }
     List<Integer> freeHosts =
@@ -218,15 +178,14 @@ final class CandidatePlanner {
   }
 
   private void cancelSpare(int host) {
+    Predicate<CandidateRecord.Builder> onHost =
+        candidate -> candidate.getSpare() && candidate.getMember().getHost() == host;
     GroupState owner =
         state.groups.stream()
-            .filter(
-                group ->
-                    group.findSpare() instanceof CandidateRecord.Builder spare
-                        && spare.getMember().getHost() == host)
+            .filter(group -> group.candidates.stream().anyMatch(onHost))
             .findFirst()
             .orElseThrow();
-    viewChanges.cancelCandidates(owner, CandidateRecord.Builder::getSpare);
+    viewChanges.cancelCandidates(owner, onHost);
     hostSelector.recordCancelledSpare(host);
   }
 }

@@ -233,25 +233,16 @@ final class GroupState {
     return heights;
   }
 
-  CandidateRecord.@Nullable Builder findSpare() {
-    for (CandidateRecord.Builder candidate : candidates) {
-      if (candidate.getSpare()) {
-        return candidate;
-      }
-    }
-    return null;
-  }
-
   Group buildGroup(Roster roster) {
     Group.Builder group =
         Group.newBuilder()
             .setView(getView())
-            .setHasVacancy(hasVacancy())
+            .setUrgent(hasVacancy() || placement.getVacancyExpected())
             .addAllCheckpoints(getListedCheckpoints());
     candidates.forEach(candidate -> group.addCandidates(candidate.getMember()));
-    if (findSpare() instanceof CandidateRecord.Builder spare) {
-      group.setSpareReplicaId(spare.getMember().getReplicaId());
-    }
+    candidates.stream()
+        .filter(CandidateRecord.Builder::getSpare)
+        .forEach(spare -> group.addSpareReplicaIds(spare.getMember().getReplicaId()));
     for (Replica member : members) {
       if (member.copyId != 0) {
         group.addCopyBindingsBuilder().setReplicaId(member.id).setCopyId(member.copyId);

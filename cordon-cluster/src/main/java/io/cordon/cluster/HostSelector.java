@@ -18,6 +18,11 @@ final class HostSelector {
   /** Moving back leaves transfer slots free for vacancies. */
   private static final int MAX_MOVE_BACK_TRANSFERS_PER_HOST = 2;
 
+  /** Spares and moves start only below one running transfer for this many hosts. */
+  private static final int HOSTS_PER_BACKGROUND_TRANSFER = 6;
+
+  private static final int MIN_BACKGROUND_TRANSFERS = 16;
+
   /** A spare's download is paced, so it keeps its slot for this many attempts. */
   private static final int SPARE_TRANSFER_ATTEMPTS = 2;
 
@@ -66,12 +71,20 @@ final class HostSelector {
     totalTransferCount++;
   }
 
+  void recordSpare(int host) {
+    recordTransfer(host);
+    spareCounts[host]++;
+  }
+
   void recordCancelledSpare(int host) {
     spareCounts[host]--;
   }
 
-  int getTotalTransferCount() {
-    return totalTransferCount;
+  /** Each transfer loads the hosts of a whole group, and those of vacancies count too. */
+  boolean hasBackgroundSlot() {
+    return totalTransferCount
+        < Math.max(
+            MIN_BACKGROUND_TRANSFERS, state.roster.getHostCount() / HOSTS_PER_BACKGROUND_TRANSFER);
   }
 
   /** Returns whether a further candidate needs the room of one of the host's spares. */
@@ -124,9 +137,9 @@ final class HostSelector {
         .orElse(NO_HOST);
   }
 
-  /** Returns the hosts among {@code hosts} that can take a spare, and then still a member. */
-  List<Integer> filterSpareHosts(List<Integer> hosts) {
-    return hosts.stream()
+  /** Returns the hosts that can take a spare, and then still a member. */
+  List<Integer> findSpareHosts(int domain) {
+    return findEligibleHosts(domain, /* lastResort= */ false).stream()
         .filter(host -> !isDedicatedStandby(host))
         .filter(host -> state.hostLoads[host] + 1 < getCopyLimit(host, /* lastResort= */ false))
         .toList();

@@ -29,23 +29,23 @@ class HostSelectionTest {
   @Test
   void sparesLeaveNoHostWithMoreThanNineCopies() {
     startReferenceCluster();
-    assertThat(streamGroups()).allMatch(group -> group.getSpareReplicaId() != 0);
+    assertThat(streamGroups()).allMatch(group -> group.getSpareReplicaIdsCount() == 1);
     assertThat(countByHost(streamCopies()).values()).hasSize(280).allMatch(n -> n == 8 || n == 9);
   }
 
   @Test
   void theTransfersAfterTheLossOfSixDomainsAreSpreadAndPrecedeNewSpares() {
     startReferenceCluster();
-    int firstRecord = loseDomains(6, /* transferMs= */ 2_000);
+    int firstRecord = loseDomains(6, /* transferMs= */ 5_000);
     driver.runFor(1_000);
     List<Member> candidates = listPlacedSince(firstRecord);
     assertThat(candidates).hasSizeGreaterThan(100);
     assertThat(countByHost(candidates.stream()).values()).allMatch(count -> count <= 2);
-    assertThat(streamGroups().filter(group -> !group.getHasVacancy()))
+    assertThat(streamGroups().filter(group -> !group.getUrgent()))
         .hasSizeGreaterThan(100)
         .noneMatch(group -> candidates.stream().anyMatch(group.getCandidatesList()::contains));
     driver.runUntil(this::areGroupsFull, 1_500);
-    driver.runUntil(() -> streamGroups().allMatch(g -> g.getSpareReplicaId() != 0), 12_000);
+    driver.runUntil(() -> streamGroups().allMatch(g -> g.getSpareReplicaIdsCount() == 1), 25_000);
   }
 
   @Test
@@ -64,7 +64,7 @@ class HostSelectionTest {
   void membersDisplaceSparesWhenThirteenDomainsAreLost() {
     // 27 domains have room for 2,160 copies, and 2,100 members need it.
     startCluster(TestCluster.newBuilder().setDomains(40, 2).setCapacity(40));
-    assertThat(streamGroups()).allMatch(group -> group.getSpareReplicaId() != 0);
+    assertThat(streamGroups()).allMatch(group -> group.getSpareReplicaIdsCount() == 1);
     loseDomains(13, /* transferMs= */ 500);
     driver.runUntil(this::areGroupsFull, 30_000);
   }
@@ -118,20 +118,20 @@ class HostSelectionTest {
   private void startCluster(TestCluster.Builder builder) {
     driver = new LogDriver(builder.setObjects(OBJECT_COUNT, REPLICA_COUNT));
     driver.checksRestore = false;
-    driver.runFor(5_000);
+    driver.runFor(6_000);
   }
 
   /** Runs until the conviction, and returns the number of earlier records. */
   private int loseDomains(int domainCount, long transferMs) {
     int recordCount = driver.records.size();
     IntStream.range(0, domainCount).forEach(driver.silentDomains::add);
-    driver.runUntil(() -> !areGroupsFull(), 5_000);
     driver.transferMs = transferMs;
+    driver.runUntil(() -> !areGroupsFull(), 5_000);
     return recordCount;
   }
 
   private long countCandidatesForVacancies() {
-    return streamGroups().filter(Group::getHasVacancy).mapToLong(Group::getCandidatesCount).sum();
+    return streamGroups().filter(Group::getUrgent).mapToLong(Group::getCandidatesCount).sum();
   }
 
   private List<Member> listPlacedSince(int firstRecord) {

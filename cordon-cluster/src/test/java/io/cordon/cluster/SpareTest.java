@@ -10,6 +10,8 @@ import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.Member;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SpareTest {
   private static final int REPLICA_COUNT = 7;
@@ -86,6 +88,56 @@ class SpareTest {
   }
 
   @Test
+  void transfersForTheMembersOfSilentDomainsRunDuringTheSuspicionTimeout()
+      throws InvalidMessageException {
+    driver.transferMs = 2_500;
+    List<Integer> ranking = driver.getRanking(0);
+    driver.silentDomains.addAll(List.of(ranking.get(0), ranking.get(1), getSpare().getDomain()));
+    driver.runUntil(() -> driver.getMembers(0).size() < REPLICA_COUNT, 5_000);
+    driver.applyCommit();
+    assertThat(driver.getMemberDomains(0))
+        .hasSize(REPLICA_COUNT)
+        .contains(ranking.get(REPLICA_COUNT + 1), ranking.get(REPLICA_COUNT + 2));
+  }
+
+  @Test
+  void anEarlySpareWaitsForTheSecondOfTwoConvictions() {
+    driver.transferMs = 2_000;
+    List<Integer> domains = driver.getMemberDomains(0);
+    driver.silentDomains.add(domains.get(0));
+    driver.runFor(1_000);
+    driver.silentDomains.add(domains.get(1));
+    driver.runUntil(() -> !driver.getMemberDomains(0).contains(domains.get(1)), 5_000);
+    driver.applyCommit();
+    assertThat(driver.getMembers(0)).hasSize(REPLICA_COUNT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 3000, 1", "2, 1000, 1", "2, 1200, 2"})
+  void anEarlySpareNeedsASecondDomainThatIsSilentForAQuarterOfTheTimeout(
+      int domainCount, long silenceMs, int spareCount) {
+    driver.silentDomains.addAll(driver.getMemberDomains(0).subList(0, domainCount));
+    driver.runFor(silenceMs);
+    assertThat(getGroup().getSpareReplicaIdsList()).hasSize(spareCount);
+  }
+
+  @Test
+  void domainsThatReturnCancelTheEarlySpareAndCauseNoOtherForFiveMinutes() {
+    Member spare = getSpare();
+    driver.transferMs = 3_000;
+    for (int spareCount : List.of(2, 1, 2)) {
+      driver.silentDomains.addAll(driver.getMemberDomains(0).subList(0, 2));
+      driver.runFor(2_000);
+      assertThat(getGroup().getSpareReplicaIdsList()).hasSize(spareCount);
+      assertThat(getGroup().getUrgent()).isEqualTo(spareCount == 2);
+      driver.silentDomains.clear();
+      driver.runFor(spareCount == 2 ? 290_000 : 15_000);
+      assertThat(getSpare()).isEqualTo(spare);
+    }
+    assertThat(getGroup().getView().getNumber()).isZero();
+  }
+
+  @Test
   void standbysOfLargeDomainsGetNoReplicaThroughALossAndAMoveBack() {
     LogDriver large =
         new LogDriver(
@@ -112,8 +164,8 @@ class SpareTest {
 
   private Member getSpare() {
     assertThat(getGroup().getCandidatesList()).hasSize(1);
-    assertThat(getGroup().getCandidates(0).getReplicaId())
-        .isEqualTo(getGroup().getSpareReplicaId());
+    assertThat(getGroup().getSpareReplicaIdsList())
+        .containsExactly(getGroup().getCandidates(0).getReplicaId());
     return getGroup().getCandidates(0);
   }
 

@@ -139,7 +139,7 @@ final class ReplicaRole {
   }
 
   boolean isSpare() {
-    return isCandidate() && group.getSpareReplicaId() == getReplicaId();
+    return isCandidate() && group.getSpareReplicaIdsList().contains(getReplicaId());
   }
 
   /** Returns whether the feed has shown a group in which the id has no part. */

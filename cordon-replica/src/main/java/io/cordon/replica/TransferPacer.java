@@ -33,9 +33,7 @@ final class TransferPacer {
       if (role.hasGroup() && !Views.hasQuorum(role.getGroup().getView())) {
         return QUORUM;
       }
-      return role.isSpare() || (role.isCandidate() && !role.getGroup().getHasVacancy())
-          ? BACKGROUND
-          : VACANCY;
+      return role.isCandidate() && !role.getGroup().getUrgent() ? BACKGROUND : VACANCY;
     }
   }
 

@@ -217,8 +217,8 @@ final class ScriptedGroup {
   private Group createGroup() {
     int first = Math.max(0, checkpoints.size() - listedCheckpointCount);
     return Group.newBuilder()
-        .setSpareReplicaId(spareReplicaId)
-        .setHasVacancy(!movesReplica)
+        .addAllSpareReplicaIds(spareReplicaId == 0 ? List.of() : List.of(spareReplicaId))
+        .setUrgent(spareReplicaId == 0 && !movesReplica)
         .setView(view)
         .addAllCandidates(candidates)
         .addAllCopyBindings(copyBindings)
