@@ -23,6 +23,12 @@ final class AnchorSchedule {
   /** A timely domain's penalty falls by one round in this many rounds. */
   private static final int PENALTY_DECAY_ROUNDS = 32;
 
+  /**
+   * Nobody waits for a demoted domain, so its every pause fails. Renewing the whole penalty would
+   * keep f correct domains demoted for good.
+   */
+  private static final int TIMELY_ROUNDS_TO_RETURN = 8;
+
   private static final int SCORING_DELAY_ROUNDS = 3;
 
   private final Roster roster;
@@ -107,7 +113,8 @@ final class AnchorSchedule {
       penaltyRounds[domain] =
           Math.clamp(2L * penaltyRounds[domain], MIN_PENALTY_ROUNDS, MAX_PENALTY_ROUNDS);
     }
-    demotedUntilRounds[domain] = round + penaltyRounds[domain];
+    demotedUntilRounds[domain] =
+        Math.max(demotedUntilRounds[domain], round + (scheduled ? penaltyRounds[domain] : TIMELY_ROUNDS_TO_RETURN));
   }
 
   /** Lists the domains by the end of their last demotion, earliest first. */
