@@ -220,7 +220,7 @@ final class Admission {
         Math.max(state.timeouts.maxLagMs, JOIN_ROUNDS * state.progress.getMeanRoundMs());
     OrderedBatch next = group.chain.findByHeight(join.getHeight() + 1);
     return join.getHeight() == group.chain.getHeight()
-        || (next != null && state.getLogTimeMs() - next.entry.getLogTimeMs() <= maxLagMs);
+        || (next != null && state.getLogTimeMs() - next.logTimeMs <= maxLagMs);
   }
 
   /** {@code pendingCount} better-ranked candidates are within their deadline and not yet ready. */

@@ -167,7 +167,7 @@ public final class ClusterStateMachine {
               .setPlacementChanged(true);
       for (OrderedBatch ordered :
           group.chain.getBatchesAbove(group.checkpoints.getLatestHeight())) {
-        groupUpdate.addEntries(ordered.entry);
+        groupUpdate.addEntries(ordered.createEntry());
         if (ordered.content != null) {
           groupUpdate.addBatches(ordered.content);
         }

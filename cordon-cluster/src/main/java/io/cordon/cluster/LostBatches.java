@@ -40,7 +40,7 @@ final class LostBatches {
         || group.checkpoints.certified.lowerKey(height) == null) {
       return;
     }
-    long view = ordered.entry.getView();
+    long view = ordered.view;
     List<Member> signers = listPossibleSigners(group, view);
     // Domains that joined later did not vote, so they do not show that the group was captured.
     long excludedVoterCount =

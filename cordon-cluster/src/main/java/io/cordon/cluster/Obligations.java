@@ -191,7 +191,7 @@ final class Obligations {
     OwedItem.Builder item = member == null ? null : member.findOwedItem(BATCH, answer.getHeight());
     if (ordered == null
         || item == null
-        || !MessageDigests.hashBatch(answer.getBatch()).equals(ordered.entry.getBatchDigest())) {
+        || !MessageDigests.hashBatch(answer.getBatch()).equals(ordered.getBatchDigest())) {
       return false;
     }
     budgets.refundBatchChallenge(item.getPayerDomain(), answer.getBatch());

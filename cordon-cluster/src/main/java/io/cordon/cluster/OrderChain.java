@@ -8,9 +8,7 @@ import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.OrderHead;
 import io.cordon.protocol.proto.OwedBatch;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +30,7 @@ final class OrderChain {
 
   private final int object;
   private final List<OrderedBatch> recentBatches = new ArrayList<>();
-  private final Map<ByteString, OrderedBatch> batchesByDigest = new HashMap<>();
+  private final DigestIndex digestIndex = new DigestIndex(recentBatches);
   private long height;
   private ByteString orderHash;
 
@@ -77,29 +75,29 @@ final class OrderChain {
             .setPreviousOrderHash(
                 recentBatches.isEmpty()
                     ? orderHash
-                    : recentBatches.getFirst().entry.getPreviousOrderHash())
+                    : recentBatches.getFirst().getPreviousOrderHash())
             .setLastCheckpointHeight(lastCheckpointHeight)
             .setLastCheckpointLogTimeMs(lastCheckpointLogTimeMs)
             .setCheckpointRequired(checkpointRequired);
     long logTimeMs = 0;
     for (OrderedBatch batch : recentBatches) {
-      OrderEntry entry = batch.entry;
+
       record
-          .addBatchDigests(entry.getBatchDigest())
-          .addLogTimeIncrementsMs(entry.getLogTimeMs() - logTimeMs)
-          .addViews(entry.getView())
-          .addAbandonedHeights(entry.getAbandonedHeight())
+          .addBatchDigests(batch.getBatchDigest())
+          .addLogTimeIncrementsMs(batch.logTimeMs - logTimeMs)
+          .addViews(batch.view)
+          .addAbandonedHeights(batch.abandonedHeight)
           .addConfigVersions(batch.configVersion)
           .addVoterMasks(batch.voterMask)
           .addFlags(
-              (entry.getCheckpoint() ? CHECKPOINT_FLAG : 0)
-                  | (entry.getAuthenticated() ? AUTHENTICATED_FLAG : 0)
+              (batch.checkpoint ? CHECKPOINT_FLAG : 0)
+                  | (batch.authenticated ? AUTHENTICATED_FLAG : 0)
                   | (batch.published ? PUBLISHED_FLAG : 0)
                   | (batch.inline ? INLINE_FLAG : 0));
-      logTimeMs = entry.getLogTimeMs();
+      logTimeMs = batch.logTimeMs;
       if (batch.content != null) {
         record.addPublishedBatches(
-            OwedBatch.newBuilder().setHeight(entry.getHeight()).setBatch(batch.content));
+            OwedBatch.newBuilder().setHeight(batch.height).setBatch(batch.content));
       }
     }
     lastHeightByConfig.forEach(
@@ -126,23 +124,21 @@ final class OrderChain {
         .build();
   }
 
-  /** Links {@code entry} to the head and makes it the head. */
+  /** Links {@code entry}, which it modifies, to the head and makes it the head. */
   OrderedBatch appendEntry(OrderEntry.Builder entry, long configVersion, long voterMask) {
     height++;
-    OrderedBatch batch =
-        new OrderedBatch(
-            entry.setObject(object).setHeight(height).setPreviousOrderHash(orderHash).build(),
-            configVersion,
-            voterMask);
-    orderHash = MessageDigests.hashOrderEntry(batch.entry);
+    OrderEntry linked =
+        entry.setObject(object).setHeight(height).setPreviousOrderHash(orderHash).build();
+    OrderedBatch batch = new OrderedBatch(linked, configVersion, voterMask);
+    orderHash = MessageDigests.hashOrderEntry(linked);
     recentBatches.add(batch);
-    batchesByDigest.put(entry.getBatchDigest(), batch);
+    digestIndex.addLastBatch(linked.getBatchDigest());
     lastHeightByConfig.put(configVersion, height);
     return batch;
   }
 
   @Nullable OrderedBatch findByDigest(ByteString batchDigest) {
-    return batchesByDigest.get(batchDigest);
+    return digestIndex.findBatch(batchDigest);
   }
 
   @Nullable OrderedBatch findByHeight(long batchHeight) {
@@ -161,9 +157,7 @@ final class OrderChain {
   }
 
   void discardBatchesUpTo(long lastHeight) {
-    List<OrderedBatch> discarded = recentBatches.subList(0, countBatchesUpTo(lastHeight));
-    discarded.forEach(batch -> batchesByDigest.remove(batch.entry.getBatchDigest(), batch));
-    discarded.clear();
+    recentBatches.subList(0, countBatchesUpTo(lastHeight)).clear();
   }
 
   void discardContentUpTo(long lastHeight) {

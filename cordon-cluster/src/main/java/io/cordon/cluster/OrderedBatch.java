@@ -1,12 +1,23 @@
 package io.cordon.cluster;
 
+import com.google.protobuf.ByteString;
+import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.OrderEntry;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** A recent height of an object. */
+/**
+ * A recent height of an object. It holds the fields of its {@link OrderEntry} and not the message,
+ * whose five objects the collector would copy, for thousands of heights a second.
+ */
 final class OrderedBatch {
-  final OrderEntry entry;
+  final long height;
+  final long view;
+  final long logTimeMs;
+  final long abandonedHeight;
+  final boolean checkpoint;
+  final boolean authenticated;
   final long configVersion;
 
   /** The current members that voted for the batch, and so must be able to publish it. */
@@ -21,9 +32,51 @@ final class OrderedBatch {
   /** The published batch, until a certified checkpoint covers it. */
   @Nullable Batch content;
 
+  private final int object;
+  private final ByteString configDigest;
+
+  /** The batch digest, then the previous order hash. */
+  private final byte[] digests = new byte[2 * Digests.DIGEST_BYTES];
+
   OrderedBatch(OrderEntry entry, long configVersion, long voterMask) {
-    this.entry = entry;
+    this.object = entry.getObject();
+    this.height = entry.getHeight();
+    this.view = entry.getView();
+    this.logTimeMs = entry.getLogTimeMs();
+    this.abandonedHeight = entry.getAbandonedHeight();
+    this.checkpoint = entry.getCheckpoint();
+    this.authenticated = entry.getAuthenticated();
+    this.configDigest = entry.getConfigDigest();
     this.configVersion = configVersion;
     this.voterMask = voterMask;
+    entry.getBatchDigest().copyTo(digests, 0);
+    entry.getPreviousOrderHash().copyTo(digests, Digests.DIGEST_BYTES);
+  }
+
+  OrderEntry createEntry() {
+    return OrderEntry.newBuilder()
+        .setObject(object)
+        .setHeight(height)
+        .setPreviousOrderHash(getPreviousOrderHash())
+        .setView(view)
+        .setBatchDigest(getBatchDigest())
+        .setLogTimeMs(logTimeMs)
+        .setConfigDigest(configDigest)
+        .setCheckpoint(checkpoint)
+        .setAbandonedHeight(abandonedHeight)
+        .setAuthenticated(authenticated)
+        .build();
+  }
+
+  ByteString getBatchDigest() {
+    return ByteString.copyFrom(digests, 0, Digests.DIGEST_BYTES);
+  }
+
+  ByteString getPreviousOrderHash() {
+    return ByteString.copyFrom(digests, Digests.DIGEST_BYTES, Digests.DIGEST_BYTES);
+  }
+
+  boolean hasBatchDigest(ByteString digest) {
+    return Arrays.equals(digests, 0, Digests.DIGEST_BYTES, digest.toByteArray(), 0, digest.size());
   }
 }

@@ -88,7 +88,7 @@ final class Ordering {
     OrderedBatch ordered = group.chain.findByDigest(key.batchDigest());
     if (ordered != null) {
       for (Replica member : group.members) {
-        if (member.isAccountable(ordered.entry.getHeight())) {
+        if (member.isAccountable(ordered.height)) {
           ordered.voterMask |= voterMask & member.voterMask;
         }
       }
@@ -140,7 +140,7 @@ final class Ordering {
     }
     ordered.inline = true;
     publishBatch(group, ordered, batch);
-    long height = ordered.entry.getHeight();
+    long height = ordered.height;
     for (Replica member : group.members) {
       if (member.isAccountable(height)) {
         state.addObligation(group, member, ObligationKind.OBLIGATION_KIND_INLINE_HEADER, height);
@@ -150,7 +150,7 @@ final class Ordering {
 
   /** Sends the batch to the group's hosts and releases its voters from publishing it. */
   void publishBatch(GroupState group, OrderedBatch ordered, Batch batch) {
-    long height = ordered.entry.getHeight();
+    long height = ordered.height;
     ordered.published = true;
     if (height > group.checkpoints.getLatestHeight()) {
       ordered.content = batch;
@@ -217,7 +217,7 @@ final class Ordering {
         .setConfigDigest(state.configs.getDigest(configVersion))
         .setCheckpoint(checkpoint);
     OrderedBatch ordered = chain.appendEntry(entry, configVersion, voterMask);
-    state.changes.getGroupUpdate(group).addEntries(ordered.entry);
+    state.changes.getGroupUpdate(group).addEntries(entry.build());
     if (checkpoint) {
       startCheckpoint(group);
     }

@@ -34,7 +34,9 @@ final class Restoration {
 
     long configVersion = state.configs.getCurrent().getVersion();
     OrderEntry entry =
-        group.chain.appendEntry(
+        group
+            .chain
+            .appendEntry(
                 OrderEntry.newBuilder()
                     .setView(group.getView().getNumber())
                     .setBatchDigest(Digests.computeDigest(Purpose.RESTORED_STATE, stateRoot))
@@ -43,7 +45,7 @@ final class Restoration {
                     .setCheckpoint(true),
                 configVersion,
                 0)
-            .entry;
+            .createEntry();
     group.chain.discardBatchesUpTo(entry.getHeight());
     group.chain.lastCheckpointHeight = entry.getHeight();
     group.chain.lastCheckpointLogTimeMs = state.getLogTimeMs();
