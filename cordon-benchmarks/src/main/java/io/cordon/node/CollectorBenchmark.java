@@ -2,6 +2,7 @@ package io.cordon.node;
 
 import io.cordon.benchmarks.ReferenceLog;
 import io.cordon.benchmarks.ReplicaLoad;
+import io.cordon.consensus.BlockForecast;
 import io.cordon.consensus.RetainedBlocks;
 import io.cordon.fixtures.SimulatedCluster;
 import io.cordon.protocol.Roster;
@@ -61,7 +62,9 @@ public final class CollectorBenchmark {
     RetainedBlocks blocks = new RetainedBlocks(roster, validators);
     FeedPublisher feed =
         new FeedPublisher(
-            validators.getFirst().environment(), log.getStateMachine()::createFullUpdate);
+            validators.getFirst().environment(),
+            log.getStateMachine()::createFullUpdate,
+            () -> BlockForecast.IDLE);
     return () -> {
       blocks.addRound(log.createCommit());
       feed.publishUpdate(log.getLastEffects().update());

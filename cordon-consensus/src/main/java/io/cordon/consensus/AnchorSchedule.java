@@ -114,7 +114,9 @@ final class AnchorSchedule {
           Math.clamp(2L * penaltyRounds[domain], MIN_PENALTY_ROUNDS, MAX_PENALTY_ROUNDS);
     }
     demotedUntilRounds[domain] =
-        Math.max(demotedUntilRounds[domain], round + (scheduled ? penaltyRounds[domain] : TIMELY_ROUNDS_TO_RETURN));
+        Math.max(
+            demotedUntilRounds[domain],
+            round + (scheduled ? penaltyRounds[domain] : TIMELY_ROUNDS_TO_RETURN));
   }
 
   /** Lists the domains by the end of their last demotion, earliest first. */

@@ -77,6 +77,11 @@ public final class ConsensusLog {
     }
   }
 
+  public BlockForecast forecastBlocks() {
+    Validator validator = failover.getValidator();
+    return validator == null ? BlockForecast.IDLE : validator.forecastBlocks();
+  }
+
   /** Returns the validator of this domain, if this host is it or has heard it recently. */
   public OptionalInt getValidatorHost() {
     return failover.getValidatorHost();

@@ -74,6 +74,13 @@ final class Pacer {
     return loaded ? interval.getIntervalMs() : parameters.getIdleRoundIntervalMs();
   }
 
+  BlockForecast forecastBlocks(Committer committer, long nowMs) {
+    long intervalMs = getIntervalMs(committer, /* hasContent= */ false);
+    return intervalMs > interval.getIntervalMs()
+        ? BlockForecast.IDLE
+        : new BlockForecast(Math.max(0, proposalTimeMs + intervalMs - nowMs), intervalMs);
+  }
+
   long getMedianDelayMs() {
     return medianDelayMs;
   }

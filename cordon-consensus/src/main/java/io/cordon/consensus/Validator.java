@@ -189,6 +189,10 @@ final class Validator {
     }
   }
 
+  BlockForecast forecastBlocks() {
+    return pacer.forecastBlocks(log.getCurrent().committer, environment.getMonotonicTimeMs());
+  }
+
   /** Returns whether the next block will be proposed in this iteration of the event loop. */
   boolean isBlockDue() {
     long nowMs = environment.getMonotonicTimeMs();

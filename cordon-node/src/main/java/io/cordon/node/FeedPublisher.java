@@ -1,10 +1,9 @@
 package io.cordon.node;
 
-import com.google.protobuf.ByteString;
+import io.cordon.consensus.BlockForecast;
 import io.cordon.node.proto.FeedMessage;
 import io.cordon.node.proto.FeedPage;
 import io.cordon.node.proto.Heartbeat;
-import io.cordon.protocol.Messages;
 import io.cordon.protocol.proto.ClusterUpdate;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.Environment;
@@ -12,7 +11,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 
@@ -21,8 +19,6 @@ import java.util.function.Supplier;
  * recent updates and the hosts' positions, so a successor continues the stream without a gap.
  */
 final class FeedPublisher {
-  private static final int MAX_BACKLOG_UPDATES = 1024;
-  private static final long MAX_BACKLOG_BYTES = 16 << 20;
 
   /** A host without new entries still learns the log time this often. */
   private static final long TIME_UPDATE_INTERVAL_MS = 100;
@@ -33,20 +29,24 @@ final class FeedPublisher {
   private final Environment environment;
   private final Supplier<ClusterUpdate> fullUpdateSupplier;
 
-  /** Encoded, because the collector would copy thousands of objects for each decoded update. */
-  private final NavigableMap<Long, ByteString> backlog = new TreeMap<>();
+  private final Supplier<BlockForecast> forecastSupplier;
+  private final FeedBacklog backlog = new FeedBacklog();
 
   /** The updates of the backlog that the next flush sends, or that the current one has decoded. */
   private final Map<Long, ClusterUpdate> decodedUpdates = new HashMap<>();
 
   private final Map<Integer, FeedCursor> cursors = new TreeMap<>();
-  private long backlogBytes;
+
   private long commitIndex;
   private boolean validator;
   private long term;
   private boolean flushScheduled;
 
-  FeedPublisher(Environment environment, Supplier<ClusterUpdate> fullUpdateSupplier) {
+  FeedPublisher(
+      Environment environment,
+      Supplier<ClusterUpdate> fullUpdateSupplier,
+      Supplier<BlockForecast> forecastSupplier) {
+    this.forecastSupplier = forecastSupplier;
     this.environment = environment;
     this.fullUpdateSupplier = fullUpdateSupplier;
   }
@@ -60,14 +60,10 @@ final class FeedPublisher {
 
   void publishUpdate(ClusterUpdate update) {
     commitIndex = update.getCommitIndex();
-    backlog.put(commitIndex, update.toByteString());
+    backlog.addUpdate(update);
     if (validator) {
       decodedUpdates.put(commitIndex, update);
-    }
-    backlogBytes += update.getSerializedSize();
-    while (backlog.size() > MAX_BACKLOG_UPDATES || backlogBytes > MAX_BACKLOG_BYTES) {
-      decodedUpdates.remove(backlog.firstKey());
-      backlogBytes -= backlog.pollFirstEntry().getValue().size();
+      decodedUpdates.keySet().removeIf(index -> !backlog.hasUpdate(index));
     }
     scheduleFlush();
   }
@@ -78,7 +74,7 @@ final class FeedPublisher {
   void restartAt(long restoredIndex) {
     commitIndex = restoredIndex;
     backlog.clear();
-    backlogBytes = 0;
+
     scheduleFlush();
   }
 
@@ -118,6 +114,9 @@ final class FeedPublisher {
     // An empty page names the validator and reveals a lost page while the log is stalled.
     if (page.getUpdatesCount() > 0 || idleMs >= FeedSubscriber.HEARTBEAT_INTERVAL_MS) {
       cursor.lastPageMs = nowMs;
+      BlockForecast forecast = forecastSupplier.get();
+      page.setBlockDelayMs((int) forecast.delayMs())
+          .setBlockIntervalMs((int) forecast.intervalMs());
       environment
           .getNetwork()
           .send(
@@ -132,7 +131,7 @@ final class FeedPublisher {
       return;
     }
     Iterable<ClusterUpdate> updates =
-        backlog.containsKey(cursor.scannedIndex + 1)
+        backlog.hasUpdate(cursor.scannedIndex + 1)
             ? decodeUpdatesAfter(cursor.scannedIndex)
             : List.of(fullUpdateSupplier.get());
     for (ClusterUpdate update : updates) {
@@ -148,11 +147,8 @@ final class FeedPublisher {
 
   private List<ClusterUpdate> decodeUpdatesAfter(long index) {
     List<ClusterUpdate> updates = new ArrayList<>();
-    for (Map.Entry<Long, ByteString> entry : backlog.tailMap(index, false).entrySet()) {
-      updates.add(
-          decodedUpdates.computeIfAbsent(
-              entry.getKey(),
-              _ -> Messages.parseTrusted(ClusterUpdate.parser(), entry.getValue())));
+    for (long next = index + 1; backlog.hasUpdate(next); next++) {
+      updates.add(decodedUpdates.computeIfAbsent(next, backlog::decodeUpdate));
     }
     return updates;
   }

@@ -86,6 +86,10 @@ final class FeedSubscriber {
     return environment.getMonotonicTimeMs() - lastUpdateMs;
   }
 
+  long getSubmissionDelayMs() {
+    return submissions.getSendDelayMs();
+  }
+
   void submitPayload(Payload payload) {
     if (validatorHost.equals(OptionalInt.of(context.host()))) {
       sendToValidator(Channel.SUBMISSION, payload.toByteString());
@@ -115,6 +119,7 @@ final class FeedSubscriber {
         !validatorHost.equals(OptionalInt.of(sender)) || validatorTerm != page.getTerm();
     validatorHost = OptionalInt.of(sender);
     validatorTerm = page.getTerm();
+    submissions.setBlockTimes(page.getBlockDelayMs(), page.getBlockIntervalMs());
     applyUpdates(page);
     if (view.isInitialized() && validatorChanged) {
       listener.onValidatorChanged();

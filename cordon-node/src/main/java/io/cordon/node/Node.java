@@ -285,6 +285,11 @@ public final class Node implements EventHandler {
     }
 
     @Override
+    public long getSubmissionDelayMs() {
+      return feed.getSubmissionDelayMs();
+    }
+
+    @Override
     public void accuse(Evidence evidence) {
       relay.accuse(evidence);
     }

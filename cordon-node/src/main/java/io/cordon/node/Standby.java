@@ -7,6 +7,7 @@ import io.cordon.cluster.CommitEffects;
 import io.cordon.cluster.DomainBlock;
 import io.cordon.cluster.PayloadQueue;
 import io.cordon.consensus.ApplicationSnapshot;
+import io.cordon.consensus.BlockForecast;
 import io.cordon.consensus.Commit;
 import io.cordon.consensus.CommitOutcome;
 import io.cordon.consensus.ConsensusLog;
@@ -74,7 +75,8 @@ final class Standby implements LogApplication {
     this.accuser = accuser;
     stateMachine = new ClusterStateMachine(context.cluster());
     payloads = new PayloadQueue();
-    feed = new FeedPublisher(environment, () -> stateMachine.createFullUpdate());
+    feed =
+        new FeedPublisher(environment, () -> stateMachine.createFullUpdate(), this::forecastBlocks);
     monitor =
         new HostMonitor(
             context.cluster().getParameters(), context.domain(), environment.getMonotonicTimeMs());
@@ -237,6 +239,10 @@ final class Standby implements LogApplication {
         Evidence.newBuilder()
             .setTwinBlocks(TwinBlocks.newBuilder().setFirst(first).setSecond(second))
             .build());
+  }
+
+  private BlockForecast forecastBlocks() {
+    return log.forecastBlocks();
   }
 
   private void queuePayload(int host, Payload payload) {

@@ -10,11 +10,18 @@ import java.util.function.LongSupplier;
 
 /**
  * Limits how often a host sends votes and headers to its validator. A packet costs the validator
- * more than the votes in it, and they leave it only once a round. A submission after a pause, and
- * one with any other item, is sent at once.
+ * more than the votes in it, and they leave it only once a round, so they are sent just before its
+ * next block. A submission after a pause, and one with any other item, is sent at once.
  */
 final class SubmissionBuffer {
   static final int MAX_BUFFERED_BYTES = 32 << 10;
+
+  /** Covers the way of the forecast and of the submission, and a block that is a little early. */
+  static final int MARGIN_MS = 7;
+
+  private static final int PAUSE_ROUNDS = 3;
+  private static final int MAX_ROUND_MS = 1_000;
+  private static final long NO_TIMER = Long.MAX_VALUE;
 
   private final Environment environment;
   private final long intervalMs;
@@ -22,9 +29,12 @@ final class SubmissionBuffer {
   private final Consumer<ByteString> sender;
   private final Payload.Builder buffered = Payload.newBuilder();
   private int bufferedBytes;
-  private long nextSendMs = Long.MIN_VALUE;
-  private boolean timerRunning;
+  private long lastSendMs = Long.MIN_VALUE / 2;
+  private long timerDueMs = NO_TIMER;
+  private long roundMs;
+  private long deadlineMs;
 
+  /** {@code intervalMs} separates the submissions while the validator has no forecast. */
   SubmissionBuffer(
       Environment environment,
       long intervalMs,
@@ -36,19 +46,49 @@ final class SubmissionBuffer {
     this.sender = sender;
   }
 
+  /** Takes the validator's forecast of its blocks. An interval of 0 means that it has none. */
+  void setBlockTimes(long blockDelayMs, long blockIntervalMs) {
+    long nowMs = environment.getMonotonicTimeMs();
+    roundMs = Math.clamp(blockIntervalMs, 0, MAX_ROUND_MS);
+    deadlineMs = nowMs + Math.max(0, Math.min(blockDelayMs, roundMs) - MARGIN_MS);
+    if (bufferedBytes > 0) {
+      scheduleSend(getSendDelayMs());
+    }
+  }
+
+  /** Returns the time until the next regular submission. */
+  long getSendDelayMs() {
+    long nowMs = environment.getMonotonicTimeMs();
+    if (roundMs == 0) {
+      return Math.max(0, lastSendMs + intervalMs - nowMs);
+    }
+    return Math.floorMod(deadlineMs - nowMs, roundMs);
+  }
+
   void addPayload(Payload payload) {
     buffered.mergeFrom(payload);
     bufferedBytes += payload.getSerializedSize();
-    long nowMs = environment.getMonotonicTimeMs();
-    if (nowMs >= nextSendMs || bufferedBytes >= MAX_BUFFERED_BYTES || isUrgent(payload)) {
+    long idleMs = environment.getMonotonicTimeMs() - lastSendMs;
+    if (idleMs >= Math.max(intervalMs, PAUSE_ROUNDS * roundMs)
+        || bufferedBytes >= MAX_BUFFERED_BYTES
+        || isUrgent(payload)) {
       sendBuffered();
-    } else if (!timerRunning) {
-      timerRunning = true;
+    } else {
+      scheduleSend(getSendDelayMs());
+    }
+  }
+
+  /** A timer only ever moves earlier, so a series of forecasts cannot postpone a vote. */
+  private void scheduleSend(long delayMs) {
+    long dueMs = environment.getMonotonicTimeMs() + delayMs;
+    if (dueMs < timerDueMs) {
+      timerDueMs = dueMs;
       environment.schedule(
-          nextSendMs - nowMs,
+          delayMs,
           () -> {
-            timerRunning = false;
-            sendBuffered();
+            if (dueMs == timerDueMs) {
+              sendBuffered();
+            }
           });
     }
   }
@@ -69,9 +109,10 @@ final class SubmissionBuffer {
     ByteString encoding = buffered.build().toByteString();
     buffered.clear();
     bufferedBytes = 0;
+    timerDueMs = NO_TIMER;
     if (!encoding.isEmpty()) {
       sender.accept(encoding);
-      nextSendMs = environment.getMonotonicTimeMs() + intervalMs;
+      lastSendMs = environment.getMonotonicTimeMs();
     }
   }
 }

@@ -3,6 +3,7 @@ package io.cordon.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.cordon.consensus.BlockForecast;
 import io.cordon.fixtures.NetworkConditions;
 import io.cordon.fixtures.SimulatedCluster;
 import io.cordon.fixtures.TestCluster;
@@ -100,7 +101,8 @@ class FeedTest {
       publisher =
           new FeedPublisher(
               context.environment(),
-              () -> ClusterUpdate.newBuilder().setFull(true).setCommitIndex(commitIndex).build());
+              () -> ClusterUpdate.newBuilder().setFull(true).setCommitIndex(commitIndex).build(),
+              () -> BlockForecast.IDLE);
       feed = new FeedSubscriber(context, view, context.cluster()::getGenesisRoster, this);
     }
 

@@ -36,6 +36,34 @@ class SubmissionBufferTest {
   }
 
   @Test
+  void votesLeaveOnceARoundJustBeforeTheForecastBlock() {
+    buffer.addPayload(createVotes(1));
+    buffer.setBlockTimes(30, 40);
+    buffer.addPayload(createVotes(2));
+    cluster.runForMs(30 - SubmissionBuffer.MARGIN_MS - 1);
+    buffer.addPayload(createVotes(3));
+    assertThat(sent).hasSize(1);
+    cluster.runForMs(2);
+    assertThat(sent).containsExactly(createVotes(1), createVotes(2, 3));
+
+    buffer.addPayload(createVotes(4));
+    cluster.runForMs(38);
+    assertThat(sent).hasSize(2);
+    cluster.runForMs(2);
+    assertThat(sent).hasSize(3);
+  }
+
+  @Test
+  void laterForecastsCannotPostponeAVote() {
+    buffer.addPayload(createVotes(1));
+    buffer.setBlockTimes(20, 40);
+    buffer.addPayload(createVotes(2));
+    buffer.setBlockTimes(40, 40);
+    cluster.runForMs(20);
+    assertThat(sent).hasSize(2);
+  }
+
+  @Test
   void otherItemLeavesAtOnceWithTheBufferedVotes() {
     buffer.addPayload(createVotes(1));
     buffer.addPayload(createVotes(2));

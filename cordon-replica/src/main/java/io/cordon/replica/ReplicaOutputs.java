@@ -13,6 +13,12 @@ public interface ReplicaOutputs {
    */
   void submit(Payload payload);
 
+  /**
+   * Returns the time until submitted votes next leave this host. Under load that is once a round,
+   * just before the validator's block.
+   */
+  long getSubmissionDelayMs();
+
   /** Distributes evidence that this host has built. */
   void accuse(Evidence evidence);
 

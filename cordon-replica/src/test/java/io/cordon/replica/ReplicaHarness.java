@@ -274,6 +274,11 @@ final class ReplicaHarness {
     }
 
     @Override
+    public long getSubmissionDelayMs() {
+      return 0;
+    }
+
+    @Override
     public void accuse(Evidence evidence) {
       accusations.add(new Accusation(host, evidence));
     }
