@@ -19,6 +19,9 @@ final class Ordering {
   /** Bounds the batches that one piece of wrong-execution evidence must hold. */
   static final int MAX_CHECKPOINT_DISTANCE = 128;
 
+  /** How long a batch that asks for it waits, after its quorum, for the remaining votes. */
+  static final int MAX_WAIT_COMMITS = 3;
+
   /** An object whose members certify nothing stops ordering at these limits. */
   static final int MAX_UNCERTIFIED_HEIGHTS = 4096;
 
@@ -53,12 +56,17 @@ final class Ordering {
   void orderVotedBatches() {
     LinkedHashMap<VoteTallies.Key, Long> voterMasks = new LinkedHashMap<>();
     for (int object = 0; object < state.groups.size(); object++) {
+      GroupState group = state.groups.get(object);
       if (votes.getFirstVote(object) != CommitVotes.NO_VOTE) {
-        GroupState group = state.groups.get(object);
         mergeVotes(group, voterMasks);
         while (!voterMasks.isEmpty()) {
           Map.Entry<VoteTallies.Key, Long> batch = voterMasks.pollFirstEntry();
           applyVotes(group, batch.getKey(), batch.getValue());
+        }
+      }
+      for (VoteTallies.Key key : group.tallies.listDueTallies(state.progress.getCommitIndex())) {
+        if (isValidExpiry(key.expiryMs())) {
+          applyVotes(group, key, /* voterMask= */ 0);
         }
       }
     }
@@ -92,18 +100,28 @@ final class Ordering {
           ordered.voterMask |= voterMask & member.voterMask;
         }
       }
-    } else if (Long.bitCount(voterMask | group.tallies.getVoterMask(key)) >= group.getQuorum()
-        && canOrder(group)) {
+    } else if (isReady(group, key, voterMask | group.tallies.getVoterMask(key))) {
       long allVoters = voterMask | group.tallies.removeTally(key);
       appendEntry(
           group,
           OrderEntry.newBuilder()
               .setBatchDigest(key.batchDigest())
-              .setAuthenticated(isAuthenticated(group, allVoters, key.expiryMs())),
+              .setAuthenticated(isAuthenticated(group, Long.bitCount(allVoters), key.expiryMs())),
           allVoters);
-    } else {
+    } else if (voterMask != 0) {
       group.tallies.addVotes(key, voterMask);
     }
+  }
+
+  /** Starts the batch's wait for further votes, if it asks for one and they can authenticate it. */
+  private boolean isReady(GroupState group, VoteTallies.Key key, long voterMask) {
+    if (Long.bitCount(voterMask) < group.getQuorum() || !canOrder(group)) {
+      return false;
+    }
+    return !Batches.awaitsAllVotes(key.expiryMs())
+        || isAuthenticated(group, Long.bitCount(voterMask), key.expiryMs())
+        || !isAuthenticated(group, group.members.size(), key.expiryMs())
+        || !group.tallies.continueWait(key, state.progress.getCommitIndex(), MAX_WAIT_COMMITS);
   }
 
   /**
@@ -111,8 +129,7 @@ final class Ordering {
    * authenticated the batch under the configuration in force. A member votes only for an expiry
    * within {@code maxExpiryDistanceMs} of its own log time, so for a later one it knew the change.
    */
-  private boolean isAuthenticated(GroupState group, long voterMask, long expiryMs) {
-    int voterCount = Long.bitCount(voterMask);
+  private boolean isAuthenticated(GroupState group, int voterCount, long expiryMs) {
     int groupSize = Math.max(group.getView().getReplicaCount(), group.members.size());
     return (voterCount >= groupSize || voterCount > state.roster.getMaxFaulty())
         && expiryMs > state.progress.getLastConfigChangeLogTimeMs() + maxExpiryDistanceMs;

@@ -3,12 +3,13 @@ package io.cordon.cluster;
 import com.google.protobuf.ByteString;
 import io.cordon.cluster.proto.TallyRecord;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** One object's batches that have votes but no quorum. */
+/** One object's batches that have votes and are not ordered. */
 final class VoteTallies {
   /** A member's next vote displaces its oldest, so it can crowd out only its own votes. */
   static final int MAX_OPEN_VOTES = 64;
@@ -17,14 +18,21 @@ final class VoteTallies {
   record Key(ByteString batchDigest, long expiryMs) {}
 
   private final LinkedHashMap<Key, Long> voterMasks = new LinkedHashMap<>();
+
+  /** For each tally that has had its quorum and waits for further votes, the wait's last commit. */
+  private final Map<Key, Long> dueCommits = new HashMap<>();
+
   private final List<Replica> members;
 
   /** {@code members} is the group's live list. */
   VoteTallies(List<Replica> members, List<TallyRecord> records) {
     this.members = members;
     for (TallyRecord record : records) {
-      voterMasks.put(
-          new Key(record.getBatchDigest(), record.getExpiryLogTimeMs()), record.getVoterMask());
+      Key key = new Key(record.getBatchDigest(), record.getExpiryLogTimeMs());
+      voterMasks.put(key, record.getVoterMask());
+      if (record.getDueCommitIndex() != 0) {
+        dueCommits.put(key, record.getDueCommitIndex());
+      }
       adjustOpenVotes(record.getVoterMask(), 1);
     }
   }
@@ -38,6 +46,7 @@ final class VoteTallies {
                     .setBatchDigest(key.batchDigest())
                     .setExpiryLogTimeMs(key.expiryMs())
                     .setVoterMask(voterMask)
+                    .setDueCommitIndex(dueCommits.getOrDefault(key, 0L))
                     .build()));
     return records;
   }
@@ -63,8 +72,23 @@ final class VoteTallies {
     voterMasks.put(key, earlierMask | voterMask);
   }
 
+  /** Starts the tally's wait unless it has begun, and returns whether the wait continues. */
+  boolean continueWait(Key key, long commitIndex, int waitCommitCount) {
+    return commitIndex < dueCommits.computeIfAbsent(key, _ -> commitIndex + waitCommitCount);
+  }
+
+  /** Returns the tallies whose wait ends at {@code commitIndex}, oldest first. */
+  List<Key> listDueTallies(long commitIndex) {
+    return dueCommits.isEmpty()
+        ? List.of()
+        : voterMasks.keySet().stream()
+            .filter(key -> dueCommits.getOrDefault(key, 0L) == commitIndex)
+            .toList();
+  }
+
   /** Returns the voter mask of the removed tally, or 0 if there was none. */
   long removeTally(Key key) {
+    dueCommits.remove(key);
     Long voterMask = voterMasks.remove(key);
     if (voterMask == null) {
       return 0;
@@ -83,6 +107,7 @@ final class VoteTallies {
       if ((voterMask & voter.voterMask) != 0) {
         voter.openVoteCount--;
         if (voterMask == voter.voterMask) {
+          dueCommits.remove(tally.getKey());
           tallies.remove();
         } else {
           tally.setValue(voterMask & ~voter.voterMask);
@@ -97,6 +122,7 @@ final class VoteTallies {
       Map.Entry<Key, Long> tally = tallies.next();
       if (tally.getKey().expiryMs() < logTimeMs) {
         adjustOpenVotes(tally.getValue(), -1);
+        dueCommits.remove(tally.getKey());
         tallies.remove();
       }
     }

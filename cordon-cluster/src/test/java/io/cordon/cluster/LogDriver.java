@@ -52,7 +52,7 @@ final class LogDriver {
   static final int INITIAL_RECORD_COUNT = 2;
 
   final TestCluster cluster;
-  final ClusterStateMachine machine;
+  ClusterStateMachine machine;
   final ClusterView view;
   final List<ManagementRecord> records = new ArrayList<>();
   final List<OrderEntry> entries = new ArrayList<>();

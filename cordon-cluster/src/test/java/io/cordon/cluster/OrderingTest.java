@@ -55,6 +55,33 @@ class OrderingTest {
     assertThat(log.entries.getLast().getAuthenticated()).isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {Ordering.MAX_WAIT_COMMITS, Ordering.MAX_WAIT_COMMITS + 1})
+  void anOddExpiryWaitsForTheRemainingVotesForABoundedTime(int delayCommitCount) {
+    LogDriver log = LogDriver.startGroup(40, 1, 7);
+    log.runFor(11_000);
+    List<Member> voters = log.getMembers(0);
+    Batch waiting =
+        log.createBatch(0, voters.getFirst()).toBuilder()
+            .setExpiryMs((log.logTimeMs + 5_000) | 1)
+            .build();
+    int entryCount = log.entries.size();
+    log.addVotes(waiting, voters.subList(0, 6));
+    for (int i = 0; i < delayCommitCount; i++) {
+      assertThat(log.entries).hasSize(entryCount);
+      log.applyCommit();
+      log.machine =
+          ClusterStateMachine.restore(
+              log.cluster.getIdentity(), log.machine.createSnapshot().state());
+    }
+    log.addVotes(waiting, voters.subList(6, 7));
+    log.applyCommit();
+
+    assertThat(log.entries).hasSize(entryCount + 1);
+    assertThat(log.entries.getLast().getAuthenticated())
+        .isEqualTo(delayCommitCount <= Ordering.MAX_WAIT_COMMITS);
+  }
+
   @Test
   void anInlineBatchIsNotAuthenticated() {
     driver.runFor(11_000);

@@ -9,6 +9,14 @@ public final class Batches {
   private Batches() {}
 
   /**
+   * Returns whether a batch with this expiry waits briefly, after its quorum, for the votes that
+   * make its entry authenticated. The proposer chooses by the lowest bit, which every vote carries.
+   */
+  public static boolean awaitsAllVotes(long expiryMs) {
+    return (expiryMs & 1) != 0;
+  }
+
+  /**
    * Returns whether {@code batch} may be voted for or ordered inline. Correct hosts forward ordered
    * batches, so requests shorter than a signature could push their messages over {@link
    * Messages#getObjectLimit}.

@@ -2,6 +2,7 @@ package io.cordon.replica;
 
 import com.google.protobuf.ByteString;
 import io.cordon.execution.ExecutedBatch;
+import io.cordon.protocol.Batches;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Batch;
@@ -61,6 +62,7 @@ final class Proposer {
   private final BatchStore batches;
   private final ExecutionPipeline execution;
   private final Voter voter;
+  private final VoteWaitPolicy voteWaits;
   private final CallQueue calls = new CallQueue();
   private final Map<ByteString, PendingBatch> pendingBatches = new LinkedHashMap<>();
   private final Map<ByteString, PendingBatch> unorderedBatches = new LinkedHashMap<>();
@@ -81,6 +83,7 @@ final class Proposer {
     this.batches = batches;
     this.execution = execution;
     this.voter = voter;
+    voteWaits = new VoteWaitPolicy(context.executionRate);
   }
 
   /** Returns why {@code call} would be refused now, or null if it would be queued. */
@@ -124,6 +127,8 @@ final class Proposer {
   /** A batch that is published after a checkpoint has covered it executes a second time. */
   void recordExecuted(OrderEntry entry, ExecutedBatch executed) {
     recordOrdered(entry);
+    voteWaits.recordExecuted(
+        entry.getAuthenticated(), executed.results().size(), context.getNowMs());
     if (pendingBatches.get(entry.getBatchDigest()) instanceof PendingBatch pending) {
       PendingBatch.Outcome outcome = new PendingBatch.Outcome(executed);
       pending.outcome = outcome;
@@ -257,6 +262,10 @@ final class Proposer {
     // of repeated requests distinct.
     long lifetimeMs = context.cluster.getParameters().getBatchLifetimeMs() * 3L / 4;
     lastExpiryMs = Math.max(lastExpiryMs + 1, context.view.getLogTimeMs() + lifetimeMs);
+    if (Batches.awaitsAllVotes(lastExpiryMs)
+        != voteWaits.shouldAwaitAllVotes(batchCalls.size(), context.getNowMs())) {
+      lastExpiryMs++;
+    }
     Batch.Builder builder =
         Batch.newBuilder()
             .setObject(role.getObject())

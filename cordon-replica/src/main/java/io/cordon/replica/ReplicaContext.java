@@ -37,6 +37,7 @@ final class ReplicaContext {
   final TransferPacer transferPacer;
   final ReplicaMetrics metrics;
   final SourceLimiter disputeLimiter = new SourceLimiter(/* tokensPerSecond= */ 64);
+  final VoteWaitPolicy.HostRate executionRate = new VoteWaitPolicy.HostRate();
   final RequestAuthenticator authenticator;
   final SessionAuthenticator sessions;
   final BatchExecutor executor;
