@@ -12,7 +12,7 @@ final class HedgePolicy {
   private static final double BUDGET_PERIOD_MS = 2_000;
 
   private static final int MIN_BUDGET_CAPACITY = 64;
-  private static final double BUDGET_PER_MS = 0.02;
+  private static final double BUDGET_PER_MS = 0.005;
   private static final double INITIAL_MEDIAN_MS = 100;
   private static final double MIN_MEDIAN_STEP = 1.0 / 64;
   private static final double DELAY_FACTOR = 1.5;
