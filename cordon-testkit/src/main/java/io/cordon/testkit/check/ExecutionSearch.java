@@ -29,24 +29,36 @@ final class ExecutionSearch {
     default List<SearchNode> listEagerMoves(ExecutionSearch search, SearchNode node) {
       return List.of();
     }
+
+    /** Returns whether unknown request {@code index} may execute just before {@code position}. */
+    default boolean allowsMove(int index, int position) {
+      return true;
+    }
+
+    /** Nodes whose claims have equal hashes, and that agree otherwise, are searched once. */
+    default long hashClaims(ExecutionSearch search, SearchNode node) {
+      return node.state().claims.getFingerprint();
+    }
   }
 
   private record Task(SearchNode node, boolean isRetry) {}
 
   private final PrescriptionHistory history;
+  private final Strategy strategy;
   private final PrescriptionModel model;
   private final Set<Long> visited = new HashSet<>();
   private SearchNode furthest;
   private long workCount;
 
-  ExecutionSearch(PrescriptionHistory history) {
+  ExecutionSearch(PrescriptionHistory history, Strategy strategy) {
+    this.strategy = strategy;
     this.history = history;
     this.furthest = new SearchNode(0, history.initialState, PersistentIntArray.EMPTY);
     this.model = history.createModel();
   }
 
   /** Gives up after {@code maxStalledNodes} nodes that get no further, or at {@code maxWork}. */
-  Verdict runSearch(Strategy strategy, long maxStalledNodes, long maxWork) {
+  Verdict runSearch(long maxStalledNodes, long maxWork) {
     Deque<Task> stack = new ArrayDeque<>(List.of(new Task(furthest, false)));
     long stalledNodes = 0;
     while (!stack.isEmpty()) {
@@ -107,7 +119,9 @@ final class ExecutionSearch {
     Step step = history.unknown.get(index);
     int position = node.position();
     workCount++;
-    if (step.position() > position || node.applied().getValue(index) != 0) {
+    if (step.position() > position
+        || !strategy.allowsMove(index, position)
+        || node.applied().getValue(index) != 0) {
       return Optional.empty();
     }
     for (PrescriptionModel.Transition transition :
@@ -128,7 +142,8 @@ final class ExecutionSearch {
 
   /** Without deletion every write is idempotent, so the state alone determines what can follow. */
   private long computeFingerprint(SearchNode node) {
-    long hash = PersistentIntArray.mixHash(node.state().computeFingerprint(), node.position());
+    long stateHash = node.state().computeFingerprint(strategy.hashClaims(this, node));
+    long hash = PersistentIntArray.mixHash(stateHash, node.position());
     return history.mayBeDeleted() ? hash ^ node.applied().getFingerprint() : hash;
   }
 

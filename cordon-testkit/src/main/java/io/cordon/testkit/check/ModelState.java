@@ -86,8 +86,8 @@ final class ModelState {
     }
   }
 
-  long computeFingerprint() {
-    long hash = claims.getFingerprint();
+  long computeFingerprint(long claimsHash) {
+    long hash = claimsHash;
     long[] values = {
       Objects.hashCode(terms),
       registrant,

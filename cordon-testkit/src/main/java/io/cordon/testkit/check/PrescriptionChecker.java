@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
  */
 final class PrescriptionChecker {
   private static final long GUIDED_STALLED_NODES = 2_000;
+  private static final long TIMELY_STALLED_NODES = 500_000;
 
   private final PrescriptionHistory history;
   private final int object;
@@ -42,6 +43,9 @@ final class PrescriptionChecker {
       output.violations().add(new Violation("P1", object, contradiction.get()));
       return;
     }
+    if (!isProven()) {
+      runTimelySearch(strategies[0]);
+    }
     SplittableRandom random = new SplittableRandom(0);
     for (int attempt = 1; !isProven() && remainingWork > 0; attempt++) {
       int index = attempt % strategies.length;
@@ -66,17 +70,22 @@ final class PrescriptionChecker {
   }
 
   private int runGuidedSearch(GuidedStrategy strategy) {
-    ExecutionSearch search = new ExecutionSearch(history);
-    search.runSearch(strategy, GUIDED_STALLED_NODES + 2L * history.unknown.size(), remainingWork);
+    ExecutionSearch search = new ExecutionSearch(history, strategy);
+    search.runSearch(GUIDED_STALLED_NODES + 2L * history.unknown.size(), remainingWork);
     recordProgress(search);
     return search.getFurthestNode().position();
   }
 
+  private void runTimelySearch(GuidedStrategy guide) {
+    ExecutionSearch search = new ExecutionSearch(history, new TimelyStrategy(history, guide));
+    search.runSearch(TIMELY_STALLED_NODES, remainingWork / 2);
+    recordProgress(search);
+  }
+
   private Optional<String> runCompleteSearch() {
-    ExecutionSearch search = new ExecutionSearch(history);
+    ExecutionSearch search = new ExecutionSearch(history, ExecutionSearch::listAllMoves);
     // This search keeps every node, so it gets a share of the budget that fits in memory.
-    Verdict verdict =
-        search.runSearch(ExecutionSearch::listAllMoves, Long.MAX_VALUE, remainingWork / 200);
+    Verdict verdict = search.runSearch(Long.MAX_VALUE, remainingWork / 200);
     recordProgress(search);
     return verdict == Verdict.EXHAUSTED ? Optional.of(describeFailure()) : Optional.empty();
   }

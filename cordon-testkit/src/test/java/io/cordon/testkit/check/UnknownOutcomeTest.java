@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The checker must prove correct histories of the real service, whichever unknowns executed. */
 class UnknownOutcomeTest {
@@ -82,6 +83,37 @@ class UnknownOutcomeTest {
             new Delayed(
                 executes ? invokeMs + random.nextInt(100) : -1, invokeMs, request, certified));
       }
+      assertProven(new RecordedHistory(), requests, seed);
+    }
+  }
+
+  /**
+   * As in a soak: every few seconds, all requests are delayed by up to 5 s, which reorders them,
+   * and some time out.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {20, 80})
+  void provesManyShortOutages(int executedPercent) throws IOException {
+    for (int seed = 0; seed < Integer.getInteger("seeds", 1); seed++) {
+      Path file = directory.resolve("trace.jsonl");
+      new TraceGenerator(
+              new TraceGenerator.Settings(600, 300, TestGenesis.CLIENT_COUNT, 2_000, seed))
+          .writeTrace(file);
+      SplittableRandom random = new SplittableRandom(seed);
+      List<Delayed> requests = new ArrayList<>();
+      for (TraceRequest line : TraceRequest.readTrace(file)) {
+        long invokeMs = line.isPreload() ? 0 : 6_000 + (long) line.atMs();
+        boolean delayed = invokeMs % 30_000 >= 22_000;
+        boolean certified = !delayed || random.nextBoolean();
+        boolean executes = certified || random.nextInt(100) < executedPercent;
+        long executeMs = invokeMs + random.nextInt(delayed ? 5_000 : 100);
+        requests.add(
+            new Delayed(
+                executes ? executeMs : -1, invokeMs, Json.parseObject(line.json()), certified));
+      }
+      String idPattern = System.getProperty("idPattern", "RX-\\d+-2\\d");
+      requests.removeIf(
+          delayed -> !delayed.request().get("prescription_id").toString().matches(idPattern));
       assertProven(new RecordedHistory(), requests, seed);
     }
   }
