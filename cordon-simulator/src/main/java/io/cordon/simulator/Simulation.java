@@ -14,6 +14,7 @@ import io.cordon.prescriptions.PrescriptionService;
 import io.cordon.protocol.ClusterView;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
+import io.cordon.protocol.proto.CandidateChange;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.Membership;
 import io.cordon.protocol.runtime.EventHandler;
@@ -235,11 +236,15 @@ public final class Simulation {
     }
   }
 
-  /** Without a vacancy, the first candidate of an object can only be its spare. */
   private boolean isFirstSpare(ManagementRecord record) {
+    CandidateChange change = record.getCandidateChange();
     return record.hasCandidateChange()
         && scenario.cluster().getGenesis().getParameters().getSpareCount() > 0
-        && objectsWithSpare.add(record.getCandidateChange().getObject());
+        && getClusterState()
+            .getGroup(change.getObject())
+            .getSpareReplicaIdsList()
+            .contains(change.getCandidate().getReplicaId())
+        && objectsWithSpare.add(change.getObject());
   }
 
   private void observeRecord(ManagementRecord record) {

@@ -8,6 +8,7 @@ import io.cordon.node.Node;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.Parameters;
+import io.cordon.protocol.proto.View;
 import io.cordon.protocol.runtime.Channel;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -15,6 +16,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Failures of similar systems, on whole nodes. The simulation checks its invariants throughout,
@@ -35,6 +37,35 @@ class FailureCaseTest {
           host.resume();
           simulation.runForMs(2_000);
           assertThat(getStatus(host).getCommitIndex()).isGreaterThan(commitIndex);
+          assertThat(simulation.workload.getFailedCount()).isZero();
+        });
+  }
+
+  /** The other four members cannot give a receipt, so the three block the object meanwhile. */
+  @ParameterizedTest
+  @ValueSource(ints = {20, 60, 100})
+  void pauseOfThreeMembersOfSevenForTwoSecondsRemovesNone(int roundIntervalMs) {
+    TestCluster cluster =
+        TestCluster.newBuilder()
+            .setDomains(13, 1)
+            .setObjects(1, 7)
+            .setParameters(PARAMETERS.toBuilder().setRoundIntervalMs(roundIntervalMs).build())
+            .build();
+    runUnderLoad(
+        createSimulation(cluster),
+        simulation -> {
+          View view = simulation.getClusterState().getGroup(0).getView();
+          for (int firstIndex = 0; firstIndex <= 4; firstIndex += 2) {
+            List<SimulatedHost> hosts =
+                view.getMembersList().subList(firstIndex, firstIndex + 3).stream()
+                    .map(member -> simulation.cluster.getHost(member.getHost()))
+                    .toList();
+            hosts.forEach(SimulatedHost::pause);
+            simulation.runForMs(2_000);
+            hosts.forEach(SimulatedHost::resume);
+            simulation.runForMs(20_000);
+          }
+          assertThat(simulation.getClusterState().getGroup(0).getView()).isEqualTo(view);
           assertThat(simulation.workload.getFailedCount()).isZero();
         });
   }
@@ -126,7 +157,10 @@ class FailureCaseTest {
 
   /** Afterwards every group must be full and serving, and every certified write readable. */
   private static void runUnderLoad(Consumer<Simulation> fault) {
-    Simulation simulation = createSimulation(PARAMETERS);
+    runUnderLoad(createSimulation(PARAMETERS), fault);
+  }
+
+  private static void runUnderLoad(Simulation simulation, Consumer<Simulation> fault) {
     RunResult result =
         simulation.runScenario(
             () -> {
@@ -146,7 +180,10 @@ class FailureCaseTest {
   }
 
   private static Simulation createSimulation(Parameters parameters) {
-    TestCluster cluster = TestCluster.newBuilder().setParameters(parameters).build();
+    return createSimulation(TestCluster.newBuilder().setParameters(parameters).build());
+  }
+
+  private static Simulation createSimulation(TestCluster cluster) {
     Scenario scenario =
         new Scenario(1, cluster, 10, List.of(), 0, 0, List.of(), List.of(), /* outage= */ true);
     return new Simulation(scenario, TraceOptions.SILENT);
