@@ -1,6 +1,7 @@
 package io.cordon.cli;
 
 import io.cordon.gateway.Json;
+import io.cordon.manager.CompilerPriority;
 import io.cordon.protocol.files.InvalidFileException;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -62,6 +63,9 @@ public final class CordonCommand {
   public static void main(String[] arguments) {
     // Generated names and printed numbers must not depend on the user's locale.
     Locale.setDefault(Locale.ROOT);
+    if (arguments.length > 0 && arguments[0].equals("manager")) {
+      CompilerPriority.lowerPriority();
+    }
     System.exit(createCommandLine().execute(arguments));
   }
 

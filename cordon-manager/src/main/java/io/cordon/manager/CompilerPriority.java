@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
  * on one core would take half of that core from the event loop. The JVM's own option for this also
  * slows the first compiler, and warns unless the user is root. See journal/hot-paths.md.
  */
-final class CompilerPriority {
+public final class CompilerPriority {
   private static final Logger LOG = LoggerFactory.getLogger(CompilerPriority.class);
 
   /** On a busy core this leaves the compiler a tenth, so it still finishes. */
@@ -29,8 +29,11 @@ final class CompilerPriority {
 
   private CompilerPriority() {}
 
-  /** Has an effect only on Linux, where each thread has its own nice value. */
-  static void lowerPriority() {
+  /**
+   * Has an effect only on Linux, where each thread has its own nice value. Entry points call it
+   * first, because the compiler would take a fifth of a start on one core.
+   */
+  public static void lowerPriority() {
     if (!Files.isDirectory(THREAD_DIRECTORY)) {
       return;
     }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.crypto.Digests;
+import io.cordon.protocol.crypto.NativeProvider;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.crypto.SignatureScheme;
 import io.cordon.protocol.crypto.Signer;
@@ -64,7 +65,8 @@ record HostCertificate(PrivateKey privateKey, X509Certificate certificate) {
 
   static HostCertificate generateCertificate(int host, Signer signer) {
     try {
-      KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+      // The JDK's provider first computes a table, which delays a manager's start.
+      KeyPairGenerator generator = KeyPairGenerator.getInstance("EC", NativeProvider.INSTANCE);
       generator.initialize(new ECGenParameterSpec("secp256r1"));
       KeyPair keys = generator.generateKeyPair();
       ByteBuffer binding = ByteBuffer.allocate(BINDING_BYTES).putInt(host);
@@ -116,7 +118,7 @@ record HostCertificate(PrivateKey privateKey, X509Certificate certificate) {
         new Extensions(new Extension(new ASN1ObjectIdentifier(BINDING_OID), false, binding)));
     TBSCertificate content = generator.generateTBSCertificate();
 
-    Signature signature = Signature.getInstance("SHA256withECDSA");
+    Signature signature = Signature.getInstance("SHA256withECDSA", NativeProvider.INSTANCE);
     signature.initSign(keys.getPrivate());
     signature.update(content.getEncoded(ASN1Encoding.DER));
     ASN1Encodable[] fields = {content, algorithm, new DERBitString(signature.sign())};

@@ -4,8 +4,8 @@ import com.amazon.corretto.crypto.provider.AmazonCorrettoCryptoProvider;
 import java.security.Provider;
 
 /** Loads AWS-LC. The provider reads its system properties once, so all access goes through here. */
-final class NativeProvider {
-  static final Provider INSTANCE = loadProvider();
+public final class NativeProvider {
+  public static final Provider INSTANCE = loadProvider();
 
   private NativeProvider() {}
 
