@@ -23,9 +23,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Batches one object's requests and returns their receipts.
  *
- * <p>Batching is self-clocked: the interval between batches grows with the number that wait for the
- * log, so a lone request leaves at once and a busy object sends about one batch a round. A batch
- * that stalls is published inline, and so are its successors for a while.
+ * <p>A lone request leaves at once, and a busy object sends one batch a round, at the time that
+ * {@link RoundSchedule} gives. A batch that stalls is published inline, and so are its successors
+ * for a while.
  */
 final class Proposer {
   static final int MAX_UNORDERED_BATCHES = 32;
@@ -41,13 +41,11 @@ final class Proposer {
       new Rejection(RefusalReason.REFUSAL_REASON_OVERLOADED, "the request queue is full");
 
   private static final int MAX_UNORDERED_INLINE_BATCHES = 3;
-  private static final long INTERVAL_PER_UNORDERED_BATCH_MS = 3;
+  private static final long INTERVAL_PER_UNORDERED_BATCH_MS = 6;
   private static final long INTERVAL_PER_INLINE_BATCH_MS = 25;
 
-  /**
-   * With this many unordered batches the interval is a round, so a slow log gets larger batches.
-   */
-  private static final int UNORDERED_BATCHES_PER_ROUND = 6;
+  /** With this many unordered batches, the next one may wait for a whole round. */
+  private static final int UNORDERED_BATCHES_PER_ROUND = 2;
 
   private static final long MAX_WAITING_BYTES = 4 << 20;
 
@@ -235,12 +233,19 @@ final class Proposer {
   }
 
   private long getProposalDelayMs() {
+    if (unorderedBatches.isEmpty() || calls.hasFullBatch()) {
+      return 0;
+    }
     long intervalMs =
-        Math.max(
-            isInlineMode() ? INTERVAL_PER_INLINE_BATCH_MS : INTERVAL_PER_UNORDERED_BATCH_MS,
-            context.feed.getRoundIntervalMs() / UNORDERED_BATCHES_PER_ROUND);
-    long dueMs = lastProposalMs + intervalMs * unorderedBatches.size();
-    return unorderedBatches.isEmpty() || calls.hasFullBatch() ? 0 : dueMs - context.getNowMs();
+        isInlineMode()
+            ? INTERVAL_PER_INLINE_BATCH_MS
+            : Math.max(
+                INTERVAL_PER_UNORDERED_BATCH_MS,
+                context.feed.getRoundIntervalMs() / UNORDERED_BATCHES_PER_ROUND);
+    long limitMs = lastProposalMs + intervalMs * unorderedBatches.size() - context.getNowMs();
+    return isInlineMode()
+        ? limitMs
+        : Math.min(limitMs, context.schedule.getProposalDelayMs(lastProposalMs));
   }
 
   private void proposeDueBatches() {
@@ -249,10 +254,6 @@ final class Proposer {
     }
     int limit = isInlineMode() ? MAX_UNORDERED_INLINE_BATCHES : MAX_UNORDERED_BATCHES;
     while (calls.hasWaitingCalls() && unorderedBatches.size() < limit) {
-      if (getProposalDelayMs() > 0) {
-        scheduleProposal();
-        return;
-      }
       proposeBatch(calls.takeBatch());
     }
   }
@@ -299,7 +300,8 @@ final class Proposer {
     if (isInlineMode()) {
       markInline(pending);
     }
-    batches.syncWrites(
+    context.schedule.syncBeforeSubmission(
+        batches,
         () -> {
           voter.startVoting(stored);
           publishInline(pending);

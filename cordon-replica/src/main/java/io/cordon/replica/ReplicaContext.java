@@ -33,6 +33,7 @@ final class ReplicaContext {
   final Outbox outbox;
   final FeedMonitor feed;
   final AdmissionWindow admissionWindow;
+  final RoundSchedule schedule = new RoundSchedule(this);
   final HeaderSigner signer;
   final TransferPacer transferPacer;
   final ReplicaMetrics metrics;

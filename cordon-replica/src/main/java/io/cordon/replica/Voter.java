@@ -50,7 +50,7 @@ final class Voter {
     }
     StoredBatch stored = batches.addBatch(digest, batch);
     if (role.isMember()) {
-      batches.syncWrites(() -> startVoting(stored));
+      context.schedule.syncBeforeSubmission(batches, () -> startVoting(stored));
       context.batchQueue.addJob(host, new AuthenticationJob(stored, batch, tags));
     }
   }
