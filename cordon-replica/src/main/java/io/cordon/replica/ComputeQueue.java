@@ -66,6 +66,11 @@ final class ComputeQueue {
 
   /** Adds a job that is always needed and whose loss needs no handling. */
   <T> void addJob(long source, Supplier<T> task, Consumer<T> callback) {
+    addJob(source, task, callback, () -> {});
+  }
+
+  /** Adds a job that is always needed. If it is dropped, {@code onOverflow} runs instead. */
+  <T> void addJob(long source, Supplier<T> task, Consumer<T> callback, Runnable onOverflow) {
     addJob(
         source,
         new Job<T>() {
@@ -77,6 +82,11 @@ final class ComputeQueue {
           @Override
           public void acceptResult(T result) {
             callback.accept(result);
+          }
+
+          @Override
+          public void handleOverflow() {
+            onOverflow.run();
           }
         });
   }

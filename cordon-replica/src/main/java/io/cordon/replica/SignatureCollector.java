@@ -80,7 +80,8 @@ final class SignatureCollector {
               context.metrics.rejectedItems.accept(1);
             }
             verifyNeeded();
-          });
+          },
+          () -> verifyingCount--);
     }
   }
 
