@@ -24,11 +24,10 @@ import java.util.Set;
 /**
  * Certifies, disputes and voids checkpoints.
  *
- * <p>Headers that agree are accepted on their block's signature alone. If a disagreement outlasts a
- * short wait for the dissenter's exclusion, every reporter owes a verified header, so a dispute
- * ends in evidence or in a missed obligation. A checkpoint stays pending until all members have
- * reported and no dispute is open, and the last certified checkpoint before a pending one stays
- * listed.
+ * <p>Headers are accepted on their block's signature alone. If a disagreement outlasts a wait for
+ * the dissenter's exclusion, every reporter owes a verified header, so a dispute ends in evidence
+ * or in a missed obligation. A checkpoint stays pending until all members have reported and no
+ * dispute is open, and the last certified checkpoint before a pending one stays listed.
  */
 final class Checkpoints {
   /** Certified checkpoints that stay valid in a join or a refutation although not listed. */
@@ -40,17 +39,6 @@ final class Checkpoints {
   Checkpoints(ClusterState state, ViewChanges viewChanges) {
     this.state = state;
     this.viewChanges = viewChanges;
-  }
-
-  /** Returns whether {@code header} is for a checkpoint whose reports all differ from it. */
-  boolean isContested(GroupState group, ResultHeader header) {
-    PendingCheckpoint.Builder pending = group.checkpoints.pending.get(header.getHeight());
-    if (pending == null || pending.getReportsCount() == 0) {
-      return false;
-    }
-    ByteString digest = hashHeader(header);
-    return pending.getReportsList().stream()
-        .noneMatch(report -> report.getHeaderDigest().equals(digest));
   }
 
   void addReport(GroupState group, Replica member, ResultHeader header, boolean verified) {
@@ -124,7 +112,7 @@ final class Checkpoints {
     for (Replica member : group.members) {
       if (member.isAccountable(height)) {
         state.addObligation(
-            group, member, ObligationKind.OBLIGATION_KIND_CHALLENGED_HEADER, height);
+            group, member, ObligationKind.OBLIGATION_KIND_CHECKPOINT_HEADER, height);
       }
     }
   }
@@ -246,7 +234,7 @@ final class Checkpoints {
       return false;
     }
     long startMs = pending.getDisputeEndMs() - state.timeouts.disputeMs;
-    if (state.getActiveMs() - startMs >= state.timeouts.maxIncrementMs) {
+    if (state.getActiveMs() - startMs >= state.timeouts.suspicionMs || isUnbacked(group, pending)) {
       for (Replica reporter : reporters) {
         if (!reporter.owesVerifiedHeader(height)) {
           state.addObligation(
@@ -255,6 +243,17 @@ final class Checkpoints {
       }
     }
     return true;
+  }
+
+  /** Returns whether the checkpoint is certified, and all who reported its root have left. */
+  private static boolean isUnbacked(GroupState group, PendingCheckpoint.Builder pending) {
+    long height = pending.getCheckpoint().getHeight();
+    return group.checkpoints.certified.containsKey(height)
+        && pending.getReportsList().stream()
+            .noneMatch(
+                report ->
+                    group.findMember(report.getReplicaId()) != null
+                        && group.checkpoints.isCertified(height, report.getStateRoot()));
   }
 
   private void certifyCheckpoint(

@@ -44,6 +44,9 @@ final class GroupState {
   /** The views that were current within the view window; the last is current. */
   ObjectViews views;
 
+  /** Until this active time, the log verifies the signatures of inline headers. */
+  long verificationEndMs;
+
   private List<Integer> ranking = List.of();
   private int[] ranks = new int[0];
 
@@ -51,6 +54,7 @@ final class GroupState {
     this.object = object;
     placement = record.getPlacement().toBuilder();
     views = record.getViews();
+    verificationEndMs = record.getVerificationEndMs();
     lostBatch = record.getLostBatch().toBuilder();
     record.getMembersList().forEach(member -> members.add(new Replica(member)));
     record.getCandidatesList().forEach(candidate -> candidates.add(candidate.toBuilder()));
@@ -67,6 +71,7 @@ final class GroupState {
             .setPlacement(placement)
             .setLostBatch(lostBatch)
             .setViews(views)
+            .setVerificationEndMs(verificationEndMs)
             .setChain(chain.toRecord())
             .addAllTallies(tallies.toRecords())
             .addAllFormerMembers(formerMembers)

@@ -13,7 +13,13 @@ import io.cordon.protocol.proto.ResultHeader;
 import io.cordon.protocol.proto.SignedHeader;
 import org.jspecify.annotations.Nullable;
 
-/** Turns challenges into owed items, and accepts the answers to all owed items. */
+/**
+ * Turns challenges into owed items, and accepts the answers to all owed items.
+ *
+ * <p>A verification here is repeated on every standby. So the members verify the published headers
+ * that they need, and challenge an invalid one. The log verifies the answer to a challenge, and for
+ * a while the group's inline headers, so that invalid signatures cannot block receipts repeatedly.
+ */
 final class Obligations {
   /** Exceeds the largest valid signed header, so that padding cannot fill the quota. */
   private static final int MAX_HEADER_BYTES = 640;
@@ -88,9 +94,11 @@ final class Obligations {
   private void demandHeader(int domain, GroupState group, Challenge challenge) {
     Replica accused = group.findMember(challenge.getAccusedReplicaId());
     long height = challenge.getHeight();
-    if (accused != null
-        && accused.domain != domain
-        && accused.isAccountable(height)
+    if (accused == null || accused.domain == domain) {
+      return;
+    }
+    group.verificationEndMs = state.getActiveMs() + state.timeouts.verificationMs;
+    if (accused.isAccountable(height)
         && height >= group.getOldestListedHeight()
         && height <= group.chain.getHeight()
         && !accused.owesVerifiedHeader(height)
@@ -146,7 +154,10 @@ final class Obligations {
       return false;
     }
     boolean verify =
-        member.owesVerifiedHeader(header.getHeight()) || checkpoints.isContested(group, header);
+        member.owesVerifiedHeader(header.getHeight())
+            || (state.getActiveMs() < group.verificationEndMs
+                && member.owesItem(
+                    ObligationKind.OBLIGATION_KIND_INLINE_HEADER, header.getHeight()));
     if (verify && !hasValidSignature(signedHeader)) {
       // Only the member's own domain can post its header, so this cannot frame a correct host.
       state.changes.defaultingHosts.add(member.host);

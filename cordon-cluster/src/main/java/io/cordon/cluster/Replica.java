@@ -77,8 +77,7 @@ final class Replica {
   }
 
   boolean owesVerifiedHeader(long height) {
-    return owesItem(ObligationKind.OBLIGATION_KIND_CHALLENGED_HEADER, height)
-        || owesItem(ObligationKind.OBLIGATION_KIND_INLINE_HEADER, height);
+    return owesItem(ObligationKind.OBLIGATION_KIND_CHALLENGED_HEADER, height);
   }
 
   /** Returns whether an inline header is owed for {@code height} or an earlier one. */
@@ -89,6 +88,7 @@ final class Replica {
 
   boolean owesHeader(long height) {
     return owesItem(ObligationKind.OBLIGATION_KIND_CHECKPOINT_HEADER, height)
+        || owesItem(ObligationKind.OBLIGATION_KIND_INLINE_HEADER, height)
         || owesVerifiedHeader(height);
   }
 

@@ -42,6 +42,9 @@ final class Timeouts {
   /** Time for evidence about a disputed checkpoint to be corroborated: 20 s. */
   final long disputeMs;
 
+  /** After a challenge, the log verifies the group's inline headers for this long: 60 s. */
+  final long verificationMs;
+
   /** The first purgatory entry: 30 s. */
   final long purgatoryMs;
 
@@ -61,6 +64,7 @@ final class Timeouts {
     attemptMs = suspicionMs * 5 / 4;
     candidateLifetimeMs = suspicionMs * 15;
     disputeMs = suspicionMs * 5;
+    verificationMs = suspicionMs * 15;
     purgatoryMs = parameters.getPurgatoryMs();
     decayMs = purgatoryMs * 10;
   }

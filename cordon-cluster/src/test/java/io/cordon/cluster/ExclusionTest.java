@@ -94,17 +94,17 @@ class ExclusionTest {
   }
 
   @Test
-  void aDissenterThatIsExcludedAtOnceCostsOneVerification() {
+  void aDissenterThatIsExcludedWithinTheTimeoutCostsNoVerification() {
     Member liar = members.getLast();
     driver.lyingDomains.add(liar.getDomain());
     long countBefore = driver.cluster.getIdentity().getSanctionVerificationCount();
     driver.checksRestore = false;
     driver.orderBatch(0);
-    driver.runFor(200);
+    driver.runFor(3_800);
     driver.addCorroborations(outsiders, liar.getHost());
     driver.runFor(2_000);
     assertThat(driver.getMemberDomains(0)).hasSize(7).doesNotContain(liar.getDomain());
-    assertThat(driver.cluster.getIdentity().getSanctionVerificationCount() - countBefore).isOne();
+    assertThat(driver.cluster.getIdentity().getSanctionVerificationCount() - countBefore).isZero();
   }
 
   @Test
@@ -143,6 +143,14 @@ class ExclusionTest {
     driver.applyCommit();
     assertThat(driver.getLatestCheckpoint(0).getStateRoot()).isEqualTo(LogDriver.WRONG_ROOT);
     members.subList(5, 7).forEach(member -> driver.stallingDomains.remove(member.getDomain()));
+    for (Member liar : members.subList(0, 5)) {
+      driver
+          .getPayload(members.getLast().getDomain())
+          .addChallengesBuilder()
+          .setChallengerReplicaId(members.getLast().getReplicaId())
+          .setHeight(2)
+          .setAccusedReplicaId(liar.getReplicaId());
+    }
     driver.runFor(8_000);
     assertThat(driver.getPurgatoryHosts())
         .containsExactlyInAnyOrderElementsOf(

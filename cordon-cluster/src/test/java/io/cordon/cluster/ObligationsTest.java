@@ -215,4 +215,22 @@ class ObligationsTest {
         .setAccusedReplicaId(accusedId);
     driver.applyCommit();
   }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void inlineHeadersAreVerifiedOnlyAfterAChallengeInTheGroup(boolean challenged) {
+    driver.checksRestore = false;
+    if (challenged) {
+      addChallenge(first, 1, last.getReplicaId());
+      driver.applyCommit();
+    }
+    long countBefore = driver.cluster.getIdentity().getSanctionVerificationCount();
+
+    driver.getPayload(first.getDomain()).addInlineBatches(driver.createBatch(0, first));
+    driver.runFor(500);
+
+    assertThat(driver.view.getGroup(0).getObligationsList()).isEmpty();
+    assertThat(driver.cluster.getIdentity().getSanctionVerificationCount() - countBefore)
+        .isEqualTo(challenged ? members.size() : 0);
+  }
 }

@@ -43,6 +43,9 @@ final class CatchUp {
   /** A host that hears of no progress asks a random standby at this interval. */
   private static final int POLL_INTERVAL_MS = 1_000;
 
+  /** The standbys of a non-standby's own domain can answer and yet be cut off from the log. */
+  private static final int POLLS_PER_FOREIGN_POLL = 32;
+
   private static final class Session {
     final int host;
     final long startMs;
@@ -69,6 +72,7 @@ final class CatchUp {
   private final ServerRanking ranking;
   private @Nullable Session session;
   private boolean behindAtLastTick;
+  private boolean ownDomainAnswered;
   private long sessionEndMs;
 
   CatchUp(HostContext context, LocalLog log, Peers peers) {
@@ -114,6 +118,7 @@ final class CatchUp {
       return;
     }
     long nowMs = environment.getMonotonicTimeMs();
+    ownDomainAnswered = getDomainOf(host) == context.domain();
     if (page.hasSnapshot() && needsSnapshot(page.getSnapshot().getState())) {
       current.download = SnapshotDownload.startDownload(log, page.getSnapshot());
       requestChunk(current, current.download);
@@ -184,8 +189,13 @@ final class CatchUp {
     Roster roster = log.getChain().getRoster();
     RandomGenerator random = environment.getRandom();
     List<Integer> domains = roster.getActiveDomains();
+    // An epoch change from another domain costs f + 1 verifications, and one from this domain none.
+    int pollsPerForeignPoll = ownDomainAnswered ? POLLS_PER_FOREIGN_POLL : 2;
+    ownDomainAnswered = false;
     int domain =
-        !isStandby() && roster.isActiveDomain(context.domain()) && random.nextInt(4) > 0
+        !isStandby()
+                && roster.isActiveDomain(context.domain())
+                && random.nextInt(pollsPerForeignPoll) > 0
             ? context.domain()
             : domains.get(random.nextInt(domains.size()));
     List<Integer> standbys = roster.getStandbys(domain);

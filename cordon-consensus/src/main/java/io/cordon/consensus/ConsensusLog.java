@@ -221,6 +221,11 @@ public final class ConsensusLog {
       failover.updateStandbys();
     }
 
+    @Override
+    public boolean isFollowing() {
+      return !isValidator() && getValidatorHost().isPresent();
+    }
+
     /**
      * A proposal and its acknowledgement are on the critical path of a round, and a commit takes
      * milliseconds. The validator applies it while the followers sync, and they do so afterwards.

@@ -45,12 +45,18 @@ final class LocalLog implements BlockIntake.Listener {
 
     void onEpochChanges(List<EpochChange> changes);
 
+    /** Returns whether another host is this domain's validator. */
+    boolean isFollowing();
+
     /** Returns how long commits should wait for a more urgent message to leave, or 0. */
     long getCommitDelayMs();
 
     /** Follows the commits that were delayed. */
     void onDelayedCommits();
   }
+
+  /** A follower waits this long for its validator to send the verified end of an epoch. */
+  private static final long EPOCH_CHANGE_TIMEOUT_MS = 500;
 
   private record EarlyBlock(Block block, BlockSource source) {}
 
@@ -94,7 +100,7 @@ final class LocalLog implements BlockIntake.Listener {
     }
     advanceLog();
     try {
-      offerEpochChanges(context.cluster().getKnownChain().getChanges());
+      offerEpochChanges(context.cluster().getKnownChain().getChanges(), context.domain());
     } catch (InvalidMessageException e) {
       throw new IllegalStateException("the known epochs contradict the stored ones", e);
     }
@@ -148,9 +154,16 @@ final class LocalLog implements BlockIntake.Listener {
     }
   }
 
-  /** Extends the epoch chain, which can then be ahead of the commits that this host has applied. */
-  void offerEpochChanges(List<EpochChange> changes) throws InvalidMessageException {
-    EpochChain longer = chain.extendChain(changes);
+  /**
+   * Extends the epoch chain, which can then be ahead of the commits that this host has applied. A
+   * host of this domain has verified the certificates that it sends.
+   */
+  void offerEpochChanges(List<EpochChange> changes, int senderDomain)
+      throws InvalidMessageException {
+    EpochChain longer =
+        chain.extendChain(
+            changes,
+            senderDomain == context.domain() ? null : context.cluster().createSanctionIdentity());
     if (longer.getChanges().size() > chain.getChanges().size()) {
       replaceChain(longer);
       advanceLog();
@@ -218,20 +231,43 @@ final class LocalLog implements BlockIntake.Listener {
     CommitCertificate unverified = checkpoint.buildCertificate();
     application.onCertified(unverified);
     Membership nextMembership = checkpoint.nextMembership;
-    try {
-      if (nextMembership != null) {
-        if (chain.getRoster().getEpoch() == current.getEpoch()) {
-          appendEpochChange(
-              Certificates.minimizeCertificate(
-                  context.cluster().createSanctionIdentity(), chain.getRoster(), unverified),
-              nextMembership);
-        }
-      } else if (checkpoint.state.getRound()
-          >= getSnapshotRound() + (isOverMemoryLimit() ? 1 : SNAPSHOT_INTERVAL_ROUNDS)) {
+    if (nextMembership != null && listener.isFollowing()) {
+      context
+          .environment()
+          .schedule(
+              EPOCH_CHANGE_TIMEOUT_MS,
+              () -> {
+                if (tryEndEpoch(checkpoint, nextMembership)) {
+                  advanceLog();
+                }
+              });
+    } else if (nextMembership != null) {
+      tryEndEpoch(checkpoint, nextMembership);
+    } else if (checkpoint.state.getRound()
+        >= getSnapshotRound() + (isOverMemoryLimit() ? 1 : SNAPSHOT_INTERVAL_ROUNDS)) {
+      try {
         saveSnapshot(checkpoint.buildSnapshot(chain.minimizeCertificate(unverified)));
+      } catch (InvalidMessageException _) {
+        // Up to f signatures can be invalid. Each further attestation repeats the attempt.
       }
+    }
+  }
+
+  /** Returns false if the epoch has ended already, or if too few attestations are valid yet. */
+  private boolean tryEndEpoch(Checkpoint last, Membership nextMembership) {
+    if (chain.getRoster().getEpoch() != last.state.getEpoch()) {
+      return false;
+    }
+    try {
+      appendEpochChange(
+          Certificates.minimizeCertificate(
+              context.cluster().createSanctionIdentity(),
+              chain.getRoster(),
+              last.buildCertificate()),
+          nextMembership);
+      return true;
     } catch (InvalidMessageException _) {
-      // Up to f signatures can be invalid. Each further attestation repeats the attempt.
+      return false;
     }
   }
 

@@ -147,7 +147,7 @@ final class MessageHandler {
         RangePage page = message.getRangePage();
         if (!isPenalized(domain)) {
           offerBlocks(host, domain, page.getBlocksList(), catchUp.isServer(host));
-          log.offerEpochChanges(page.getEpochChangesList());
+          log.offerEpochChanges(page.getEpochChangesList(), domain);
           catchUp.onRangePage(host, page);
         }
       }
@@ -170,7 +170,7 @@ final class MessageHandler {
       case REPLICATE -> {
         Replicate replicate = message.getReplicate();
         offerBlocks(host, domain, replicate.getBlocksList(), false);
-        log.offerEpochChanges(replicate.getEpochChangesList());
+        log.offerEpochChanges(replicate.getEpochChangesList(), domain);
         failover.onReplicate(host, replicate);
       }
       default -> throw createBodyException(message);

@@ -4,6 +4,7 @@ import io.cordon.protocol.proto.CommitCertificate;
 import io.cordon.protocol.proto.EpochChange;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** An immutable verified sequence of memberships, from the genesis file on. */
 public final class EpochChain {
@@ -24,10 +25,19 @@ public final class EpochChain {
 
   /** Verifies {@code newChanges} and returns the longer chain. Known epochs are skipped. */
   public EpochChain extendChain(List<EpochChange> newChanges) throws InvalidMessageException {
+    return extendChain(newChanges, cluster);
+  }
+
+  /** As {@link #extendChain(List)}. A null {@code verifier} trusts the certificates. */
+  public EpochChain extendChain(List<EpochChange> newChanges, @Nullable ClusterIdentity verifier)
+      throws InvalidMessageException {
     EpochChain chain = this;
     for (EpochChange change : newChanges) {
       if (change.getMembership().getEpoch() > chain.getRoster().getEpoch()) {
-        Certificates.verifyMinimalCertificate(cluster, chain.getRoster(), change.getCertificate());
+        if (verifier != null) {
+          Certificates.verifyMinimalCertificate(
+              verifier, chain.getRoster(), change.getCertificate());
+        }
         chain = chain.appendTrusted(change);
       }
     }

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,25 +85,11 @@ final class HeaderDisputes {
 
   /** Takes a header that differs from the copy's own and whose signature is not verified. */
   void reportHeader(int source, SignedHeader header) {
-    int host = header.getSignature().getHost();
     if (!isWorthDisputing(header)
         || (source >= 0 && !context.disputeLimiter.tryAcquire(source, 1, context.getNowMs()))) {
       return;
     }
-    Roster roster = context.view.getRoster();
-    context.disputeQueue.addJob(
-        source,
-        () -> context.isValidDisputedHeader(roster, header),
-        valid -> {
-          if (!valid) {
-            context.metrics.rejectedItems.accept(1);
-          } else if (isWorthDisputing(header)) {
-            Dispute dispute =
-                disputesByHost.computeIfAbsent(host, _ -> new Dispute(header, context.getNowMs()));
-            dispute.header = header;
-            advanceDispute(dispute);
-          }
-        });
+    context.disputeQueue.addJob(source, new VerificationJob(source, header));
   }
 
   void handleTick() {
@@ -326,6 +313,40 @@ final class HeaderDisputes {
     if (canAccuse(host)) {
       context.metrics.accusations.accept(1);
       context.outputs.accuse(evidence);
+    }
+  }
+
+  private final class VerificationJob implements ComputeQueue.Job<Boolean> {
+    private final int source;
+    private final SignedHeader header;
+
+    VerificationJob(int source, SignedHeader header) {
+      this.source = source;
+      this.header = header;
+    }
+
+    /** Another header may have led to an accusation while this one waited. */
+    @Override
+    public @Nullable Supplier<Boolean> prepareTask() {
+      Roster roster = context.view.getRoster();
+      return isWorthDisputing(header) ? () -> context.isValidDisputedHeader(roster, header) : null;
+    }
+
+    @Override
+    public void acceptResult(Boolean valid) {
+      if (!valid) {
+        context.metrics.rejectedItems.accept(1);
+        if (source == HeaderInbox.LOG_SOURCE) {
+          context.submitChallenge(
+              role, header.getHeader().getHeight(), header.getSignature().getReplicaId());
+        }
+      } else if (isWorthDisputing(header)) {
+        Dispute dispute =
+            disputesByHost.computeIfAbsent(
+                header.getSignature().getHost(), _ -> new Dispute(header, context.getNowMs()));
+        dispute.header = header;
+        advanceDispute(dispute);
+      }
     }
   }
 }

@@ -154,6 +154,8 @@ final class Proposer {
         abandonBatch(pending, /* retry= */ false);
       } else if (unordered && pending.stored.expiryMs < context.view.getLogTimeMs()) {
         abandonBatch(pending, /* retry= */ true);
+      } else if (pending.inline && needsNewHeight(pending)) {
+        abandonBatch(pending, /* retry= */ true);
       } else if (pending.inline) {
         publishInline(pending);
       } else if (isStalled(pending)) {
@@ -165,9 +167,10 @@ final class Proposer {
     scheduleProposal();
   }
 
-  /** Publishes the inline batches again, because the validator may have lost them. */
+  /** Publishes the inline batches again, and restarts the waits: the log may have lost items. */
   void repeatInlineBatches() {
     for (PendingBatch pending : pendingBatches.values()) {
+      pending.restartWait(context);
       pending.nextPublicationMs = context.getNowMs();
       publishInline(pending);
     }
@@ -315,6 +318,20 @@ final class Proposer {
   private boolean isStalled(PendingBatch pending) {
     boolean waitsForPeers = !pending.stored.isOrdered() || pending.outcome != null;
     return waitsForPeers && execution.isCaughtUp() && pending.countTick(context);
+  }
+
+  /**
+   * Returns whether the calls would get their receipts sooner in a new batch. A member that has
+   * joined since signs only later heights, and the log verifies later answers after an invalid one.
+   */
+  private boolean needsNewHeight(PendingBatch pending) {
+    if (pending.outcome == null || pending.collector == null || !isStalled(pending)) {
+      return false;
+    }
+    long height = pending.outcome.header().getHeight();
+    return pending.collector.hasInvalidAnswer()
+        || role.getGroup().getView().getMembersList().stream()
+            .anyMatch(member -> member.getJoinHeight() >= height);
   }
 
   /** The mode lasts twice as long if a batch stalls again soon after it has ended. */

@@ -18,15 +18,18 @@ final class SignatureCollector {
   /** Each signer has one attempt by message and one through the log. */
   private record Attempt(long replicaId, boolean fromLog) {}
 
+  private record UnverifiedHeader(SignedHeader header, boolean fromLog) {}
+
   private final ReplicaContext context;
   private final ReplicaRole role;
   private final OrderEntry entry;
   private final int quorum;
   private final Consumer<List<HeaderSignature>> onComplete;
   private final Set<Attempt> attempts = new HashSet<>();
-  private final ArrayDeque<SignedHeader> unverifiedHeaders = new ArrayDeque<>();
+  private final ArrayDeque<UnverifiedHeader> unverifiedHeaders = new ArrayDeque<>();
   private final List<HeaderSignature> signatures = new ArrayList<>();
   private int verifyingCount;
+  private boolean invalidAnswerSeen;
 
   SignatureCollector(
       ReplicaContext context,
@@ -47,7 +50,7 @@ final class SignatureCollector {
     if (signer != null
         && signer.getHost() == signature.getHost()
         && attempts.add(new Attempt(signer.getReplicaId(), fromLog))) {
-      unverifiedHeaders.addLast(header);
+      unverifiedHeaders.addLast(new UnverifiedHeader(header, fromLog));
       verifyNeeded();
     }
   }
@@ -61,10 +64,21 @@ final class SignatureCollector {
     }
   }
 
+  /** Returns whether a member has used its answer in the log for an invalid signature. */
+  boolean hasInvalidAnswer() {
+    return invalidAnswerSeen;
+  }
+
+  private void challengeSigner(long replicaId) {
+    invalidAnswerSeen = true;
+    context.submitChallenge(role, entry.getHeight(), replicaId);
+  }
+
   private void verifyNeeded() {
     Roster roster = context.view.getRoster();
     while (signatures.size() + verifyingCount < quorum
-        && unverifiedHeaders.pollFirst() instanceof SignedHeader header) {
+        && unverifiedHeaders.pollFirst()
+            instanceof UnverifiedHeader(SignedHeader header, boolean fromLog)) {
       if (hasSigner(header.getSignature())) {
         continue;
       }
@@ -78,6 +92,9 @@ final class SignatureCollector {
               addVerified(header.getSignature());
             } else {
               context.metrics.rejectedItems.accept(1);
+              if (fromLog) {
+                challengeSigner(header.getSignature().getReplicaId());
+              }
             }
             verifyNeeded();
           },

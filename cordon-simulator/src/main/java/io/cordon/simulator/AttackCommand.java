@@ -28,6 +28,7 @@ final class AttackCommand implements Callable<Integer> {
           "latency_p50_ms",
           "latency_max_ms",
           "excluded_domains",
+          "sanction_verifications",
           "captured_objects",
           "checkpoint_voided");
 

@@ -51,6 +51,8 @@ public final class AttackSimulation {
     simulation.workload.stopLoad();
     simulation.workload.readBackWrites();
     simulation.waitForReads("reading back");
+    simulation.counts.put(
+        "sanction_verifications", scenario.cluster().getIdentity().getSanctionVerificationCount());
     simulation.monitor.checkFinalState();
     if (!attack.withFaults()) {
       checkPurgatory();
