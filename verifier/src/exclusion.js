@@ -105,6 +105,8 @@ function verifyTwinBlocks(chain, { twin_blocks: { first, second } }) {
  */
 function verifyConflict(chain, { conflicting_headers: { first, second } }) {
   checkSameReplica(first, second);
+  checkDisputable(first);
+  checkDisputable(second);
   checkRule(
     "K2",
     first.header.height === second.header.height &&
@@ -124,6 +126,7 @@ function verifyContradiction(
   chain,
   { order_contradiction: { header: signed, certificate, head, head_path, entries } },
 ) {
+  checkDisputable(signed);
   chain.verifyHeader(signed);
   chain.verifyCertificate(certificate, chain.getMembership(certificate.statement.epoch));
   checkRule(
@@ -159,6 +162,7 @@ function verifyExecutionInputs(
   chain,
   { wrong_execution: { start, disputed, entries, batches, configs } },
 ) {
+  checkDisputable(disputed);
   chain.verifyHeader(disputed);
   if (isPresent(start)) {
     checkSameReplica(start, disputed);
@@ -180,6 +184,11 @@ function verifyExecutionInputs(
     !isPresent(start) || start.header.order_hash.equals(entries[0].previous_order_hash),
     "the start is of another order",
   );
+  checkRule(
+    "W5",
+    entries.every((entry) => entry.abandoned_height === 0n),
+    "the entries include an abandonment",
+  );
   const configDigests = configs.map((config) => hashMessage("execution_config", config));
   for (const [index, entry] of entries.entries()) {
     checkRule(
@@ -190,6 +199,11 @@ function verifyExecutionInputs(
     );
   }
   return disputed.signature.host;
+}
+
+/** @param {SignedHeader} signed */
+function checkDisputable({ header }) {
+  checkRule("K3", header.results_root.length > 0, "a start header cannot be disputed");
 }
 
 /**

@@ -51,6 +51,7 @@ export interface OrderEntry {
   previous_order_hash: Buffer;
   batch_digest: Buffer;
   config_digest: Buffer;
+  abandoned_height: bigint;
 }
 
 export interface ResultHeader extends OrderHead {

@@ -3,6 +3,8 @@ package io.cordon.adversary;
 import com.google.protobuf.ByteString;
 import io.cordon.execution.ServiceResolver;
 import io.cordon.protocol.Messages;
+import io.cordon.protocol.Views;
+import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.ManagerMessage;
 import io.cordon.protocol.proto.ObligationKind;
 import io.cordon.protocol.proto.OrderEntry;
@@ -14,9 +16,10 @@ import java.util.function.Consumer;
 
 /**
  * Certifies the state of a {@link ForkedService} and tries to leave no evidence. A proof needs a
- * signed header with a correct root, so the host signs no more of them: its earlier checkpoint
- * headers have invalid signatures, and it accepts purgatory instead of answering a challenge for
- * one. It withholds its first wrong headers, whose previous root can still be correct.
+ * signed header with a correct root from the log, so the host posts no more of them: its earlier
+ * checkpoint headers have invalid signatures, and it accepts purgatory instead of answering a
+ * challenge for one. It withholds its first wrong headers, whose previous root can still be
+ * correct.
  */
 record CovertForkBehavior(AttackContext attack) implements Behavior {
   /** The log has dropped the last validly signed checkpoint, and no challenge is overdue yet. */
@@ -37,7 +40,9 @@ record CovertForkBehavior(AttackContext attack) implements Behavior {
       Payload.Builder altered = original.toBuilder().clearHeaders().clearChallenges();
       original.getHeadersList().forEach(header -> addHeader(altered, header));
       next.acceptMessage(host, channel, altered.build().toByteString());
-    } else if (channel == Channel.REPLICA && attack.isCorrectHost(host)) {
+    } else if (channel == Channel.REPLICA
+        && attack.isCorrectHost(host)
+        && attack.getView().getLogTimeMs() >= getForkTimeMs()) {
       next.acceptMessage(
           host,
           channel,
@@ -59,7 +64,7 @@ record CovertForkBehavior(AttackContext attack) implements Behavior {
 
   private void addHeader(Payload.Builder payload, SignedHeader signed) {
     ResultHeader header = signed.getHeader();
-    if (isDiverged(getLogTimeMs(header))) {
+    if (isDiverged(getLogTimeMs(header)) || wouldBlockReceipt(header)) {
       payload.addHeaders(signed);
     } else if (getLogTimeMs(header) < getForkTimeMs()
         && attack.getView().getGroup(header.getObject()).getObligationsList().stream()
@@ -70,14 +75,23 @@ record CovertForkBehavior(AttackContext attack) implements Behavior {
                         && item.getReplicaIdsList()
                             .contains(signed.getSignature().getReplicaId()))) {
       attack.countAction("signatures_invalidated", 1);
-      payload.addHeaders(
-          signed.toBuilder()
-              .setSignature(
-                  signed.getSignature().toBuilder()
-                      .setSignature(Frames.flipLastBit(signed.getSignature().getSignature()))));
+      payload.addHeaders(Frames.invalidateSignature(signed));
     } else {
       attack.countAction("challenges_ignored", 1);
     }
+  }
+
+  /** Without a quorum of its own, the coalition would lose its seats before it has lied. */
+  private boolean wouldBlockReceipt(ResultHeader header) {
+    Group group = attack.getView().getGroup(header.getObject());
+    return getLogTimeMs(header) < getForkTimeMs()
+        && attack.listCorrectMembers(header.getObject()).size()
+            > group.getView().getReplicaCount() - Views.getQuorum(group.getView())
+        && group.getObligationsList().stream()
+            .anyMatch(
+                item ->
+                    item.getHeight() == header.getHeight()
+                        && item.getKind() == ObligationKind.OBLIGATION_KIND_INLINE_HEADER);
   }
 
   private boolean isDiverged(long logTimeMs) {

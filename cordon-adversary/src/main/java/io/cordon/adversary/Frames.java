@@ -6,6 +6,7 @@ import io.cordon.consensus.proto.EncodedBlock;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.proto.BlockHeader;
 import io.cordon.protocol.proto.Payload;
+import io.cordon.protocol.proto.SignedHeader;
 import io.cordon.replica.proto.ReplicaMessage;
 
 /** Decodes and alters the frames that the node inside a compromised host sends. */
@@ -26,6 +27,12 @@ final class Frames {
 
   static BlockHeader parseBlockHeader(ByteString block) {
     return Messages.parseTrusted(EncodedBlock.parser(), block).getSignedHeader().getHeader();
+  }
+
+  static SignedHeader invalidateSignature(SignedHeader signed) {
+    SignedHeader.Builder altered = signed.toBuilder();
+    altered.getSignatureBuilder().setSignature(flipLastBit(signed.getSignature().getSignature()));
+    return altered.build();
   }
 
   /** Flips the last bit, which in most encodings leaves a well-formed value. */

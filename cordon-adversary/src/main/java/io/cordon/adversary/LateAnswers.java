@@ -7,10 +7,12 @@ import io.cordon.protocol.proto.Parameters;
 import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.proto.ResultHeader;
 import io.cordon.protocol.proto.SignedHeader;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /** Holds back a host's owed items until they can just reach the log before their deadlines. */
 final class LateAnswers {
@@ -21,6 +23,7 @@ final class LateAnswers {
 
   private final AttackContext attack;
   private final Map<Key, Payload> heldItems = new LinkedHashMap<>();
+  private final Map<Integer, Long> invalidUntilMsByObject = new HashMap<>();
   private final long marginMs;
 
   LateAnswers(AttackContext attack) {
@@ -56,7 +59,7 @@ final class LateAnswers {
     Payload.Builder due = Payload.newBuilder();
     for (Key key : List.copyOf(heldItems.keySet())) {
       if (isDue(key)) {
-        due.mergeFrom(Objects.requireNonNull(heldItems.remove(key)));
+        due.mergeFrom(invalidateSignature(key, Objects.requireNonNull(heldItems.remove(key))));
       }
     }
     int itemCount = due.getHeadersCount() + due.getOwedBatchesCount();
@@ -67,26 +70,46 @@ final class LateAnswers {
   }
 
   /**
-   * An inline header that blocks receipts for more than a quarter of the timeout can cost its
-   * member the membership. Even objects get it just before that, odd ones at its deadline.
+   * A member whose inline header blocks receipts for 3/16 of the timeout is substituted. Objects
+   * with an index of 1 modulo 3 get the header at its deadline, and the others just before that.
    */
   private long getDeadlineMs(int object, Obligation item) {
-    boolean early =
-        object % 2 == 0 && item.getKind() == ObligationKind.OBLIGATION_KIND_INLINE_HEADER;
+    if (object % 3 == 1 || item.getKind() != ObligationKind.OBLIGATION_KIND_INLINE_HEADER) {
+      return item.getDeadlineActiveMs();
+    }
     long timeoutMs = attack.host().cluster().getParameters().getSuspicionTimeoutMs();
-    return item.getDeadlineActiveMs() - (early ? timeoutMs * 3 / 4 - marginMs / 2 : 0);
+    return item.getDeadlineActiveMs() - timeoutMs * 13 / 16 + marginMs / 2;
+  }
+
+  /**
+   * The log verifies inline headers only after a challenge. Objects with an index of 2 modulo 3 get
+   * invalid signatures, until just before the first challenge can be ordered.
+   */
+  private Payload invalidateSignature(Key key, Payload item) {
+    long nowMs = attack.getView().getActiveTimeMs();
+    if (key.object() % 3 != 2
+        || key.batch()
+        || listObligations(key)
+            .noneMatch(owed -> owed.getKind() == ObligationKind.OBLIGATION_KIND_INLINE_HEADER)
+        || nowMs
+            >= invalidUntilMsByObject.computeIfAbsent(key.object(), _ -> nowMs + marginMs / 3)) {
+      return item;
+    }
+    attack.countAction("signatures_invalidated", 1);
+    return Payload.newBuilder().addHeaders(Frames.invalidateSignature(item.getHeaders(0))).build();
+  }
+
+  private Stream<Obligation> listObligations(Key key) {
+    return attack.getView().getGroup(key.object()).getObligationsList().stream()
+        .filter(
+            item ->
+                item.getHeight() == key.height()
+                    && key.batch() == (item.getKind() == ObligationKind.OBLIGATION_KIND_BATCH));
   }
 
   private boolean isDue(Key key) {
     long deadlineMs =
-        attack.getView().getGroup(key.object()).getObligationsList().stream()
-            .filter(
-                item ->
-                    item.getHeight() == key.height()
-                        && key.batch() == (item.getKind() == ObligationKind.OBLIGATION_KIND_BATCH))
-            .mapToLong(item -> getDeadlineMs(key.object(), item))
-            .min()
-            .orElse(0);
+        listObligations(key).mapToLong(item -> getDeadlineMs(key.object(), item)).min().orElse(0);
     return deadlineMs - attack.getView().getActiveTimeMs() <= marginMs;
   }
 }

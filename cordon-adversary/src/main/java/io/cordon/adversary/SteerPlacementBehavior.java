@@ -1,6 +1,7 @@
 package io.cordon.adversary;
 
 import io.cordon.cluster.ReplicaIds;
+import io.cordon.protocol.ResultHeaders;
 import io.cordon.protocol.proto.Checkpoint;
 import io.cordon.protocol.proto.DrainRequest;
 import io.cordon.protocol.proto.HostReport;
@@ -79,6 +80,9 @@ final class SteerPlacementBehavior implements Behavior {
     Checkpoint checkpoint = attack.getView().getGroup(object).getCheckpointsList().getLast();
     return Join.newBuilder()
         .setReplicaId(candidate.getReplicaId())
+        .setStartHeader(
+            attack.signHeader(
+                candidate.getReplicaId(), ResultHeaders.createStartHeader(object, checkpoint)))
         .setCheckpointHeight(checkpoint.getHeight())
         .setCheckpointStateRoot(checkpoint.getStateRoot())
         .setHeight(attack.getView().getHead(object).getHeight())

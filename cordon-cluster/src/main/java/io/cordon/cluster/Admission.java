@@ -1,12 +1,15 @@
 package io.cordon.cluster;
 
 import io.cordon.cluster.proto.CandidateRecord;
+import io.cordon.cluster.proto.CertifiedCheckpoint;
 import io.cordon.cluster.proto.DomainPenalty;
 import io.cordon.cluster.proto.HostRecord;
+import io.cordon.protocol.ResultHeaders;
 import io.cordon.protocol.proto.Cause;
 import io.cordon.protocol.proto.Join;
 import io.cordon.protocol.proto.Member;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Lets ready candidates join, and removes replicas that resign, expire or are no longer needed. */
@@ -16,8 +19,10 @@ final class Admission {
 
   private final ClusterState state;
   private final ViewChanges viewChanges;
+  private final HeaderVerifier headerVerifier;
 
-  Admission(ClusterState state, ViewChanges viewChanges) {
+  Admission(ClusterState state, ViewChanges viewChanges, HeaderVerifier headerVerifier) {
+    this.headerVerifier = headerVerifier;
     this.state = state;
     this.viewChanges = viewChanges;
   }
@@ -26,7 +31,17 @@ final class Admission {
     GroupState group = state.findGroupOfReplica(join.getReplicaId());
     CandidateRecord.Builder candidate =
         group == null ? null : group.findCandidate(join.getReplicaId(), domain);
-    if (group != null && candidate != null && isCaughtUp(group, join)) {
+    if (group == null || candidate == null) {
+      return;
+    }
+    if (candidate.getCopyId() == 0 && join.getCopyId() != 0) {
+      candidate.setCopyId(join.getCopyId());
+      state.changes.markGroupChanged(group);
+    }
+    if (join.getCopyId() == candidate.getCopyId()
+        && isCaughtUp(group, join)
+        && (!join.hasStartHeader()
+            || HeaderVerifier.isWellFormed(join.getStartHeader(), candidate.getMember()))) {
       if (candidate.getSpare()) {
         candidate.setPlacedMs(state.getActiveMs());
       } else {
@@ -60,6 +75,9 @@ final class Admission {
       if (member != null) {
         addOffences(group, member.domain, 1);
         viewChanges.removeMember(group, member, Cause.CAUSE_RESIGNED);
+        if (!group.hasQuorum() && !state.progress.getRecentlyOverloaded()) {
+          group.placement.setBlockedUntilMs(state.getActiveMs() + state.timeouts.blockedMs);
+        }
       }
       for (CandidateRecord.Builder candidate : group.candidates) {
         if (candidate.getMember().getReplicaId() == replicaId) {
@@ -71,23 +89,9 @@ final class Admission {
     }
   }
 
-  /** Removes members that block receipts, without purgatory and never at the cost of a quorum. */
-  void removeBlockingMembers() {
-    for (long replicaId : state.changes.blockingReplicaIds) {
-      GroupState group = state.groups.get(ReplicaIds.getObject(replicaId));
-      Replica member = group.findMember(replicaId);
-      long timelyCount =
-          group.members.stream()
-              .filter(other -> !state.changes.blockingReplicaIds.contains(other.id))
-              .count();
-      // With a quorum of others, the member can stay until its deadline convicts it.
-      if (member != null
-          && group.members.size() > group.getQuorum()
-          && timelyCount < group.getQuorum()) {
-        addOffences(group, member.domain, 2);
-        viewChanges.removeMember(group, member, Cause.CAUSE_RESIGNED);
-      }
-    }
+  /** Returns whether the group's own members have recently kept it from answering. */
+  boolean isBlocked(GroupState group) {
+    return state.getActiveMs() < group.placement.getBlockedUntilMs();
   }
 
   /**
@@ -114,7 +118,7 @@ final class Admission {
       }
       if (isReady(group, candidate)) {
         admitCandidate(group, candidate, pendingCount);
-      } else if (state.getActiveMs() < candidate.getDeadlineMs()
+      } else if (state.getActiveMs() < getWaitEndMs(group, candidate)
           && isAwaited(group, candidate.getMember().getDomain())) {
         pendingCount++;
       }
@@ -123,11 +127,11 @@ final class Admission {
     cancelExpiredCandidates(group);
   }
 
-  /** Returns the number of members that are missing or on a draining host. */
+  /** Returns the number of members that are missing, late or on a draining host. */
   int countVacancies(GroupState group) {
     int vacancyCount = group.placement.getTargetCount();
     for (Replica member : group.members) {
-      vacancyCount -= isDraining(member) ? 0 : 1;
+      vacancyCount -= isDraining(member) || Lateness.needsSubstitute(state, member) ? 0 : 1;
     }
     return vacancyCount;
   }
@@ -189,7 +193,27 @@ final class Admission {
   private boolean isReady(GroupState group, CandidateRecord.Builder candidate) {
     return candidate.hasJoin()
         && isCaughtUp(group, candidate.getJoin())
+        && hasStartHeader(group, candidate)
         && !isDisputed(group, candidate.getJoin().getCheckpointHeight());
+  }
+
+  /** The members have kept the state of a joinable checkpoint, so they can prove a lie from it. */
+  private static boolean hasStartHeader(GroupState group, CandidateRecord.Builder candidate) {
+    long height = candidate.getJoin().getCheckpointHeight();
+    return group.checkpoints.certified.get(height) instanceof CertifiedCheckpoint.Builder start
+        && group.checkpoints.listJoinableHeights(candidate.getPinnedHeight()).contains(height)
+        && candidate
+            .getJoin()
+            .getStartHeader()
+            .getHeader()
+            .equals(ResultHeaders.createStartHeader(group.object, start.getCheckpoint()));
+  }
+
+  /** A blocked group cannot wait a whole attempt for candidates that collude with its members. */
+  private long getWaitEndMs(GroupState group, CandidateRecord.Builder candidate) {
+    return isBlocked(group)
+        ? Math.min(candidate.getDeadlineMs(), candidate.getPlacedMs() + state.timeouts.maxLagMs)
+        : candidate.getDeadlineMs();
   }
 
   /**
@@ -230,18 +254,52 @@ final class Admission {
     if (vacancyCount > 0 && pendingCount >= vacancyCount && !candidate.getActivated()) {
       return;
     }
-    Replica displaced = group.findMemberInDomain(candidate.getMember().getDomain());
+    int domain = candidate.getMember().getDomain();
+    Replica displaced = group.findMemberInDomain(domain);
     if (displaced == null && group.members.size() == group.placement.getTargetCount()) {
-      displaced =
-          group.members.stream()
-              .filter(this::isDraining)
-              .findFirst()
-              .orElseGet(group::getWorstMember);
+      displaced = selectDisplaced(group, domain);
+      if (displaced == null) {
+        return;
+      }
+    }
+    boolean verify = needsVerifiedStart(group);
+    if (verify && !headerVerifier.hasValidSignature(candidate.getJoin().getStartHeader())) {
+      rejectCandidate(group, domain);
+      return;
     }
     if (displaced != null) {
+      if (displaced.domain != domain && Lateness.isLate(state, displaced)) {
+        addOffences(group, displaced.domain, 2);
+      }
       viewChanges.removeMember(group, displaced, Cause.CAUSE_DISPLACED);
     }
-    viewChanges.promoteCandidate(group, candidate);
+    viewChanges.promoteCandidate(group, candidate, verify);
+  }
+
+  /** Returns the member of a full group that a candidate of {@code domain} replaces, or null. */
+  private @Nullable Replica selectDisplaced(GroupState group, int domain) {
+    Replica worst = group.getWorstMember();
+    return Stream.concat(
+            group.members.stream().filter(member -> Lateness.isLate(state, member)),
+            group.members.stream().filter(this::isDraining))
+        .findFirst()
+        .orElse(group.getRank(domain) < group.getRank(worst.domain) ? worst : null);
+  }
+
+  /**
+   * Up to n - q start headers of a group stay unverified, so that replacing one domain costs no
+   * verification. New members that are enough to block a quorum always leave evidence if they lie.
+   */
+  private static boolean needsVerifiedStart(GroupState group) {
+    return group.members.stream()
+            .filter(member -> member.startHeader != null && !member.startHeaderVerified)
+            .count()
+        >= group.getView().getReplicaCount() - group.getQuorum();
+  }
+
+  private void rejectCandidate(GroupState group, int domain) {
+    addOffences(group, domain, 2);
+    viewChanges.cancelCandidates(group, other -> other.getMember().getDomain() == domain);
   }
 
   private boolean isObsolete(GroupState group, CandidateRecord.Builder candidate) {
@@ -253,9 +311,13 @@ final class Admission {
         || (!candidate.getSpare() && !isNeeded(group, candidate));
   }
 
-  /** Returns whether the candidate would fill a vacancy or displace a worse-ranked member. */
+  /**
+   * Returns whether the candidate would fill a vacancy or displace a worse-ranked member. A blocked
+   * group keeps its other candidates too, because its new members may block it again.
+   */
   private boolean isNeeded(GroupState group, CandidateRecord.Builder candidate) {
     return countVacancies(group) != 0
+        || (isBlocked(group) && !candidate.getSpare())
         || group.getRank(candidate.getMember().getDomain())
             <= group.getRank(group.getWorstMember().domain);
   }
@@ -268,8 +330,7 @@ final class Admission {
       long lifetimeMs =
           Timeouts.doubleDuration(state.timeouts.candidateLifetimeMs, offenceCount / 2);
       if (state.getActiveMs() >= candidate.getPlacedMs() + lifetimeMs) {
-        addOffences(group, domain, 2);
-        viewChanges.cancelCandidates(group, other -> other.getMember().getDomain() == domain);
+        rejectCandidate(group, domain);
       }
     }
   }

@@ -14,6 +14,9 @@ import java.util.function.Predicate;
 final class CandidatePlanner {
   private static final int MAX_DOUBLINGS = 4;
 
+  /** Candidates may collude with the members that block a group, and its requests cannot wait. */
+  private static final int BLOCKED_EXTRA_CANDIDATES = 3;
+
   private final ClusterState state;
   private final ViewChanges viewChanges;
   private final Admission admission;
@@ -122,7 +125,12 @@ final class CandidatePlanner {
    * @param lastResort whether to use domains that are in backoff for this object
    */
   private int planGroup(GroupState group, boolean lastResort) {
-    int openCount = admission.countVacancies(group) << group.placement.getMissedAttemptCount();
+    int vacancyCount = admission.countVacancies(group);
+    int extraCount =
+        vacancyCount > 0 && !lastResort && admission.isBlocked(group)
+            ? BLOCKED_EXTRA_CANDIDATES
+            : 0;
+    int openCount = (vacancyCount << group.placement.getMissedAttemptCount()) + extraCount;
     int eligibleCount = 0;
     for (int domain : group.getRanking()) {
       if (openCount <= 0 && eligibleCount >= group.placement.getTargetCount()) {
@@ -147,7 +155,7 @@ final class CandidatePlanner {
         }
       }
     }
-    return openCount;
+    return openCount - extraCount;
   }
 
   private void startTransfer(

@@ -95,8 +95,7 @@ final class Checkpoints {
     if (ordered != null
         && ordered.inline
         && !group.checkpoints.inlineDigests.computeIfAbsent(height, _ -> digest).equals(digest)
-        && group.checkpoints.pending.values().stream()
-            .allMatch(other -> other.getDisputeEndMs() == 0)) {
+        && !group.checkpoints.hasDispute()) {
       openInlineDispute(group, height);
     }
   }
@@ -308,8 +307,8 @@ final class Checkpoints {
 
   /**
    * A member that signed the settled checkpoint would have been excluded by now had it lied since.
-   * A later member can claim any starting root without leaving evidence, so if the former agree,
-   * those who differ from them are suspected.
+   * The proof against a later member can be too large or span an abandoned height, so if the former
+   * agree, those who differ from them are suspected.
    */
   private void convictUnprovableDissenters(GroupState group, List<HeaderReport> reports) {
     long settledHeight = group.checkpoints.getSettled().getHeight();
@@ -359,6 +358,15 @@ final class Checkpoints {
     Checkpoint settled = group.checkpoints.getSettled();
     group.chain.discardBatchesUpTo(settled.getHeight());
     group.formerMembers.removeIf(former -> former.getView() < settled.getView());
+    for (Replica member : group.members) {
+      // By now the others have verified one of its own headers, or have challenged it.
+      if (member.isAccountable(group.checkpoints.getFirstRecentHeight())
+          && member.getOwedItems().stream()
+              .noneMatch(
+                  item -> item.getKind() == ObligationKind.OBLIGATION_KIND_CHALLENGED_HEADER)) {
+        member.startHeader = null;
+      }
+    }
     Iterator<Long> heights =
         group
             .checkpoints

@@ -93,7 +93,7 @@ final class ClusterState {
           .setOrderHash(orderHash)
           .setStateRoot(genesis.getObjects(view.getObject()).getInitialStateRoot());
       for (int i = 0; i < view.getMembersCount(); i++) {
-        group.addMembersBuilder().setMember(view.getMembers(i)).setVoterBit(i);
+        group.addMembersBuilder().setMember(view.getMembers(i)).setVoterBit(i).setStarting(true);
       }
     }
     return state.build();

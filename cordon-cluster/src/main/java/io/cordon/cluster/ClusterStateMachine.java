@@ -47,6 +47,7 @@ public final class ClusterStateMachine {
   private final LostBatches lostBatches;
   private final Obligations obligations;
   private final Deadlines deadlines;
+  private final Lateness lateness;
   private final Overload overload;
   private final Admission admission;
   private final HostSelector hostSelector;
@@ -79,10 +80,13 @@ public final class ClusterStateMachine {
     ordering = new Ordering(state, suspicion, budgets);
     checkpoints = new Checkpoints(state, viewChanges);
     lostBatches = new LostBatches(state, viewChanges, ordering, checkpoints);
-    obligations = new Obligations(state, ordering, checkpoints, budgets, lostBatches);
-    deadlines = new Deadlines(state);
+    HeaderVerifier headerVerifier = new HeaderVerifier(state);
+    obligations =
+        new Obligations(state, ordering, checkpoints, budgets, lostBatches, headerVerifier);
+    lateness = new Lateness(state);
+    deadlines = new Deadlines(state, lateness);
     overload = new Overload(state);
-    admission = new Admission(state, viewChanges);
+    admission = new Admission(state, viewChanges, headerVerifier);
     hostSelector = new HostSelector(state);
     planner = new CandidatePlanner(state, viewChanges, admission, hostSelector);
     Epochs epochs = new Epochs(state, viewChanges, suspicion, deadlines);
@@ -163,7 +167,7 @@ public final class ClusterStateMachine {
       GroupUpdate.Builder groupUpdate =
           GroupUpdate.newBuilder()
               .setHead(group.chain.getHead())
-              .setGroup(group.buildGroup(state.roster))
+              .setGroup(group.buildGroup(state.roster, state.timeouts))
               .setPlacementChanged(true);
       for (OrderedBatch ordered :
           group.chain.getBatchesAbove(group.checkpoints.getLatestHeight())) {
@@ -252,10 +256,12 @@ public final class ClusterStateMachine {
       group.tallies.removeExpired(state.getLogTimeMs());
       deadlines.postponeDeadlines(group, elapsedMs - countedMs);
       deadlines.checkDeadlines(group, countedMs);
+      lateness.findBlockingMembers(group);
       checkpoints.settleCheckpoints(group);
       admission.removeDecayedPenalties(group);
       viewChanges.removeExpiredViews(group);
     }
+    lateness.judgeMissedItems();
   }
 
   private void applySanctions(boolean sweepDue) {
@@ -266,7 +272,6 @@ public final class ClusterStateMachine {
     suspicion.convictSuspects();
     admission.penalizeDissenters();
     admission.removeResignedReplicas();
-    admission.removeBlockingMembers();
     operatorChanges.applyPendingChange();
   }
 
@@ -276,7 +281,7 @@ public final class ClusterStateMachine {
     if (changes.standingChanged) {
       update.setStanding(state.buildStanding());
     }
-    changes.addGroupUpdates(state.groups, state.roster);
+    changes.addGroupUpdates(state.groups, state.roster, state.timeouts);
     long snapshotAgeMs = progress.getLogTimeMs() - progress.getLastSnapshotLogTimeMs();
     boolean checkpoint =
         progress.getCommitIndex() == 1

@@ -26,7 +26,6 @@ final class CommitChanges {
   final TreeSet<Integer> downHosts = new TreeSet<>();
   final TreeSet<Integer> twinDomains = new TreeSet<>();
   final TreeSet<Long> resignedReplicaIds = new TreeSet<>();
-  final TreeSet<Long> blockingReplicaIds = new TreeSet<>();
   final TreeMap<Integer, Long> lostHeightsByObject = new TreeMap<>();
   final TreeSet<Integer> refutedObjects = new TreeSet<>();
 
@@ -63,12 +62,12 @@ final class CommitChanges {
     placementRequired = true;
   }
 
-  void addGroupUpdates(List<GroupState> groups, Roster roster) {
+  void addGroupUpdates(List<GroupState> groups, Roster roster, Timeouts timeouts) {
     groupUpdates.forEach(
         (object, groupUpdate) -> {
           GroupState group = groups.get(object);
           if (changedGroups.get(object)) {
-            groupUpdate.setGroup(group.buildGroup(roster));
+            groupUpdate.setGroup(group.buildGroup(roster, timeouts));
           }
           update.addGroups(groupUpdate.setHead(group.chain.getHead()));
         });

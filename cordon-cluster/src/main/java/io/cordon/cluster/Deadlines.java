@@ -9,15 +9,13 @@ final class Deadlines {
   /** Waiting for batches extends a header's deadline by at most this many suspicion timeouts. */
   private static final int MAX_EXTENSION_TIMEOUTS = 2;
 
-  /** Time without blocking a receipt cancels this fraction of as much time with it. */
-  private static final int BLOCKING_DECAY_DIVISOR = 8;
-
-  private static final ObligationKind INLINE_HEADER = ObligationKind.OBLIGATION_KIND_INLINE_HEADER;
   private static final ObligationKind BATCH = ObligationKind.OBLIGATION_KIND_BATCH;
 
   private final ClusterState state;
+  private final Lateness lateness;
 
-  Deadlines(ClusterState state) {
+  Deadlines(ClusterState state, Lateness lateness) {
+    this.lateness = lateness;
     this.state = state;
   }
 
@@ -32,10 +30,9 @@ final class Deadlines {
       if (!member.lackedHeights.isEmpty()) {
         suspendDeadlines(group, member, elapsedMs);
       }
-      chargeBlockingTime(group, member, elapsedMs);
       for (OwedItem.Builder item : member.getOwedItems()) {
         if (isMissed(member, item)) {
-          sanctionMember(group, member, item);
+          handleMissedItem(group, member, item);
         }
       }
     }
@@ -105,45 +102,6 @@ final class Deadlines {
             || group.members.stream().anyMatch(member -> member.owesItem(BATCH, height)));
   }
 
-  /**
-   * Members that answer at their deadlines would add a whole timeout to every request. A pause
-   * blocks receipts once, and for less than the limit; such members block them continuously.
-   */
-  private void chargeBlockingTime(GroupState group, Replica member, long elapsedMs) {
-    boolean blocking =
-        !state.progress.getOverloaded()
-            && member.getOwedItems().stream()
-                .anyMatch(item -> isBlockingReceipts(group, member, item));
-    member.blockingMs =
-        Math.clamp(
-            member.blockingMs + (blocking ? elapsedMs : -elapsedMs / BLOCKING_DECAY_DIVISOR),
-            0,
-            state.timeouts.maxBlockingMs);
-    if (blocking && member.blockingMs == state.timeouts.maxBlockingMs) {
-      state.changes.blockingReplicaIds.add(member.id);
-    }
-  }
-
-  /**
-   * More than n - q answers show that the log is not the cause, and fewer than q are no receipt.
-   */
-  private boolean isBlockingReceipts(GroupState group, Replica member, OwedItem.Builder item) {
-    long startMs = Math.max(item.getDeadlineMs(), member.graceEndMs) - state.timeouts.suspicionMs;
-    if (item.getKind() != INLINE_HEADER
-        || state.getActiveMs() - startMs < state.timeouts.maxLagMs) {
-      return false;
-    }
-    long answerCount =
-        group.members.stream()
-            .filter(
-                other ->
-                    other.isAccountable(item.getHeight())
-                        && !other.owesItem(INLINE_HEADER, item.getHeight()))
-            .count();
-    return answerCount > group.getView().getReplicaCount() - group.getQuorum()
-        && answerCount < group.getQuorum();
-  }
-
   private boolean isMissed(Replica member, OwedItem.Builder item) {
     long nowMs = state.getActiveMs();
     if (nowMs < item.getDeadlineMs()) {
@@ -167,18 +125,14 @@ final class Deadlines {
     return nowMs >= Math.min(saturatedUntilMs, dueMs + state.timeouts.suspicionMs);
   }
 
-  private void sanctionMember(GroupState group, Replica member, OwedItem.Builder item) {
+  private void handleMissedItem(GroupState group, Replica member, OwedItem.Builder item) {
     if (group.isOwedByAll(item.getKind(), item.getHeight())) {
       // The cause is common, such as overload or a hung service, and replacing all cures nothing.
       group.extendDeadlines(
           item.getKind(), item.getHeight(), state.getActiveMs() + state.timeouts.suspicionMs);
       state.changes.markGroupChanged(group);
-    } else if (item.getExtensionMs() > 0
-        || (item.getKind() != BATCH && member.lackedHeights.floor(item.getHeight()) != null)) {
-      // Voters that withhold data can cause this miss, so it costs what a resignation costs.
-      state.changes.resignedReplicaIds.add(member.id);
     } else {
-      state.changes.defaultingHosts.add(member.host);
+      lateness.addMissedItem(group, member, item);
     }
   }
 }

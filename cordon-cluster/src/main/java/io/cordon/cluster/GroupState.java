@@ -227,7 +227,7 @@ final class GroupState {
     return height;
   }
 
-  /** Returns the checkpoints that candidates keep listed. */
+  /** Returns the checkpoints that candidates and new members keep listed, with repeats. */
   List<Long> listPinnedHeights() {
     List<Long> heights = new ArrayList<>();
     for (CandidateRecord.Builder candidate : candidates) {
@@ -235,22 +235,41 @@ final class GroupState {
         heights.add(candidate.getPinnedHeight());
       }
     }
+    if (!heights.isEmpty()) {
+      heights.addAll(checkpoints.listJoinableHeights(Collections.min(heights)));
+    }
+    for (Replica member : members) {
+      if (member.startHeader != null) {
+        heights.add(member.startCheckpointHeight);
+      }
+    }
     return heights;
   }
 
-  Group buildGroup(Roster roster) {
+  Group buildGroup(Roster roster, Timeouts timeouts) {
     Group.Builder group =
         Group.newBuilder()
             .setView(getView())
             .setUrgent(hasVacancy() || placement.getVacancyExpected())
             .addAllCheckpoints(getListedCheckpoints());
-    candidates.forEach(candidate -> group.addCandidates(candidate.getMember()));
     candidates.stream()
         .filter(CandidateRecord.Builder::getSpare)
         .forEach(spare -> group.addSpareReplicaIds(spare.getMember().getReplicaId()));
+    for (CandidateRecord.Builder candidate : candidates) {
+      group.addCandidates(candidate.getMember());
+      if (candidate.getCopyId() != 0) {
+        group
+            .addCopyBindingsBuilder()
+            .setReplicaId(candidate.getMember().getReplicaId())
+            .setCopyId(candidate.getCopyId());
+      }
+    }
     for (Replica member : members) {
       if (member.copyId != 0) {
         group.addCopyBindingsBuilder().setReplicaId(member.id).setCopyId(member.copyId);
+      }
+      if (member.startHeader != null) {
+        group.addStartHeaders(member.startHeader);
       }
     }
     for (FormerMember former : formerMembers) {
@@ -258,12 +277,18 @@ final class GroupState {
         group.addFormerMembers(former.getMember());
       }
     }
+    return group.addAllObligations(listObligations(timeouts)).build();
+  }
+
+  private List<Obligation> listObligations(Timeouts timeouts) {
     record Key(ObligationKind kind, long height, long deadlineMs) {}
     Map<Key, Obligation.Builder> obligations = new LinkedHashMap<>();
     for (Replica member : members) {
       for (OwedItem.Builder item : member.getOwedItems()) {
         // A replica resigns before a deadline that it cannot meet, so it must see its grace period.
-        long deadlineMs = Math.max(item.getDeadlineMs(), member.graceEndMs);
+        long deadlineMs =
+            Math.max(item.getDeadlineMs(), member.graceEndMs)
+                + (member.starting ? Lateness.getRemainingExcuseMs(member, item, timeouts) : 0);
         obligations
             .computeIfAbsent(
                 new Key(item.getKind(), item.getHeight(), deadlineMs),
@@ -275,9 +300,9 @@ final class GroupState {
             .addReplicaIds(member.id);
       }
     }
-    obligations.values().stream()
+    return obligations.values().stream()
         .sorted(Comparator.comparingLong(Obligation.Builder::getHeight))
-        .forEach(group::addObligations);
-    return group.build();
+        .map(Obligation.Builder::build)
+        .toList();
   }
 }

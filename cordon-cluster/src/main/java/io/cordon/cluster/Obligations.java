@@ -2,7 +2,6 @@ package io.cordon.cluster;
 
 import io.cordon.cluster.proto.CandidateRecord;
 import io.cordon.cluster.proto.OwedItem;
-import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.ResultHeaders;
 import io.cordon.protocol.proto.Challenge;
@@ -21,9 +20,6 @@ import org.jspecify.annotations.Nullable;
  * a while the group's inline headers, so that invalid signatures cannot block receipts repeatedly.
  */
 final class Obligations {
-  /** Exceeds the largest valid signed header, so that padding cannot fill the quota. */
-  private static final int MAX_HEADER_BYTES = 640;
-
   private static final ObligationKind BATCH = ObligationKind.OBLIGATION_KIND_BATCH;
 
   private final ClusterState state;
@@ -31,20 +27,21 @@ final class Obligations {
   private final Checkpoints checkpoints;
   private final Budgets budgets;
   private final LostBatches lostBatches;
-  private final ResultHeaders resultHeaders;
+  private final HeaderVerifier headerVerifier;
 
   Obligations(
       ClusterState state,
       Ordering ordering,
       Checkpoints checkpoints,
       Budgets budgets,
-      LostBatches lostBatches) {
+      LostBatches lostBatches,
+      HeaderVerifier headerVerifier) {
     this.lostBatches = lostBatches;
     this.state = state;
     this.ordering = ordering;
     this.checkpoints = checkpoints;
     this.budgets = budgets;
-    resultHeaders = new ResultHeaders(state.cluster.createSanctionIdentity());
+    this.headerVerifier = headerVerifier;
   }
 
   /** Only items that were still owed count as use of a quota; junk and repeats excuse nothing. */
@@ -98,12 +95,26 @@ final class Obligations {
       return;
     }
     group.verificationEndMs = state.getActiveMs() + state.timeouts.verificationMs;
+    verifyStartHeader(accused);
     if (accused.isAccountable(height)
         && height >= group.getOldestListedHeight()
         && height <= group.chain.getHeight()
         && !accused.owesVerifiedHeader(height)
         && budgets.tryChargeHeaderChallenge(domain)) {
       state.addObligation(group, accused, ObligationKind.OBLIGATION_KIND_CHALLENGED_HEADER, height);
+    }
+  }
+
+  /** A new member whose lies could not be proven leaves at once, instead of stopping its object. */
+  private void verifyStartHeader(Replica member) {
+    if (member.startHeader != null
+        && !member.startHeaderVerified
+        && !state.changes.defaultingHosts.contains(member.host)) {
+      member.startHeaderVerified = headerVerifier.hasValidSignature(member.startHeader);
+      if (!member.startHeaderVerified) {
+        state.changes.unprovableDissenters.add(member.member);
+        state.changes.defaultingHosts.add(member.host);
+      }
     }
   }
 
@@ -145,11 +156,11 @@ final class Obligations {
         group == null ? null : group.findMember(signedHeader.getSignature().getReplicaId(), domain);
     if (group == null
         || member == null
-        || signedHeader.getSignature().getHost() != member.host
+        || !HeaderVerifier.isWellFormed(signedHeader, member.member)
+        || ResultHeaders.isStartHeader(header)
         || !member.isAccountable(header.getHeight())
         || header.getHeight() > group.chain.getHeight()
         || !member.owesHeader(header.getHeight())
-        || signedHeader.getSerializedSize() > MAX_HEADER_BYTES
         || state.changes.defaultingHosts.contains(member.host)) {
       return false;
     }
@@ -158,7 +169,7 @@ final class Obligations {
             || (state.getActiveMs() < group.verificationEndMs
                 && member.owesItem(
                     ObligationKind.OBLIGATION_KIND_INLINE_HEADER, header.getHeight()));
-    if (verify && !hasValidSignature(signedHeader)) {
+    if (verify && !headerVerifier.hasValidSignature(signedHeader)) {
       // Only the member's own domain can post its header, so this cannot frame a correct host.
       state.changes.defaultingHosts.add(member.host);
       return false;
@@ -167,6 +178,7 @@ final class Obligations {
         group, ObligationKind.OBLIGATION_KIND_CHECKPOINT_HEADER, header.getHeight());
     extendCommonDeadline(group, ObligationKind.OBLIGATION_KIND_INLINE_HEADER, header.getHeight());
     member.removeOwedHeaders(header.getHeight());
+    member.starting &= !member.getOwedItems().isEmpty();
     state.changes.getGroupUpdate(group).addHeaders(signedHeader);
     state.changes.markGroupChanged(group);
     checkpoints.addReport(group, member, header, verify);
@@ -180,15 +192,6 @@ final class Obligations {
   private void extendCommonDeadline(GroupState group, ObligationKind kind, long height) {
     if (group.isOwedByAll(kind, height)) {
       group.extendDeadlines(kind, height, state.getActiveMs() + state.timeouts.suspicionMs / 2);
-    }
-  }
-
-  private boolean hasValidSignature(SignedHeader header) {
-    try {
-      resultHeaders.verifyHeader(state.roster, header);
-      return true;
-    } catch (InvalidMessageException e) {
-      return false;
     }
   }
 

@@ -4,6 +4,7 @@ import io.cordon.cluster.proto.OwedItem;
 import io.cordon.cluster.proto.ReplicaRecord;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.ObligationKind;
+import io.cordon.protocol.proto.SignedHeader;
 import java.util.Collection;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -23,7 +24,10 @@ final class Replica {
   final long copyId;
   final TreeSet<Long> lackedHeights = new TreeSet<>();
   long graceEndMs;
-  long blockingMs;
+  long lastBlockingMs;
+  boolean starting;
+  @Nullable SignedHeader startHeader;
+  boolean startHeaderVerified;
 
   /** Votes in tallies that are short of a quorum. */
   int openVoteCount;
@@ -39,7 +43,10 @@ final class Replica {
     startCheckpointHeight = record.getStartCheckpointHeight();
     copyId = record.getCopyId();
     graceEndMs = record.getGraceEndMs();
-    blockingMs = record.getBlockingMs();
+    lastBlockingMs = record.getLastBlockingMs();
+    starting = record.getStarting();
+    startHeader = record.hasStartHeader() ? record.getStartHeader() : null;
+    startHeaderVerified = record.getStartHeaderVerified();
     lackedHeights.addAll(record.getLackedHeightsList());
     record.getOwedItemsList().forEach(item -> addOwedItem(item.toBuilder()));
   }
@@ -52,8 +59,13 @@ final class Replica {
             .setVoterBit(Long.numberOfTrailingZeros(voterMask))
             .setStartCheckpointHeight(startCheckpointHeight)
             .setGraceEndMs(graceEndMs)
-            .setBlockingMs(blockingMs)
+            .setLastBlockingMs(lastBlockingMs)
+            .setStarting(starting)
+            .setStartHeaderVerified(startHeaderVerified)
             .addAllLackedHeights(lackedHeights);
+    if (startHeader != null) {
+      record.setStartHeader(startHeader);
+    }
     owedItems.values().forEach(record::addOwedItems);
     return record.build();
   }
@@ -84,6 +96,16 @@ final class Replica {
   boolean owesInlineHeaderUpTo(long height) {
     return owedItems.headMap((height + 1) * Byte.SIZE).values().stream()
         .anyMatch(item -> item.getKind() == ObligationKind.OBLIGATION_KIND_INLINE_HEADER);
+  }
+
+  /** Returns whether an item has outlasted its deadline without a conviction. */
+  boolean isOverdue() {
+    for (OwedItem.Builder item : owedItems.values()) {
+      if (item.getExcusedMs() > 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   boolean owesHeader(long height) {

@@ -39,7 +39,9 @@ final class Suspicion {
       state.domains.forEach(domain -> domain.setGraceEndMs(graceEndMs));
       state.hosts.forEach(host -> host.setGraceEndMs(graceEndMs));
       for (GroupState group : state.groups) {
-        group.members.forEach(member -> setReplicaGrace(group, member, graceEndMs));
+        for (Replica member : group.members) {
+          setReplicaGrace(group, member, graceEndMs, /* starting= */ true);
+        }
       }
     }
   }
@@ -69,7 +71,8 @@ final class Suspicion {
   /** A replica that votes has replayed its disk, so it and its host need no more grace. */
   void noteReplicaHeard(DomainBlock block, GroupState group, Replica member) {
     if (isAfterStall(block)) {
-      setReplicaGrace(group, member, shortenGrace(member.graceEndMs));
+      long graceEndMs = member.starting && member.isOverdue() ? Long.MAX_VALUE : member.graceEndMs;
+      setReplicaGrace(group, member, shortenGrace(graceEndMs), /* starting= */ false);
       noteHostHeard(state.hosts.get(member.host));
     }
   }
@@ -210,11 +213,14 @@ final class Suspicion {
     return block.round() >= state.progress.getFirstResumedRound();
   }
 
-  private void setReplicaGrace(GroupState group, Replica member, long graceEndMs) {
-    if (member.graceEndMs != graceEndMs && !member.getOwedItems().isEmpty()) {
+  private void setReplicaGrace(
+      GroupState group, Replica member, long graceEndMs, boolean starting) {
+    if ((member.graceEndMs != graceEndMs || member.starting != starting)
+        && !member.getOwedItems().isEmpty()) {
       state.changes.markGroupChanged(group);
     }
     member.graceEndMs = graceEndMs;
+    member.starting = starting;
   }
 
   private void noteHostHeard(HostRecord.Builder host) {

@@ -27,8 +27,17 @@ final class Timeouts {
   /** Rounds that take longer than this count only this much toward suspicion: 125 ms. */
   final long maxRoundMs;
 
-  /** Time for which a member's late inline headers may block receipts: 1 s. */
-  final long maxBlockingMs;
+  /** The age at which a missing inline header can count as blocking receipts: 750 ms. */
+  final long blockingAgeMs;
+
+  /** A group counts as blocked, and its blocking members as vacancies, this much longer: 2 s. */
+  final long blockedMs;
+
+  /** The longest excuse of a late member that a quorum depends on: 16 s. */
+  final long quorumExcuseMs;
+
+  /** The longest excuse, after its grace period, of a member that is still starting: 40 s. */
+  final long startExcuseMs;
 
   /** The age at which a checkpoint header is a sign of overload: 1.5 s. */
   final long lateMs;
@@ -59,7 +68,10 @@ final class Timeouts {
     sweepMs = suspicionMs / 40;
     maxLagMs = suspicionMs / 4;
     maxRoundMs = Math.max(suspicionMs / 32, parameters.getIdleRoundIntervalMs() * 5L / 4);
-    maxBlockingMs = suspicionMs / 4;
+    blockingAgeMs = suspicionMs * 3 / 16;
+    blockedMs = suspicionMs / 2;
+    quorumExcuseMs = suspicionMs * 4;
+    startExcuseMs = suspicionMs * 10;
     lateMs = suspicionMs * 3 / 8;
     attemptMs = suspicionMs * 5 / 4;
     candidateLifetimeMs = suspicionMs * 15;

@@ -109,7 +109,8 @@ final class ViewChanges {
   }
 
   /** Makes a ready candidate a member. The caller has made room for it. */
-  void promoteCandidate(GroupState group, CandidateRecord.Builder candidate) {
+  void promoteCandidate(
+      GroupState group, CandidateRecord.Builder candidate, boolean startHeaderVerified) {
     Member member = candidate.getMember();
     checkInvariant(
         group.findMemberInDomain(member.getDomain()) == null,
@@ -130,7 +131,9 @@ final class ViewChanges {
             ReplicaRecord.newBuilder()
                 .setMember(member.toBuilder().setJoinHeight(group.chain.getHeight()))
                 .setVoterBit(Long.numberOfTrailingZeros(~usedBits))
-                .setCopyId(candidate.getJoin().getCopyId())
+                .setCopyId(candidate.getCopyId())
+                .setStartHeader(candidate.getJoin().getStartHeader())
+                .setStartHeaderVerified(startHeaderVerified)
                 .setStartCheckpointHeight(candidate.getJoin().getCheckpointHeight())
                 .build()));
     state.changes.markViewChanged(group);

@@ -3,6 +3,7 @@ package io.cordon.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.protocol.proto.Batch;
+import io.cordon.protocol.proto.Cause;
 import io.cordon.protocol.proto.Checkpoint;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.Member;
@@ -180,15 +181,15 @@ class HostileAnswersTest {
   }
 
   @Test
-  void aHostThatNeverVotesIsConvictedWhenTheGracePeriodEnds() {
+  void aHostThatNeverVotesLosesItsSeatWhenTheGracePeriodEnds() {
     driver.commitIntervalMs = 3_000;
     driver.applyCommit();
     driver.commitIntervalMs = 100;
     driver.stallingDomains.add(hostile.getDomain());
     driver.addVotes(driver.createBatch(0, correct), members.subList(0, 6));
-    assertThat(driver.runUntil(() -> !driver.getPurgatoryHosts().isEmpty(), 30_000))
+    assertThat(driver.runUntil(() -> !driver.getMembers(0).contains(hostile), 30_000))
         .isBetween(19_000L, 21_000L);
-    assertThat(driver.getPurgatoryHosts()).containsExactly(hostile.getHost());
+    assertThat(driver.getRemovalCauses()).containsExactly(Cause.CAUSE_DISPLACED);
   }
 
   private WrongRoot certifyUndisputedWrongRoot() {

@@ -2,7 +2,6 @@ package io.cordon.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cordon.protocol.proto.Cause;
 import io.cordon.protocol.proto.Member;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,20 +14,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HostileMembersTest {
   private final LogDriver driver = LogDriver.startGroup(16, 1, 7);
   private final List<Member> members = driver.getMembers(0);
-
-  @ParameterizedTest
-  @ValueSource(longs = {1_700, 2_200})
-  void membersLeaveWithoutPurgatoryOnlyIfTheyBlockAReceiptForTwoSeconds(long delayMs) {
-    members.subList(4, 7).forEach(member -> driver.stallingDomains.add(member.getDomain()));
-    driver
-        .getPayload(members.getFirst().getDomain())
-        .addInlineBatches(driver.createBatch(0, members.getFirst()));
-    driver.runFor(delayMs);
-    driver.stallingDomains.clear();
-    driver.runFor(1_500);
-    assertThat(driver.getPurgatoryHosts()).isEmpty();
-    assertThat(driver.getRemovalCauses().contains(Cause.CAUSE_RESIGNED)).isEqualTo(delayMs > 2_000);
-  }
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2})

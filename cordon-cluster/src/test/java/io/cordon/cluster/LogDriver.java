@@ -206,7 +206,12 @@ final class LogDriver {
             .setHeight(height)
             .setOrderHash(MessageDigests.hashOrderEntry(entry))
             .setStateRoot(stateRoot)
+            .setResultsRoot(CORRECT_ROOT)
             .build();
+    return signHeader(member, header);
+  }
+
+  private SignedHeader signHeader(Member member, ResultHeader header) {
     return ResultHeaders.signHeaders(
             cluster.createHostSigner(member.getHost()),
             member.getHost(),
@@ -314,6 +319,9 @@ final class LogDriver {
     return Join.newBuilder()
         .setReplicaId(candidate.getReplicaId())
         .setCopyId(candidate.getReplicaId())
+        .setStartHeader(
+            signHeader(
+                candidate, ResultHeaders.createStartHeader(object, getLatestCheckpoint(object))))
         .setCheckpointHeight(getLatestCheckpoint(object).getHeight())
         .setCheckpointStateRoot(getLatestCheckpoint(object).getStateRoot())
         .setHeight(view.getHead(object).getHeight());

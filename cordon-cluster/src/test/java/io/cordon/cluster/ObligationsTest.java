@@ -45,10 +45,9 @@ class ObligationsTest {
     driver.applyCommit();
     assertThat(driver.entries).hasSize(2);
     driver.runFor(4_500);
-    // Two leave early for blocking receipts; the quorum keeps the third until its deadline.
     assertThat(driver.getRemovalCauses())
-        .containsExactly(Cause.CAUSE_RESIGNED, Cause.CAUSE_RESIGNED, Cause.CAUSE_OBLIGATION_MISSED);
-    assertThat(driver.getPurgatoryHosts()).containsExactly(hostile.getLast().getHost());
+        .containsExactly(Cause.CAUSE_DISPLACED, Cause.CAUSE_DISPLACED, Cause.CAUSE_DISPLACED);
+    assertThat(driver.getPurgatoryHosts()).isEmpty();
     assertThat(driver.getMemberDomains(0))
         .doesNotContainAnyElementsOf(hostile.stream().map(Member::getDomain).toList());
     assertThat(driver.getMembers(0)).hasSize(7);

@@ -105,7 +105,7 @@ class ReplacementTest {
       driver.orderBatch(0);
     }
     assertThat(driver.view.getGroup(0).getCheckpointsList())
-        .hasSizeLessThan(5)
+        .hasSizeLessThan(8)
         .first()
         .extracting(Checkpoint::getHeight)
         .isEqualTo(1L);

@@ -35,23 +35,23 @@ class SlowLogTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1800, 0", "2100, 6"})
-  void aLateFirstAnswerLeavesTheOthersHalfATimeout(long delayMs, int convictedCount) {
+  @CsvSource({"1800, false", "2100, true"})
+  void aLateFirstAnswerLeavesTheOthersHalfATimeout(long delayMs, boolean substituted) {
     driver.stallingDomains.addAll(driver.getMemberDomains(0));
     driver.orderBatch(0);
     driver.runFor(3_700);
     driver.stallingDomains.remove(member.getDomain());
     driver.runFor(100 + delayMs);
-    assertThat(driver.getPurgatoryHosts()).hasSize(convictedCount);
+    assertThat(driver.getRemovalCauses().contains(Cause.CAUSE_DISPLACED)).isEqualTo(substituted);
   }
 
   @ParameterizedTest
-  @CsvSource({"4, 4000, 4100", "5, 20000, 23000"})
+  @CsvSource({"4, 4100, 4200", "5, 20000, 23000"})
   void deadlinesRunSlowerOnlyWhileMoreThanFDomainsAreLate(int lateCount, long minMs, long maxMs) {
     LogDriver smallCluster = LogDriver.startGroup(13, 1, 7);
     smallCluster.stallingDomains.addAll(smallCluster.getMemberDomains(0).subList(0, lateCount));
     smallCluster.orderBatch(0);
-    assertThat(smallCluster.runUntil(() -> !smallCluster.getPurgatoryHosts().isEmpty(), 30_000))
+    assertThat(smallCluster.runUntil(() -> !smallCluster.getRemovalCauses().isEmpty(), 30_000))
         .isBetween(minMs, maxMs);
   }
 

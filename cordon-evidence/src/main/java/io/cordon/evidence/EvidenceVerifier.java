@@ -142,6 +142,8 @@ public final class EvidenceVerifier {
     checkSameReplica(conflict.getFirst(), conflict.getSecond());
     ResultHeader first = conflict.getFirst().getHeader();
     ResultHeader second = conflict.getSecond().getHeader();
+    checkDisputable(first);
+    checkDisputable(second);
     if (first.getHeight() != second.getHeight() || first.equals(second)) {
       throw new InvalidMessageException(
           "headers of heights %d and %d do not conflict", first.getHeight(), second.getHeight());
@@ -153,6 +155,7 @@ public final class EvidenceVerifier {
   private void verifyContradiction(OrderContradiction evidence, EpochChain chain, WorkMeter meter)
       throws InvalidMessageException, UndecidedException {
     ResultHeader header = evidence.getHeader().getHeader();
+    checkDisputable(header);
     OrderHead head = evidence.getHead();
     CommitStatement statement = evidence.getCertificate().getStatement();
     MerkleTree.verifyPath(
@@ -195,6 +198,7 @@ public final class EvidenceVerifier {
       ClusterIdentity cluster, Replayer replayer, Evidence evidence, WorkMeter meter)
       throws InvalidMessageException, UndecidedException {
     WrongExecution execution = evidence.getWrongExecution();
+    checkDisputable(execution.getDisputed().getHeader());
     ExecutionDispute dispute = new ExecutionDispute(cluster, execution);
     List<ExecutionInput> inputs = dispute.verifyInputs();
     WrongRoot wrongRoot = dispute.describeWrongRoot();
@@ -215,6 +219,13 @@ public final class EvidenceVerifier {
         || first.getSignature().getReplicaId() != second.getSignature().getReplicaId()
         || first.getHeader().getObject() != second.getHeader().getObject()) {
       throw new InvalidMessageException("headers are not of one host, replica id and object");
+    }
+  }
+
+  private static void checkDisputable(ResultHeader header) throws InvalidMessageException {
+    if (ResultHeaders.isStartHeader(header)) {
+      throw new InvalidMessageException(
+          "the header of height %d is a start header", header.getHeight());
     }
   }
 

@@ -84,6 +84,10 @@ final class ExecutionDispute {
         && !evidence.getStart().getHeader().getOrderHash().equals(startOrderHash)) {
       throw new InvalidMessageException("the start header is of another order than the entries");
     }
+    // A start header can precede an abandoned height, whose batch a correct replica never executes.
+    if (entries.stream().anyMatch(entry -> entry.getAbandonedHeight() != 0)) {
+      throw new InvalidMessageException("the entries include an abandonment");
+    }
     return matchInputs(entries);
   }
 

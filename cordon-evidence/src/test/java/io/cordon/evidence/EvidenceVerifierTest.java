@@ -301,4 +301,38 @@ class EvidenceVerifierTest {
       }
     }
   }
+
+  @Test
+  void aStartHeaderStartsAProofAndIsNeverEvidenceItself() throws Exception {
+    ResultHeader.Builder start = history.getHeader(2).clearPreviousStateRoot().clearResultsRoot();
+    SignedHeader signedStart = history.signHeader(HOST, start);
+    Evidence.Builder evidence = history.proveWrongRoot(HOST).toBuilder();
+    evidence.getWrongExecutionBuilder().setStart(signedStart);
+
+    assertThat(verifyEvidence(evidence.build()).accusedHost()).isEqualTo(HOST);
+    assertInvalid(frameHost(e -> e.setStart(signedStart)), "is correct");
+    assertInvalid(
+        frameHost(
+            e -> e.setDisputed(history.signHeader(HOST, history.getHeader(4).clearResultsRoot()))),
+        "start header");
+    assertInvalid(
+        EvidenceBuilders.buildConflictingHeaders(
+            signedStart, history.signHeader(HOST, history.getHeader(2))),
+        "start header");
+    assertInvalid(history.proveContradiction(HOST, start.setView(1), 2), "start header");
+  }
+
+  @Test
+  void aProofCannotSpanAnAbandonedHeight() throws Exception {
+    assertInvalid(
+        frameHost(
+            e -> {
+              OrderEntry last = e.getEntriesBuilder(1).setAbandonedHeight(3).build();
+              e.setDisputed(
+                  history.signHeader(
+                      HOST,
+                      history.getHeader(4).setOrderHash(MessageDigests.hashOrderEntry(last))));
+            }),
+        "abandonment");
+  }
 }

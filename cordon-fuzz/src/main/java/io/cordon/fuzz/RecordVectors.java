@@ -334,6 +334,15 @@ final class RecordVectors {
         e ->
             e.getConflictingHeadersBuilder().setFirst(samples.signHeader(2, samples.getHeader(2))));
     editEvidence(
+        "conflict with a start header",
+        "K3",
+        "start header",
+        conflict,
+        e ->
+            e.getConflictingHeadersBuilder()
+                .setSecond(
+                    samples.signHeader(ACCUSED_HOST, samples.getHeader(2).clearResultsRoot())));
+    editEvidence(
         "equal headers",
         "K2",
         "do not conflict",
@@ -425,6 +434,15 @@ final class RecordVectors {
         "lacks the batch",
         execution,
         e -> e.getWrongExecutionBuilder().getBatchesBuilder(0).setExpiryMs(-1));
+    editEvidence(
+        "disputed start header",
+        "K3",
+        "start header",
+        execution,
+        e ->
+            e.getWrongExecutionBuilder()
+                .setDisputed(
+                    samples.signHeader(ACCUSED_HOST, samples.getHeader(3).clearResultsRoot())));
     editEvidence(
         "correct execution",
         "W4",

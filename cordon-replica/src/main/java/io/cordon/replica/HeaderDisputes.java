@@ -1,6 +1,8 @@
 package io.cordon.replica;
 
 import io.cordon.evidence.EvidenceBuilders;
+import io.cordon.execution.ObjectState;
+import io.cordon.protocol.ResultHeaders;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.CertifiedState;
@@ -24,9 +26,9 @@ import org.jspecify.annotations.Nullable;
  * Turns validly signed headers that differ from one copy's own into evidence against their signers.
  *
  * <p>A header with another order, or with the right previous root, is evidence by itself. One with
- * a wrong previous root needs an earlier header of its signer that has the right root; challenges
- * obtain one, and bisect a range that is too large. There is one dispute per signing host, so a
- * flood of wrong headers costs a bounded amount of work.
+ * a wrong previous root needs an earlier header of its signer that has the right root, such as the
+ * start header of its join; challenges obtain one, and bisect a range that is too large. There is
+ * one dispute per signing host, so a flood of wrong headers costs a bounded amount of work.
  */
 final class HeaderDisputes {
   private static final long RETRY_INTERVAL_MS = 500;
@@ -132,8 +134,8 @@ final class HeaderDisputes {
     if (isSelfContained(current) || isSelfContained(header.getHeader())) {
       return !isSelfContained(current);
     }
-    boolean hasStart = findStartHeight(header).isPresent();
-    if (hasStart != findStartHeight(dispute.header).isPresent()) {
+    boolean hasStart = canObtainStart(header);
+    if (hasStart != canObtainStart(dispute.header)) {
       return hasStart;
     }
     return header.getHeader().getHeight() < current.getHeight()
@@ -154,6 +156,25 @@ final class HeaderDisputes {
                         && prover.canRecompute(height))
             .findFirst()
         : OptionalLong.empty();
+  }
+
+  private boolean canObtainStart(SignedHeader header) {
+    return findJoinStart(header) != null || findStartHeight(header).isPresent();
+  }
+
+  /** Returns the start header from the join of the signer of {@code disputed}, if it is usable. */
+  private @Nullable SignedHeader findJoinStart(SignedHeader disputed) {
+    for (SignedHeader start : role.getGroup().getStartHeadersList()) {
+      ResultHeader header = start.getHeader();
+      if (start.getSignature().getReplicaId() == disputed.getSignature().getReplicaId()
+          && start.getSignature().getHost() == disputed.getSignature().getHost()
+          && header.getHeight() < disputed.getHeader().getHeight()
+          && checkpoints.findState(header.getHeight()) instanceof ObjectState state
+          && state.hasRoot(header.getStateRoot())) {
+        return start;
+      }
+    }
+    return null;
   }
 
   private @Nullable Member findAccused(SignedHeader header) {
@@ -223,7 +244,7 @@ final class HeaderDisputes {
             && start.getSignature().getHost() == disputed.getSignature().getHost()
             && start.getHeader().getHeight() < disputed.getHeader().getHeight()
         ? start
-        : null;
+        : findJoinStart(disputed);
   }
 
   /** Returns the signer's first differing header after {@code start}, which shortens the range. */
@@ -245,6 +266,10 @@ final class HeaderDisputes {
   private void handleOutcome(@Nullable SignedHeader start, SignedHeader disputed, Outcome outcome) {
     switch (outcome) {
       case Proven(Evidence evidence) -> accuseSigner(disputed, evidence);
+      case Forged(SignedHeader forged) when ResultHeaders.isStartHeader(forged.getHeader()) ->
+          // Any challenge makes the log verify the start header, and convict its signer.
+          context.submitChallenge(
+              role, disputed.getHeader().getHeight(), forged.getSignature().getReplicaId());
       case Forged(SignedHeader forged) -> {
         archive.removeHeader(forged);
         if (disputesByHost.get(forged.getSignature().getHost()) instanceof Dispute dispute) {

@@ -1,5 +1,6 @@
 package io.cordon.replica;
 
+import io.cordon.protocol.ResultHeaders;
 import io.cordon.protocol.proto.ResultHeader;
 import io.cordon.protocol.proto.SignedHeader;
 import java.util.ArrayList;
@@ -46,6 +47,9 @@ final class HeaderInbox {
   }
 
   void acceptHeader(int source, SignedHeader header) {
+    if (ResultHeaders.isStartHeader(header.getHeader())) {
+      return;
+    }
     long height = header.getHeader().getHeight();
     if (height <= getComparableHeight()) {
       compareHeader(source, header);

@@ -1,9 +1,15 @@
 package io.cordon.replica;
 
+import io.cordon.protocol.ResultHeaders;
 import io.cordon.protocol.proto.Checkpoint;
 import io.cordon.protocol.proto.Join;
 
-/** Asks for a candidate to join once it has caught up and a crash would not lose its copy. */
+/**
+ * Asks for a candidate to join once it has caught up and a crash would not lose its copy.
+ *
+ * <p>The first request binds the id to the copy, and only later ones have a start header. Otherwise
+ * one copy's start header and another copy's results could be evidence against a correct host.
+ */
 final class JoinRequester {
   private static final long REPEAT_INTERVAL_MS = 200;
 
@@ -21,6 +27,7 @@ final class JoinRequester {
   private long syncedReplicaId;
   private long nextRequestMs = Long.MIN_VALUE;
   private boolean requestedAsSpare;
+  private boolean requestedWithHeader;
 
   JoinRequester(
       ReplicaContext context,
@@ -38,7 +45,9 @@ final class JoinRequester {
 
   void requestJoin() {
     if (!role.isCandidate()
-        || (context.getNowMs() < nextRequestMs && requestedAsSpare == role.isSpare())
+        || (context.getNowMs() < nextRequestMs
+            && requestedAsSpare == role.isSpare()
+            && requestedWithHeader == needsStartHeader())
         || !loader.isRecoverable()
         || !execution.isCaughtUp()
         || execution.getLagMs() > MAX_JOIN_LAG_MS
@@ -50,18 +59,10 @@ final class JoinRequester {
     long replicaId = role.getReplicaId();
     if (syncedReplicaId == replicaId) {
       requestedAsSpare = role.isSpare();
+      requestedWithHeader = needsStartHeader();
       nextRequestMs =
           context.getNowMs() + (requestedAsSpare ? SPARE_REPEAT_INTERVAL_MS : REPEAT_INTERVAL_MS);
-      context
-          .outbox
-          .getPayload()
-          .addJoins(
-              Join.newBuilder()
-                  .setReplicaId(replicaId)
-                  .setCopyId(role.getPartition())
-                  .setCheckpointHeight(checkpoint.getHeight())
-                  .setCheckpointStateRoot(checkpoint.getStateRoot())
-                  .setHeight(execution.getExecutedHeight()));
+      submitJoin(checkpoint);
     } else if (syncRequestedReplicaId != replicaId) {
       syncRequestedReplicaId = replicaId;
       role.allowSigning();
@@ -79,5 +80,27 @@ final class JoinRequester {
   void repeatJoin() {
     nextRequestMs = Long.MIN_VALUE;
     requestJoin();
+  }
+
+  private boolean needsStartHeader() {
+    return !role.isSpare() && role.isBound();
+  }
+
+  private void submitJoin(Checkpoint checkpoint) {
+    Join.Builder join =
+        Join.newBuilder()
+            .setReplicaId(role.getReplicaId())
+            .setCopyId(role.getPartition())
+            .setCheckpointHeight(checkpoint.getHeight())
+            .setCheckpointStateRoot(checkpoint.getStateRoot())
+            .setHeight(execution.getExecutedHeight());
+    if (needsStartHeader()) {
+      context.signer.signHeader(
+          role.getReplicaId(),
+          ResultHeaders.createStartHeader(role.getObject(), checkpoint),
+          signed -> context.outbox.getPayload().addJoins(join.setStartHeader(signed)));
+    } else {
+      context.outbox.getPayload().addJoins(join);
+    }
   }
 }

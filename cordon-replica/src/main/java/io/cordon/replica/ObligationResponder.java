@@ -99,7 +99,24 @@ final class ObligationResponder {
     }
     // The replica is only late. A grace period, which the group does not show, may cover a start.
     return !context.isInGracePeriod()
+        && !isNeededForQuorum(obligation)
         && (isForBatch(obligation) || !isWaitingForVoters(obligation.getHeight()));
+  }
+
+  /** The log lets late members stay until their substitutes join, if the others are no quorum. */
+  private boolean isNeededForQuorum(Obligation obligation) {
+    View view = role.getGroup().getView();
+    int debtorCount =
+        role.getGroup().getObligationsList().stream()
+            .filter(
+                other ->
+                    other.getKind() == obligation.getKind()
+                        && other.getHeight() == obligation.getHeight())
+            .mapToInt(Obligation::getReplicaIdsCount)
+            .sum();
+    return !isForBatch(obligation)
+        && obligation.getKind() != ObligationKind.OBLIGATION_KIND_CHALLENGED_HEADER
+        && view.getMembersCount() - debtorCount < Views.getQuorum(view);
   }
 
   /** The log extends a deadline that every member misses, because replacing all cures nothing. */

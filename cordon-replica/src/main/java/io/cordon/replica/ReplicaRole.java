@@ -73,8 +73,16 @@ final class ReplicaRole {
     }
   }
 
+  /** Returns whether the log has bound the id to this copy, so that no other will sign under it. */
+  boolean isBound() {
+    return group.getCopyBindingsList().stream()
+        .anyMatch(
+            binding ->
+                binding.getReplicaId() == getReplicaId() && binding.getCopyId() == partition);
+  }
+
   /** An old feed can make a host that lost its disk build a second copy for an id that joined. */
-  private boolean hasJoinedWithOtherCopy() {
+  boolean hasJoinedWithOtherCopy() {
     return group.getCopyBindingsList().stream()
         .anyMatch(
             binding ->

@@ -177,7 +177,7 @@ final class ReplicaSet {
     }
     long replicaId = local.getReplicaId();
     if (findCopy(object, replicaId) instanceof Replica copy) {
-      if (member != null && !copy.role.isMember()) {
+      if (member != null ? !copy.role.isMember() : copy.role.hasJoinedWithOtherCopy()) {
         resignId(object, replicaId, "it did not join with this copy");
       }
     } else if (member != null) {

@@ -8,12 +8,14 @@ import io.cordon.fixtures.Latency;
 import io.cordon.protocol.ResultHeaders;
 import io.cordon.protocol.proto.Checkpoint;
 import io.cordon.protocol.proto.Evidence;
+import io.cordon.protocol.proto.Join;
 import io.cordon.protocol.proto.Receipt;
 import io.cordon.protocol.proto.ResultHeader;
 import io.cordon.protocol.proto.SignedHeader;
 import io.cordon.protocol.proto.WrongRoot;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.replica.proto.ReplicaMessage;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
@@ -119,10 +121,40 @@ class DisputeTest {
     harness.removeMember(6);
     harness.group.addCandidate(7);
     harness.waitForJoin(7, 400);
+    harness.group.startHeaders.clear();
     ResultHeader wrong = getNextHeader().setPreviousStateRoot(WRONG_DIGEST).build();
     sendHeader(7, harness.signHeader(7, wrong));
     assertAccused(0, 7, Evidence.KindCase.CONFLICTING_HEADERS);
     assertThat(harness.getMetric(0, "replica_challenges")).isPositive();
+  }
+
+  @Test
+  void newMemberThatLiesInItsFirstHeaderIsProvenFromItsJoin() {
+    harness.runLoad(0, 500);
+    harness.removeMember(6);
+    harness.group.addCandidate(7);
+    harness.waitForJoin(7, 400);
+
+    sendHeader(
+        7, harness.signHeader(7, getNextHeader().setPreviousStateRoot(WRONG_DIGEST).build()));
+
+    assertAccused(0, 7, Evidence.KindCase.WRONG_EXECUTION);
+    assertThat(getEvidence(0).getWrongExecution().getStart())
+        .isEqualTo(harness.group.startHeaders.getFirst());
+    assertThat(harness.getMetric(0, "replica_challenges")).isZero();
+  }
+
+  @Test
+  void candidateSignsNoStartHeaderBeforeTheLogHasBoundItsCopy() {
+    harness.runLoad(0, 500);
+    harness.removeMember(6);
+    List<Join> joins = new ArrayList<>();
+    harness.log.filter = (_, payload) -> !joins.addAll(payload.getJoinsList());
+
+    harness.group.addCandidate(7);
+    harness.cluster.runForMs(2_000);
+
+    assertThat(joins).isNotEmpty().noneMatch(Join::hasStartHeader);
   }
 
   @Test

@@ -37,6 +37,7 @@ final class ScriptedGroup {
 
   final List<OrderEntry> entries = new ArrayList<>();
   final List<Checkpoint> checkpoints = new ArrayList<>();
+  final List<SignedHeader> startHeaders = new ArrayList<>();
   final List<Obligation> obligations = new ArrayList<>();
   int listedCheckpointCount = 3;
   boolean acceptsJoins = true;
@@ -181,15 +182,19 @@ final class ScriptedGroup {
                 checkpoint ->
                     checkpoint.getHeight() == join.getCheckpointHeight()
                         && checkpoint.getStateRoot().equals(join.getCheckpointStateRoot()));
-    if (acceptsJoins
-        && certified
-        && Views.findByReplicaId(candidates, join.getReplicaId()) instanceof Member candidate) {
-      candidates.remove(candidate);
+    if (copyBindings.stream().noneMatch(binding -> binding.getReplicaId() == join.getReplicaId())) {
       copyBindings.add(
           CopyBinding.newBuilder()
               .setReplicaId(join.getReplicaId())
               .setCopyId(join.getCopyId())
               .build());
+    }
+    if (acceptsJoins
+        && join.hasStartHeader()
+        && certified
+        && Views.findByReplicaId(candidates, join.getReplicaId()) instanceof Member candidate) {
+      candidates.remove(candidate);
+      startHeaders.add(join.getStartHeader());
       view.addMembers(candidate.toBuilder().setJoinHeight(entries.size()));
       view.setNumber(view.getNumber() + 1);
     }
@@ -222,6 +227,7 @@ final class ScriptedGroup {
         .setView(view)
         .addAllCandidates(candidates)
         .addAllCopyBindings(copyBindings)
+        .addAllStartHeaders(startHeaders)
         .addAllFormerMembers(formerMembers)
         .addAllCheckpoints(checkpoints.subList(first, checkpoints.size()))
         .addAllObligations(obligations)

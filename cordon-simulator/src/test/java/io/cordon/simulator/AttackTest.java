@@ -28,7 +28,7 @@ class AttackTest {
   void fourHostileMembersOfSevenCannotFailARequest() {
     runAttacks(
         Stream.of("withhold-replies", "stall")
-            .map(name -> new Attack(name, 13, 1, 7, List.of(4, 4), false, 1)));
+            .map(name -> new Attack(name, 13, 1, 7, List.of(4, 4, 4), false, 1)));
   }
 
   @Test
@@ -49,7 +49,7 @@ class AttackTest {
   void aCapturedGroupThatStopsSigningCorrectRootsBeforeItLiesIsExcluded() {
     List<RunResult> results =
         runAttacks(
-            Stream.of(2, 5)
+            Stream.of(2, 4, 5, 6)
                 .map(seed -> new Attack("covert-fork", 10, 1, 4, List.of(3, 3), false, seed)));
     assertThat(results)
         .allSatisfy(result -> assertThat(result.counts()).containsEntry("excluded_domains", 3L))

@@ -1,0 +1,132 @@
+package io.cordon.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cordon.protocol.Limits;
+import io.cordon.protocol.proto.Checkpoint;
+import io.cordon.protocol.proto.CopyBinding;
+import io.cordon.protocol.proto.Join;
+import io.cordon.protocol.proto.Member;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class StartHeaderTest {
+  private final LogDriver driver =
+      LogDriver.startGroup(
+          13, 1, 7, Limits.DEFAULT_PARAMETERS.toBuilder().setSpareCount(0).build());
+
+  @Test
+  void onlyAJoinOfTheBoundCopyWithTheCheckpointsStartHeaderAdmits() {
+    Member candidate = createVacancies(1).getFirst();
+    Join.Builder wrongRoot = driver.createJoin(0, candidate);
+    wrongRoot.getStartHeaderBuilder().getHeaderBuilder().setStateRoot(LogDriver.WRONG_ROOT);
+    Join.Builder otherSigner = driver.createJoin(0, candidate);
+    otherSigner.getStartHeaderBuilder().getSignatureBuilder().setReplicaId(1);
+
+    for (Join.Builder join :
+        List.of(
+            driver.createJoin(0, candidate).clearStartHeader(),
+            wrongRoot,
+            otherSigner,
+            driver.createJoin(0, candidate).setCopyId(1))) {
+      submitJoin(candidate, join);
+      assertThat(driver.getMembers(0)).hasSize(6);
+      assertThat(driver.view.getGroup(0).getCopyBindingsList())
+          .extracting(CopyBinding::getCopyId)
+          .containsExactly(candidate.getReplicaId());
+    }
+    submitJoin(candidate, driver.createJoin(0, candidate));
+
+    assertThat(driver.getMembers(0)).hasSize(7);
+    assertThat(driver.cluster.getIdentity().getVerificationCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 7", "6, 6"})
+  void aJoinNamesOneOfTheSixNewestCheckpoints(int laterCount, int expectedMemberCount) {
+    Member candidate = createVacancies(1).getFirst();
+    Join.Builder join = driver.createJoin(0, candidate);
+    orderCheckpoints(laterCount);
+
+    submitJoin(candidate, join.setHeight(driver.view.getHead(0).getHeight()));
+
+    assertThat(driver.getMembers(0)).hasSize(expectedMemberCount);
+  }
+
+  @Test
+  void theStartStaysListedUntilTheMemberHasReportedTwoSettledCheckpoints() {
+    Member candidate = createVacancies(1).getFirst();
+    Checkpoint start = driver.getLatestCheckpoint(0);
+    Join.Builder join = driver.createJoin(0, candidate);
+    orderCheckpoints(2);
+    submitJoin(candidate, join.setHeight(driver.view.getHead(0).getHeight()));
+
+    orderCheckpoints(1);
+    assertThat(driver.view.getGroup(0).getStartHeadersList())
+        .containsExactly(join.getStartHeader());
+    assertThat(driver.view.getGroup(0).getCheckpointsList()).contains(start);
+
+    orderCheckpoints(1);
+    assertThat(driver.view.getGroup(0).getStartHeadersList()).isEmpty();
+    assertThat(driver.view.getGroup(0).getCheckpointsList()).doesNotContain(start);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aChallengeConvictsAtOnceIfTheStartHeaderIsForged(boolean forged) {
+    Member candidate = createVacancies(1).getFirst();
+    submitJoin(candidate, forged ? createForgedJoin(candidate) : driver.createJoin(0, candidate));
+    Member challenger = driver.getMembers(0).getFirst();
+
+    driver
+        .getPayload(challenger.getDomain())
+        .addChallengesBuilder()
+        .setChallengerReplicaId(challenger.getReplicaId())
+        .setAccusedReplicaId(candidate.getReplicaId());
+    driver.applyCommit();
+
+    assertThat(driver.getPurgatoryHosts().contains(candidate.getHost())).isEqualTo(forged);
+  }
+
+  @Test
+  void noMoreThanNMinusQMembersJoinWithForgedStartHeaders() {
+    List<Member> candidates = createVacancies(3);
+
+    candidates.forEach(
+        candidate ->
+            driver.getPayload(candidate.getDomain()).addJoins(createForgedJoin(candidate)));
+    driver.applyCommit();
+
+    assertThat(driver.view.getGroup(0).getStartHeadersList()).hasSize(2);
+    assertThat(driver.getMembers(0)).hasSize(6);
+  }
+
+  private List<Member> createVacancies(int vacancyCount) {
+    driver.transferMs = 1_000_000;
+    driver.silentDomains.addAll(driver.getMemberDomains(0).subList(0, vacancyCount));
+    driver.runFor(4_500);
+    return driver.view.getGroup(0).getCandidatesList();
+  }
+
+  private Join.Builder createForgedJoin(Member candidate) {
+    Join.Builder join = driver.createJoin(0, candidate);
+    join.getStartHeaderBuilder().getSignatureBuilder().clearSignature();
+    return join;
+  }
+
+  private void submitJoin(Member candidate, Join.Builder join) {
+    driver.getPayload(candidate.getDomain()).addJoins(join);
+    driver.applyCommit();
+  }
+
+  private void orderCheckpoints(int checkpointCount) {
+    for (int i = 0; i < checkpointCount; i++) {
+      driver.runFor(1_000);
+      driver.orderBatch(0);
+      driver.runFor(200);
+    }
+  }
+}
