@@ -20,7 +20,8 @@ public final class JvmOptions {
   private static final String ONE_CORE_OPTIONS =
       "-XX:\\+UseSerialGC|-Xm[ns].*|-XX:(FreqInlineSize|MaxInlineLevel|InlineSmallCode|LoopOptsCount)=.*";
 
-  private static final long MAX_YOUNG_MIB = 512;
+  private static final long MAX_YOUNG_MIB = 2048;
+  private static final int MAX_COLLECTOR_THREADS = 8;
   private static final long HEAP_MIB_PER_YOUNG_MIB = 8;
   private static final long INITIAL_OLD_MIB = 384;
 
@@ -56,13 +57,19 @@ public final class JvmOptions {
     return options;
   }
 
-  /** With several busy cores, a serial collection of a small young generation idles all but one. */
+  /**
+   * A collection copies the states' rewritten pages, whatever the young generation's size, and
+   * stops every group of the host. So collections are rare, and use other managers' cores too.
+   */
   private static void useMultiCoreOptions(List<String> options, long heapMib) {
     long youngMib = Math.min(MAX_YOUNG_MIB, heapMib / HEAP_MIB_PER_YOUNG_MIB);
     options.removeIf(option -> option.matches(ONE_CORE_OPTIONS));
     options.addAll(
         List.of(
             "-XX:+UseParallelGC",
+            "-XX:ParallelGCThreads="
+                + Math.min(MAX_COLLECTOR_THREADS, Runtime.getRuntime().availableProcessors() / 2),
+            "-XX:+UseTransparentHugePages",
             "-Xmn" + youngMib + "m",
             "-Xms" + (youngMib + INITIAL_OLD_MIB) + "m"));
   }
