@@ -176,7 +176,7 @@ final class CandidatePlanner {
     while (hostSelector.isFull(host, lastResort)) {
       cancelSpare(host);
     }
-    hostSelector.recordTransfer(host);
+    hostSelector.recordTransfer(host, forVacancy);
     viewChanges.addCandidate(
         group,
         host,

@@ -122,6 +122,10 @@ final class GroupState {
     return placement.getAttemptDeadlineMs() != 0;
   }
 
+  boolean isUrgent() {
+    return hasVacancy() || placement.getVacancyExpected();
+  }
+
   List<Integer> getRanking() {
     return ranking;
   }
@@ -250,7 +254,7 @@ final class GroupState {
     Group.Builder group =
         Group.newBuilder()
             .setView(getView())
-            .setUrgent(hasVacancy() || placement.getVacancyExpected())
+            .setUrgent(isUrgent())
             .addAllCheckpoints(getListedCheckpoints());
     candidates.stream()
         .filter(CandidateRecord.Builder::getSpare)

@@ -18,10 +18,11 @@ final class HostSelector {
   /** Moving back leaves transfer slots free for vacancies. */
   private static final int MAX_MOVE_BACK_TRANSFERS_PER_HOST = 2;
 
-  /** Spares and moves start only below one running transfer for this many hosts. */
+  /** The budget of transfers for spares and moves is one for this many hosts. */
   private static final int HOSTS_PER_BACKGROUND_TRANSFER = 6;
 
   private static final int MIN_BACKGROUND_TRANSFERS = 16;
+  private static final int URGENT_TRANSFER_WEIGHT = 8;
 
   /** A spare's download is paced, so it keeps its slot for this many attempts. */
   private static final int SPARE_TRANSFER_ATTEMPTS = 2;
@@ -31,7 +32,8 @@ final class HostSelector {
   // Recomputed for each plan.
   private final int[] transferCounts = new int[Limits.MAX_HOSTS];
   private final int[] spareCounts = new int[Limits.MAX_HOSTS];
-  private int totalTransferCount;
+  private int urgentCount;
+  private int backgroundCount;
 
   HostSelector(ClusterState state) {
     this.state = state;
@@ -52,7 +54,8 @@ final class HostSelector {
   void countTransfers() {
     Arrays.fill(transferCounts, 0, state.hosts.size(), 0);
     Arrays.fill(spareCounts, 0, state.hosts.size(), 0);
-    totalTransferCount = 0;
+    urgentCount = 0;
+    backgroundCount = 0;
     for (GroupState group : state.groups) {
       for (CandidateRecord.Builder candidate : group.candidates) {
         int host = candidate.getMember().getHost();
@@ -60,19 +63,23 @@ final class HostSelector {
         long slotMs =
             state.timeouts.attemptMs * (candidate.getSpare() ? SPARE_TRANSFER_ATTEMPTS : 1);
         if (!candidate.hasJoin() && state.getActiveMs() < candidate.getPlacedMs() + slotMs) {
-          recordTransfer(host);
+          recordTransfer(host, group.isUrgent());
         }
       }
     }
   }
 
-  void recordTransfer(int host) {
+  void recordTransfer(int host, boolean urgent) {
     transferCounts[host]++;
-    totalTransferCount++;
+    if (urgent) {
+      urgentCount++;
+    } else {
+      backgroundCount++;
+    }
   }
 
-  void recordSpare(int host) {
-    recordTransfer(host);
+  void recordSpare(int host, boolean urgent) {
+    recordTransfer(host, urgent);
     spareCounts[host]++;
   }
 
@@ -80,11 +87,16 @@ final class HostSelector {
     spareCounts[host]--;
   }
 
-  /** Each transfer loads the hosts of a whole group, and those of vacancies count too. */
+  /**
+   * Each transfer loads the hosts of a whole group, so urgent ones displace the others. They leave
+   * a part of the budget, or domains that keep resigning could prevent all spares.
+   */
   boolean hasBackgroundSlot() {
-    return totalTransferCount
-        < Math.max(
+    int budget =
+        Math.max(
             MIN_BACKGROUND_TRANSFERS, state.roster.getHostCount() / HOSTS_PER_BACKGROUND_TRANSFER);
+    return backgroundCount
+        < Math.max(budget / URGENT_TRANSFER_WEIGHT, budget - URGENT_TRANSFER_WEIGHT * urgentCount);
   }
 
   /** Returns whether a further candidate needs the room of one of the host's spares. */

@@ -64,7 +64,7 @@ final class SparePlanner {
     }
     List<Integer> hosts = findSpareHosts(group, domain -> true);
     if (!hosts.isEmpty()) {
-      addSpare(group, hostSelector.selectSpareHost(group, hosts));
+      addSpare(group, hostSelector.selectSpareHost(group, hosts), /* urgent= */ false);
     }
   }
 
@@ -100,7 +100,8 @@ final class SparePlanner {
                 .filter(candidate -> responsive.test(candidate.getMember().getDomain()))
                 .count();
     for (int i = 0; i < Math.min(missingCount, causingDomains.size()); i++) {
-      if (!addSpare(group, hostSelector.selectVacancyHost(findSpareHosts(group, responsive)))) {
+      int host = hostSelector.selectVacancyHost(findSpareHosts(group, responsive));
+      if (!addSpare(group, host, /* urgent= */ true)) {
         return;
       }
       for (int domain : causingDomains) {
@@ -151,11 +152,11 @@ final class SparePlanner {
     return List.of();
   }
 
-  private boolean addSpare(GroupState group, int host) {
+  private boolean addSpare(GroupState group, int host, boolean urgent) {
     if (host == HostSelector.NO_HOST) {
       return false;
     }
-    hostSelector.recordSpare(host);
+    hostSelector.recordSpare(host, urgent);
     viewChanges.addCandidate(group, host, /* deadlineMs= */ 0).setSpare(true);
     return true;
   }

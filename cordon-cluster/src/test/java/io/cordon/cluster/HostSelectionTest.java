@@ -43,7 +43,8 @@ class HostSelectionTest {
     assertThat(countByHost(candidates.stream()).values()).allMatch(count -> count <= 2);
     assertThat(streamGroups().filter(group -> !group.getUrgent()))
         .hasSizeGreaterThan(100)
-        .noneMatch(group -> candidates.stream().anyMatch(group.getCandidatesList()::contains));
+        .filteredOn(group -> candidates.stream().anyMatch(group.getCandidatesList()::contains))
+        .hasSize(8);
     driver.runUntil(this::areGroupsFull, 1_500);
     driver.runUntil(() -> streamGroups().allMatch(g -> g.getSpareReplicaIdsCount() == 1), 25_000);
   }
