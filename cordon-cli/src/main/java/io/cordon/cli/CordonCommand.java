@@ -1,7 +1,7 @@
 package io.cordon.cli;
 
 import io.cordon.gateway.Json;
-import io.cordon.manager.CompilerPriority;
+import io.cordon.manager.BackgroundPriority;
 import io.cordon.protocol.files.InvalidFileException;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -64,7 +64,7 @@ public final class CordonCommand {
     // Generated names and printed numbers must not depend on the user's locale.
     Locale.setDefault(Locale.ROOT);
     if (arguments.length > 0 && arguments[0].equals("manager")) {
-      CompilerPriority.lowerPriority();
+      BackgroundPriority.lowerPriority();
     }
     System.exit(createCommandLine().execute(arguments));
   }

@@ -18,7 +18,10 @@ public final class JvmOptions {
 
   /** Limited inlining shortens the warm-up, but slows the execution of large batches by a third. */
   private static final String ONE_CORE_OPTIONS =
-      "-XX:\\+UseSerialGC|-Xm[ns].*|-XX:(FreqInlineSize|MaxInlineLevel|InlineSmallCode|LoopOptsCount)=.*";
+      "-XX:\\+UseSerialGC|-Xm[ns].*|-XX:(FreqInlineSize|MaxInlineLevel|InlineSmallCode|LoopOptsCount|Per.*TrapLimit)=.*";
+
+  private static final String OWN_MACHINE_OPTIONS =
+      "-Xmn.*|-XX:.*(G1|ExplicitGC|InitiatingHeap|MaxGCPause|MaxTenuring|InitialRAM|HeapFree|TrimNative).*";
 
   private static final long MAX_YOUNG_MIB = 2048;
   private static final int MAX_COLLECTOR_THREADS = 8;
@@ -36,6 +39,9 @@ public final class JvmOptions {
   public static List<String> getManagerOptions(int managerCount) {
     List<String> options = new ArrayList<>(readCommonOptions());
     if (managerCount > 1) {
+      // The threads of many concurrent collectors would compete with each other.
+      options.removeIf(option -> option.matches(OWN_MACHINE_OPTIONS));
+      options.addAll(List.of("-XX:+UseSerialGC", "-Xms160m", "-Xmn64m"));
       long memoryMib =
           ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
               >> 20;

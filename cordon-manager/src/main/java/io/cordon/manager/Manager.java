@@ -68,7 +68,8 @@ public final class Manager implements AutoCloseable {
    */
   public static void run(HostDirectory directory, HandlerFactory factory) throws IOException {
     LogConfigurator.enableManagerLogging();
-    CompilerPriority.lowerPriority();
+    BackgroundPriority.lowerPriority();
+    CollectionTrigger.startThread();
     try (Manager manager = new Manager(directory)) {
       Thread.setDefaultUncaughtExceptionHandler((_, cause) -> manager.loop.reportCrash(cause));
       // Unlike a shutdown hook, a handler lets the process exit with status 0.

@@ -13,7 +13,7 @@ public final class ManagerMain {
       System.err.println("usage: ManagerMain HOST_DIRECTORY");
       System.exit(2);
     }
-    CompilerPriority.lowerPriority();
+    BackgroundPriority.lowerPriority();
     try {
       Manager.run(HostDirectory.read(Path.of(arguments[0])), /* resumeAfterStateLoss= */ false);
     } catch (IOException e) {

@@ -14,12 +14,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes the optimizing compiler yield to requests. It works for a minute or more after a start, and
- * on one core would take half of that core from the event loop. The JVM's own option for this also
- * slows the first compiler, and warns unless the user is root. See journal/hot-paths.md.
+ * Makes the optimizing compiler and the concurrent collector yield to requests. On one core, each
+ * would take half of that core from the event loop while it works. The JVM's own option for this
+ * also slows the first compiler, and warns unless the user is root. See journal/hot-paths.md.
  */
-public final class CompilerPriority {
-  private static final Logger LOG = LoggerFactory.getLogger(CompilerPriority.class);
+public final class BackgroundPriority {
+  private static final Logger LOG = LoggerFactory.getLogger(BackgroundPriority.class);
 
   /** On a busy core this leaves the compiler a tenth, so it still finishes. */
   private static final int NICE_VALUE = Integer.getInteger("cordon.compiler.nice", 10);
@@ -27,7 +27,7 @@ public final class CompilerPriority {
   private static final Path THREAD_DIRECTORY = Path.of("/proc/self/task");
   private static final int PRIO_PROCESS = 0;
 
-  private CompilerPriority() {}
+  private BackgroundPriority() {}
 
   /**
    * Has an effect only on Linux, where each thread has its own nice value. Entry points call it
@@ -39,7 +39,8 @@ public final class CompilerPriority {
     }
     try (DirectoryStream<Path> threads = Files.newDirectoryStream(THREAD_DIRECTORY)) {
       for (Path thread : threads) {
-        if (readThreadName(thread).startsWith("C2 Compiler")) {
+        String name = readThreadName(thread);
+        if (name.startsWith("C2 Compiler") || name.startsWith("G1 Conc#")) {
           setNiceValue(Integer.parseInt(thread.getFileName().toString()));
         }
       }
