@@ -6,6 +6,7 @@ import io.cordon.consensus.proto.BlockContent;
 import io.cordon.consensus.proto.EncodedBlock;
 import io.cordon.consensus.proto.StatementAttestation;
 import io.cordon.protocol.ClusterIdentity;
+import io.cordon.protocol.EncodingArena;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.Roster;
@@ -17,10 +18,11 @@ import io.cordon.protocol.proto.BlockHeader;
 import io.cordon.protocol.proto.SignedBlockHeader;
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * An immutable decoded block. Its content aliases its encoding. The parent accessors require that
- * {@link #validateStructure} has passed.
+ * A decoded block, whose value never changes. Its content aliases its encoding. The parent
+ * accessors require that {@link #validateStructure} has passed.
  */
 final class Block {
   static final int MAX_ATTESTATIONS = 8;
@@ -37,37 +39,59 @@ final class Block {
     }
   }
 
-  private final ByteString encoding;
+  /**
+   * The decoded form.
+   *
+   * @param receivedEncoding the encoding in which the block arrived, which can be compact
+   */
+  private record Parts(
+      ByteString encoding,
+      ByteString receivedEncoding,
+      EncodedBlock message,
+      BlockContent content,
+      ByteBuffer parentIdBytes) {
+    static Parts decodeParts(ByteString encoding) throws InvalidMessageException {
+      EncodedBlock message = Messages.parseAliased(EncodedBlock.parser(), encoding);
+      BlockContent content = Messages.parseAliased(BlockContent.parser(), message.getContent());
+      return new Parts(
+          encoding,
+          encoding,
+          message,
+          content,
+          message.getParentIds().asReadOnlyByteBuffer().slice());
+    }
 
-  /** The encoding in which the block arrived. */
-  private final ByteString receivedEncoding;
-
-  private final EncodedBlock message;
-  private final BlockHeader header;
-  private final BlockContent content;
-  private final BlockKey key;
-
-  private final ByteBuffer parentIdBytes;
-
-  private Block(ByteString encoding) throws InvalidMessageException {
-    this.encoding = encoding;
-    this.receivedEncoding = encoding;
-    this.message = Messages.parseAliased(EncodedBlock.parser(), encoding);
-    this.header = message.getSignedHeader().getHeader();
-    this.content = Messages.parseAliased(BlockContent.parser(), message.getContent());
-    this.key = BlockKey.fromHeader(header);
-
-    this.parentIdBytes = message.getParentIds().asReadOnlyByteBuffer().slice();
+    Parts addParentIds(ParentIds parents) {
+      return new Parts(
+          encoding.concat(parents.field()),
+          encoding,
+          message.toBuilder().setParentIds(parents.ids()).build(),
+          content,
+          parents.ids().asReadOnlyByteBuffer().slice());
+    }
   }
 
-  private Block(Block compact, ParentIds parents) {
-    this.encoding = compact.encoding.concat(parents.field());
-    this.receivedEncoding = compact.encoding;
-    this.message = compact.message.toBuilder().setParentIds(parents.ids()).build();
-    this.header = compact.header;
-    this.content = compact.content;
-    this.key = compact.key;
-    this.parentIdBytes = parents.ids().asReadOnlyByteBuffer().slice();
+  private final BlockKey key;
+  private final long bootId;
+  private final long timestampMs;
+  private final int encodedBytes;
+
+  /** Exactly one of these two is present. */
+  private @Nullable Parts parts;
+
+  private EncodingArena.@Nullable Entry archived;
+
+  private Block(ByteString encoding) throws InvalidMessageException {
+    this(Parts.decodeParts(encoding), null);
+  }
+
+  private Block(Parts parts, @Nullable BlockKey knownKey) {
+    BlockHeader header = parts.message().getSignedHeader().getHeader();
+    this.parts = parts;
+    this.key = knownKey == null ? BlockKey.fromHeader(header) : knownKey;
+    this.bootId = header.getBootId();
+    this.timestampMs = parts.content().getTimestampMs();
+    this.encodedBytes = parts.encoding().size();
   }
 
   static Block decodeBlock(ByteString encoding) throws InvalidMessageException {
@@ -77,10 +101,10 @@ final class Block {
     }
     Block block = new Block(encoding);
     // The id does not cover the envelope, which a relay could pad and every holder would store.
-    if (block.message.getSerializedSize() != encoding.size()) {
+    if (block.getParts().message().getSerializedSize() != encoding.size()) {
       throw new InvalidMessageException(
           "block has %d bytes, its canonical encoding has %d",
-          encoding.size(), block.message.getSerializedSize());
+          encoding.size(), block.getParts().message().getSerializedSize());
     }
     if (block.getPayload().size() > LogApplication.MAX_PAYLOAD_BYTES
         || block.getAttestations().size() > MAX_ATTESTATIONS) {
@@ -120,10 +144,10 @@ final class Block {
 
   /** Returns the encoding of this block with the signature of {@code host}. The id is the same. */
   ByteString encodeSigned(int host, Signer signer) {
-    return message.toBuilder()
+    return getParts().message().toBuilder()
         .setSignedHeader(
             SignedBlockHeader.newBuilder()
-                .setHeader(header)
+                .setHeader(getSignedHeader().getHeader())
                 .setHost(host)
                 .setSignature(signer.signDigest(Purpose.BLOCK, key.id())))
         .build()
@@ -132,22 +156,22 @@ final class Block {
 
   /** Returns this block's encoding without the parent ids. */
   ByteString encodeCompact() {
-    return message.toBuilder().clearParentIds().build().toByteString();
+    return getParts().message().toBuilder().clearParentIds().build().toByteString();
   }
 
   /** Completes a compact block with the ids that have its {@link #getParentsDigest}. */
   Block addParentIds(ParentIds parents) {
-    return new Block(this, parents);
+    return new Block(getParts().addParentIds(parents), key);
   }
 
   boolean isCompact() {
-    return message.getParentIds().isEmpty() && countParents() > 0;
+    return getParts().message().getParentIds().isEmpty() && countParents() > 0;
   }
 
   int countParents() {
     int parentCount = 0;
-    for (int domain = 0; domain < content.getParentAgesCount(); domain++) {
-      parentCount += content.getParentAges(domain) == 0 ? 0 : 1;
+    for (int domain = 0; domain < getParts().content().getParentAgesCount(); domain++) {
+      parentCount += getParts().content().getParentAges(domain) == 0 ? 0 : 1;
     }
     return parentCount;
   }
@@ -158,10 +182,10 @@ final class Block {
     if (!isRestored()) {
       validateCompactStructure(roster);
     }
-    if (message.getParentIds().size() != countParents() * Digests.DIGEST_BYTES) {
+    if (getParts().message().getParentIds().size() != countParents() * Digests.DIGEST_BYTES) {
       throw new InvalidMessageException(
           "block has %d bytes of ids for %d parents",
-          message.getParentIds().size(), countParents());
+          getParts().message().getParentIds().size(), countParents());
     }
   }
 
@@ -183,14 +207,14 @@ final class Block {
   }
 
   private void validateParents(Roster roster) throws InvalidMessageException {
-    if (content.getParentAgesCount() != roster.getDomainCount()) {
+    if (getParts().content().getParentAgesCount() != roster.getDomainCount()) {
       throw new InvalidMessageException(
           "block has %d parent ages, expected %d",
-          content.getParentAgesCount(), roster.getDomainCount());
+          getParts().content().getParentAgesCount(), roster.getDomainCount());
     }
     int previousRoundCount = 0;
     for (int domain = 0; domain < roster.getDomainCount(); domain++) {
-      int age = content.getParentAges(domain);
+      int age = getParts().content().getParentAges(domain);
       if (age != 0 && (age < 0 || age >= getRound() || !roster.isActiveDomain(domain))) {
         throw new InvalidMessageException("parent of domain %d has invalid age %d", domain, age);
       }
@@ -206,11 +230,12 @@ final class Block {
 
   /** Checks that a standby of the block's domain signed this content. */
   void verifyAuthenticity(ClusterIdentity cluster, Roster roster) throws InvalidMessageException {
-    if (!Digests.computeDigest(Purpose.BLOCK_CONTENT, message.getContent())
-        .equals(header.getContentDigest())) {
+    if (!Digests.computeDigest(Purpose.BLOCK_CONTENT, getParts().message().getContent())
+        .equals(getSignedHeader().getHeader().getContentDigest())) {
       throw new InvalidMessageException("block content does not match its header");
     }
-    if (!isRestored() && !hashParentIds(message.getParentIds()).equals(getParentsDigest())) {
+    if (!isRestored()
+        && !hashParentIds(getParts().message().getParentIds()).equals(getParentsDigest())) {
       throw new InvalidMessageException("block's parent ids do not match their digest");
     }
     SignedBlockHeader signed = getSignedHeader();
@@ -223,20 +248,37 @@ final class Block {
   }
 
   ByteString getEncoding() {
-    return encoding;
+    return archived == null ? getParts().encoding() : archived.copyEncoding();
+  }
+
+  int getEncodedBytes() {
+    return encodedBytes;
+  }
+
+  /** Moves the encoding to {@code arena}. Most accessors must then decode it at each call. */
+  void archiveEncoding(EncodingArena arena) {
+    archived = arena.addEncoding(getEncoding());
+    parts = null;
+  }
+
+  /** Frees an archived encoding, after which only the key, the boot id and the time are valid. */
+  void releaseEncoding(EncodingArena arena) {
+    if (archived != null) {
+      arena.releaseEntry(archived);
+    }
   }
 
   /** Returns the compact encoding if the block arrived in it, and otherwise the whole one. */
   ByteString getReceivedEncoding() {
-    return receivedEncoding;
+    return getParts().receivedEncoding();
   }
 
   ByteString getParentsDigest() {
-    return content.getParentsDigest();
+    return getParts().content().getParentsDigest();
   }
 
   SignedBlockHeader getSignedHeader() {
-    return message.getSignedHeader();
+    return getParts().message().getSignedHeader();
   }
 
   BlockKey getKey() {
@@ -244,7 +286,7 @@ final class Block {
   }
 
   long getEpoch() {
-    return header.getEpoch();
+    return getSignedHeader().getHeader().getEpoch();
   }
 
   long getRound() {
@@ -256,24 +298,24 @@ final class Block {
   }
 
   long getBootId() {
-    return header.getBootId();
+    return bootId;
   }
 
   long getTimestampMs() {
-    return content.getTimestampMs();
+    return timestampMs;
   }
 
   ByteString getPayload() {
-    return content.getPayload();
+    return getParts().content().getPayload();
   }
 
   List<StatementAttestation> getAttestations() {
-    return content.getAttestationsList();
+    return getParts().content().getAttestationsList();
   }
 
   /** Returns the round of the parent in {@code domain}, or 0 if there is none. */
   long getParentRound(int domain) {
-    int age = content.getParentAges(domain);
+    int age = getParts().content().getParentAges(domain);
     return age == 0 ? 0 : getRound() - age;
   }
 
@@ -282,7 +324,7 @@ final class Block {
    */
   BlockKey getParentKey(int domain, int parentIndex) {
     byte[] id = new byte[Digests.DIGEST_BYTES];
-    parentIdBytes.get(parentIndex * Digests.DIGEST_BYTES, id);
+    getParts().parentIdBytes().get(parentIndex * Digests.DIGEST_BYTES, id);
     return new BlockKey(getParentRound(domain), domain, UnsafeByteOperations.unsafeWrap(id));
   }
 
@@ -293,15 +335,19 @@ final class Block {
   boolean hasParentId(int parentIndex, ByteBuffer ids, int offset) {
     int start = parentIndex * Digests.DIGEST_BYTES;
     for (int i = 0; i < Digests.DIGEST_BYTES; i += Long.BYTES) {
-      if (parentIdBytes.getLong(start + i) != ids.getLong(offset + i)) {
+      if (getParts().parentIdBytes().getLong(start + i) != ids.getLong(offset + i)) {
         return false;
       }
     }
     return true;
   }
 
+  private Parts getParts() {
+    return parts != null ? parts : decodeTrusted(getEncoding()).getParts();
+  }
+
   private boolean isRestored() {
-    return receivedEncoding.size() < encoding.size();
+    return getReceivedEncoding().size() < encodedBytes;
   }
 
   private static ByteString hashParentIds(ByteString ids) {

@@ -2,6 +2,7 @@ package io.cordon.consensus;
 
 import static io.cordon.protocol.Invariants.checkInvariant;
 
+import io.cordon.protocol.EncodingArena;
 import io.cordon.protocol.Roster;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +22,8 @@ final class Dag {
   private final List<DagRound> rounds = new ArrayList<>();
   private final @Nullable Vertex[] latestVertices;
   private final long[] equivocatorUntilRounds;
+  private final EncodingArena arena = new EncodingArena();
+  private long archivedRound;
   private long prunedRound;
   private long garbageRound;
   private long quorumRound;
@@ -74,7 +77,7 @@ final class Dag {
     if (!block.getPayload().isEmpty()) {
       payloadRound = getHighestRound();
     }
-    retainedBytes += block.getEncoding().size();
+    retainedBytes += block.getEncodedBytes();
     return vertex;
   }
 
@@ -146,12 +149,27 @@ final class Dag {
     garbageRound = round;
   }
 
+  /**
+   * Archives the blocks up to {@code lastRound}, which are rarely read again. Each domain's latest
+   * block is left alone, because it is read even after it is pruned.
+   */
+  void archiveRounds(long lastRound) {
+    for (archivedRound = Math.max(archivedRound, prunedRound); archivedRound < lastRound; ) {
+      for (Vertex vertex : getRound(++archivedRound).getVertices()) {
+        if (vertex.getRound() < getLatestRound(vertex.getDomain())) {
+          vertex.block.archiveEncoding(arena);
+        }
+      }
+    }
+  }
+
   /** Discards the rounds up to {@code lastRound}, but none above the garbage round. */
   void pruneRounds(long lastRound) {
     for (; prunedRound < Math.min(lastRound, garbageRound); prunedRound++) {
       for (Vertex vertex : rounds.removeFirst().getVertices()) {
         vertex.parents.clear();
-        retainedBytes -= vertex.block.getEncoding().size();
+        vertex.block.releaseEncoding(arena);
+        retainedBytes -= vertex.block.getEncodedBytes();
       }
     }
   }

@@ -369,6 +369,7 @@ final class LocalLog implements BlockIntake.Listener {
 
   /** Keeps at least the blocks that follow the served snapshot. */
   private void pruneBlocks() {
+    current.dag.archiveRounds(current.committer.getCommittedRound() - 1);
     long retainedRounds = isOverMemoryLimit() ? 0 : RETAINED_ROUNDS;
     long lastRound = current.committer.getCommittedRound() - retainedRounds;
     current.dag.pruneRounds(Math.min(lastRound, Committer.computeGarbageRound(getSnapshotRound())));

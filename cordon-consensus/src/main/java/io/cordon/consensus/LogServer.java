@@ -81,13 +81,14 @@ final class LogServer {
     int byteCount = 0;
     while (!queue.isEmpty() && byteCount < PAGE_BYTES) {
       Vertex vertex = queue.remove();
-      if (!tryCharge(host, vertex.block.getEncoding().size())) {
+      if (!tryCharge(host, vertex.block.getEncodedBytes())) {
         break;
       }
       blocks.add(vertex.block);
-      byteCount += vertex.block.getEncoding().size();
+      byteCount += vertex.block.getEncodedBytes();
       for (Vertex parent : vertex.parents) {
-        if (parent.getRound() > request.getLatestRounds(parent.getDomain())
+        if (parent.getRound() > dag.getPrunedRound()
+            && parent.getRound() > request.getLatestRounds(parent.getDomain())
             && !ParentSelection.isLarge(parent.block, dag.getRoster())
             && queuedKeys.add(parent.block.getKey())) {
           queue.add(parent);

@@ -62,7 +62,7 @@ final class ParentSelection {
 
   /** Returns whether {@code block} alone exceeds the budget of its author. */
   static boolean isLarge(Block block, Roster roster) {
-    return block.getEncoding().size() > computeAuthorBudgetBytes(roster);
+    return block.getEncodedBytes() > computeAuthorBudgetBytes(roster);
   }
 
   private static int computeAuthorBudgetBytes(Roster roster) {
@@ -125,7 +125,7 @@ final class ParentSelection {
       if (chargedBytes[history.get(i).getDomain()] > budgetBytes) {
         for (Vertex vertex : history) {
           chargedVertices.remove(vertex);
-          chargedBytes[vertex.getDomain()] -= vertex.block.getEncoding().size();
+          chargedBytes[vertex.getDomain()] -= vertex.block.getEncodedBytes();
         }
         return false;
       }
@@ -140,7 +140,7 @@ final class ParentSelection {
     if (!vertex.available
         && vertex.getRound() > dag.getGarbageRound()
         && chargedVertices.add(vertex)) {
-      chargedBytes[vertex.getDomain()] += vertex.block.getEncoding().size();
+      chargedBytes[vertex.getDomain()] += vertex.block.getEncodedBytes();
       history.add(vertex);
     }
   }
