@@ -18,10 +18,10 @@ import java.util.List;
  */
 final class AnchorSchedule {
   static final int MIN_PENALTY_ROUNDS = 16;
-  static final int MAX_PENALTY_ROUNDS = 1024;
+  static final int MAX_PENALTY_ROUNDS = 512;
 
-  /** A timely domain's penalty falls by one round in this many rounds. */
-  private static final int PENALTY_DECAY_ROUNDS = 32;
+  /** A timely anchor's penalty halves in this many rounds, so rare pauses do not add up. */
+  private static final int PENALTY_HALVING_ROUNDS = 128;
 
   /**
    * Nobody waits for a demoted domain, so its every pause fails. Renewing the whole penalty would
@@ -83,8 +83,8 @@ final class AnchorSchedule {
           || (scoredRound >= Committer.FIRST_ANCHOR_ROUND
               && !isTimely(dag.getRound(scoredRound).getSlot(domain), referenced))) {
         demoteDomain(domain, round, scheduled);
-      } else if (penaltyRounds[domain] > 0 && round % PENALTY_DECAY_ROUNDS == 0) {
-        penaltyRounds[domain]--;
+      } else if (scheduled && round % PENALTY_HALVING_ROUNDS == 0) {
+        penaltyRounds[domain] /= 2;
       }
     }
     anchorDomains = selectAnchorDomains(round);

@@ -1,5 +1,6 @@
 package io.cordon.consensus;
 
+import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.Parameters;
 import java.util.Arrays;
 
@@ -144,18 +145,25 @@ final class Pacer {
     return 1 + failedCount / ROUNDS_PER_DOUBLING;
   }
 
+  /**
+   * It is at least an interval: a block that arrives around the timeout leaves its slot undecided,
+   * which delays commits by three rounds. See journal/validator-cost.md.
+   */
   private long scaleTimeoutMs(int doublings) {
     long baseMs = Math.max((interval.getIntervalMs() + 1) / 2, medianDelayMs * 3 / 4);
-    return Math.min(baseMs << doublings, MAX_TIMEOUT_MS);
+    return Math.min(Math.max(baseMs << doublings, interval.getIntervalMs()), MAX_TIMEOUT_MS);
   }
 
+  /**
+   * Returns whether the slot has Q votes or Q non-votes, or the absent blocks can give it neither.
+   */
   private static boolean isSettled(Dag dag, long round, int domain) {
-    int quorum = dag.getRoster().getQuorum();
+    int count = dag.getRound(round).countNonVotes(domain);
     for (Vertex vertex : dag.getRound(round).getSlot(domain)) {
-      if (vertex.voteDomains.getSize() >= quorum) {
-        return true;
-      }
+      count = Math.max(count, vertex.voteDomains.getSize());
     }
-    return dag.getRound(round).countNonVotes(domain) >= quorum;
+    Roster roster = dag.getRoster();
+    int absentCount = roster.getActiveDomains().size() - dag.getRound(round + 1).getDomainCount();
+    return count >= roster.getQuorum() || count + absentCount < roster.getQuorum();
   }
 }
