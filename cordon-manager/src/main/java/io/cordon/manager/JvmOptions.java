@@ -23,6 +23,10 @@ public final class JvmOptions {
   private static final String OWN_MACHINE_OPTIONS =
       "-Xmn.*|-XX:.*(G1|ExplicitGC|InitiatingHeap|MaxGCPause|MaxTenuring|InitialRAM|HeapFree|TrimNative).*";
 
+  private static final long MIN_YOUNG_MIB = 64;
+  private static final long MAX_SERIAL_YOUNG_MIB = 256;
+  private static final long HEAP_MIB_PER_SERIAL_YOUNG_MIB = 12;
+  private static final long INITIAL_SERIAL_OLD_MIB = 96;
   private static final long MAX_YOUNG_MIB = 2048;
   private static final int MAX_COLLECTOR_THREADS = 8;
   private static final long HEAP_MIB_PER_YOUNG_MIB = 8;
@@ -41,7 +45,7 @@ public final class JvmOptions {
     if (managerCount > 1) {
       // The threads of many concurrent collectors would compete with each other.
       options.removeIf(option -> option.matches(OWN_MACHINE_OPTIONS));
-      options.addAll(List.of("-XX:+UseSerialGC", "-Xms160m", "-Xmn64m"));
+      options.addAll(List.of("-XX:+UseSerialGC", "-XX:+UseTransparentHugePages"));
       long memoryMib =
           ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
               >> 20;
@@ -54,6 +58,11 @@ public final class JvmOptions {
           "-XX:ActiveProcessorCount="
               + Math.max(2, Runtime.getRuntime().availableProcessors() / managerCount));
       if (managerCount * MIN_CORES_FOR_C2 > Runtime.getRuntime().availableProcessors()) {
+        long youngMib =
+            Math.clamp(
+                heapMib / HEAP_MIB_PER_SERIAL_YOUNG_MIB, MIN_YOUNG_MIB, MAX_SERIAL_YOUNG_MIB);
+        options.add("-Xmn" + youngMib + "m");
+        options.add("-Xms" + (youngMib + INITIAL_SERIAL_OLD_MIB) + "m");
         options.add("-XX:TieredStopAtLevel=1");
         options.add("-D" + Digests.NATIVE_SHA_256_PROPERTY + "=true");
       } else {
@@ -75,7 +84,6 @@ public final class JvmOptions {
             "-XX:+UseParallelGC",
             "-XX:ParallelGCThreads="
                 + Math.min(MAX_COLLECTOR_THREADS, Runtime.getRuntime().availableProcessors() / 2),
-            "-XX:+UseTransparentHugePages",
             "-Xmn" + youngMib + "m",
             "-Xms" + (youngMib + INITIAL_OLD_MIB) + "m"));
   }
