@@ -7,23 +7,25 @@ import io.cordon.protocol.proto.Parameters;
 import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.proto.ResultHeader;
 import io.cordon.protocol.proto.SignedHeader;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Holds back a host's owed items until they can just reach the log before their deadlines. */
 final class LateAnswers {
   private static final long POLL_INTERVAL_MS = 50;
   private static final int MARGIN_ROUNDS = 8;
+  private static final long INVALID_SIGNATURE_MS = 2_500;
 
   private record Key(int object, long height, boolean batch) {}
 
   private final AttackContext attack;
   private final Map<Key, Payload> heldItems = new LinkedHashMap<>();
-  private final Map<Integer, Long> invalidUntilMsByObject = new HashMap<>();
+  private final Set<Integer> invalidatedObjects = new HashSet<>();
   private final long marginMs;
 
   LateAnswers(AttackContext attack) {
@@ -83,16 +85,16 @@ final class LateAnswers {
 
   /**
    * The log verifies inline headers only after a challenge. Objects with an index of 2 modulo 3 get
-   * invalid signatures, until just before the first challenge can be ordered.
+   * one invalid signature at the start of the attack, when it cannot yet convict.
    */
   private Payload invalidateSignature(Key key, Payload item) {
-    long nowMs = attack.getView().getActiveTimeMs();
     if (key.object() % 3 != 2
         || key.batch()
         || listObligations(key)
             .noneMatch(owed -> owed.getKind() == ObligationKind.OBLIGATION_KIND_INLINE_HEADER)
-        || nowMs
-            >= invalidUntilMsByObject.computeIfAbsent(key.object(), _ -> nowMs + marginMs / 3)) {
+        || attack.getView().getLogTimeMs()
+            > attack.coalition().getStartTimeMs() + INVALID_SIGNATURE_MS
+        || !invalidatedObjects.add(key.object())) {
       return item;
     }
     attack.countAction("signatures_invalidated", 1);

@@ -309,7 +309,7 @@ public final class ClientCore {
       return;
     }
     View view = getCurrentState().getView(pending.getObject());
-    OptionalInt host = proposers.selectNextHost(view, pending::isTriedInPass);
+    OptionalInt host = proposers.selectNextHost(view, pending::isTriedInPass, nowMs);
     if (host.isEmpty() && (!overdue || view.getMembersCount() == 0)) {
       return;
     }
@@ -317,7 +317,7 @@ public final class ClientCore {
         host.isPresent()
             && (last.progress == Progress.FAILED
                 || (health.isUnresponsive(last.host, last.lastSendMs)
-                    && !health.isSuspected(host.getAsInt())));
+                    && isMoreReliable(host.getAsInt(), last.host, nowMs)));
     if (!free && waitedMs < hedging.getRetryDelayMs() && !hedging.tryAcquireHedge(nowMs)) {
       // Requests that waited here would take the budget oldest first, and be served too late.
       if (health.isOverloaded(last.host, nowMs)
@@ -331,9 +331,14 @@ public final class ClientCore {
     if (host.isEmpty()) {
       pending.pass++;
       tracker.requestRefresh();
-      host = proposers.selectNextHost(view, pending::isTriedInPass);
+      host = proposers.selectNextHost(view, pending::isTriedInPass, nowMs);
     }
     sendRequest(pending, host.orElseThrow(), nowMs);
+  }
+
+  private boolean isMoreReliable(int host, int suspectedHost, long nowMs) {
+    return !health.isSuspected(host)
+        || (health.hasRecentReceipt(host, nowMs) && !health.hasRecentReceipt(suspectedHost, nowMs));
   }
 
   private void sendRequest(PendingRequest pending, int host, long nowMs) {

@@ -14,6 +14,7 @@ final class HostHealth {
   private static final int MAX_PENALTY_DOUBLINGS = 5;
   private static final long FAILURE_MEMORY_MS = 120_000;
   private static final int MAX_CONSECUTIVE_SLOW_REPLIES = 8;
+  private static final long RECENT_RECEIPT_MS = 4_000;
 
   /** Refusals after a pause or a partition end sooner than this, and a retry then succeeds. */
   static final long SUSTAINED_OVERLOAD_MS = 3_000;
@@ -27,6 +28,7 @@ final class HostHealth {
     int slowReplyCount;
     long lastFailureMs = NEVER;
     long lastReplyMs = NEVER;
+    long lastReceiptMs = NEVER;
     long firstOverloadMs;
     long lastOverloadMs = NEVER;
     long nextProbeMs;
@@ -58,6 +60,7 @@ final class HostHealth {
   /** Records a verified reply to a call sent at {@code sendMs}. */
   void recordSuccess(int host, long sendMs, long nowMs, boolean slow) {
     Entry entry = getEntry(host);
+    entry.lastReceiptMs = nowMs;
     if (slow) {
       if (++entry.slowReplyCount >= MAX_CONSECUTIVE_SLOW_REPLIES) {
         recordFailure(host, sendMs, nowMs);
@@ -117,6 +120,11 @@ final class HostHealth {
   boolean isAnswering(int host, long sinceMs) {
     Entry entry = getEntry(host);
     return !entry.suspected && entry.lastReplyMs >= sinceMs;
+  }
+
+  /** Returns true if the host has recently sent a valid receipt, however late. */
+  boolean hasRecentReceipt(int host, long nowMs) {
+    return nowMs - getEntry(host).lastReceiptMs <= RECENT_RECEIPT_MS;
   }
 
   int getFailureCount(int host) {

@@ -51,11 +51,14 @@ final class ProposerSelector {
         return host;
       }
     }
-    return selectNextHost(view, _ -> false).orElseThrow();
+    return selectNextHost(view, _ -> false, nowMs).orElseThrow();
   }
 
-  /** Returns the best host not yet tried: an unsuspected one, or the one with fewest failures. */
-  OptionalInt selectNextHost(View view, IntPredicate isTried) {
+  /**
+   * Returns the best host not yet tried: an unsuspected one, else one that is only slow, and among
+   * equals the one with fewest failures. Members that sign late make every correct proposer slow.
+   */
+  OptionalInt selectNextHost(View view, IntPredicate isTried, long nowMs) {
     int bestHost = -1;
     for (int host : getEntry(view).rankedHosts) {
       if (isTried.test(host)) {
@@ -64,7 +67,7 @@ final class ProposerSelector {
       if (!health.isSuspected(host)) {
         return OptionalInt.of(host);
       }
-      if (bestHost < 0 || health.getFailureCount(host) < health.getFailureCount(bestHost)) {
+      if (bestHost < 0 || isBetter(host, bestHost, nowMs)) {
         bestHost = host;
       }
     }
@@ -83,6 +86,13 @@ final class ProposerSelector {
     } else if (entry.meanBatchSize < MERGE_BELOW_BATCH_SIZE) {
       entry.proposerCount = Math.max(1, entry.proposerCount - 1);
     }
+  }
+
+  private boolean isBetter(int host, int otherHost, long nowMs) {
+    boolean delivering = health.hasRecentReceipt(host, nowMs);
+    return delivering == health.hasRecentReceipt(otherHost, nowMs)
+        ? health.getFailureCount(host) < health.getFailureCount(otherHost)
+        : delivering;
   }
 
   private Entry getEntry(View view) {
