@@ -256,7 +256,7 @@ public final class ClusterStateMachine {
       group.tallies.removeExpired(state.getLogTimeMs());
       deadlines.postponeDeadlines(group, elapsedMs - countedMs);
       deadlines.checkDeadlines(group, countedMs);
-      lateness.findBlockingMembers(group);
+      lateness.findBlockingMembers(group, countedMs);
       checkpoints.settleCheckpoints(group);
       admission.removeDecayedPenalties(group);
       viewChanges.removeExpiredViews(group);

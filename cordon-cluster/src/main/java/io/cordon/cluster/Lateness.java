@@ -18,6 +18,9 @@ final class Lateness {
   /** A correct member's inline header is in the log after about six rounds. */
   private static final int BLOCKING_ROUNDS = 10;
 
+  /** Time without blocked receipts cancels this fraction of as much time with them. */
+  private static final int BLOCKING_DECAY_DIVISOR = 8;
+
   private static final ObligationKind INLINE_HEADER = ObligationKind.OBLIGATION_KIND_INLINE_HEADER;
 
   private record MissedItem(GroupState group, Replica member, OwedItem.Builder item) {}
@@ -38,10 +41,14 @@ final class Lateness {
             && state.getActiveMs() < member.lastBlockingMs + state.timeouts.blockedMs);
   }
 
-  /** Returns whether a substitute may displace the member. One that has caught up stays. */
-  static boolean isLate(ClusterState state, Replica member) {
+  /**
+   * Returns whether a substitute may displace the member. One that has caught up stays. A pause
+   * blocks receipts once, and for less than the limit, so it costs transfers but no seat.
+   */
+  static boolean isLate(ClusterState state, GroupState group, Replica member) {
     return member.isOverdue()
-        || (member.lastBlockingMs != 0 && member.lastBlockingMs == state.progress.getLastSweepMs());
+        || (member.lastBlockingMs == state.progress.getLastSweepMs()
+            && group.placement.getBlockingMs() == state.timeouts.maxBlockingMs);
   }
 
   /** Challenged headers and batches are never excused: disputes and other members wait for them. */
@@ -54,19 +61,18 @@ final class Lateness {
     return Math.max(0, limitMs - item.getExcusedMs());
   }
 
-  void findBlockingMembers(GroupState group) {
-    if (state.progress.getOverloaded()) {
-      return;
-    }
+  void findBlockingMembers(GroupState group, long elapsedMs) {
+    boolean blocked = false;
     for (Replica member : group.members) {
-      for (OwedItem.Builder item : member.getOwedItems()) {
-        if (isBlockingReceipts(group, member, item)) {
-          member.lastBlockingMs = state.getActiveMs();
-          group.placement.setBlockedUntilMs(state.getActiveMs() + state.timeouts.blockedMs);
-          break;
-        }
+      if (!state.progress.getOverloaded() && isBlockingReceipts(group, member)) {
+        member.lastBlockingMs = state.getActiveMs();
+        group.placement.setBlockedUntilMs(state.getActiveMs() + state.timeouts.blockedMs);
+        blocked = true;
       }
     }
+    long changeMs = blocked ? elapsedMs : -elapsedMs / BLOCKING_DECAY_DIVISOR;
+    group.placement.setBlockingMs(
+        Math.clamp(group.placement.getBlockingMs() + changeMs, 0, state.timeouts.maxBlockingMs));
   }
 
   void addMissedItem(GroupState group, Replica member, OwedItem.Builder item) {
@@ -125,10 +131,19 @@ final class Lateness {
     return neededHosts;
   }
 
+  private boolean isBlockingReceipts(GroupState group, Replica member) {
+    for (OwedItem.Builder item : member.getOwedItems()) {
+      if (isBlockingReceipt(group, member, item)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /**
    * More than n - q answers show that the log is not the cause, and fewer than q are no receipt.
    */
-  private boolean isBlockingReceipts(GroupState group, Replica member, OwedItem.Builder item) {
+  private boolean isBlockingReceipt(GroupState group, Replica member, OwedItem.Builder item) {
     Timeouts timeouts = state.timeouts;
     long ageMs =
         state.getActiveMs() + timeouts.suspicionMs + item.getExcusedMs() - item.getDeadlineMs();

@@ -30,6 +30,9 @@ final class Timeouts {
   /** The age at which a missing inline header can count as blocking receipts: 750 ms. */
   final long blockingAgeMs;
 
+  /** Time for which receipts may be blocked before substitutes displace the members: 1.25 s. */
+  final long maxBlockingMs;
+
   /** A group counts as blocked, and its blocking members as vacancies, this much longer: 2 s. */
   final long blockedMs;
 
@@ -69,6 +72,7 @@ final class Timeouts {
     maxLagMs = suspicionMs / 4;
     maxRoundMs = Math.max(suspicionMs / 32, parameters.getIdleRoundIntervalMs() * 5L / 4);
     blockingAgeMs = suspicionMs * 3 / 16;
+    maxBlockingMs = suspicionMs / 2 - blockingAgeMs;
     blockedMs = suspicionMs / 2;
     quorumExcuseMs = suspicionMs * 4;
     startExcuseMs = suspicionMs * 10;

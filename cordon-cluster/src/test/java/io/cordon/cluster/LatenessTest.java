@@ -29,8 +29,8 @@ class LatenessTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"600, 0", "900, 3"})
-  void membersThatBlockAReceiptAreDisplacedWithoutAGapOrPurgatory(
+  @CsvSource({"1700, 0", "2200, 3"})
+  void membersThatBlockAReceiptForTwoSecondsAreDisplacedWithoutAGapOrPurgatory(
       long delayMs, int displacedCount) {
     blockReceipt();
     driver.runFor(delayMs);
@@ -47,9 +47,9 @@ class LatenessTest {
 
   @Test
   void membersThatResumeBeforeASubstituteIsReadyKeepTheirSeats() {
-    driver.transferMs = 1_500;
+    driver.transferMs = 2_500;
     blockReceipt();
-    driver.runFor(2_000);
+    driver.runFor(3_000);
     assertThat(driver.view.getGroup(0).getCandidatesList()).hasSize(6);
 
     driver.stallingDomains.clear();
@@ -60,12 +60,12 @@ class LatenessTest {
   }
 
   @Test
-  void aBlockedGroupWaitsOneSecondForCandidatesThatStall() throws InvalidMessageException {
+  void candidatesThatStallDoNotDelayTheDisplacement() throws InvalidMessageException {
     driver.stallingDomains.addAll(driver.getRanking(0).subList(7, 10));
     blockReceipt();
 
     assertThat(driver.runUntil(() -> !driver.getRemovalCauses().isEmpty(), 5_000))
-        .isBetween(1_700L, 2_000L);
+        .isBetween(1_900L, 2_100L);
   }
 
   @Test
@@ -86,13 +86,13 @@ class LatenessTest {
   void substitutesThatBlockAgainAreDisplacedWithoutAnotherTransfer() {
     driver.transferMs = 500;
     blockReceipt();
-    driver.runUntil(() -> driver.getRemovalCauses().size() == 3, 2_000);
+    driver.runUntil(() -> driver.getRemovalCauses().size() == 3, 2_200);
     driver.transferMs = 400;
 
     blockReceipt();
 
     assertThat(driver.runUntil(() -> driver.getRemovalCauses().size() == 6, 2_000))
-        .isLessThan(1_000);
+        .isLessThan(1_100);
   }
 
   @ParameterizedTest
