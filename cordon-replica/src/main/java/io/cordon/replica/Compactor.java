@@ -19,8 +19,11 @@ final class Compactor {
 
   static final long MIN_SNAPSHOT_LOG_BYTES = 256 << 10;
 
-  /** A snapshot is due when the log since the last one has this share of the state's size. */
-  private static final int STATE_BYTES_PER_LOG_BYTE = 4;
+  /**
+   * A snapshot is due when the log since the last one has this share of the state's size. Replaying
+   * that log is most of a restart; see journal/honest-faults.md.
+   */
+  private static final int STATE_BYTES_PER_LOG_BYTE = 8;
 
   /** Approximates the memory of one height's entry, header and index records. */
   private static final int HEIGHT_OVERHEAD_BYTES = 768;
