@@ -44,6 +44,23 @@ The last row is open. The test runs only its
 first seed, which is proven. Generated traces do not produce it, because their hot prescriptions do not expire. No correct
 history was reported as a violation, there or in 15,000 random 40-request histories with expiry, deletion and reused ids.
 
+## Many short outages
+
+A soak left one standing order with 107 unknown outcomes undecided. Its history was not kept. A first reproduction, with one
+prescription, did not fail. With the soak's own mix (600 requests/s over 2,000 prescriptions, half of the requests unknown for 8 s in
+every 30), a prescription with 100 unknown outcomes failed in the same way: a count that is off by one, with no request left to explain it.
+
+The guess was that the guided search covers a wrong choice with a request left over from an earlier outage, and fails too far from the
+choice to backtrack. `TimelyStrategy` runs when the guided search and the disproofs have not decided:
+
+- It tries every order, but executes an unknown request only within 2 s of its timeout. A real one has a deadline.
+- It merges nodes that differ only in claims that no later request names.
+- Of the approvals that nothing else names, it tries one.
+
+With it, that history and five more of 180,000 requests are proven; the three rules were not measured separately. They only restrict
+where a proof is sought, so the checker accepts nothing new: a proof is still a complete execution, and a disproof still comes only from the
+bounds or the unrestricted search. A matching formulation, which would defer the choice of claims, was not needed.
+
 ## Where the model is more permissive than the service
 
 The possible times of registration and of the latest fill are kept as independent ranges, and near the claim limit both

@@ -282,4 +282,10 @@ SCENARIOS = {
     ),
 }
 # At ten times the rate the stores fill enough segments for their compaction to run many times.
-SCENARIOS["soak-compaction"] = replace(SCENARIOS["soak"], hosts_per_domain=1, rate=600)
+# A larger young generation would not be touched completely between two samples' collections.
+SCENARIOS["soak-compaction"] = replace(
+    SCENARIOS["soak"],
+    hosts_per_domain=1,
+    rate=600,
+    options=SCENARIOS["soak"].options + " --manager-jvm-option=-Xmn512m",
+)

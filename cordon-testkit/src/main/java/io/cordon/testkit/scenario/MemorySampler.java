@@ -22,6 +22,11 @@ import java.util.regex.Pattern;
  */
 final class MemorySampler implements AutoCloseable {
   private static final Pattern LIVE_BYTES = Pattern.compile("(?m)^Total +\\d+ +(\\d+)");
+
+  /** A full collection leaves some gaps uncompacted, and the histogram counts them as objects. */
+  private static final Pattern FILLER_BYTES =
+      Pattern.compile("(?m)^ *\\d+: +\\d+ +(\\d+) +\\S*jdk\\.internal\\.vm\\.Filler");
+
   private static final Pattern STATE_BYTES =
       Pattern.compile("(?m)^cordon_replica_state_bytes (\\S+)");
   private static final int SCRAPE_TIMEOUT_MS = 2_000;
@@ -94,10 +99,19 @@ final class MemorySampler implements AutoCloseable {
         second,
         host.getName(),
         process.pid(),
-        parseNumber(LIVE_BYTES, histogram),
+        parseLiveBytes(histogram),
         UsageMonitor.parseStatusBytes(UsageMonitor.readStatus(process), "VmRSS"),
         DataDirectories.measureBytes(host.getDataDirectory().toFile()),
         stateBytes);
+  }
+
+  static long parseLiveBytes(String histogram) throws IOException {
+    return parseNumber(LIVE_BYTES, histogram)
+        - FILLER_BYTES
+            .matcher(histogram)
+            .results()
+            .mapToLong(match -> Long.parseLong(match.group(1)))
+            .sum();
   }
 
   private static String scrapeMetrics(LocalHost host) throws IOException {
