@@ -40,7 +40,9 @@ public final class BackgroundPriority {
     try (DirectoryStream<Path> threads = Files.newDirectoryStream(THREAD_DIRECTORY)) {
       for (Path thread : threads) {
         String name = readThreadName(thread);
-        if (name.startsWith("C2 Compiler") || name.startsWith("G1 Conc#")) {
+        if (name.startsWith("C2 Compiler")
+            || name.startsWith("G1 Conc#")
+            || name.startsWith(WarmUpThread.NAME)) {
           setNiceValue(Integer.parseInt(thread.getFileName().toString()));
         }
       }

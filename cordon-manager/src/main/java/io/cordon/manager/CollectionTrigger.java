@@ -12,21 +12,32 @@ import java.time.Duration;
  * journal/jvm-options.md.
  */
 final class CollectionTrigger {
+  static final long MAX_GROWTH_BYTES = 40L << 20;
+
+  /** The least distance from the peak at the start of a cycle. Released pages fault again later. */
+  static final long MIN_RELEASE_BYTES = 64L << 20;
+
+  /** Young collections reclaim what a cycle has found, a part each, and need time for that. */
+  static final int MIN_INTERVAL_SECONDS = 10;
+
   /** A smaller old generation is not worth the processor time of a collection. */
   private static final long MIN_OLD_BYTES = 512L << 20;
 
   /** In a small heap, the smallest old generation that is collected is this fraction of it. */
   private static final int MIN_OLD_HEAP_DIVISOR = 3;
 
-  static final long MAX_GROWTH_BYTES = 40L << 20;
-
-  /** Young collections reclaim what a cycle has found, a part each, and need time for that. */
-  static final int MIN_INTERVAL_SECONDS = 10;
-
   private static final String OLD_POOL_NAME = "G1 Old Gen";
+
+  enum Action {
+    NONE,
+    COLLECT,
+    /** Returns the pages of an earlier peak to the operating system. */
+    RELEASE
+  }
 
   private final long minOldBytes;
   private long lowestOldBytes = Long.MAX_VALUE;
+  private long peakOldBytes;
   private int elapsedSeconds;
 
   CollectionTrigger(long heapBytes) {
@@ -38,24 +49,25 @@ final class CollectionTrigger {
     Thread.ofPlatform().name("cordon-collection").daemon().start(CollectionTrigger::watchHeap);
   }
 
-  /** Returns whether a collection is due. Call it once a second. */
-  boolean recordUsage(long oldBytes) {
+  /** Returns what is due. Call it once a second. */
+  Action recordUsage(long oldBytes) {
     lowestOldBytes = Math.min(lowestOldBytes, oldBytes);
+    peakOldBytes = Math.max(peakOldBytes, oldBytes);
     if (++elapsedSeconds < MIN_INTERVAL_SECONDS
         || oldBytes < Math.max(minOldBytes, lowestOldBytes + MAX_GROWTH_BYTES)) {
-      return false;
+      return Action.NONE;
     }
     elapsedSeconds = 0;
     lowestOldBytes = oldBytes;
-    return true;
+    if (peakOldBytes - oldBytes < MIN_RELEASE_BYTES) {
+      return Action.COLLECT;
+    }
+    peakOldBytes = oldBytes;
+    return Action.RELEASE;
   }
 
   private static void watchHeap() {
-    String concurrent =
-        ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
-            .getVMOption("ExplicitGCInvokesConcurrent")
-            .getValue();
-    if (Boolean.parseBoolean(concurrent)) {
+    if (Boolean.parseBoolean(getVm().getVMOption("ExplicitGCInvokesConcurrent").getValue())) {
       ManagementFactory.getMemoryPoolMXBeans().stream()
           .filter(pool -> pool.getName().equals(OLD_POOL_NAME))
           .findFirst()
@@ -68,12 +80,30 @@ final class CollectionTrigger {
     try {
       while (true) {
         Thread.sleep(Duration.ofSeconds(1));
-        if (trigger.recordUsage(pool.getUsage().getUsed())) {
-          System.gc();
+        switch (trigger.recordUsage(pool.getUsage().getUsed())) {
+          case NONE -> {}
+          case COLLECT -> System.gc();
+          case RELEASE -> releaseMemory();
         }
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  /** G1 resizes the heap during a cycle, so one cycle shrinks it and the next restores its size. */
+  private static void releaseMemory() throws InterruptedException {
+    getVm().setVMOption("MinHeapFreeRatio", "0");
+    getVm().setVMOption("MaxHeapFreeRatio", "8");
+    System.gc();
+    // A background task uncommits the regions, unless the heap grows again first.
+    Thread.sleep(Duration.ofSeconds(1));
+    getVm().setVMOption("MaxHeapFreeRatio", "100");
+    getVm().setVMOption("MinHeapFreeRatio", "99");
+    System.gc();
+  }
+
+  private static HotSpotDiagnosticMXBean getVm() {
+    return ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
   }
 }

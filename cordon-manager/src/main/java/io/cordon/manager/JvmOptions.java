@@ -21,7 +21,7 @@ public final class JvmOptions {
       "-XX:\\+UseSerialGC|-Xm[ns].*|-XX:(FreqInlineSize|MaxInlineLevel|InlineSmallCode|LoopOptsCount|Per.*TrapLimit)=.*";
 
   private static final String OWN_MACHINE_OPTIONS =
-      "-Xmn.*|-XX:.*(G1|ExplicitGC|InitiatingHeap|MaxGCPause|MaxTenuring|InitialRAM|HeapFree|TrimNative).*";
+      "-Xmn.*|-Dcordon.warm.up=.*|-XX:.*(G1|ExplicitGC|InitiatingHeap|MaxGCPause|MaxTenuring|InitialRAM|HeapFree|TrimNative).*";
 
   private static final long MIN_YOUNG_MIB = 64;
   private static final long MAX_SERIAL_YOUNG_MIB = 256;

@@ -79,6 +79,7 @@ public final class Manager implements AutoCloseable {
       manager.startHost(factory);
       if (!manager.getTermination().isDone()) {
         SystemdNotifier.notifyReady();
+        WarmUpThread.startThread(directory.getCluster(), directory.getConfig().host());
       }
       try {
         manager.getTermination().join();

@@ -4,6 +4,7 @@ import static io.cordon.manager.CollectionTrigger.MAX_GROWTH_BYTES;
 import static io.cordon.manager.CollectionTrigger.MIN_INTERVAL_SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cordon.manager.CollectionTrigger.Action;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -18,8 +19,8 @@ class CollectionTriggerTest {
   void growthCountsFromTheLowestUsageSinceTheLastCollection() {
     holdUsage(LIVE_BYTES + 100 * MIB, 3);
     holdUsage(LIVE_BYTES, 60);
-    assertThat(trigger.recordUsage(LIVE_BYTES + MAX_GROWTH_BYTES - 1)).isFalse();
-    assertThat(trigger.recordUsage(LIVE_BYTES + MAX_GROWTH_BYTES)).isTrue();
+    assertThat(trigger.recordUsage(LIVE_BYTES + MAX_GROWTH_BYTES - 1)).isEqualTo(Action.NONE);
+    assertThat(trigger.recordUsage(LIVE_BYTES + MAX_GROWTH_BYTES)).isEqualTo(Action.COLLECT);
     holdUsage(LIVE_BYTES + MAX_GROWTH_BYTES, 60);
   }
 
@@ -27,7 +28,7 @@ class CollectionTriggerTest {
   void collectionsKeepTheMinimumInterval() {
     holdUsage(LIVE_BYTES, 1);
     holdUsage(2 * LIVE_BYTES, MIN_INTERVAL_SECONDS - 2);
-    assertThat(trigger.recordUsage(2 * LIVE_BYTES)).isTrue();
+    assertThat(trigger.recordUsage(2 * LIVE_BYTES)).isEqualTo(Action.COLLECT);
   }
 
   @ParameterizedTest
@@ -36,12 +37,23 @@ class CollectionTriggerTest {
     trigger = new CollectionTrigger(heapMib * MIB);
     holdUsage(MIB, 1);
     holdUsage(minOldMib * MIB - 1, 60);
-    assertThat(trigger.recordUsage(minOldMib * MIB)).isTrue();
+    assertThat(trigger.recordUsage(minOldMib * MIB)).isEqualTo(Action.COLLECT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, COLLECT", "0, RELEASE"})
+  void memoryIsReleasedOnceAfterAPeak(long missingBytes, Action action) {
+    long dueBytes = LIVE_BYTES + MAX_GROWTH_BYTES;
+    holdUsage(dueBytes + CollectionTrigger.MIN_RELEASE_BYTES - missingBytes, 1);
+    holdUsage(LIVE_BYTES, 60);
+    assertThat(trigger.recordUsage(dueBytes)).isEqualTo(action);
+    holdUsage(LIVE_BYTES, 60);
+    assertThat(trigger.recordUsage(dueBytes)).isEqualTo(Action.COLLECT);
   }
 
   private void holdUsage(long oldBytes, int seconds) {
     for (int i = 0; i < seconds; i++) {
-      assertThat(trigger.recordUsage(oldBytes)).isFalse();
+      assertThat(trigger.recordUsage(oldBytes)).isEqualTo(Action.NONE);
     }
   }
 }

@@ -1,0 +1,113 @@
+package io.cordon.cluster;
+
+import com.google.protobuf.ByteString;
+import io.cordon.protocol.ClusterIdentity;
+import io.cordon.protocol.ClusterView;
+import io.cordon.protocol.Messages;
+import io.cordon.protocol.ResultHeaders;
+import io.cordon.protocol.Roster;
+import io.cordon.protocol.crypto.Ed25519;
+import io.cordon.protocol.proto.Checkpoint;
+import io.cordon.protocol.proto.ClusterUpdate;
+import io.cordon.protocol.proto.Genesis;
+import io.cordon.protocol.proto.Group;
+import io.cordon.protocol.proto.HeaderSignature;
+import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.Payload;
+import io.cordon.protocol.proto.SignedHeader;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Applies the loss of several domains and an exclusion to a scratch state machine, so that the JVM
+ * has compiled that code before a real fault. Interpreted, one commit that changes every view can
+ * outlast a validator's election timeout. See journal/jvm-options.md.
+ */
+public final class FaultWarmUp {
+  /** A commit counts at most 1/32 of the suspicion timeout; the rest is for the replacements. */
+  private static final int COMMITS_PER_TIMEOUT = 40;
+
+  private static final int COMMITS_PER_REPLACEMENT = 4;
+
+  private final ClusterIdentity cluster;
+  private final ClusterStateMachine machine;
+  private final ClusterView view;
+  private final long commitIntervalMs;
+  private final BitSet silentDomains = new BitSet();
+  private long commitIndex;
+
+  private FaultWarmUp(ClusterIdentity cluster) {
+    this.cluster = cluster;
+    machine = new ClusterStateMachine(cluster);
+    view = new ClusterView(cluster);
+    view.applyUpdate(machine.createFullUpdate());
+    commitIntervalMs = new Timeouts(cluster.getParameters()).maxRoundMs;
+  }
+
+  /** Runs the faults and returns the scratch cluster's last state. Any thread may call it. */
+  public static ClusterView simulateFaults(Genesis genesis) {
+    ClusterIdentity cluster = new ClusterIdentity(genesis, Ed25519.INSTANCE);
+    FaultWarmUp warmUp = new FaultWarmUp(cluster);
+    Roster roster = cluster.getGenesisRoster();
+    warmUp.applyCommits(COMMITS_PER_REPLACEMENT, Payload.getDefaultInstance());
+    warmUp.silentDomains.set(0, Math.ceilDiv(roster.getMaxFaulty(), 2));
+    warmUp.applyCommits(COMMITS_PER_TIMEOUT, Payload.getDefaultInstance());
+    Payload.Builder accusation = Payload.newBuilder();
+    accusation
+        .addCorroborationsBuilder()
+        .setAccusedHost(roster.getHostCount() - 1)
+        .setEvidenceDigest(cluster.getClusterId());
+    warmUp.applyCommits(COMMITS_PER_REPLACEMENT, accusation.build());
+    return warmUp.view;
+  }
+
+  /** Each domain that is not silent sends {@code commonItems} and the joins of its candidates. */
+  private void applyCommits(int commitCount, Payload commonItems) {
+    for (int i = 0; i < commitCount; i++) {
+      List<Payload.Builder> payloads =
+          Stream.generate(commonItems::toBuilder).limit(view.getRoster().getDomainCount()).toList();
+      for (int object = 0; object < cluster.getObjectCount(); object++) {
+        addJoins(view.getGroup(object), payloads);
+      }
+      long logTimeMs = ++commitIndex * commitIntervalMs;
+      List<DomainBlock> blocks = new ArrayList<>();
+      for (int domain : view.getRoster().getActiveDomains()) {
+        if (!silentDomains.get(domain)) {
+          ByteString payload = payloads.get(domain).build().toByteString();
+          blocks.add(new DomainBlock(domain, commitIndex, logTimeMs, /* twin= */ false, payload));
+        }
+      }
+      CommitEffects effects = machine.applyCommit(commitIndex, logTimeMs, blocks);
+      view.applyUpdate(
+          Messages.parseTrusted(ClusterUpdate.parser(), effects.update().toByteString()));
+      if (effects.checkpoint()) {
+        machine.createSnapshot();
+      }
+    }
+  }
+
+  /** The start headers have no signature, so the few that the log verifies are rejected. */
+  private void addJoins(Group group, List<Payload.Builder> payloads) {
+    int object = group.getView().getObject();
+    Checkpoint checkpoint = group.getCheckpointsList().getLast();
+    for (Member candidate : group.getCandidatesList()) {
+      payloads
+          .get(candidate.getDomain())
+          .addJoinsBuilder()
+          .setReplicaId(candidate.getReplicaId())
+          .setCopyId(candidate.getReplicaId())
+          .setCheckpointHeight(checkpoint.getHeight())
+          .setCheckpointStateRoot(checkpoint.getStateRoot())
+          .setHeight(view.getHead(object).getHeight())
+          .setStartHeader(
+              SignedHeader.newBuilder()
+                  .setHeader(ResultHeaders.createStartHeader(object, checkpoint))
+                  .setSignature(
+                      HeaderSignature.newBuilder()
+                          .setHost(candidate.getHost())
+                          .setReplicaId(candidate.getReplicaId())));
+    }
+  }
+}

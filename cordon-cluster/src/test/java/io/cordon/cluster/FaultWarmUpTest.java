@@ -1,0 +1,37 @@
+package io.cordon.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cordon.fixtures.TestCluster;
+import io.cordon.protocol.ClusterView;
+import io.cordon.protocol.proto.Genesis;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class FaultWarmUpTest {
+  @ParameterizedTest
+  @CsvSource({"40, 300, 7, 21, 1, 300", "4, 1, 4, 3, 1, 0", "1, 1, 1, 0, 0, 0"})
+  void itConvictsExcludesAndReplaces(
+      int domainCount,
+      int objectCount,
+      int replicaCount,
+      int purgatoryCount,
+      int epoch,
+      int minJoinCount) {
+    Genesis genesis =
+        TestCluster.newBuilder()
+            .setDomains(domainCount, 3)
+            .setObjects(objectCount, replicaCount)
+            .build()
+            .getGenesis();
+    ClusterView view = FaultWarmUp.simulateFaults(genesis);
+    assertThat(view.getStanding().getPurgatoryList()).hasSize(purgatoryCount);
+    assertThat(view.getRoster().getEpoch()).isEqualTo(epoch);
+    assertThat(
+            IntStream.range(0, objectCount)
+                .map(object -> view.getGroup(object).getStartHeadersCount())
+                .sum())
+        .isGreaterThanOrEqualTo(minJoinCount);
+  }
+}

@@ -1,0 +1,41 @@
+package io.cordon.manager;
+
+import io.cordon.cluster.FaultWarmUp;
+import io.cordon.protocol.ClusterIdentity;
+import java.time.Duration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Warms up a standby's fault handling at low priority, after the busiest part of its start. */
+final class WarmUpThread {
+  /** The kernel keeps 15 characters, and {@link BackgroundPriority} matches them. */
+  static final String NAME = "cordon-warm-up";
+
+  private static final Logger LOG = LoggerFactory.getLogger(WarmUpThread.class);
+
+  /** Set by jvm.options. Managers that share a machine would only take each other's cores. */
+  private static final boolean ENABLED = Boolean.getBoolean("cordon.warm.up");
+
+  private static final Duration DELAY = Duration.ofSeconds(10);
+
+  private WarmUpThread() {}
+
+  static void startThread(ClusterIdentity cluster, int host) {
+    if (ENABLED && cluster.getKnownChain().getRoster().isStandby(host)) {
+      Thread.ofPlatform().name(NAME).daemon().start(() -> warmUp(cluster));
+    }
+  }
+
+  private static void warmUp(ClusterIdentity cluster) {
+    try {
+      Thread.sleep(DELAY);
+      BackgroundPriority.lowerPriority();
+      FaultWarmUp.simulateFaults(cluster.getGenesis());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } catch (RuntimeException e) {
+      // The scratch state is discarded, so the manager is only slower at its first fault.
+      LOG.error("warm-up failed", e);
+    }
+  }
+}
