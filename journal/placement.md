@@ -36,7 +36,39 @@ These were reasoned, and checked by `ReplacementTest`; the rejected options were
   hostile members resign and rejoin in a loop.
 - **Draining is an addition to the initial design,** which has no way to reboot a host for more than 4 s without purgatory.
 
+## Losing several domains at once
+
+On 400 machines, six lost domains took 23.2 s. The management history of that run shows why. The conviction started 169 transfers,
+and new spares started beside them. The log had slowed to three commits a second. After 5 s most transfers were unfinished, so the
+attempts doubled and 215 more started.
+
+The trials below have 13 domains of two one-core machines, 14 objects of 100 MB (8 or 9 copies on each replica host), 930
+requests/s and 60 ms rounds. One domain lies, and 20 s later two are lost silently, which convicts 16 or 17 replicas. That is
+more transfers for each host than six domains of 40 cause. Each figure is one trial; none had a failed request or a violation.
+
+| version | lie, s | two domains, s |
+|---|---|---|
+| Before | 1.4 | 13.5 |
+| Budget for spares, spreading, cheaper transfers, G1 | 0.4 | 13.6 |
+| Early spares | 0.8 | 7.9 |
+| Urgent transfers displace spares from the budget | 0.5 | 6.7 |
+
+| change | why | gain by itself |
+|---|---|---|
+| Early spares | Three of the four seconds of suspicion were idle | 13.6 to 7.9 s above. At 40 domains, 129 to 151 started within 1 s of log time after six domains stopped. |
+| An urgent transfer takes 8 of the budget | In the second trial above, spares and moves started while vacancies were open | 7.9 to 6.7 s, which is within the noise of single trials |
+| One extension when more than f domains are late | The doubling above | Unit test only; the small cluster never has that many late domains |
+| The spare's rank goes to the least loaded domain | Hashed spares gave some hosts 10 copies | At most 9 on the reference shape, which is 115 MiB |
+| A vacancy goes to the host with the fewest transfers | The receiver's core is the limit | At most 2 for each host after six domains, in `HostSelectionTest` |
+| Members displace spares; memory reports | Candidates resigned repeatedly after 12 domains were lost | Unit tests only. With the larger heap, 18 states fit, and the reference capacity is 16. |
+
+Early spares answer a silence that has no sanction, so hostile domains could cause transfers for free. Each domain can do so once in
+5 minutes, which is no more than its free resignations already allow.
+
+The wait for better-ranked candidates was kept. It occurs only from the second attempt on, since spares do not wait. Without it
+hostile candidates, which need no transfer to claim that they are ready, would win every parallel attempt.
+
 ## Not done
 
-Added domains never lead a ranking, and replicas are not rebalanced among a domain's hosts when one returns. Candidates
-start at the conviction; starting them at half the suspicion timeout would hide the transfer of a silent domain's replicas.
+Replicas are not rebalanced among a domain's hosts when one returns. A host that its own domain reports down causes no early spare.
+A memory report counts copies, so it is a poor guide if objects differ much in size.
