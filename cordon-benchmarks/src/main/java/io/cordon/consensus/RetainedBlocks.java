@@ -28,7 +28,7 @@ public final class RetainedBlocks {
           .forEach(committer.getDag()::tryAddBlock);
     }
     committer.tryCommit();
- committer.getDag().archiveRounds(committer.getCommittedRound() - 1);
+    committer.getDag().archiveRounds(committer.getCommittedRound() - 1);
     committer.getDag().pruneRounds(committer.getCommittedRound() - LocalLog.RETAINED_ROUNDS);
   }
 }
