@@ -8,6 +8,7 @@ import io.cordon.consensus.proto.BlockContent;
 import io.cordon.consensus.proto.ConsensusState;
 import io.cordon.fixtures.SimulatedCluster;
 import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.PayloadLimits;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.runtime.HostContext;
 import java.util.ArrayList;
@@ -47,7 +48,13 @@ public class BlockIntakeBenchmark extends BenchmarkDefaults implements BlockInta
             new BlockBuilder(author, /* bootId= */ 1)
                 .buildBlocks(
                     roster,
-                    List.of(new ParentSelection(committer, round, committed.domain(), false)),
+                    List.of(
+                        new ParentSelection(
+                            committer,
+                            new BlockLimits(PayloadLimits.MAX_REGULAR_BYTES, 0),
+                            round,
+                            committed.domain(),
+                            false)),
                     content)
                 .getFirst();
         committer.getDag().tryAddBlock(block);

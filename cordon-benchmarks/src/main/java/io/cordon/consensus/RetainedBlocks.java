@@ -3,6 +3,7 @@ package io.cordon.consensus;
 import io.cordon.cluster.DomainBlock;
 import io.cordon.consensus.proto.BlockContent;
 import io.cordon.consensus.proto.ConsensusState;
+import io.cordon.protocol.PayloadLimits;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.runtime.HostContext;
 import java.util.List;
@@ -23,7 +24,13 @@ public final class RetainedBlocks {
       new BlockBuilder(validators.get(block.domain()), /* bootId= */ 1)
           .buildBlocks(
               committer.getDag().getRoster(),
-              List.of(new ParentSelection(committer, block.round(), block.domain(), false)),
+              List.of(
+                  new ParentSelection(
+                      committer,
+                      new BlockLimits(PayloadLimits.MAX_REGULAR_BYTES, 0),
+                      block.round(),
+                      block.domain(),
+                      false)),
               content)
           .forEach(committer.getDag()::tryAddBlock);
     }

@@ -181,6 +181,11 @@ public final class ClusterStateMachine {
     return update.build();
   }
 
+  /** Returns how many inline batches the next block of {@code domain} should carry at most. */
+  public int computeInlineAllowance(int domain) {
+    return budgets.computeInlineAllowance(domain);
+  }
+
   /** Returns the number of table entries of the object that has the most. */
   public long getMaxObjectItemCount() {
     return state.groups.stream().mapToLong(GroupState::countItems).max().orElse(0);
@@ -246,8 +251,8 @@ public final class ClusterStateMachine {
   private void sweepDeadlines() {
     long elapsedMs = state.getActiveMs() - state.progress.getLastSweepMs();
     state.progress.setLastSweepMs(state.getActiveMs());
-    long countedMs = overload.measureLoad(elapsedMs);
     budgets.refillBudgets(elapsedMs);
+    long countedMs = overload.measureLoad(elapsedMs);
     budgets.countOpenClaims();
     suspicion.postponeSilence(elapsedMs - countedMs);
     suspicion.sweepHosts();

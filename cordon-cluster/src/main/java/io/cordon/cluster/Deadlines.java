@@ -9,6 +9,12 @@ final class Deadlines {
   /** Waiting for batches extends a header's deadline by at most this many suspicion timeouts. */
   private static final int MAX_EXTENSION_TIMEOUTS = 2;
 
+  /**
+   * A timeout has at least 32 rounds, so 2 extensions. {@link Budgets} lets hostile domains demand
+   * 16 of the largest batches at once, and half of the extensions from then on.
+   */
+  private static final int MAX_BATCH_EXCUSE_TIMEOUTS = 16;
+
   private static final ObligationKind BATCH = ObligationKind.OBLIGATION_KIND_BATCH;
 
   private final ClusterState state;
@@ -122,7 +128,9 @@ final class Deadlines {
         item.getKind() == BATCH
             ? domain.getBatchesSaturatedUntilMs()
             : domain.getHeadersSaturatedUntilMs();
-    return nowMs >= Math.min(saturatedUntilMs, dueMs + state.timeouts.suspicionMs);
+    int excusedTimeouts = item.getKind() == BATCH ? MAX_BATCH_EXCUSE_TIMEOUTS : 1;
+    return nowMs
+        >= Math.min(saturatedUntilMs, dueMs + excusedTimeouts * state.timeouts.suspicionMs);
   }
 
   private void handleMissedItem(GroupState group, Replica member, OwedItem.Builder item) {

@@ -3,6 +3,7 @@ package io.cordon.cluster;
 import com.google.protobuf.ByteString;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
+import io.cordon.protocol.PayloadLimits;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.SignatureScheme;
@@ -148,6 +149,13 @@ public final class GenesisValidator {
         parameters.getSuspicionTimeoutMs(),
         limit);
     checkRange("spare_count", parameters.getSpareCount(), 0, 1);
+    if (parameters.getBlockPayloadBytes() != 0) {
+      checkRange(
+          "block_payload_bytes",
+          parameters.getBlockPayloadBytes(),
+          PayloadLimits.MIN_REGULAR_BYTES,
+          PayloadLimits.MAX_REGULAR_BYTES);
+    }
     checkRange("purgatory_ms", parameters.getPurgatoryMs(), 1, limit);
     checkRange("checkpoint_interval_ms", parameters.getCheckpointIntervalMs(), 1, limit);
     checkRange("max_request_lifetime_ms", parameters.getMaxRequestLifetimeMs(), 1, limit);

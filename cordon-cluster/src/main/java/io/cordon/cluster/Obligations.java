@@ -1,8 +1,10 @@
 package io.cordon.cluster;
 
 import io.cordon.cluster.proto.CandidateRecord;
+import io.cordon.cluster.proto.DomainRecord;
 import io.cordon.cluster.proto.OwedItem;
 import io.cordon.protocol.MessageDigests;
+import io.cordon.protocol.PayloadLimits;
 import io.cordon.protocol.ResultHeaders;
 import io.cordon.protocol.proto.Challenge;
 import io.cordon.protocol.proto.ObligationKind;
@@ -44,7 +46,10 @@ final class Obligations {
     this.headerVerifier = headerVerifier;
   }
 
-  /** Only items that were still owed count as use of a quota; junk and repeats excuse nothing. */
+  /**
+   * Only headers that were still owed count as use of a block; junk and repeats excuse nothing. A
+   * batch counts also if another voter was first, because it still took the domain's extension.
+   */
   void applyAnswers(int domain, Payload payload) {
     int headerBytes = 0;
     for (SignedHeader header : payload.getHeadersList()) {
@@ -52,16 +57,27 @@ final class Obligations {
     }
     int batchBytes = 0;
     for (OwedBatch batch : payload.getOwedBatchesList()) {
-      batchBytes += acceptBatch(domain, batch) ? batch.getSerializedSize() : 0;
+      batchBytes +=
+          acceptBatch(domain, batch) || isPublished(batch) ? batch.getSerializedSize() : 0;
     }
-    long untilMs = state.getActiveMs() + state.timeouts.maxIncrementMs;
-    state
-        .domains
-        .get(domain)
-        .setHeadersSaturatedUntilMs(
-            headerBytes >= PayloadSection.HEADERS.getQuotaBytes() / 2 ? untilMs : 0)
-        .setBatchesSaturatedUntilMs(
-            batchBytes >= PayloadSection.OWED_BATCHES.getQuotaBytes() / 4 ? untilMs : 0);
+    DomainRecord.Builder record = state.domains.get(domain);
+    long nowMs = state.getActiveMs();
+    record.setHeadersSaturatedUntilMs(
+        headerBytes >= budgets.getHeaderShareBytes() / 2
+            ? nowMs + state.timeouts.maxIncrementMs
+            : 0);
+    if (batchBytes >= PayloadLimits.EXTENSION_BYTES / 4) {
+      long roundMs = Math.max(state.progress.getMeanRoundMs(), state.timeouts.maxRoundMs);
+      record.setBatchesSaturatedUntilMs(
+          nowMs + 2 * PayloadLimits.EXTENSION_PERIOD_ROUNDS * roundMs);
+    }
+  }
+
+  private boolean isPublished(OwedBatch answer) {
+    return state.findGroup(answer.getBatch().getObject()) instanceof GroupState group
+        && group.chain.findByHeight(answer.getHeight()) instanceof OrderedBatch ordered
+        && ordered.published
+        && MessageDigests.hashBatch(answer.getBatch()).equals(ordered.getBatchDigest());
   }
 
   void applyChallenge(int domain, Challenge challenge) {

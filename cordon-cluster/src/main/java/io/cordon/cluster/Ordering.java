@@ -147,8 +147,7 @@ final class Ordering {
     }
     ByteString digest = MessageDigests.hashBatch(batch);
     OrderedBatch ordered = group.chain.findByDigest(digest);
-    if ((ordered != null && ordered.inline)
-        || !budgets.tryChargeInlineBatch(domain, batch, group.members.size())) {
+    if ((ordered != null && ordered.inline) || !budgets.tryChargeInlineBatch(domain)) {
       return;
     }
     if (ordered == null) {

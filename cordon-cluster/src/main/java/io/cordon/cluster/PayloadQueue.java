@@ -5,6 +5,8 @@ import com.google.protobuf.Message;
 import io.cordon.protocol.proto.Corroboration;
 import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.proto.SignedHeader;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +17,25 @@ import java.util.Map;
  */
 public final class PayloadQueue {
   private static final int EXCLUSION_BACKLOG = -1;
+
+  private static final List<PayloadSection> LARGE_ITEM_SECTIONS =
+      List.of(
+          PayloadSection.OPERATOR_CHANGES,
+          PayloadSection.OWED_BATCHES,
+          PayloadSection.INLINE_BATCHES);
+
+  private static final List<PayloadSection> BULK_SECTIONS =
+      List.of(
+          PayloadSection.VOTES,
+          PayloadSection.HEADERS,
+          PayloadSection.OWED_BATCHES,
+          PayloadSection.INLINE_BATCHES);
+
+  /** Management items, which are rare, come first. */
+  private static final List<PayloadSection> SECTIONS_BY_URGENCY =
+      Arrays.stream(PayloadSection.values())
+          .sorted(Comparator.comparingInt(BULK_SECTIONS::indexOf))
+          .toList();
 
   private final Map<PayloadSection, SectionQueue> queues = new EnumMap<>(PayloadSection.class);
 
@@ -58,13 +79,41 @@ public final class PayloadQueue {
     return itemCount;
   }
 
-  /** Removes and encodes as many items as each section's quota allows. */
-  public ByteString takePayload() {
+  /**
+   * Removes and encodes the items of one block. The largest items get the extension, every section
+   * gets a share of the regular bytes, and the rest goes to the sections in order of urgency.
+   *
+   * @param maxInlineCount further inline batches wait, because the log would ignore them
+   */
+  public ByteString takePayload(int regularBytes, int extensionBytes, int maxInlineCount) {
     Payload.Builder payload = Payload.newBuilder();
-    for (SectionQueue queue : queues.values()) {
-      queue.moveItems(payload);
+    queues.values().forEach(queue -> queue.startBlock(Integer.MAX_VALUE));
+    getQueue(PayloadSection.INLINE_BATCHES).startBlock(maxInlineCount);
+    int usedBytes = 0;
+    for (PayloadSection section : LARGE_ITEM_SECTIONS) {
+      usedBytes += getQueue(section).moveItems(payload, extensionBytes - usedBytes);
+    }
+    for (PayloadSection section : SECTIONS_BY_URGENCY) {
+      usedBytes += getQueue(section).moveItems(payload, computeShareBytes(section, regularBytes));
+    }
+    for (PayloadSection section : SECTIONS_BY_URGENCY) {
+      usedBytes += getQueue(section).moveItems(payload, regularBytes + extensionBytes - usedBytes);
     }
     return PackedVotes.packVotes(payload.build()).toByteString();
+  }
+
+  static int computeHeaderShareBytes(int regularBytes) {
+    return Math.min(regularBytes * 5 / 8, PayloadSection.HEADERS.getQuotaBytes());
+  }
+
+  /** The shares sum to at most {@code regularBytes}. */
+  private static int computeShareBytes(PayloadSection section, int regularBytes) {
+    return switch (section) {
+      case HEADERS -> computeHeaderShareBytes(regularBytes);
+      case VOTES -> regularBytes / 4;
+      case INLINE_BATCHES -> regularBytes / 16;
+      default -> regularBytes / 16 / SECTIONS_BY_URGENCY.size();
+    };
   }
 
   public void clear() {

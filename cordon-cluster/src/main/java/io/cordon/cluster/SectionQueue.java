@@ -25,8 +25,12 @@ final class SectionQueue {
   private final Set<Object> keys = new HashSet<>();
   private final LinkedHashMap<Integer, HostBacklog> backlogs = new LinkedHashMap<>();
 
+  private int quotaLeftBytes;
+  private int itemsLeftCount;
+
   SectionQueue(PayloadSection section) {
     this.section = section;
+    startBlock(Integer.MAX_VALUE);
   }
 
   int getItemCount() {
@@ -49,27 +53,40 @@ final class SectionQueue {
         CodedOutputStream.computeUInt64Size(section.getFieldNumber(), number));
   }
 
-  /** Stops at the first item that does not fit, so its host is first in the next block. */
-  void moveItems(Payload.Builder payload) {
+  /** Starts a block, whose items of this section may total one quota. */
+  void startBlock(int maxItemCount) {
+    itemsLeftCount = maxItemCount;
+    quotaLeftBytes = section.getQuotaBytes();
+  }
+
+  /**
+   * Moves items of at most {@code maxBytes} in all, and returns their charge. A host whose next
+   * item does not fit stays ahead of the others, so it is first in a block that has room.
+   */
+  int moveItems(Payload.Builder payload, int maxBytes) {
     var field = Payload.getDescriptor().findFieldByNumber(section.getFieldNumber());
-    int freeBytes = section.getQuotaBytes();
-    while (!backlogs.isEmpty()) {
-      Map.Entry<Integer, HostBacklog> first = backlogs.firstEntry();
+    int limitBytes = Math.min(maxBytes, quotaLeftBytes);
+    int movedBytes = 0;
+    LinkedHashMap<Integer, HostBacklog> skipped = new LinkedHashMap<>();
+    while (backlogs.pollFirstEntry() instanceof Map.Entry<Integer, HostBacklog> first) {
       HostBacklog backlog = first.getValue();
-      if (backlog.items.getFirst().chargeBytes() > freeBytes) {
-        return;
+      if (itemsLeftCount == 0 || movedBytes + backlog.items.getFirst().chargeBytes() > limitBytes) {
+        skipped.put(first.getKey(), backlog);
+        continue;
       }
       Item item = backlog.items.removeFirst();
       keys.remove(item.key());
+      itemsLeftCount--;
       backlog.chargeBytes -= item.chargeBytes();
-      freeBytes -= item.chargeBytes();
+      movedBytes += item.chargeBytes();
       payload.addRepeatedField(field, item.value());
-      if (backlog.items.isEmpty()) {
-        backlogs.remove(first.getKey());
-      } else {
+      if (!backlog.items.isEmpty()) {
         backlogs.putLast(first.getKey(), backlog);
       }
     }
+    backlogs.putAll(skipped);
+    quotaLeftBytes -= movedBytes;
+    return movedBytes;
   }
 
   private void addItem(int host, Object key, Object value, int encodedBytes) {

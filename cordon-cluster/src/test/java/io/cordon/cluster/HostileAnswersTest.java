@@ -146,7 +146,7 @@ class HostileAnswersTest {
   }
 
   @Test
-  void aDomainHasAtMostFourUnansweredBatchClaims() {
+  void oneOfSixHostileDomainsHasAtMostTwoUnansweredBatchClaims() {
     driver.stallingDomains.add(hostile.getDomain());
     for (int i = 0; i < 20; i++) {
       Batch batch = driver.createBatch(0, correct);
@@ -160,7 +160,7 @@ class HostileAnswersTest {
     }
     assertThat(driver.view.getGroup(0).getObligationsList())
         .filteredOn(obligation -> obligation.getKind() == ObligationKind.OBLIGATION_KIND_BATCH)
-        .hasSize(4);
+        .hasSize(2);
   }
 
   @Test

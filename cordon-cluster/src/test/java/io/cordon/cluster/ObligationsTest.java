@@ -12,7 +12,6 @@ import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.proto.SignedHeader;
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -65,30 +64,31 @@ class ObligationsTest {
     assertThat(driver.getPurgatoryHosts()).containsExactly(last.getHost());
   }
 
-  @Test
-  void aQuotaFullOfOwedItemsExcusesOneMoreTimeoutAndNoLonger() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void extensionsExcuseAVoterOnlyIfTheyHoldClaimedBatches(boolean claimed) {
     Batch.Builder largeBatch = driver.createBatch(0, first).toBuilder();
     largeBatch.getRequestsBuilder(0).setSignature(ByteString.copyFrom(new byte[40 << 10]));
-    List<Batch> batches =
-        IntStream.range(0, 30)
-            .mapToObj(i -> largeBatch.setExpiryMs(driver.logTimeMs + 5_000 + i).build())
-            .toList();
-    batches.forEach(batch -> driver.addVotes(batch, members.subList(0, 5)));
+    Batch withheld = driver.createBatch(0, first);
+    driver.addVotes(withheld, members.subList(0, 5));
+    driver.addVotes(largeBatch.build(), members.subList(0, 5));
     // The missing header of the last member keeps the batches open to challenges.
     driver.stallingDomains.add(last.getDomain());
     driver.applyCommit();
     addChallenge(last, 2, 0);
-    driver.commitIntervalMs = 400;
-    long startMs = driver.logTimeMs;
-    for (int i = 1; !driver.getPurgatoryHosts().contains(first.getHost()); i++) {
+    addChallenge(members.get(5), 3, 0);
+    largeBatch.setExpiryMs(largeBatch.getExpiryMs() + (claimed ? 0 : 1));
+
+    for (long endMs = driver.logTimeMs + 8_000; driver.logTimeMs < endMs; driver.applyCommit()) {
       driver
           .getPayload(first.getDomain())
           .addOwedBatchesBuilder()
-          .setHeight(1 + i)
-          .setBatch(i == 1 ? Batch.getDefaultInstance() : batches.get(i - 1));
-      addChallenge(members.get(5), 2 + i, 0);
+          .setHeight(3)
+          .setBatch(largeBatch);
     }
-    assertThat(driver.logTimeMs - startMs).isEqualTo(8_000);
+
+    assertThat(driver.getPurgatoryHosts()).contains(members.get(1).getHost());
+    assertThat(driver.getPurgatoryHosts().contains(first.getHost())).isEqualTo(!claimed);
   }
 
   @Test
@@ -107,8 +107,9 @@ class ObligationsTest {
       }
       driver.applyCommit();
     }
-    long budgetBytes = 4L * (Budgets.BURST_BYTES + 10 * Budgets.BYTES_PER_SECOND);
-    assertThat((long) driver.entries.size()).isBetween(100L, budgetBytes / (7 * 512));
+
+    assertThat((long) driver.entries.size())
+        .isBetween(100L, 4L * (128 + 10 * Budgets.MAX_HEADERS_PER_SECOND));
     driver.runFor(10_000);
     assertThat(driver.getRemovalCauses()).isEmpty();
   }

@@ -3,7 +3,10 @@ package io.cordon.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.PayloadLimits;
+import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.Challenge;
 import io.cordon.protocol.proto.Corroboration;
 import io.cordon.protocol.proto.Join;
@@ -13,6 +16,8 @@ import java.util.Collections;
 import org.junit.jupiter.api.Test;
 
 class PayloadQueueTest {
+  private static final int REGULAR_BYTES = 16 << 10;
+
   private final PayloadQueue queue = new PayloadQueue();
 
   @Test
@@ -29,7 +34,7 @@ class PayloadQueueTest {
     for (int repeat = 0; repeat < 2; repeat++) {
       queue.add(0, payload);
       queue.add(1, payload);
-      assertThat(PayloadSection.parsePayload(queue.takePayload()))
+      assertThat(PayloadSection.parsePayload(takeRegularPayload()))
           .isEqualTo(PackedVotes.packVotes(payload));
       assertThat(queue.isEmpty()).isTrue();
     }
@@ -41,7 +46,7 @@ class PayloadQueueTest {
     queue.add(0, createVotes(1, 100_000).addJoins(Join.newBuilder().setReplicaId(1)).build());
     queue.add(1, createVotes(2, 100).build());
     assertThat(queue.getItemCount()).isLessThan(6_000);
-    Payload payload = PayloadSection.parsePayload(queue.takePayload());
+    Payload payload = PayloadSection.parsePayload(takeRegularPayload());
     assertThat(PackedVotes.listVotes(payload))
         .filteredOn(vote -> vote.getReplicaId() == 2)
         .hasSize(100);
@@ -57,8 +62,75 @@ class PayloadQueueTest {
     queue.add(0, flood.build());
     Corroboration exclusion = Corroboration.newBuilder().setAccusedHost(5).build();
     queue.add(0, Payload.newBuilder().addCorroborations(exclusion).build());
-    assertThat(PayloadSection.parsePayload(queue.takePayload()).getCorroborationsList())
+    assertThat(PayloadSection.parsePayload(takeRegularPayload()).getCorroborationsList())
         .contains(exclusion);
+  }
+
+  @Test
+  void aLargeBatchWaitsForAnExtensionAndDelaysNoOtherHost() throws InvalidMessageException {
+    Batch large = createBatch(0, 60 << 10);
+    queue.add(0, Payload.newBuilder().addInlineBatches(large).build());
+    queue.add(1, Payload.newBuilder().addInlineBatches(createBatch(1, 100)).build());
+
+    assertThat(PayloadSection.parsePayload(takeRegularPayload()).getInlineBatchesList())
+        .containsExactly(createBatch(1, 100));
+    queue.add(1, createVotes(1, 10_000).addInlineBatches(createBatch(2, 10 << 10)).build());
+    ByteString extended =
+        queue.takePayload(REGULAR_BYTES, PayloadLimits.EXTENSION_BYTES, Integer.MAX_VALUE);
+
+    assertThat(PayloadSection.parsePayload(extended).getInlineBatchesList()).contains(large);
+    assertThat(extended.size()).isLessThanOrEqualTo(REGULAR_BYTES + PayloadLimits.EXTENSION_BYTES);
+  }
+
+  @Test
+  void headersAndVotesKeepTheirSharesOfAFullBlock() throws InvalidMessageException {
+    Payload.Builder backlog = createVotes(1, 2_000);
+    for (int i = 0; i < 500; i++) {
+      backlog.addInlineBatches(createBatch(i, 100));
+      backlog.addChallengesBuilder().setHeight(i);
+      backlog
+          .addHeadersBuilder()
+          .getHeaderBuilder()
+          .setHeight(i)
+          .setStateRoot(LogDriver.createDigest(i));
+    }
+    queue.add(0, backlog.build());
+
+    ByteString encoding = takeRegularPayload();
+
+    Payload payload = PayloadSection.parsePayload(encoding);
+    assertThat(encoding.size()).isLessThanOrEqualTo(REGULAR_BYTES);
+    assertThat(
+            Payload.newBuilder()
+                .addAllHeaders(payload.getHeadersList())
+                .build()
+                .getSerializedSize())
+        .isGreaterThan(REGULAR_BYTES * 5 / 8 - 64);
+    assertThat(PackedVotes.listVotes(payload)).hasSizeGreaterThan(100);
+    assertThat(payload.getInlineBatchesCount()).isGreaterThan(5);
+  }
+
+  @Test
+  void inlineBatchesAboveTheAllowanceWaitInOrder() throws InvalidMessageException {
+    for (int object = 0; object < 3; object++) {
+      queue.add(0, Payload.newBuilder().addInlineBatches(createBatch(object, 10)).build());
+    }
+
+    assertThat(
+            PayloadSection.parsePayload(queue.takePayload(REGULAR_BYTES, 0, 2))
+                .getInlineBatchesList())
+        .containsExactly(createBatch(0, 10), createBatch(1, 10));
+    assertThat(queue.getItemCount()).isOne();
+  }
+
+  private ByteString takeRegularPayload() {
+    return queue.takePayload(REGULAR_BYTES, 0, Integer.MAX_VALUE);
+  }
+
+  private static Batch createBatch(int object, int byteCount) {
+    Batch.Builder batch = Batch.newBuilder().setObject(object);
+    batch.addRequestsBuilder().setSignature(ByteString.copyFrom(new byte[byteCount]));
+    return batch.build();
   }
 
   @Test

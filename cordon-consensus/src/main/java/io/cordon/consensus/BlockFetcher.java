@@ -6,8 +6,11 @@ import io.cordon.consensus.proto.FetchRequest;
 import io.cordon.consensus.proto.HoldingQuery;
 import io.cordon.consensus.proto.Progress;
 import io.cordon.protocol.Limits;
+import io.cordon.protocol.Roster;
 import io.cordon.protocol.runtime.Channel;
+import io.cordon.protocol.runtime.DomainLimiter;
 import io.cordon.protocol.runtime.Environment;
+import io.cordon.protocol.runtime.TrafficBudget;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -49,13 +52,19 @@ final class BlockFetcher {
 
   private static final int SLOW_RETRY_MS = 1_000;
 
+  /** To one domain. It stays below the {@link TrafficBudget} that the requests are charged to. */
+  private static final int REQUESTS_PER_SECOND = 20;
+
   private final Environment environment;
   private final LocalLog log;
   private final Peers peers;
   private final LongConsumer requestCounter;
   private final Map<Integer, Long> failureTimesMs = new HashMap<>();
-  private final BacklogScheduler backlogScheduler = new BacklogScheduler();
+
+  private final DomainLimiter requestLimiter =
+      new DomainLimiter(REQUESTS_PER_SECOND, REQUESTS_PER_SECOND);
   private boolean scheduled;
+  private long scannedVersion;
   private long nextQueryMs = Long.MIN_VALUE;
 
   BlockFetcher(Environment environment, LocalLog log, Peers peers) {
@@ -66,6 +75,21 @@ final class BlockFetcher {
         environment
             .getMetrics()
             .registerCounter("consensus_fetch_requests", "Requests for missing blocks");
+  }
+
+  /**
+   * Follows a message. Invented parents stay missing for seconds, so the missing blocks are scanned
+   * only after a change, and retries wait for the next tick.
+   */
+  void scheduleNewRequests() {
+    if (getVersion() != scannedVersion || log.getCurrent().compactBlocks.hasUnrequestedBlocks()) {
+      scheduleRequests();
+    }
+  }
+
+  private long getVersion() {
+    EpochLog current = log.getCurrent();
+    return current.intake.getSuspended().getChangeCount() + current.dag.getHighestRound();
   }
 
   /** Arranges for the missing blocks that are due to be requested shortly. */
@@ -111,25 +135,19 @@ final class BlockFetcher {
 
   private void sendRequests() {
     scheduled = false;
+    scannedVersion = getVersion();
     long nowMs = environment.getMonotonicTimeMs();
     EpochLog current = log.getCurrent();
     Map<Integer, List<BlockReference>> referencesByHost = new TreeMap<>();
-    boolean backlog = current.intake.isFetchingBacklog(nowMs);
+
     List<SuspendedBlocks.MissingBlock> requestable =
         current.intake.getSuspended().getMissingBlocks().stream()
-            .filter(missing -> backlog || !isWaitingForOnlyHolder(missing, nowMs))
+            .filter(missing -> !isWaitingForOnlyHolder(missing, nowMs))
             .filter(missing -> !missing.holders.isEmpty() && isRequestable(current, missing.key))
             .toList();
-    if (backlog) {
-      backlogScheduler.countOutstanding(requestable, nowMs);
-    } else {
-      backlogScheduler.clearFailures();
-    }
+
     for (SuspendedBlocks.MissingBlock missing : requestable) {
-      for (int holder :
-          backlog
-              ? backlogScheduler.selectHolders(missing, nowMs)
-              : selectHolders(missing, nowMs)) {
+      for (int holder : selectHolders(missing, nowMs)) {
         List<BlockReference> references =
             referencesByHost.computeIfAbsent(holder, _ -> new ArrayList<>());
         if (references.size() < MAX_REFERENCES) {
@@ -193,8 +211,13 @@ final class BlockFetcher {
         .sorted(byLastFailure)
         .limit(holderCount)
         .forEach(missing.askedHolders::add);
+    boolean unserved =
+        missing.holders.size() == 1 && missing.retryCount >= MAX_QUICK_RETRIES_OF_ONE_HOLDER;
+    if (unserved && missing.retryCount == MAX_QUICK_RETRIES_OF_ONE_HOLDER) {
+      log.getCurrent().intake.recordUnservedParent(missing.holders.getFirst(), nowMs);
+    }
     missing.nextRequestMs =
-        missing.holders.size() == 1 && missing.retryCount >= MAX_QUICK_RETRIES_OF_ONE_HOLDER
+        unserved
             ? nowMs + SLOW_RETRY_MS
             : nowMs + (MIN_RETRY_MS << Math.min(missing.retryCount / 2, MAX_RETRY_DOUBLINGS));
     return missing.askedHolders;
@@ -212,7 +235,16 @@ final class BlockFetcher {
         && !current.intake.getSuspended().containsBlock(key);
   }
 
+  /** A request above the rate is dropped, and repeated like a lost one. */
   private void sendRequest(int host, List<BlockReference> references) {
+    Roster roster = log.getChain().getRoster();
+    if (!requestLimiter.tryAcquire(roster, host, 1, environment.getMonotonicTimeMs())) {
+      return;
+    }
+    if (peers.isBehindByRounds(LAG_ROUNDS)) {
+      // Most of the reply can arrive from another host first.
+      peers.grantCredit(host, Channel.CONSENSUS, LogServer.PAGE_BYTES);
+    }
     Dag dag = log.getCurrent().dag;
     FetchRequest.Builder request =
         FetchRequest.newBuilder().setEpoch(dag.getRoster().getEpoch()).addAllReferences(references);

@@ -1,7 +1,9 @@
 package io.cordon.consensus;
 
 import io.cordon.protocol.InvalidMessageException;
-import io.cordon.protocol.TokenBucket;
+import io.cordon.protocol.Roster;
+import io.cordon.protocol.runtime.Channel;
+import io.cordon.protocol.runtime.DomainLimiter;
 import io.cordon.protocol.runtime.HostContext;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -26,18 +28,20 @@ final class BlockIntake {
   static final int MAX_UNSOLICITED_PER_SLOT = 2;
 
   /** For each source domain: further twins, and blocks that evict a suspended one. */
-  private static final int EXCESS_BLOCKS_PER_SECOND = 200;
+  private static final int EXCESS_BLOCKS_PER_SECOND = 20;
 
   /** For each source domain, between two commits: only a commit lets the DAG discard twins. */
   private static final int MAX_SURPLUS_TWIN_BYTES = 32 << 20;
 
   /**
-   * The wait for the first renewal of the reserve for small twins. Each further wait is twice as
-   * long, so memory grows with the logarithm of a stall's duration.
+   * The wait for the first renewal of the reserve for twins. Each further wait is twice as long, so
+   * memory grows with the logarithm of a stall's duration.
    */
   private static final int RESERVE_RENEWAL_MS = 250;
 
-  private static final int BACKLOG_IDLE_MS = 1_000;
+  /** Without a commit for this long, the log may need the blocks of a restricted domain. */
+  private static final int STALL_MS = 1_000;
+
   private static final int EQUIVOCATION_REPORT_INTERVAL_ROUNDS = 50;
 
   /** Receives what the intake finds. */
@@ -50,18 +54,20 @@ final class BlockIntake {
   private final HostContext context;
   private final Dag dag;
   private final Listener listener;
+  private final BlockLimits limits;
   private final SuspendedBlocks suspended = new SuspendedBlocks();
-  private final Map<Integer, TokenBucket> excessBudgets = new HashMap<>();
+  private final DomainLimiter excessLimiter =
+      new DomainLimiter(EXCESS_BLOCKS_PER_SECOND, EXCESS_BLOCKS_PER_SECOND);
   private final Map<Integer, Long> surplusBytesByDomain = new HashMap<>();
   private final Map<Integer, Long> reserveBytesByDomain = new HashMap<>();
   private final long[] nextReportRounds;
   private long commitTimeMs;
-  private long largeAncestorTimeMs = Long.MIN_VALUE;
 
   BlockIntake(HostContext context, Dag dag, Listener listener) {
     this.context = context;
     this.dag = dag;
     this.listener = listener;
+    this.limits = BlockLimits.computeLimits(context.cluster(), dag.getRoster());
     this.commitTimeMs = context.environment().getMonotonicTimeMs();
     this.nextReportRounds = new long[dag.getRoster().getDomainCount()];
   }
@@ -79,6 +85,7 @@ final class BlockIntake {
       return;
     }
     block.validateStructure(dag.getRoster());
+    limits.validateSize(block);
     boolean solicited =
         source.kind() != BlockSource.Kind.PUSHED || suspended.isMissing(block.getKey());
     if (!source.isTrusted()) {
@@ -86,11 +93,6 @@ final class BlockIntake {
         return;
       }
       block.verifyAuthenticity(context.cluster(), dag.getRoster());
-    }
-    if (suspended.isMissing(block.getKey())
-        && block.getSignedHeader().getHost() != source.host()
-        && ParentSelection.isLarge(block, dag.getRoster())) {
-      largeAncestorTimeMs = nowMs;
     }
     if (tryAcceptBlock(block, source)) {
       acceptReleased(suspended.releaseDependents(block.getKey()));
@@ -125,9 +127,30 @@ final class BlockIntake {
     }
   }
 
-  /** Returns whether a host other than its signer has recently sent a large missing block. */
-  boolean isFetchingBacklog(long nowMs) {
-    return largeAncestorTimeMs >= nowMs - BACKLOG_IDLE_MS;
+  void discardExpired(long nowMs) {
+    suspended.liftRestrictions(isStalled(nowMs) ? Long.MAX_VALUE : nowMs);
+    suspended.discardExpired(nowMs);
+  }
+
+  /**
+   * Records that {@code host} does not supply a parent that it alone has referenced. That proves
+   * nothing, but a log that commits meanwhile does not depend on the parent.
+   */
+  void recordUnservedParent(int host, long nowMs) {
+    Roster roster = dag.getRoster();
+    if (!isStalled(nowMs)
+        && roster.isKnownHost(host)
+        && roster.getDomainOf(host) != context.domain()) {
+      suspended.restrictDomain(roster.getDomainOf(host), nowMs);
+    }
+  }
+
+  private boolean isStalled(long nowMs) {
+    return nowMs - commitTimeMs >= STALL_MS;
+  }
+
+  BlockLimits getLimits() {
+    return limits;
   }
 
   SuspendedBlocks getSuspended() {
@@ -165,14 +188,13 @@ final class BlockIntake {
       return true;
     }
     missing.queryDue = true;
-    int byteCount = block.getEncoding().size();
+    int byteCount = block.getEncodedBytes();
     long reserveCount =
         Long.SIZE - Long.numberOfLeadingZeros(1 + (nowMs - commitTimeMs) / RESERVE_RENEWAL_MS);
     long usedBytes = reserveBytesByDomain.getOrDefault(source.domain(), 0L) + byteCount;
     // The first retries leave time for confirmations, which spare the reserve.
-    if (missing.retryCount < 2
-        || ParentSelection.isLarge(block, dag.getRoster())
-        || usedBytes > reserveCount * ParentSelection.BUDGET_BYTES) {
+    long reserveBytes = (long) dag.getRoster().getMaxFaulty() * limits.getAuthorBudgetBytes();
+    if (missing.retryCount < 2 || usedBytes > reserveCount * reserveBytes) {
       return false;
     }
     reserveBytesByDomain.put(source.domain(), usedBytes);
@@ -180,11 +202,7 @@ final class BlockIntake {
   }
 
   private boolean tryChargeExcess(BlockSource source, long nowMs) {
-    return excessBudgets
-        .computeIfAbsent(
-            source.domain(),
-            _ -> new TokenBucket(EXCESS_BLOCKS_PER_SECOND, EXCESS_BLOCKS_PER_SECOND, nowMs))
-        .tryAcquire(1, nowMs);
+    return excessLimiter.tryAcquire(dag.getRoster(), source.host(), 1, nowMs);
   }
 
   private void suspendBlock(Block block, BlockSource source, boolean solicited, long nowMs) {
@@ -221,11 +239,21 @@ final class BlockIntake {
 
   private boolean tryAcceptBlock(Block block, BlockSource source) {
     List<Vertex> twins = getSlot(block);
+    boolean firstInSlot = twins.isEmpty();
     if (dag.tryAddBlock(block) == null) {
       return false;
     }
     if (twins.size() >= MAX_UNSOLICITED_PER_SLOT && !source.isTrusted()) {
-      surplusBytesByDomain.merge(source.domain(), (long) block.getEncoding().size(), Long::sum);
+      surplusBytesByDomain.merge(source.domain(), (long) block.getEncodedBytes(), Long::sum);
+    }
+    if (firstInSlot && !source.isTrusted() && source.domain() != block.getDomain()) {
+      // The credit for the round went to the block's own domain.
+      Channel channel =
+          source.kind() == BlockSource.Kind.PUSHED ? Channel.CONSENSUS : Channel.CATCH_UP;
+      context
+          .environment()
+          .getNetwork()
+          .grantCredit(source.host(), channel, block.getEncodedBytes());
     }
     listener.onBlockAccepted(block, source);
     for (Vertex twin : twins) {

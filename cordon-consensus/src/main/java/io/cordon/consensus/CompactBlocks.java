@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.LruCache;
+import io.cordon.protocol.Roster;
 import io.cordon.protocol.crypto.Digests;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -37,6 +38,9 @@ final class CompactBlocks {
 
   static final int MAX_REQUESTS_PER_SLOT = 2;
   private static final int CACHED_PARENT_LISTS = 16;
+
+  /** A block above its share of this is sent whole, which bounds the unverified bytes that wait. */
+  private static final int MAX_ROUND_BYTES = 1 << 20;
 
   /** A block that waits for its parents. */
   static final class Entry {
@@ -88,7 +92,7 @@ final class CompactBlocks {
         return false;
       }
     }
-    return !ParentSelection.isLarge(block, dag.getRoster());
+    return !isLarge(block, dag.getRoster());
   }
 
   /** Offers a compact or whole block of this epoch, then the blocks that waited for it. */
@@ -98,9 +102,9 @@ final class CompactBlocks {
         intake.offerBlock(block, source);
       } else if (isNeeded(block)) {
         block.validateCompactStructure(dag.getRoster());
-        if (ParentSelection.isLarge(block, dag.getRoster())) {
+        if (isLarge(block, dag.getRoster())) {
           throw new InvalidMessageException(
-              "compact block has %d bytes, which is large", block.getEncoding().size());
+              "compact block has %d bytes, which is large", block.getEncodedBytes());
         }
         Entry entry = new Entry(block, source);
         Block whole = tryRestore(entry);
@@ -254,5 +258,9 @@ final class CompactBlocks {
         entriesBySlot.remove(entry.awaitedSlot);
       }
     }
+  }
+
+  private static boolean isLarge(Block block, Roster roster) {
+    return block.getEncodedBytes() > MAX_ROUND_BYTES / roster.getActiveDomains().size();
   }
 }

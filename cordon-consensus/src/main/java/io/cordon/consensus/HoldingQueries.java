@@ -7,25 +7,22 @@ import io.cordon.protocol.runtime.HostContext;
 import java.util.List;
 
 /**
- * Asks the other validators whether they hold the blocks that {@link ParentSelection} defers. While
- * all blocks are small it sends nothing.
+ * Asks the other validators whether they hold the blocks that {@link ParentSelection} defers. A
+ * query costs 2(D - 1) messages and hostile domains can cause deferrals at will, so it is the last
+ * resort: later blocks take up a backlog piece by piece.
  */
 final class HoldingQueries {
-  /** The other validators receive a broadcast block within this time of the local one. */
-  private static final int QUERY_DELAY_MS = 3;
+  /** The wait for Q parents that need no query, and the interval between two queries. */
+  private static final int QUERY_INTERVAL_MS = 50;
 
-  /** After this many queries for one own block, they are sent at the retry interval. */
-  private static final int MAX_PROMPT_QUERIES = 2;
-
-  private static final int RETRY_INTERVAL_MS = 50;
+  /** A deferral that is no obstacle to Q parents is queried after this many own blocks. */
+  private static final int MAX_DEFERRAL_ROUNDS = 16;
 
   private final HostContext context;
   private final LocalLog log;
   private final Peers peers;
-  private long round;
-  private int queryCount;
-  private long queryTimeMs;
-  private boolean scheduled;
+  private int deferralRoundCount;
+  private long nextQueryMs = Long.MAX_VALUE;
 
   HoldingQueries(HostContext context, LocalLog log, Peers peers) {
     this.context = context;
@@ -33,44 +30,33 @@ final class HoldingQueries {
     this.peers = peers;
   }
 
-  /** Starts early for a large block, so that the answers arrive before the own block is due. */
-  void queryLargeBlocks(long nextRound) {
-    Dag dag = log.getCurrent().dag;
-    for (Vertex vertex : dag.getRound(nextRound - 1).getVertices()) {
-      if (!vertex.available
-          && vertex.getDomain() != context.domain()
-          && ParentSelection.isLarge(vertex.block, dag.getRoster())) {
-        scheduleQuery(nextRound);
-        return;
-      }
-    }
-  }
-
-  /** Arranges a query for the blocks that the own block of {@code nextRound} cannot reference. */
-  void scheduleQuery(long nextRound) {
-    if (nextRound != round) {
-      round = nextRound;
-      queryCount = 0;
-    }
+  /** Follows each attempt to select parents. An incomplete one is repeated at every tick. */
+  void queryDeferredBlocks(ParentSelection selection) {
     long nowMs = context.environment().getMonotonicTimeMs();
-    if (!scheduled
-        && (queryCount < MAX_PROMPT_QUERIES || nowMs - queryTimeMs >= RETRY_INTERVAL_MS)) {
-      scheduled = true;
-      queryCount++;
-      queryTimeMs = nowMs;
-      context.environment().schedule(QUERY_DELAY_MS, this::sendQuery);
+    if (selection.isComplete()) {
+      nextQueryMs = Long.MAX_VALUE;
+      deferralRoundCount = selection.getDeferredVertices().isEmpty() ? 0 : deferralRoundCount + 1;
+      if (deferralRoundCount == MAX_DEFERRAL_ROUNDS) {
+        deferralRoundCount = 0;
+        // Confirming the newest blocks would release the whole backlog at once.
+        sendQuery(selection, selection.getRound() - 2);
+      }
+    } else if (nowMs >= nextQueryMs) {
+      nextQueryMs = nowMs + QUERY_INTERVAL_MS;
+      sendQuery(selection, selection.getRound());
+    } else {
+      nextQueryMs = Math.min(nextQueryMs, nowMs + QUERY_INTERVAL_MS);
     }
   }
 
-  private void sendQuery() {
-    scheduled = false;
-    EpochLog current = log.getCurrent();
-    List<BlockReference> references =
-        new ParentSelection(current.committer, round, context.domain(), false)
-            .getDeferredVertices().stream()
-                .map(vertex -> vertex.block.getKey().toReference())
-                .toList();
-    broadcastQuery(peers, current.getEpoch(), references);
+  private void sendQuery(ParentSelection selection, long lastRound) {
+    broadcastQuery(
+        peers,
+        log.getCurrent().getEpoch(),
+        selection.getDeferredVertices().stream()
+            .filter(vertex -> vertex.getRound() <= lastRound)
+            .map(vertex -> vertex.block.getKey().toReference())
+            .toList());
   }
 
   static void broadcastQuery(Peers peers, long epoch, List<BlockReference> references) {

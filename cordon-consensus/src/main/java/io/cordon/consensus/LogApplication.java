@@ -13,8 +13,11 @@ public interface LogApplication {
   /** Returns whether {@link #takePayload} would return any bytes. */
   boolean hasPayload();
 
-  /** Returns the payload of the validator's next block, possibly empty. */
-  ByteString takePayload();
+  /**
+   * Returns the payload of the validator's next block, possibly empty, of at most {@code
+   * regularBytes + extensionBytes} bytes. See {@link io.cordon.protocol.PayloadLimits}.
+   */
+  ByteString takePayload(int regularBytes, int extensionBytes);
 
   /** Applies the commit that follows the last applied commit or restored snapshot. */
   CommitOutcome applyCommit(Commit commit);

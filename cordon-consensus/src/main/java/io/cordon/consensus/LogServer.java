@@ -13,10 +13,12 @@ import io.cordon.consensus.proto.Progress;
 import io.cordon.consensus.proto.RangePage;
 import io.cordon.consensus.proto.RangeRequest;
 import io.cordon.consensus.proto.Snapshot;
-import io.cordon.protocol.TokenBucket;
+import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.EpochChange;
 import io.cordon.protocol.runtime.Channel;
+import io.cordon.protocol.runtime.DomainLimiter;
 import io.cordon.protocol.runtime.HostContext;
+import io.cordon.protocol.runtime.TrafficBudget;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -32,23 +34,35 @@ final class LogServer {
   static final int PAGE_BYTES = 1 << 20;
   static final int MAX_EPOCH_CHANGES_PER_PAGE = 4;
 
-  private static final int BYTES_PER_SECOND = 8 << 20;
-  private static final int MIN_REQUEST_COST_BYTES = 2 << 10;
+  // A lagging host draws on the bursts of many servers, and a flood is left with the rates.
+  private static final int FETCH_BYTES_PER_SECOND = 192 << 10;
+  private static final int FETCH_BURST_BYTES = 1 << 20;
+  private static final int RANGE_BYTES_PER_SECOND = 128 << 10;
+  private static final int RANGE_BURST_BYTES = 2 << 20;
+
+  /** A log that has stood still for this long has CPU time to spare, and may need the requester. */
+  private static final int STALL_MS = 250;
+
+  private static final int STALL_COST_DIVISOR = 8;
+  private static final int MIN_REQUEST_COST_BYTES = TrafficBudget.MESSAGE_COST_BYTES;
   private static final int TRANSFER_EXPIRY_MS = 10_000;
 
   /** Ranges for a domain that keeps up with the log get this fraction of its budget. */
-  private static final int CURRENT_DOMAIN_COST_FACTOR = 128;
+  private static final int CURRENT_DOMAIN_COST_FACTOR = 32;
 
   private static final int MAX_CURRENT_LAG_ROUNDS = 16;
   private static final int MAX_PROGRESS_AGE_MS = 1_000;
 
   /** A snapshot that one host is fetching; it stays available after a newer one replaces it. */
-  private record Transfer(Snapshot snapshot, long expiryMs) {}
+  private record Transfer(Snapshot snapshot, int servedBytes, long expiryMs) {}
 
   private final HostContext context;
   private final LocalLog log;
   private final Peers peers;
-  private final Map<Integer, TokenBucket> budgets = new HashMap<>();
+  private final DomainLimiter fetchLimiter =
+      new DomainLimiter(FETCH_BYTES_PER_SECOND, FETCH_BURST_BYTES);
+  private final DomainLimiter rangeLimiter =
+      new DomainLimiter(RANGE_BYTES_PER_SECOND, RANGE_BURST_BYTES);
   private final Map<Integer, Transfer> transfers = new HashMap<>();
 
   LogServer(HostContext context, LocalLog log, Peers peers) {
@@ -57,16 +71,12 @@ final class LogServer {
     this.peers = peers;
   }
 
-  /**
-   * Sends the requested blocks with the small ancestors that the requester cannot have. It asks
-   * different holders for the large ones.
-   */
+  /** Sends the requested blocks with the ancestors that the requester cannot have. */
   void onFetchRequest(int host, FetchRequest request) {
     Dag dag = log.findDag(request.getEpoch());
     if (dag == null
         || request.getReferencesCount() > BlockFetcher.MAX_REFERENCES
-        || request.getLatestRoundsCount() != dag.getRoster().getDomainCount()
-        || !tryCharge(host, MIN_REQUEST_COST_BYTES)) {
+        || request.getLatestRoundsCount() != dag.getRoster().getDomainCount()) {
       return;
     }
     Deque<Vertex> queue = new ArrayDeque<>();
@@ -81,15 +91,16 @@ final class LogServer {
     int byteCount = 0;
     while (!queue.isEmpty() && byteCount < PAGE_BYTES) {
       Vertex vertex = queue.remove();
-      if (!tryCharge(host, vertex.block.getEncodedBytes())) {
-        break;
+      int costBytes =
+          vertex.block.getEncodedBytes() + (blocks.isEmpty() ? MIN_REQUEST_COST_BYTES : 0);
+      if (!isWidelyMissed(vertex, host) && !tryCharge(fetchLimiter, host, costBytes)) {
+        continue;
       }
       blocks.add(vertex.block);
       byteCount += vertex.block.getEncodedBytes();
       for (Vertex parent : vertex.parents) {
         if (parent.getRound() > dag.getPrunedRound()
             && parent.getRound() > request.getLatestRounds(parent.getDomain())
-            && !ParentSelection.isLarge(parent.block, dag.getRoster())
             && queuedKeys.add(parent.block.getKey())) {
           queue.add(parent);
         }
@@ -103,12 +114,23 @@ final class LogServer {
     }
   }
 
+  /**
+   * Records a request. Of more than f requesters one is correct, so the block's author has withheld
+   * it, and the log may depend on this host to pass it on once to each.
+   */
+  private boolean isWidelyMissed(Vertex vertex, int host) {
+    Roster roster = log.getChain().getRoster();
+    vertex.requesterDomains.add(roster.getDomainOf(host));
+    return vertex.requesterDomains.getSize() > roster.getMaxFaulty()
+        && vertex.exemptedDomains.add(roster.getDomainOf(host));
+  }
+
   /** Confirms the blocks that are in the DAG, and therefore have all their ancestors. */
   void onHoldingQuery(int host, HoldingQuery query) {
     Dag dag = log.findDag(query.getEpoch());
     if (dag == null
         || query.getReferencesCount() > BlockFetcher.MAX_REFERENCES
-        || !tryCharge(host, MIN_REQUEST_COST_BYTES)) {
+        || !tryCharge(fetchLimiter, host, MIN_REQUEST_COST_BYTES)) {
       return;
     }
     HoldingAnswer.Builder answer = HoldingAnswer.newBuilder();
@@ -126,14 +148,14 @@ final class LogServer {
 
   /** Sends the next page. An empty page tells the requester to ask another host. */
   void onRangeRequest(int host, Progress requester, RangeRequest request) {
-    if (!tryCharge(host, MIN_REQUEST_COST_BYTES)) {
+    if (!tryCharge(rangeLimiter, host, MIN_REQUEST_COST_BYTES)) {
       return;
     }
     RangePage.Builder page = RangePage.newBuilder();
     List<EpochChange> changes = log.getChain().getChangesAfter(request.getKnownEpoch());
     changes.stream()
         .limit(MAX_EPOCH_CHANGES_PER_PAGE)
-        .takeWhile(change -> tryCharge(host, change.getSerializedSize()))
+        .takeWhile(change -> tryCharge(rangeLimiter, host, change.getSerializedSize()))
         .forEach(page::addEpochChanges);
     if (page.getEpochChangesCount() == changes.size()
         && request.getFirstRound() > 0
@@ -143,7 +165,7 @@ final class LogServer {
       if (snapshot != null
           && snapshot.getManifest().getState().getCommitIndex() > requester.getCommitIndex()
           && (dag == null || dag.getPrunedRound() > request.getGarbageRound())) {
-        startTransfer(host, snapshot);
+        recordTransfer(host, snapshot, 0);
         page.setSnapshot(snapshot.getManifest());
       } else if (dag != null) {
         addRounds(host, dag, request.getFirstRound(), page);
@@ -153,24 +175,19 @@ final class LogServer {
   }
 
   private void addRounds(int host, Dag dag, long firstRound, RangePage.Builder page) {
-    int costFactor = isCurrent(host) ? CURRENT_DOMAIN_COST_FACTOR : 1;
-    boolean foreign = log.getChain().getRoster().getDomainOf(host) != context.domain();
+    int domainCount = dag.getRoster().getActiveDomains().size();
+    long costFactor =
+        isCurrent(host) ? TrafficBudget.scaleLimit(CURRENT_DOMAIN_COST_FACTOR, domainCount) : 1;
+
     int byteCount = 0;
     long round = Math.max(firstRound, dag.getPrunedRound() + 1);
     for (; round <= dag.getHighestRound() && byteCount < PAGE_BYTES; round++) {
-      int largeCount = 0;
+
       for (Vertex vertex : dag.getRound(round).getVertices()) {
-        // One block a round leads the requester to the large ones, which many hosts can serve.
-        if (foreign
-            && round < dag.getQuorumRound() - 2
-            && ParentSelection.isLarge(vertex.block, dag.getRoster())
-            && largeCount++ > 0) {
-          continue;
-        }
         ByteString encoding = vertex.block.getEncoding();
         // The requester fetches what a truncated round lacks when later blocks reference it.
         if (byteCount < 4 * PAGE_BYTES) {
-          if (!tryCharge(host, (long) costFactor * encoding.size())) {
+          if (!tryCharge(rangeLimiter, host, costFactor * encoding.size())) {
             return;
           }
           page.addBlocks(encoding);
@@ -207,8 +224,15 @@ final class LogServer {
       return;
     }
     ByteString data = state.substring(offset, offset + Math.min(PAGE_BYTES, state.size() - offset));
-    if (tryCharge(host, Math.max(data.size(), MIN_REQUEST_COST_BYTES))) {
-      startTransfer(host, snapshot);
+    int costBytes = Math.max(data.size(), MIN_REQUEST_COST_BYTES);
+    // A snapshot can exceed the burst. Its debt delays the domain's next transfer.
+    boolean next = offset == transfer.servedBytes() && !data.isEmpty();
+    if (next) {
+      rangeLimiter.chargeTokens(
+          log.getChain().getRoster(), host, costBytes, context.environment().getMonotonicTimeMs());
+    }
+    if (next || tryCharge(rangeLimiter, host, costBytes)) {
+      recordTransfer(host, snapshot, transfer.servedBytes() + (next ? data.size() : 0));
       Chunk.Builder chunk =
           Chunk.newBuilder()
               .setCommitIndex(request.getCommitIndex())
@@ -223,18 +247,16 @@ final class LogServer {
     transfers.values().removeIf(transfer -> transfer.expiryMs() <= nowMs);
   }
 
-  private void startTransfer(int host, Snapshot snapshot) {
+  private void recordTransfer(int host, Snapshot snapshot, int servedBytes) {
     long nowMs = context.environment().getMonotonicTimeMs();
-    transfers.put(host, new Transfer(snapshot, nowMs + TRANSFER_EXPIRY_MS));
+    transfers.put(host, new Transfer(snapshot, servedBytes, nowMs + TRANSFER_EXPIRY_MS));
   }
 
-  private boolean tryCharge(int host, long byteCount) {
-    int domain = log.getChain().getRoster().getDomainOf(host);
-    long nowMs = context.environment().getMonotonicTimeMs();
-    return domain == context.domain()
-        || budgets
-            .computeIfAbsent(
-                domain, _ -> new TokenBucket(BYTES_PER_SECOND, BYTES_PER_SECOND, nowMs))
-            .tryAcquire(byteCount, nowMs);
+  private boolean tryCharge(DomainLimiter limiter, int host, long byteCount) {
+    Roster roster = log.getChain().getRoster();
+    long costBytes =
+        log.getProgressAgeMs() >= STALL_MS ? byteCount / STALL_COST_DIVISOR : byteCount;
+    return roster.getDomainOf(host) == context.domain()
+        || limiter.tryAcquire(roster, host, costBytes, context.environment().getMonotonicTimeMs());
   }
 }

@@ -2,6 +2,7 @@ package io.cordon.consensus;
 
 import com.google.protobuf.ByteString;
 import io.cordon.consensus.proto.ConsensusMessage;
+import io.cordon.consensus.proto.Progress;
 import io.cordon.consensus.proto.Proposal;
 import io.cordon.consensus.proto.RangePage;
 import io.cordon.consensus.proto.Replicate;
@@ -35,6 +36,8 @@ final class MessageHandler {
   private final LongConsumer rejectionCounter;
   private final long[] penaltyEndTimesMs = new long[Limits.MAX_DOMAINS];
 
+  private Progress creditedProgress = Progress.getDefaultInstance();
+
   MessageHandler(HostContext context, LocalLog log, Peers peers, Failover failover) {
     this.context = context;
     this.log = log;
@@ -53,8 +56,7 @@ final class MessageHandler {
 
   void onTick() {
     long nowMs = context.environment().getMonotonicTimeMs();
-    BlockIntake intake = log.getCurrent().intake;
-    intake.getSuspended().discardExpired(nowMs, intake.isFetchingBacklog(nowMs));
+    log.getCurrent().intake.discardExpired(nowMs);
     server.discardExpiredTransfers();
     if (isWritable()) {
       catchUp.onTick();
@@ -92,7 +94,25 @@ final class MessageHandler {
       catchUp.onInvalidMessage(host);
     }
     failover.advanceFailover();
-    fetcher.scheduleRequests();
+    grantBlockCredit();
+    fetcher.scheduleNewRequests();
+  }
+
+  /**
+   * Credit follows the local log and not the blocks that arrive, so the stale blocks that are
+   * queued after a pause have it too.
+   */
+  private void grantBlockCredit() {
+    Progress progress = log.getProgress();
+    long roundCount =
+        progress.getQuorumRound()
+            - (progress.getEpoch() == creditedProgress.getEpoch()
+                ? creditedProgress.getQuorumRound()
+                : 0);
+    creditedProgress = progress;
+    if (roundCount > 0 && failover.getValidator() != null) {
+      peers.grantBlockCredit(roundCount);
+    }
   }
 
   private void onConsensusMessage(int host, int domain, ConsensusMessage message)

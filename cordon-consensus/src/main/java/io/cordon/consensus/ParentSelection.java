@@ -11,17 +11,17 @@ import org.jspecify.annotations.Nullable;
  * The parents of one new block. It affects liveness and latency, never safety.
  *
  * <p>Every validator must fetch the ancestors of a correct block, possibly from its author alone.
- * So the ancestors that are not {@link Vertex#available} are limited to {@link #BUDGET_BYTES} / D
- * for each of their authors, whichever parent leads to them. Reaching Q parents is no exception,
- * and needs none: every correct domain obtains a correct block, and Q confirmations make it
- * available.
+ * So the ancestors that are not {@link Vertex#available} are limited to {@link
+ * BlockLimits#getAuthorBudgetBytes} for each of their authors, whichever parent leads to them.
+ * Reaching Q parents is no exception, and needs none: every correct domain obtains a correct block,
+ * and Q confirmations make it available.
  */
 final class ParentSelection {
-  static final int BUDGET_BYTES = 1 << 20;
 
   private final Committer committer;
   private final Dag dag;
   private final long round;
+  private final BlockLimits limits;
   private final @Nullable Vertex[] parents;
   private final Set<Vertex> chargedVertices = new HashSet<>();
   private final List<Vertex> deferredVertices = new ArrayList<>();
@@ -33,8 +33,10 @@ final class ParentSelection {
    *
    * @param chained whether the own parent is a block of the same proposal, and so not in the DAG
    */
-  ParentSelection(Committer committer, long round, int ownDomain, boolean chained) {
+  ParentSelection(
+      Committer committer, BlockLimits limits, long round, int ownDomain, boolean chained) {
     this.committer = committer;
+    this.limits = limits;
     this.dag = committer.getDag();
     this.round = round;
     Roster roster = dag.getRoster();
@@ -60,24 +62,20 @@ final class ParentSelection {
     }
   }
 
-  /** Returns whether {@code block} alone exceeds the budget of its author. */
-  static boolean isLarge(Block block, Roster roster) {
-    return block.getEncodedBytes() > computeAuthorBudgetBytes(roster);
-  }
-
-  private static int computeAuthorBudgetBytes(Roster roster) {
-    return BUDGET_BYTES / roster.getActiveDomains().size();
-  }
-
-  /** Selects the domain's newest block, or else as much of its backlog as the budget allows. */
+  /** Selects the domain's newest block, or else a little more of its backlog than a round adds. */
   private void selectNewest(int domain) {
     List<Vertex> candidates = listCandidates(domain);
     if (candidates.isEmpty() || trySelect(candidates.getLast())) {
       return;
     }
-    deferredVertices.add(candidates.removeLast());
+    Vertex newest = candidates.removeLast();
+    if (newest.getRound() == round - 1 || candidates.isEmpty()) {
+      deferredVertices.add(newest);
+    }
     for (Vertex candidate : candidates) {
-      if (!trySelect(candidate)) {
+      int budgetBytes =
+          parents[domain] == null ? limits.getAuthorBudgetBytes() : limits.getBacklogBudgetBytes();
+      if (!trySelect(candidate, budgetBytes)) {
         deferredVertices.add(candidate);
         return;
       }
@@ -108,7 +106,11 @@ final class ParentSelection {
   }
 
   private boolean trySelect(Vertex vertex) {
-    if (!tryChargeHistory(vertex)) {
+    return trySelect(vertex, limits.getAuthorBudgetBytes());
+  }
+
+  private boolean trySelect(Vertex vertex, int budgetBytes) {
+    if (!tryChargeHistory(vertex, budgetBytes)) {
       return false;
     }
     parents[vertex.getDomain()] = vertex;
@@ -117,8 +119,8 @@ final class ParentSelection {
   }
 
   /** Charges {@code start} and its ancestors to their authors, or nothing if one is over budget. */
-  private boolean tryChargeHistory(Vertex start) {
-    int budgetBytes = computeAuthorBudgetBytes(dag.getRoster());
+  private boolean tryChargeHistory(Vertex start, int budgetBytes) {
+
     List<Vertex> history = new ArrayList<>();
     addCharge(start, history);
     for (int i = 0; i < history.size(); i++) {

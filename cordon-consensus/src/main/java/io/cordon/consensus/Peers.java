@@ -7,6 +7,7 @@ import io.cordon.protocol.Limits;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.HostContext;
+import io.cordon.protocol.runtime.TrafficBudget;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -108,6 +109,25 @@ final class Peers {
         .setRequestedIntervalMs(requestedIntervalMs)
         .build()
         .toByteString();
+  }
+
+  /** Credits each other domain's validator for the blocks of {@code roundCount} rounds. */
+  void grantBlockCredit(long roundCount) {
+    Roster roster = log.getChain().getRoster();
+    long blockCostBytes =
+        log.getCurrent().intake.getLimits().getMeanBlockBytes() + TrafficBudget.MESSAGE_COST_BYTES;
+    for (int domain : roster.getActiveDomains()) {
+      if (validators[domain] instanceof Peer validator) {
+        grantCredit(
+            validator.host,
+            Channel.CONSENSUS,
+            roundCount * blockCostBytes - TrafficBudget.MESSAGE_COST_BYTES);
+      }
+    }
+  }
+
+  void grantCredit(int host, Channel channel, long byteCount) {
+    context.environment().getNetwork().grantCredit(host, channel, byteCount);
   }
 
   /** Sends one copy to the likeliest validator of each other domain. */

@@ -18,14 +18,17 @@ final class SuspendedBlocks {
   static final int MAX_UNSOLICITED_PER_DOMAIN = 32;
   static final int EXPIRY_MS = 5_000;
 
-  /** The descent to the bottom of a backlog can take longer than {@link #EXPIRY_MS}. */
-  private static final int BACKLOG_EXTENSION_MS = 25_000;
-
   private static final int MAX_BLOCKS_PER_DOMAIN = 1024;
   private static final int MAX_BYTES_PER_DOMAIN = 16 << 20;
 
   /** The fetcher scans every missing block, and one suspended block can invent D of them. */
   private static final int MAX_MISSING_PARENTS_PER_DOMAIN = 512;
+
+  /** The same limit for a restricted domain. It admits one block with any number of them. */
+  private static final int MAX_RESTRICTED_MISSING_PARENTS = 8;
+
+  private static final int RESTRICTION_MS = 30_000;
+  private static final int SWEEP_INTERVAL_MS = 200;
 
   /** A suspended block. */
   static final class Entry {
@@ -80,11 +83,21 @@ final class SuspendedBlocks {
     int unsolicitedCount;
     int missingParentCount;
     long byteCount;
+    long restrictionEndMs = Long.MIN_VALUE;
+    int maxMissingParents = MAX_MISSING_PARENTS_PER_DOMAIN;
   }
 
   private final Map<BlockKey, Entry> entries = new LinkedHashMap<>();
   private final Map<BlockKey, MissingBlock> missingBlocks = new LinkedHashMap<>();
   private final Map<Integer, Usage> usageByDomain = new HashMap<>();
+
+  private long changeCount;
+  private long nextSweepMs = Long.MIN_VALUE;
+
+  /** Returns a number that grows whenever there may be a new block or holder to ask. */
+  long getChangeCount() {
+    return changeCount;
+  }
 
   boolean containsBlock(BlockKey key) {
     return !entries.isEmpty() && entries.containsKey(key);
@@ -111,7 +124,7 @@ final class SuspendedBlocks {
     return usage == null
         || (usage.blockCount < MAX_BLOCKS_PER_DOMAIN
             && usage.byteCount < MAX_BYTES_PER_DOMAIN
-            && (source.isTrusted() || usage.missingParentCount < MAX_MISSING_PARENTS_PER_DOMAIN)
+            && (source.isTrusted() || usage.missingParentCount < usage.maxMissingParents)
             && (solicited || usage.unsolicitedCount < MAX_UNSOLICITED_PER_DOMAIN));
   }
 
@@ -164,6 +177,7 @@ final class SuspendedBlocks {
           continue;
         }
         missing.holders.add(host);
+        changeCount++;
       }
       Entry entry = entries.get(key);
       if (entry != null) {
@@ -205,10 +219,31 @@ final class SuspendedBlocks {
     return released;
   }
 
-  void discardExpired(long nowMs, boolean fetchingBacklog) {
-    if (!missingBlocks.isEmpty()) {
-      long extensionMs = fetchingBacklog ? BACKLOG_EXTENSION_MS : 0;
-      removeEntries(entry -> entry.expiryMs + extensionMs <= nowMs);
+  /** Discards the blocks from {@code domain}, and leaves it a quota for parents in transit. */
+  void restrictDomain(int domain, long nowMs) {
+    Usage usage = usageByDomain.get(domain);
+    if (usage != null && usage.restrictionEndMs <= nowMs) {
+      usage.restrictionEndMs = nowMs + RESTRICTION_MS;
+      usage.maxMissingParents = MAX_RESTRICTED_MISSING_PARENTS;
+      removeEntries(entry -> entry.source.domain() == domain);
+    }
+  }
+
+  /** Ends the restrictions that are over by {@code timeMs}. */
+  void liftRestrictions(long timeMs) {
+    for (Usage usage : usageByDomain.values()) {
+      if (usage.restrictionEndMs <= timeMs) {
+        usage.restrictionEndMs = Long.MIN_VALUE;
+        usage.maxMissingParents = MAX_MISSING_PARENTS_PER_DOMAIN;
+      }
+    }
+  }
+
+  void discardExpired(long nowMs) {
+    if (!missingBlocks.isEmpty() && nowMs >= nextSweepMs) {
+      nextSweepMs = nowMs + SWEEP_INTERVAL_MS;
+
+      removeEntries(entry -> entry.expiryMs <= nowMs);
       missingBlocks
           .values()
           .removeIf(missing -> missing.dependents.isEmpty() && missing.requiredUntilMs <= nowMs);
@@ -221,6 +256,7 @@ final class SuspendedBlocks {
 
   void removeEntry(Entry entry) {
     entries.remove(entry.block.getKey());
+    changeCount++;
     chargeUsage(entry, -1);
     for (BlockKey parent : entry.missingParents) {
       requireNonNull(missingBlocks.get(parent)).dependents.remove(entry);

@@ -10,6 +10,7 @@ import io.cordon.consensus.proto.ConsensusMessage;
 import io.cordon.consensus.proto.Progress;
 import io.cordon.consensus.proto.Proposal;
 import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.PayloadLimits;
 import io.cordon.protocol.proto.Parameters;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.Environment;
@@ -167,9 +168,7 @@ final class Validator {
     if (chosen != null) {
       publishBlocks(chosen);
     }
-    if (coldStart == null) {
-      holdingQueries.queryLargeBlocks(computeNextRound());
-    }
+
     schedulePacing();
   }
 
@@ -257,7 +256,10 @@ final class Validator {
     if (lastRound == targetRound) {
       content.addAllAttestations(current.certifier.createAttestations());
       if (current.getFinalCheckpoint() == null && application.hasPayload()) {
-        content.setPayload(application.takePayload());
+        content.setPayload(
+            application.takePayload(
+                current.intake.getLimits().regularPayloadBytes(),
+                PayloadLimits.getExtensionBytes(lastRound, context.domain())));
       }
     }
     Proposal.Builder proposal =
@@ -271,22 +273,24 @@ final class Validator {
 
   /** Stops before the first round that lacks Q parents within the budget. */
   private List<ParentSelection> selectParents(long firstRound, long lastRound) {
-    Committer committer = log.getCurrent().committer;
+    EpochLog current = log.getCurrent();
     List<ParentSelection> selections = new ArrayList<>();
-    boolean deferred = false;
     for (long round = firstRound; round <= lastRound; round++) {
       ParentSelection selection =
-          new ParentSelection(committer, round, context.domain(), round > firstRound);
-      deferred = !selection.getDeferredVertices().isEmpty();
+          new ParentSelection(
+              current.committer,
+              current.intake.getLimits(),
+              round,
+              context.domain(),
+              round > firstRound);
+      holdingQueries.queryDeferredBlocks(selection);
       if (!selection.isComplete()) {
         break;
       }
       selection.markReferenced();
       selections.add(selection);
     }
-    if (deferred) {
-      holdingQueries.scheduleQuery(firstRound + selections.size());
-    }
+
     return selections;
   }
 

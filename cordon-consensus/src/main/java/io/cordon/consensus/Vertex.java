@@ -40,6 +40,12 @@ final class Vertex {
   /** The other domains that have confirmed that they hold this block. */
   final IndexSet holderDomains = new IndexSet();
 
+  /** The domains that have fetched this block from this host, or tried to. */
+  final IndexSet requesterDomains = new IndexSet();
+
+  /** The domains that have received it without a charge. */
+  final IndexSet exemptedDomains = new IndexSet();
+
   private final long round;
   private final int domain;
 

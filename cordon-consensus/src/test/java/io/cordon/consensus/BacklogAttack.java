@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.cordon.consensus.proto.BlockContent;
 import io.cordon.consensus.proto.ConsensusMessage;
 import io.cordon.protocol.Messages;
+import io.cordon.protocol.PayloadLimits;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.BlockHeader;
 import io.cordon.protocol.runtime.Channel;
@@ -31,12 +32,17 @@ final class BacklogAttack {
   private final LinkRates links;
   private final Roster roster;
   private final int targetCount;
-  private final ByteString payload;
+  private final int maxPayloadBytes;
   private final TreeMap<Long, Map<Integer, Block>> correctBlocks = new TreeMap<>();
   private final Map<Integer, Block> chainTips = new TreeMap<>();
   private final List<Block> withheldBlocks = new ArrayList<>();
   private long lastRound;
   private int roundCount;
+
+  /**
+   * The last domain signs only one block a cycle, so one confirmation releases the whole backlog.
+   */
+  boolean singleCarrierBlock;
 
   long sentBytes;
   long longestStallMs;
@@ -46,7 +52,7 @@ final class BacklogAttack {
     this.links = new LinkRates(cluster);
     this.roster = cluster.keys.getRoster();
     this.targetCount = targetCount;
-    this.payload = ByteString.copyFrom(new byte[payloadBytes]);
+    this.maxPayloadBytes = payloadBytes;
     cluster.links = links;
     listHostileDomains().forEach(domain -> cluster.setBehavior(domain, (_, _, _, _) -> {}));
     cluster.network.addFilter(this::interceptMessage);
@@ -78,7 +84,11 @@ final class BacklogAttack {
     if (parents.values().stream().filter(parent -> parent.getRound() == round - 1).count()
         >= roster.getQuorum()) {
       for (int domain : listHostileDomains()) {
-        if (links.hasCredit(domain, 0)) {
+        boolean skipped =
+            singleCarrierBlock
+                && domain == roster.getDomainCount() - 1
+                && roundCount % CYCLE_ROUNDS != CONFIRMATION_ROUND;
+        if (!skipped && links.hasCredit(domain, 0)) {
           chainTips.put(domain, createBlock(round, domain, parents));
           withheldBlocks.add(chainTips.get(domain));
         }
@@ -100,7 +110,7 @@ final class BacklogAttack {
     boolean carrier = roster.getMaxFaulty() > 1 && domain == roster.getDomainCount() - 1;
     BlockContent.Builder content =
         BlockContent.newBuilder()
-            .setPayload(carrier ? ByteString.EMPTY : payload)
+            .setPayload(carrier ? ByteString.EMPTY : createFullPayload(round, domain))
             .setTimestampMs(cluster.oracle.logTimeMs);
     ByteString ids = ByteString.EMPTY;
     for (int other = 0; other < roster.getDomainCount(); other++) {
@@ -141,5 +151,12 @@ final class BacklogAttack {
 
   private List<Integer> listHostileDomains() {
     return LogCluster.listRange(roster.getQuorum(), roster.getDomainCount());
+  }
+
+  private ByteString createFullPayload(long round, int domain) {
+    int limitBytes =
+        cluster.keys.getIdentity().getPayloadLimits().getRegularBytes(roster)
+            + PayloadLimits.getExtensionBytes(round, domain);
+    return ByteString.copyFrom(new byte[Math.min(maxPayloadBytes, limitBytes)]);
   }
 }

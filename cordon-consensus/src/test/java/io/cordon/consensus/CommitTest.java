@@ -121,7 +121,7 @@ final class CommitTest {
 
   @Test
   void largePayloadsShortenTheRetainedHistory() {
-    LogCluster cluster = new LogCluster(4, 1, 9);
+    LogCluster cluster = LogCluster.createWithLargestBlocks(9);
     cluster.payloadBytes = LogApplication.MAX_PAYLOAD_BYTES;
     cluster.startCluster().runForMs(2_400);
 

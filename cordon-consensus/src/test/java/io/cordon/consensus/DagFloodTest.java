@@ -10,6 +10,7 @@ import io.cordon.fixtures.Scheduler;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Messages;
+import io.cordon.protocol.PayloadLimits;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.HostContext;
@@ -21,7 +22,7 @@ import org.junit.jupiter.api.Test;
 /** Hostile domains that aim at the quotas for suspended blocks, twins and catch-up sessions. */
 final class DagFloodTest {
   private static final ByteString FULL_PAYLOAD =
-      ByteString.copyFrom(new byte[LogApplication.MAX_PAYLOAD_BYTES]);
+      ByteString.copyFrom(new byte[PayloadLimits.MAX_REGULAR_BYTES]);
 
   /** Returns {@code block} of the last domain with a full payload and another own parent. */
   private static Block forgeFullBlock(LogCluster cluster, Block block, List<Block> chain) {
@@ -43,7 +44,7 @@ final class DagFloodTest {
   /** Domains 0, 1 and 3 confirm the chain. The log needs domain 2, which only domain 0 serves. */
   @Test
   void withheldChainThatExceedsTheSuspensionQuotaDoesNotStallTheLog() {
-    LogCluster cluster = new LogCluster(4, 1, 1).startCluster();
+    LogCluster cluster = LogCluster.createWithLargestBlocks(1).startCluster();
     List<Block> chain = new ArrayList<>();
     cluster.setBehavior(
         3,
@@ -69,10 +70,10 @@ final class DagFloodTest {
         Behaviors.encodeHoldingAnswer(List.of(chain.getLast().getKey().toReference())));
     cluster.runForMs(100);
 
-    // The server's budget alone needs 3 s for the chain, and 1 s for the evicted blocks.
-    cluster.waitForDomains(List.of(0, 1, 2), 5_000);
-    assertThat(cluster.oracle.committedBlockTimesMs[3])
-        .isEqualTo(timestampMs - Scheduler.START_WALL_TIME_MS);
+    cluster.waitUntil(
+        () -> cluster.oracle.committedBlockTimesMs[3] == timestampMs - Scheduler.START_WALL_TIME_MS,
+        5_000);
+    cluster.waitForDomains(List.of(0, 1, 2), 1_000);
   }
 
   @Test
@@ -120,12 +121,12 @@ final class DagFloodTest {
 
   @Test
   void twinsOccupyBoundedMemoryWhileNothingCommits() throws InvalidMessageException {
-    LogCluster cluster = new LogCluster(4, 1, 3).startCluster();
+    LogCluster cluster = LogCluster.createWithLargestBlocks(3).startCluster();
     TestBlocks blocks = new TestBlocks(4);
     Dag dag = blocks.createCommitter().getDag();
     HostContext context =
         new HostContext(
-            blocks.keys.getIdentity(),
+            cluster.keys.getIdentity(),
             0,
             0,
             blocks.keys.createHostSigner(0),

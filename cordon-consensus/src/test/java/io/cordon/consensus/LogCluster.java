@@ -5,8 +5,11 @@ import io.cordon.fixtures.SimulatedCluster;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.fixtures.SimulatedNetwork;
 import io.cordon.fixtures.TestCluster;
+import io.cordon.protocol.Limits;
+import io.cordon.protocol.PayloadLimits;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.Membership;
+import io.cordon.protocol.proto.Parameters;
 import io.cordon.protocol.runtime.Channel;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -58,6 +61,15 @@ final class LogCluster {
 
   LogCluster(int domainCount, int hostsPerDomain, long seed) {
     this(TestCluster.newBuilder().setDomains(domainCount, hostsPerDomain).build(), seed);
+  }
+
+  /** Returns four one-host domains whose blocks may have the largest configurable payload. */
+  static LogCluster createWithLargestBlocks(long seed) {
+    Parameters parameters =
+        Limits.DEFAULT_PARAMETERS.toBuilder()
+            .setBlockPayloadBytes(PayloadLimits.MAX_REGULAR_BYTES)
+            .build();
+    return new LogCluster(TestCluster.newBuilder().setParameters(parameters).build(), seed);
   }
 
   /** Starts every host and runs until every domain has committed blocks. */

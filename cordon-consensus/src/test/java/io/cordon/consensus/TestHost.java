@@ -76,10 +76,12 @@ final class TestHost implements EventHandler, LogApplication {
 
   /** A payload starts with its creation time. */
   @Override
-  public ByteString takePayload() {
+  public ByteString takePayload(int regularBytes, int extensionBytes) {
     cluster.oracle.recordPayload(context.domain());
     return ByteString.copyFrom(
-        ByteBuffer.allocate(cluster.payloadBytes).putLong(cluster.getTimeMs()).array());
+        ByteBuffer.allocate(Math.min(cluster.payloadBytes, regularBytes + extensionBytes))
+            .putLong(cluster.getTimeMs())
+            .array());
   }
 
   @Override

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.cordon.consensus.proto.ConsensusMessage;
 import io.cordon.protocol.Messages;
+import io.cordon.protocol.PayloadLimits;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.runtime.Channel;
 import java.util.ArrayList;
@@ -17,7 +18,7 @@ import org.junit.jupiter.api.Test;
  * block of domain 0 references one more twin of domain 3.
  */
 final class TwinQuotaTest {
-  private final LogCluster cluster = new LogCluster(4, 1, 1).startCluster();
+  private final LogCluster cluster = LogCluster.createWithLargestBlocks(1).startCluster();
   private final List<Block> templates = new ArrayList<>();
   private int twinCount;
 
@@ -31,8 +32,8 @@ final class TwinQuotaTest {
     cluster.runForMs(300);
     cluster.network.setLinkBlocked(1, 0, true);
     cluster.network.setLinkBlocked(1, 2, true);
-    for (int i = 0; i < 70; i++) {
-      Block twin = createTwin(LogApplication.MAX_PAYLOAD_BYTES);
+    for (int i = 0; i < 80; i++) {
+      Block twin = createTwin(PayloadLimits.MAX_REGULAR_BYTES);
       sendBlock(0, 1, createUnacceptableChild(twin));
       sendBlock(0, 1, twin);
       cluster.runForMs(SuspendedBlocks.EXPIRY_MS / 20);
@@ -55,7 +56,7 @@ final class TwinQuotaTest {
 
   @Test
   void largeTwinThatAQuorumHoldsIsAccepted() {
-    Block twin = createTwin(LogApplication.MAX_PAYLOAD_BYTES);
+    Block twin = createTwin(PayloadLimits.MAX_REGULAR_BYTES);
     // Domain 3 holds other twins, so the test sends its confirmation.
     ByteString answer = Behaviors.encodeHoldingAnswer(List.of(twin.getKey().toReference()));
     sendBlock(3, 2, twin);

@@ -3,6 +3,7 @@ package io.cordon.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.consensus.proto.ConsensusMessage;
+import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.Messages;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -11,35 +12,36 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Large blocks that only some validators hold, and the correct domains' own large blocks. */
 final class WithheldBacklogTest {
-  private static final int ATTACK_ROUNDS = Integer.getInteger("cordon.attackRounds", 70);
+  private static final int ATTACK_ROUNDS = Integer.getInteger("cordon.attackRounds", 90);
+  private static final int DOMAIN_COUNT = 40;
+  private static final int MAX_FAULTY = 13;
 
-  /** With 40 domains, the runs with many targets need a heap of tens of GiB. */
-  private static final int DOMAIN_COUNT = Integer.getInteger("cordon.attackDomains", 10);
-
-  private static final int MAX_FAULTY = (DOMAIN_COUNT - 1) / 3;
-
-  /** A payload of 24,000 bytes is just within the budget of one of 40 domains. */
+  /** The second payload fills the regular blocks and leaves out the extensions. */
   @ParameterizedTest
-  @ValueSource(ints = {LogApplication.MAX_PAYLOAD_BYTES, 24_000})
+  @ValueSource(ints = {LogApplication.MAX_PAYLOAD_BYTES, 8_000})
   void backlogShownToOneValidatorDoesNotStallTheLog(int payloadBytes) {
-    checkAttack(40, 1, payloadBytes, 500);
+    checkAttack(1, payloadBytes, false, 500);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {MAX_FAULTY, MAX_FAULTY + 1})
+  void backlogShownToHalfOfTheCorrectValidatorsDoesNotStallTheLog(int targetCount) {
+    checkAttack(targetCount, LogApplication.MAX_PAYLOAD_BYTES, false, 500);
   }
 
   @Test
-  void backlogThatIsOneConfirmationShortOfAQuorumIsNotReferenced() {
-    checkAttack(DOMAIN_COUNT, MAX_FAULTY, LogApplication.MAX_PAYLOAD_BYTES, 100);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {LogApplication.MAX_PAYLOAD_BYTES, 60_000, 24_000})
-  void backlogThatAQuorumConfirmsIsFetchedFromAllItsHolders(int payloadBytes) {
-    checkAttack(DOMAIN_COUNT, MAX_FAULTY + 1, payloadBytes, 10_000);
+  void backlogThatOneConfirmationReleasesIsFetchedInBoundedTime() {
+    checkAttack(MAX_FAULTY + 1, LogApplication.MAX_PAYLOAD_BYTES, true, 2_000);
   }
 
   private static void checkAttack(
-      int domainCount, int targetCount, int payloadBytes, long maxStallMs) {
-    LogCluster cluster = new LogCluster(domainCount, 1, 1).startCluster();
+      int targetCount, int payloadBytes, boolean singleCarrierBlock, long maxStallMs) {
+    LogCluster cluster =
+        new LogCluster(
+                TestCluster.newBuilder().setDomains(DOMAIN_COUNT, 1).setObjects(1, 7).build(), 1)
+            .startCluster();
     BacklogAttack attack = new BacklogAttack(cluster, targetCount, payloadBytes);
+    attack.singleCarrierBlock = singleCarrierBlock;
     long startMs = cluster.getTimeMs();
     attack.runRounds(ATTACK_ROUNDS);
 
@@ -50,7 +52,7 @@ final class WithheldBacklogTest {
         attack.sentBytes >> 20,
         attack.longestStallMs,
         (cluster.getTimeMs() - startMs) / ATTACK_ROUNDS);
-    assertThat(attack.sentBytes).isGreaterThan(32L * payloadBytes);
+    assertThat(attack.sentBytes).isGreaterThan(8L << 20);
     assertThat(attack.longestStallMs).isLessThan(maxStallMs);
     cluster.waitForDomains(
         LogCluster.listRange(0, cluster.keys.getRoster().getQuorum()), maxStallMs + 5_000);
@@ -88,9 +90,9 @@ final class WithheldBacklogTest {
   }
 
   @Test
-  void smallBlocksCauseNoHoldingQuery() {
+  void fullBlocksCauseNoHoldingQuery() {
     LogCluster cluster = new LogCluster(7, 1, 4).startCluster();
-    cluster.payloadBytes = 8 << 10;
+    cluster.payloadBytes = LogApplication.MAX_PAYLOAD_BYTES;
     cluster.network.addFilter(
         (_, _, _, bytes) -> {
           assertThat(Messages.parseTrusted(ConsensusMessage.parser(), bytes).hasHoldingQuery())

@@ -36,6 +36,9 @@ final class HistoryRepair {
       LinkedRecords.Builder records =
           LinkedRecords.newBuilder()
               .addAllRecords(store.readPage(message.getEndSequence() - 1, -1));
+      environment
+          .getNetwork()
+          .chargeCost(host, Channel.HISTORY, records.build().getSerializedSize());
       sendMessage(host, HistoryMessage.newBuilder().setRecords(records));
     }
   }

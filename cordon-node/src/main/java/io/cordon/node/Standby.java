@@ -183,8 +183,9 @@ final class Standby implements LogApplication {
   }
 
   @Override
-  public ByteString takePayload() {
-    return payloads.takePayload();
+  public ByteString takePayload(int regularBytes, int extensionBytes) {
+    return payloads.takePayload(
+        regularBytes, extensionBytes, stateMachine.computeInlineAllowance(context.domain()));
   }
 
   @Override

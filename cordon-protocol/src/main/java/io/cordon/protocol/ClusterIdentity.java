@@ -18,6 +18,7 @@ public final class ClusterIdentity {
   private final SignatureScheme scheme;
   private final ByteString clusterId;
   private final Roster genesisRoster;
+  private final PayloadLimits payloadLimits;
   private final EpochChain knownChain;
   private final LongAdder verificationCount;
   private final LongAdder sanctionVerificationCount;
@@ -28,6 +29,7 @@ public final class ClusterIdentity {
     this.scheme = scheme;
     this.clusterId = Digests.computeDigest(Purpose.GENESIS, genesis);
     this.genesisRoster = new Roster(genesis.getMembership());
+    this.payloadLimits = new PayloadLimits(genesis);
     this.verificationCount = new LongAdder();
     this.sanctionVerificationCount = new LongAdder();
     this.countsAsSanction = false;
@@ -39,6 +41,7 @@ public final class ClusterIdentity {
     this.scheme = other.scheme;
     this.clusterId = other.clusterId;
     this.genesisRoster = other.genesisRoster;
+    this.payloadLimits = other.payloadLimits;
     this.knownChain = knownChain;
     this.verificationCount = other.verificationCount;
     this.sanctionVerificationCount = other.sanctionVerificationCount;
@@ -74,6 +77,10 @@ public final class ClusterIdentity {
 
   public Roster getGenesisRoster() {
     return genesisRoster;
+  }
+
+  public PayloadLimits getPayloadLimits() {
+    return payloadLimits;
   }
 
   public int getObjectCount() {

@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One copy's batches, stored in order of arrival. Executed batches are read back on demand. */
@@ -34,6 +35,9 @@ final class BatchStore {
 
     /** The digest of the configuration under which every signature was found valid. */
     @Nullable ByteString authenticConfigDigest;
+
+    /** Bit {@code domain % 64} is set once the batch has been served to that domain. */
+    long servedDomainMask;
 
     private StoredBatch(ByteString digest, Batch batch, long sequence) {
       this.digest = digest;
@@ -62,6 +66,7 @@ final class BatchStore {
    */
   private final StoredBatch emptyBatch;
 
+  private Consumer<StoredBatch> orderListener = _ -> {};
   private long nextSequence;
   private long durableSequence = -1;
 
@@ -80,6 +85,11 @@ final class BatchStore {
       }
       nextSequence = key.sequence() + 1;
     }
+  }
+
+  /** Sets the listener for each batch that becomes both stored and ordered. */
+  void setOrderListener(Consumer<StoredBatch> listener) {
+    orderListener = listener;
   }
 
   /** Stores {@code batch} unless it is stored already. */
@@ -136,6 +146,9 @@ final class BatchStore {
     if (stored == null) {
       missingHeights.merge(entry.getBatchDigest(), entry.getHeight(), Math::max);
     } else {
+      if (!stored.isOrdered()) {
+        orderListener.accept(stored);
+      }
       stored.height = Math.max(stored.height, entry.getHeight());
       removeUnordered(stored);
     }
@@ -188,6 +201,7 @@ final class BatchStore {
     batches.put(stored.digest, stored);
     if (missingHeights.remove(stored.digest) instanceof Long height) {
       stored.height = height;
+      orderListener.accept(stored);
     } else {
       unorderedBatches.put(stored.digest, stored);
       unorderedCounts.merge(stored.proposerReplicaId, 1, Integer::sum);

@@ -88,7 +88,9 @@ final class HeaderDisputes {
   /** Takes a header that differs from the copy's own and whose signature is not verified. */
   void reportHeader(int source, SignedHeader header) {
     if (!isWorthDisputing(header)
-        || (source >= 0 && !context.disputeLimiter.tryAcquire(source, 1, context.getNowMs()))) {
+        || (source >= 0
+            && !context.disputeLimiter.tryAcquire(
+                context.view.getRoster(), source, 1, context.getNowMs()))) {
       return;
     }
     context.disputeQueue.addJob(source, new VerificationJob(source, header));

@@ -41,6 +41,7 @@ final class Proposer {
       new Rejection(RefusalReason.REFUSAL_REASON_OVERLOADED, "the request queue is full");
 
   private static final int MAX_UNORDERED_INLINE_BATCHES = 3;
+  private static final int MAX_PROMPT_INLINE_ROUNDS = 7;
   private static final long INTERVAL_PER_UNORDERED_BATCH_MS = 6;
   private static final long INTERVAL_PER_INLINE_BATCH_MS = 25;
 
@@ -68,6 +69,7 @@ final class Proposer {
   private long lastExpiryMs;
   private long inlineUntilMs = Long.MIN_VALUE;
   private long inlineModeMs;
+  private boolean inlineBudgetScarce;
   private boolean proposalScheduled;
 
   Proposer(
@@ -113,8 +115,12 @@ final class Proposer {
 
   void recordOrdered(OrderEntry entry) {
     if (unorderedBatches.remove(entry.getBatchDigest()) instanceof PendingBatch pending) {
+      long latencyMs = context.getNowMs() - pending.proposedAtMs;
+      inlineBudgetScarce =
+          pending.inline
+              && latencyMs > MAX_PROMPT_INLINE_ROUNDS * context.feed.getRoundIntervalMs();
       if (!pending.inline) {
-        context.feed.recordOrderLatency(context.getNowMs() - pending.proposedAtMs);
+        context.feed.recordOrderLatency(latencyMs);
       }
       pending.nextPublicationMs =
           context.getNowMs() + context.feed.getRepeatIntervalMs(INLINE_REPEAT_MS);
@@ -255,7 +261,10 @@ final class Proposer {
     if (findObstacle() instanceof Rejection obstacle) {
       refuseWaitingCalls(obstacle);
     }
-    int limit = isInlineMode() ? MAX_UNORDERED_INLINE_BATCHES : MAX_UNORDERED_BATCHES;
+    // Each inline batch costs the same budget, so a domain that is short of it needs larger ones.
+    int inlineLimit =
+        inlineBudgetScarce && !calls.hasFullBatch() ? 1 : MAX_UNORDERED_INLINE_BATCHES;
+    int limit = isInlineMode() ? inlineLimit : MAX_UNORDERED_BATCHES;
     while (calls.hasWaitingCalls() && unorderedBatches.size() < limit) {
       proposeBatch(calls.takeBatch());
     }

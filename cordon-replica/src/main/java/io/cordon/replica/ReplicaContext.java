@@ -11,6 +11,8 @@ import io.cordon.protocol.ResultHeaders;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.Challenge;
 import io.cordon.protocol.proto.SignedHeader;
+import io.cordon.protocol.runtime.Channel;
+import io.cordon.protocol.runtime.DomainLimiter;
 import io.cordon.protocol.runtime.Environment;
 import io.cordon.protocol.runtime.HostContext;
 
@@ -37,7 +39,8 @@ final class ReplicaContext {
   final HeaderSigner signer;
   final TransferPacer transferPacer;
   final ReplicaMetrics metrics;
-  final SourceLimiter disputeLimiter = new SourceLimiter(/* tokensPerSecond= */ 64);
+  final DomainLimiter disputeLimiter =
+      new DomainLimiter(/* tokensPerSecond= */ 8, /* burstTokens= */ 16);
   final VoteWaitPolicy.HostRate executionRate = new VoteWaitPolicy.HostRate();
   final RequestAuthenticator authenticator;
   final SessionAuthenticator sessions;
@@ -115,6 +118,10 @@ final class ReplicaContext {
     disputeQueue = createQueue("dispute", 1024, 1, 8);
     evidenceQueue = createQueue("evidence", 32, 1, 1);
     exportQueue = createQueue("export", 256, 2, 1);
+  }
+
+  void grantCredit(int host, Channel channel, long byteCount) {
+    environment.getNetwork().grantCredit(host, channel, byteCount);
   }
 
   long getNowMs() {

@@ -5,6 +5,7 @@ import io.cordon.execution.ObjectState;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.BackupChunk;
 import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.runtime.Channel;
 import io.cordon.replica.BatchStore.StoredBatch;
 import io.cordon.replica.proto.ChunkReply;
 import io.cordon.replica.proto.ChunkRequest;
@@ -14,38 +15,41 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Serves chunks, entries and batches from any local copy to the hosts of the object's group. */
 final class TransferServer {
   static final int MAX_ENTRIES_PER_REPLY = 2048;
 
   private static final int MAX_BATCH_BYTES_PER_REPLY = 2 << 20;
-  private static final int ITEM_COST_BYTES = 256;
+  static final int ITEM_COST_BYTES = 256;
 
   private final ReplicaContext context;
   private final ReplicaSet replicas;
 
-  /** History is read on the event loop, so each peer gets a small share of it. */
-  private final SourceLimiter historyBytes = new SourceLimiter(64 << 20);
-
-  private final SourceLimiter chunkCounts = new SourceLimiter(512);
+  private final TransferQuotas quotas;
 
   TransferServer(ReplicaContext context, ReplicaSet replicas) {
     this.context = context;
     this.replicas = replicas;
+    this.quotas = new TransferQuotas(context);
   }
 
   void serveHistory(int host, HistoryRequest request) {
     if (request.getBatchDigestsCount() > HistoryFetcher.MAX_DIGESTS_PER_REQUEST
-        || !tryCharge(host, (1L + request.getBatchDigestsCount()) * ITEM_COST_BYTES)) {
+        || !context.view.getRoster().isKnownHost(host)) {
       return;
     }
     Set<ByteString> servedDigests = new HashSet<>();
     for (Replica replica : replicas.getCopies(request.getObject())) {
       if (replica.role.isRecentPeer(host)) {
         TransferMessage.Builder reply = TransferMessage.newBuilder();
-        addEntries(host, replica.order, request, reply);
-        addBatches(host, replica.batches, request.getBatchDigestsList(), servedDigests, reply);
+        boolean newEntries = addEntries(host, replica.order, request, reply);
+        boolean newBatches =
+            addBatches(host, replica.batches, request.getBatchDigestsList(), servedDigests, reply);
+        if (newEntries || newBatches) {
+          context.grantCredit(host, Channel.TRANSFER, request.getSerializedSize());
+        }
         if (reply.getEntriesCount() + reply.getBatchesCount() > 0) {
           context.outbox.sendTransfer(host, reply);
         }
@@ -54,15 +58,16 @@ final class TransferServer {
   }
 
   void serveChunk(int host, ChunkRequest request) {
-    if (request.getIndex() < 0 || !chunkCounts.tryAcquire(host, 1, context.getNowMs())) {
+    if (request.getIndex() < 0) {
       return;
     }
     ChunkReply.Builder reply = ChunkReply.newBuilder().setRequest(request);
     for (Replica replica : replicas.getCopies(request.getObject())) {
-      if (needsState(replica.role, host, request.getHeight())
+      if (findRequester(replica.role, host, request.getHeight()) instanceof Member requester
           && replica.checkpoints.pinState(
                   host, request.getHeight(), request.getStateRoot(), context.getNowMs())
-              instanceof ObjectState state) {
+              instanceof ObjectState state
+          && quotas.tryAdmitChunk(requester, isUrgent(replica.role, requester), state)) {
         int index = request.getIndex() % state.getChunkCount();
         context.exportQueue.addJob(
             host,
@@ -92,45 +97,62 @@ final class TransferServer {
   }
 
   /** A member that needs any state after its origin resigns, and returns as a candidate. */
-  private static boolean needsState(ReplicaRole role, int host, long height) {
-    return Views.findByHost(role.getGroup().getCandidatesList(), host) != null
-        || (Views.findByHost(role.getGroup().getView().getMembersList(), host)
-                instanceof Member member
-            && height <= member.getJoinHeight());
+  private static @Nullable Member findRequester(ReplicaRole role, int host, long height) {
+    if (Views.findByHost(role.getGroup().getCandidatesList(), host) instanceof Member candidate) {
+      return candidate;
+    }
+    Member member = Views.findByHost(role.getGroup().getView().getMembersList(), host);
+    return member != null && height <= member.getJoinHeight() ? member : null;
   }
 
-  private void addEntries(
+  private static boolean isUrgent(ReplicaRole role, Member requester) {
+    return role.getGroup().getCandidatesList().contains(requester)
+        && (role.getGroup().getUrgent()
+            || !role.getGroup().getSpareReplicaIdsList().contains(requester.getReplicaId()));
+  }
+
+  /** Returns whether {@code host} gets one of the entries for the first time. */
+  private boolean addEntries(
       int host, OrderLog order, HistoryRequest request, TransferMessage.Builder reply) {
+    if (order.findPosition(request.getLastHeight()) == null) {
+      return false;
+    }
+    long servedHeight =
+        quotas.advanceServedHeight(host, request.getObject(), request.getLastHeight());
     for (long height = request.getLastHeight();
         height >= request.getFirstHeight()
             && reply.getEntriesCount() < MAX_ENTRIES_PER_REPLY
             && order.findPosition(height) instanceof OrderLog.Position position
-            && tryCharge(host, ITEM_COST_BYTES);
+            && (height > servedHeight || quotas.tryChargeRepeat(host, ITEM_COST_BYTES));
         height--) {
       reply.addEntries(position.entry);
     }
+    return request.getLastHeight() > servedHeight;
   }
 
-  private void addBatches(
+  /** Returns whether {@code host} gets one of the batches for the first time. */
+  private boolean addBatches(
       int host,
       BatchStore batches,
       List<ByteString> digests,
       Set<ByteString> servedDigests,
       TransferMessage.Builder reply) {
     int byteCount = 0;
+    boolean anyFirst = false;
     for (ByteString digest : digests) {
       if (batches.findBatch(digest) instanceof StoredBatch stored && servedDigests.add(digest)) {
         byteCount += stored.sizeBytes;
-        if (byteCount > MAX_BATCH_BYTES_PER_REPLY || !tryCharge(host, stored.sizeBytes)) {
-          return;
+        if (byteCount > MAX_BATCH_BYTES_PER_REPLY) {
+          break;
         }
-        reply.addBatches(batches.loadBatch(stored));
+        boolean first = quotas.markServed(host, stored);
+        if (first || quotas.tryChargeRepeat(host, ITEM_COST_BYTES + stored.sizeBytes)) {
+          reply.addBatches(batches.loadBatch(stored));
+        }
+        anyFirst |= first;
       }
     }
-  }
-
-  private boolean tryCharge(int host, long byteCount) {
-    return historyBytes.tryAcquire(host, byteCount, context.getNowMs());
+    return anyFirst;
   }
 
   private void sendReply(int host, ChunkReply.Builder reply) {

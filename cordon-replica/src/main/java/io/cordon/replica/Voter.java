@@ -9,6 +9,8 @@ import io.cordon.protocol.crypto.SessionKeys;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.Vote;
+import io.cordon.protocol.runtime.Channel;
+import io.cordon.protocol.runtime.TrafficBudget;
 import io.cordon.replica.BatchStore.StoredBatch;
 import io.cordon.replica.SessionAuthenticator.Verdict;
 import java.util.LinkedHashMap;
@@ -51,7 +53,7 @@ final class Voter {
     StoredBatch stored = batches.addBatch(digest, batch);
     if (role.isMember()) {
       context.schedule.syncBeforeSubmission(batches, () -> startVoting(stored));
-      context.batchQueue.addJob(host, new AuthenticationJob(stored, batch, tags));
+      context.batchQueue.addJob(host, new AuthenticationJob(host, stored, batch, tags));
     }
   }
 
@@ -107,6 +109,7 @@ final class Voter {
   }
 
   private final class AuthenticationJob implements ComputeQueue.Job<Verdict> {
+    private final int host;
     private final StoredBatch stored;
     private final Batch batch;
     private final ByteString tags;
@@ -114,7 +117,8 @@ final class Voter {
     /** The log relies on this being the configuration at the check of the batch's expiry. */
     private final ClientDirectory clients = context.view.getClients();
 
-    AuthenticationJob(StoredBatch stored, Batch batch, ByteString tags) {
+    AuthenticationJob(int host, StoredBatch stored, Batch batch, ByteString tags) {
+      this.host = host;
       this.stored = stored;
       this.batch = batch;
       this.tags = tags.size() <= MAX_TAG_BYTES ? tags : ByteString.EMPTY;
@@ -135,6 +139,11 @@ final class Voter {
     @Override
     public void acceptResult(Verdict verdict) {
       if (verdict == Verdict.NOT_AUTHENTIC) {
+        // A client can cause this for a correct proposer, so the charge is small.
+        context
+            .environment
+            .getNetwork()
+            .chargeCost(host, Channel.REPLICA, TrafficBudget.MESSAGE_COST_BYTES);
         context.metrics.rejectedItems.accept(1);
         return;
       }

@@ -68,6 +68,7 @@ public final class Simulation {
   public Simulation(Scenario scenario, TraceOptions traceOptions) {
     this.scenario = scenario;
     cluster = new SimulatedCluster(scenario.cluster(), scenario.seed());
+    cluster.getNetwork().enableBudgets();
     random = cluster.createRandom();
     trace = new Trace(cluster, traceOptions);
     faults =
@@ -116,6 +117,7 @@ public final class Simulation {
     Roster roster = getClusterState().getRoster();
     counts.put(
         "excluded_domains", (long) roster.getDomainCount() - roster.getActiveDomains().size());
+    counts.put("delayed_messages", countDelayedMessages());
     counts.put("requests_certified", (long) workload.getCertifiedCount());
     counts.put("requests_failed", (long) workload.getFailedCount());
     return new RunResult(scenario.seed(), failure, trace.getFingerprint(), counts);
@@ -150,6 +152,10 @@ public final class Simulation {
         !scenario.isFaultFree() || workload.getFailedCount() == 0,
         "%d requests failed",
         workload.getFailedCount());
+    Invariant.STABLE_WITHOUT_FAULTS.checkCondition(
+        !scenario.isFaultFree() || countDelayedMessages() == 0,
+        "%d messages of correct hosts waited for a traffic budget",
+        countDelayedMessages());
   }
 
   /** From now on every replacement must meet its deadline. */
@@ -259,5 +265,12 @@ public final class Simulation {
           record.getCommitIndex(),
           record.getEventCase());
     }
+  }
+
+  private long countDelayedMessages() {
+    return cluster.getHosts().stream()
+        .filter(SimulatedHost::isRunning)
+        .mapToLong(host -> host.getEnvironment().countDelayedMessages())
+        .sum();
   }
 }

@@ -8,6 +8,7 @@ import io.cordon.protocol.proto.Host;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
@@ -28,18 +29,29 @@ final class Acceptor {
   private static final int ACCEPT_BURST_PER_ADDRESS = 512;
   private static final int MAX_TRACKED_ADDRESSES = 16_384;
 
+  /** Shorter than the dialer's timeout, so that the peer waits and does not dial again. */
+  static final int RECONNECTION_DELAY_MS = 8_000;
+
+  /**
+   * A wave of handshakes in one iteration would stall the loop for longer than an election timeout.
+   */
+  private static final int MAX_ACCEPTS_PER_ITERATION = 2;
+
+  private final IoLoop loop;
   private final ClusterIdentity cluster;
   private final SslContext tlsContext;
   private final Callback callback;
   private final TransportCounters counters;
   private final io.netty.channel.Channel serverSocket;
   private final SequencedSet<SocketChannel> pendingSockets = new LinkedHashSet<>();
-  private final LruCache<InetAddress, TokenBucket> acceptLimits =
-      new LruCache<>(MAX_TRACKED_ADDRESSES);
+  private final LruCache<Long, TokenBucket> acceptLimits = new LruCache<>(MAX_TRACKED_ADDRESSES);
 
   interface Callback {
     /** Returns the membership entry of {@code host} if it may connect now. */
     Host getActivePeer(int host) throws InvalidMessageException;
+
+    /** Returns whether the peer has left messages unread that its domain had no budget for. */
+    boolean isOverBudget(int host, ConnectionKind kind);
 
     void onPeerAccepted(int host, ConnectionKind kind, SocketChannel socket);
 
@@ -55,6 +67,7 @@ final class Acceptor {
       Callback callback,
       TransportCounters counters)
       throws IOException {
+    this.loop = loop;
     this.cluster = cluster;
     this.tlsContext = TlsContexts.createAcceptingContext(certificate);
     this.callback = callback;
@@ -63,6 +76,10 @@ final class Acceptor {
         loop.createServerBootstrap()
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.AUTO_READ, false)
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new ServerChannelRecvByteBufAllocator()
+                    .maxMessagesPerRead(MAX_ACCEPTS_PER_ITERATION))
             .childHandler(
                 new ChannelInitializer<SocketChannel>() {
                   @Override
@@ -101,10 +118,11 @@ final class Acceptor {
 
   private boolean tryAcquireAccept(InetAddress address) {
     long nowMs = IoLoop.getMonotonicTimeMs();
-    TokenBucket limit = acceptLimits.get(address);
+    long groupId = AddressGroups.getGroupId(address);
+    TokenBucket limit = acceptLimits.get(groupId);
     if (limit == null) {
       limit = new TokenBucket(ACCEPTS_PER_SECOND_PER_ADDRESS, ACCEPT_BURST_PER_ADDRESS, nowMs);
-      acceptLimits.put(address, limit);
+      acceptLimits.put(groupId, limit);
     }
     return limit.tryAcquire(1, nowMs);
   }
@@ -137,10 +155,34 @@ final class Acceptor {
       } else {
         // The membership can have changed since the TLS handshake.
         callback.getActivePeer(peerHost);
+        if (callback.isOverBudget(peerHost, hello.kind())) {
+          delayPeer(socket, peerHost, hello.kind());
+          return;
+        }
         sendHello(socket, hello.kind());
         callback.onPeerAccepted(peerHost, hello.kind(), socket);
       }
       pendingSockets.remove(socket);
+    }
+
+    /** A new connection costs a handshake and a full receive buffer, whatever the budget. */
+    private void delayPeer(SocketChannel socket, int host, ConnectionKind kind) {
+      socket.config().setAutoRead(false);
+      loop.schedule(
+          RECONNECTION_DELAY_MS,
+          () -> {
+            pendingSockets.remove(socket);
+            try {
+              callback.getActivePeer(host);
+              if (socket.isActive()) {
+                sendHello(socket, kind);
+                callback.onPeerAccepted(host, kind, socket);
+                socket.config().setAutoRead(true);
+              }
+            } catch (InvalidMessageException e) {
+              socket.close();
+            }
+          });
     }
 
     @Override

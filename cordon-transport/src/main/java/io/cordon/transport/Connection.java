@@ -3,6 +3,7 @@ package io.cordon.transport;
 import com.google.protobuf.ByteString;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.runtime.Channel;
+import io.cordon.protocol.runtime.TrafficBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -10,6 +11,7 @@ import io.netty.channel.socket.SocketChannel;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,10 +28,24 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private static final long LARGE_FRAME_TIMEOUT_MS = 30_000;
   private static final int MAX_WRITE_BYTES = 64 << 10;
 
+  /** A socket read counts as at least this long, and each message explains two such reads. */
+  private static final int MIN_READ_BYTES = 1 << 10;
+
+  /** Exceeds what can be read ahead of the decoder. */
+  private static final int MAX_OVERHEAD_BYTES = 512 << 10;
+
   interface Listener {
     void onMessage(Channel channel, ByteString message);
 
     void onClosed(Connection connection);
+
+    /** Charges for the next message, and returns the time that must pass before it is read. */
+    default long admitMessage(int byteCount) {
+      return 0;
+    }
+
+    /** Charges for packets and padding that the messages' sizes do not explain. */
+    default void chargeCost(long costBytes) {}
   }
 
   private final IoLoop loop;
@@ -42,6 +58,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final Queue<ByteBuf> input = new ArrayDeque<>();
   private final long establishedAtMs = IoLoop.getMonotonicTimeMs();
   private int turnMessageCount;
+  private long overheadBytes;
+  private long admissionDelayMs;
+
+  /** Identifies the current wait for credit, or is null. */
+  private @Nullable Object creditWait;
+
   private boolean readingPaused;
   private boolean frameTimerScheduled;
   private boolean flushScheduled;
@@ -58,7 +80,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     this.limits = limits;
     this.counters = counters;
     this.listener = listener;
-    this.decoder = new FrameDecoder(limits, listener::onMessage);
+    this.decoder = new FrameDecoder(limits, listener::onMessage, this::admitMessage);
     this.outbound = new OutboundQueue(limits);
     socket.pipeline().addFirst(new CiphertextMeter()).addLast(this);
   }
@@ -102,6 +124,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
       ((ByteBuf) bytes).release();
       return;
     }
+    int byteCount = ((ByteBuf) bytes).readableBytes();
+    addOverhead(-byteCount - byteCount / 16);
     input.add((ByteBuf) bytes);
     if (!readingPaused) {
       processInput();
@@ -175,11 +199,56 @@ final class Connection extends ChannelInboundHandlerAdapter {
         throttleReading();
         return;
       }
+      case NEEDS_CREDIT -> {
+        waitForCredit();
+        return;
+      }
       case NEEDS_INPUT -> {}
     }
     // The listener can have closed this connection, which empties the queue.
     if (!input.isEmpty() && !input.element().isReadable()) {
       input.remove().release();
+    }
+  }
+
+  private boolean admitMessage(int byteCount) {
+    addOverhead(-2 * MIN_READ_BYTES);
+    admissionDelayMs = listener.admitMessage(byteCount);
+    return admissionDelayMs == 0;
+  }
+
+  private void waitForCredit() {
+    Object wait = new Object();
+    creditWait = wait;
+
+    pauseReading();
+    loop.schedule(admissionDelayMs, () -> endCreditWait(wait));
+  }
+
+  /** Reads the message that waits for its domain's budget, if there is one. */
+  void cancelCreditWait() {
+    if (creditWait instanceof Object wait) {
+      loop.defer(() -> endCreditWait(wait));
+    }
+  }
+
+  private void endCreditWait(Object wait) {
+    if (wait.equals(creditWait)) {
+      creditWait = null;
+      resumeReading();
+    }
+  }
+
+  private void addOverhead(long byteCount) {
+    overheadBytes = Math.max(0, overheadBytes + byteCount);
+    if (overheadBytes > MAX_OVERHEAD_BYTES) {
+      listener.chargeCost(overheadBytes / MIN_READ_BYTES * TrafficBudget.MESSAGE_COST_BYTES);
+      overheadBytes = 0;
+      // Without this, a peer could pad or trickle one frame for ever.
+      admissionDelayMs = listener.admitMessage(0);
+      if (admissionDelayMs > 0 && !readingPaused) {
+        waitForCredit();
+      }
     }
   }
 
@@ -253,6 +322,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       int byteCount = ((ByteBuf) bytes).readableBytes();
       limits.inboundRate().chargeBytes(byteCount);
       counters.receivedBytes().accept(byteCount);
+      addOverhead(Math.max(byteCount, MIN_READ_BYTES));
       context.fireChannelRead(bytes);
     }
   }

@@ -1,6 +1,7 @@
 package io.cordon.transport;
 
 import io.cordon.protocol.runtime.Channel;
+import io.cordon.protocol.runtime.TrafficBudget;
 
 /**
  * The limits of all connections of one kind with one domain. They are per domain because a domain
@@ -9,7 +10,7 @@ import io.cordon.protocol.runtime.Channel;
 final class DomainLimits {
   private static final long MIB = 1 << 20;
 
-  // Each of D domains gets 1/D of these rates, so f domains together get under a third of them.
+  // Each of D domains gets 1/D of these rates, which also cover the traffic that has credit.
   private static final long TOTAL_CONTROL_BYTES_PER_SECOND = 160 * MIB;
   private static final long TOTAL_BULK_BYTES_PER_SECOND = 320 * MIB;
   private static final long CONTROL_BURST_BYTES = 8 * MIB;
@@ -20,8 +21,12 @@ final class DomainLimits {
   private final ConnectionKind kind;
   private final boolean ownDomain;
   private final ConnectionLimits limits;
+  private final TrafficBudget budget;
 
-  DomainLimits(ConnectionKind kind, boolean ownDomain, int domainCount) {
+  DomainLimits(ConnectionKind kind, boolean ownDomain, int domainCount, int hostCount) {
+    budget =
+        new TrafficBudget(
+            kind == ConnectionKind.BULK, domainCount, hostCount, IoLoop.getMonotonicTimeMs());
     this.kind = kind;
     this.ownDomain = ownDomain;
     if (ownDomain) {
@@ -31,15 +36,22 @@ final class DomainLimits {
     } else {
       limits = createLimits(new ByteBudget(8 * MIB), 6 * MIB, 16 * MIB);
     }
-    setDomainCount(domainCount);
+    setShape(domainCount, hostCount);
   }
 
   ConnectionLimits getLimits() {
     return limits;
   }
 
+  void applyBudget(Link link) {
+    if (!ownDomain) {
+      link.setAccount(budget.openAccount(IoLoop.getMonotonicTimeMs()));
+    }
+  }
+
   /** A host trusts its own domain, so only the others have a rate limit. */
-  void setDomainCount(int domainCount) {
+  void setShape(int domainCount, int hostCount) {
+    budget.setShape(domainCount, hostCount);
     if (!ownDomain) {
       boolean bulk = kind == ConnectionKind.BULK;
       long totalRate = bulk ? TOTAL_BULK_BYTES_PER_SECOND : TOTAL_CONTROL_BYTES_PER_SECOND;

@@ -6,6 +6,7 @@ import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.runtime.Channel;
 import io.netty.buffer.ByteBuf;
 import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,11 +24,14 @@ final class FrameDecoder {
   enum Progress {
     DELIVERED,
     NEEDS_INPUT,
-    NEEDS_MEMORY
+    NEEDS_MEMORY,
+    NEEDS_CREDIT
   }
 
   private final ConnectionLimits limits;
   private final BiConsumer<Channel, ByteString> receiver;
+  private final IntPredicate admission;
+  private boolean admitted;
   private long header;
   private int headerByteCount;
   private byte @Nullable [] message;
@@ -36,6 +40,15 @@ final class FrameDecoder {
   private long reservationTimeMs;
 
   FrameDecoder(ConnectionLimits limits, BiConsumer<Channel, ByteString> receiver) {
+    this(limits, receiver, _ -> true);
+  }
+
+  /**
+   * @param admission gets each message's length once; false yields one {@code NEEDS_CREDIT}
+   */
+  FrameDecoder(
+      ConnectionLimits limits, BiConsumer<Channel, ByteString> receiver, IntPredicate admission) {
+    this.admission = admission;
     this.limits = limits;
     this.receiver = receiver;
   }
@@ -51,6 +64,12 @@ final class FrameDecoder {
     Channel channel = findChannel((int) (header & 0xff));
     if (message == null) {
       int length = checkLength(channel, header >>> Byte.SIZE);
+      if (!admitted) {
+        admitted = true;
+        if (!admission.test(length)) {
+          return Progress.NEEDS_CREDIT;
+        }
+      }
       if (!tryReserve(length)) {
         return Progress.NEEDS_MEMORY;
       }
@@ -81,6 +100,7 @@ final class FrameDecoder {
   void reset() {
     limits.inboundBudget().releaseBytes(reservedBytes);
     reservedBytes = 0;
+    admitted = false;
     header = 0;
     headerByteCount = 0;
     message = null;

@@ -118,6 +118,20 @@ public final class HostTransport implements Network {
   }
 
   @Override
+  public void grantCredit(int host, Channel channel, long byteCount) {
+    if (host != options.host() && roster.isActiveHost(host)) {
+      getLink(host, ConnectionKind.getKindOf(channel)).grantCredit(byteCount);
+    }
+  }
+
+  @Override
+  public void chargeCost(int host, Channel channel, long costBytes) {
+    if (host != options.host() && roster.isActiveHost(host)) {
+      getLink(host, ConnectionKind.getKindOf(channel)).chargeCost(costBytes);
+    }
+  }
+
+  @Override
   public void prepareConnection(int host) {
     if (host != options.host() && roster.isActiveHost(host)) {
       getLink(host, ConnectionKind.CONTROL).prepareConnection();
@@ -126,7 +140,7 @@ public final class HostTransport implements Network {
 
   @Override
   public void setMembership(Membership membership) {
-    int oldDomainCount = getDomainCount();
+    Roster oldRoster = roster;
     roster = new Roster(membership);
     for (Key key : List.copyOf(linksByHost.keySet())) {
       Link link = requireNonNull(linksByHost.get(key));
@@ -135,8 +149,14 @@ public final class HostTransport implements Network {
         link.close();
       }
     }
-    if (getDomainCount() != oldDomainCount) {
-      limitsByDomain.values().forEach(limits -> limits.setDomainCount(getDomainCount()));
+    // A readmitted domain does not inherit the debt of its former hosts.
+    limitsByDomain
+        .keySet()
+        .removeIf(key -> roster.isKnownDomain(key.index()) && !roster.isActiveDomain(key.index()));
+    if (roster.getEpoch() != oldRoster.getEpoch()) {
+      limitsByDomain.forEach(
+          (key, limits) ->
+              limits.setShape(getDomainCount(), roster.getActiveHosts(key.index()).size()));
     }
   }
 
@@ -161,14 +181,22 @@ public final class HostTransport implements Network {
     DomainLimits limits =
         limitsByDomain.computeIfAbsent(
             new Key(domain, key.kind()),
-            _ -> new DomainLimits(key.kind(), domain == options.domain(), getDomainCount()));
-    return new Link(
-        linkContext,
-        roster.getHost(host),
-        key.kind(),
-        limits.getLimits(),
-        /* preferDialed= */ options.host() < host,
-        (channel, message) -> receiver.onPeerMessage(host, channel, message));
+            _ ->
+                new DomainLimits(
+                    key.kind(),
+                    domain == options.domain(),
+                    getDomainCount(),
+                    roster.getActiveHosts(domain).size()));
+    Link link =
+        new Link(
+            linkContext,
+            roster.getHost(host),
+            key.kind(),
+            limits.getLimits(),
+            /* preferDialed= */ options.host() < host,
+            (channel, message) -> receiver.onPeerMessage(host, channel, message));
+    limits.applyBudget(link);
+    return link;
   }
 
   private final class Admission implements Acceptor.Callback {
@@ -179,6 +207,11 @@ public final class HostTransport implements Network {
             "host %d is not an active peer in epoch %d", host, roster.getEpoch());
       }
       return roster.getHost(host);
+    }
+
+    @Override
+    public boolean isOverBudget(int host, ConnectionKind kind) {
+      return getLink(host, kind).isOverBudget();
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.cordon.transport;
 import com.google.protobuf.ByteString;
 import io.cordon.protocol.proto.Host;
 import io.cordon.protocol.runtime.Channel;
+import io.cordon.protocol.runtime.TrafficBudget;
 import io.netty.channel.socket.SocketChannel;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,6 +39,7 @@ final class Link implements Dialer.Callback, Connection.Listener {
   private final boolean preferDialed;
   private final Listener listener;
   private final OutboundQueue pendingMessages;
+  private TrafficBudget.@Nullable Account account;
   private @Nullable Connection dialed;
   private @Nullable Connection accepted;
   private boolean dialing;
@@ -71,6 +73,46 @@ final class Link implements Dialer.Callback, Connection.Listener {
     return endpoint.getPort() == host.getPort()
         && endpoint.getAddress().equals(host.getAddress())
         && endpoint.getPublicKey().equals(host.getPublicKey());
+  }
+
+  /** Subjects the inbound messages to a budget. Until this is called there is none. */
+  void setAccount(TrafficBudget.Account newAccount) {
+    account = newAccount;
+  }
+
+  boolean isOverBudget() {
+    return account != null && account.isOverBudget(IoLoop.getMonotonicTimeMs());
+  }
+
+  void grantCredit(long byteCount) {
+    if (account != null && account.grantCredit(byteCount, IoLoop.getMonotonicTimeMs())) {
+      if (dialed != null) {
+        dialed.cancelCreditWait();
+      }
+      if (accepted != null) {
+        accepted.cancelCreditWait();
+      }
+    }
+  }
+
+  @Override
+  public long admitMessage(int byteCount) {
+    long delayMs =
+        account == null ? 0 : account.admitMessage(byteCount, IoLoop.getMonotonicTimeMs());
+    if (delayMs > 0) {
+      (kind == ConnectionKind.BULK
+              ? context.counters().delayedBulkMessages()
+              : context.counters().delayedMessages())
+          .accept(1);
+    }
+    return delayMs;
+  }
+
+  @Override
+  public void chargeCost(long costBytes) {
+    if (account != null) {
+      account.chargeCost(costBytes, IoLoop.getMonotonicTimeMs());
+    }
   }
 
   boolean isConnected() {

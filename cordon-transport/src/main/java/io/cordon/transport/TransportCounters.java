@@ -13,6 +13,8 @@ record TransportCounters(
     LongConsumer receivedBytes,
     LongConsumer droppedMessages,
     LongConsumer throttledReads,
+    LongConsumer delayedMessages,
+    LongConsumer delayedBulkMessages,
     LongConsumer rejectedConnections,
     LongConsumer failedDials) {
 
@@ -35,6 +37,10 @@ record TransportCounters(
         factory.apply("transport_dropped_messages", "Messages refused by a full queue or a limit."),
         factory.apply(
             "transport_throttled_reads", "Times that a rate or memory limit paused reading."),
+        factory.apply(
+            "transport_delayed_messages",
+            "Control messages that waited for their domain's budget."),
+        factory.apply("transport_delayed_bulk_messages", "The same for bulk connections."),
         factory.apply(
             "transport_rejected_connections",
             "Connections closed for a failed handshake, a limit or an invalid frame."),

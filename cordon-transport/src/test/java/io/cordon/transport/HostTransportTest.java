@@ -185,17 +185,36 @@ class HostTransportTest {
             }
           });
     }
-    waitUntil(() -> receiver.getMetric("throttled_reads") > 10);
-    for (int i = 0; i < 1_000; i++) {
+    waitUntil(() -> receiver.getMetric("delayed_messages") > 10);
+    receiver.runOnLoop(() -> receiver.transport.grantCredit(4, Channel.CONSENSUS, 1 << 20));
+    for (int i = 0; i < 300; i++) {
       correct.send(0, Channel.CONSENSUS, MESSAGE);
     }
     waitUntil(
-        () -> receiver.inbox.stream().filter(received -> received.host() == 4).count() == 1_000);
+        () -> receiver.inbox.stream().filter(received -> received.host() == 4).count() == 300);
 
     long floodCount = receiver.inbox.stream().filter(received -> received.host() != 4).count();
     long elapsedMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs) + 1;
-    // At 1 KiB a message, the burst is 8,192 messages and 1/40 of the total rate is 4,096 a second.
-    assertThat(floodCount).isBetween(7_000L, 8_192 + 2 + 4_096 * elapsedMs / 1_000);
+    // The burst is 128 messages and 8 for each link, and the rate 40 a second and an eighth.
+    assertThat(floodCount).isBetween(128L, 128 + 2 * 9 + 45 * elapsedMs / 1_000);
+  }
+
+  @Test
+  void creditEndsTheWaitOfOneLinkWhileItsDomainStaysInDebt() throws Exception {
+    TestHost receiver = network.startHost(0);
+    TestHost flooder = network.startHost(2);
+    TestHost sender = network.startHost(3);
+    receiver.runOnLoop(() -> receiver.transport.chargeCost(2, Channel.REPLICA, 1L << 40));
+    ByteString large = ByteString.copyFrom(new byte[200 << 10]);
+
+    flooder.send(0, Channel.REPLICA, large);
+    sender.send(0, Channel.REPLICA, large);
+    waitUntil(() -> receiver.getMetric("delayed_messages") == 2);
+    assertThat(receiver.inbox).isEmpty();
+    receiver.runOnLoop(() -> receiver.transport.grantCredit(3, Channel.CONSENSUS, large.size()));
+
+    assertThat(takeNext(receiver.inbox).host()).isEqualTo(3);
+    assertThat(receiver.inbox).isEmpty();
   }
 
   @Test

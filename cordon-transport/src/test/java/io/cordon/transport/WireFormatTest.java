@@ -19,6 +19,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.KeyStore;
 import java.security.cert.X509Certificate;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
@@ -139,6 +140,8 @@ class WireFormatTest {
     writeHeader(first, 16 << 20, Channel.EVIDENCE.getWireId());
     first.getOutputStream().write(new byte[1 << 20]);
     waitUntil(() -> host.getMetric("received_bytes") > 1 << 20);
+    // Without credit the frame would wait for the traffic budget, and not for memory.
+    host.runOnLoop(() -> host.transport.grantCredit(2, Channel.EVIDENCE, 16 << 20));
     Socket second = connect(3, BULK);
     writeHeader(second, 16 << 20, Channel.EVIDENCE.getWireId());
     waitUntil(() -> host.getMetric("throttled_reads") > 0);
@@ -148,6 +151,26 @@ class WireFormatTest {
     first.close();
     second.getOutputStream().write(new byte[16 << 20]);
     assertThat(takeNext(host.inbox).host()).isEqualTo(3);
+  }
+
+  @Test
+  void peerThatReconnectsOverItsBudgetWaitsForItsHello() throws Exception {
+    Socket first = connect(2, BULK);
+    host.runOnLoop(() -> host.transport.chargeCost(2, Channel.EVIDENCE, 1L << 30));
+    writeHeader(first, 1 << 20, Channel.EVIDENCE.getWireId());
+    waitUntil(() -> host.getMetric("delayed_bulk_messages") == 1);
+    first.close();
+    long startNs = System.nanoTime();
+
+    Socket second = openTls(createCertificate(2), "TLSv1.3");
+    second.setSoTimeout(3 * Acceptor.RECONNECTION_DELAY_MS);
+    second.getOutputStream().write(encodeHello(1, 9, BULK, clusterId));
+
+    assertThat(second.getInputStream().readNBytes(41))
+        .isEqualTo(encodeHello(1, 1, BULK, clusterId));
+
+    assertThat(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs))
+        .isGreaterThanOrEqualTo(Acceptor.RECONNECTION_DELAY_MS);
   }
 
   @Test
