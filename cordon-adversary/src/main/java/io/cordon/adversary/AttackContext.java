@@ -42,6 +42,8 @@ record AttackContext(
     long floodIntervalMs,
     BooleanSupplier enabled) {
 
+  private static final long DOMAIN_SUBMISSION_INTERVAL_MS = 40;
+
   /** Returns a context that is enabled while this one is and {@code condition} holds. */
   AttackContext deriveContext(String name, BooleanSupplier condition) {
     BooleanSupplier both = () -> enabled.getAsBoolean() && condition.getAsBoolean();
@@ -67,6 +69,15 @@ record AttackContext(
                 task.run();
               }
             });
+  }
+
+  /**
+   * Returns the interval at which each host keeps its domain's budgets in the log exhausted.
+   * Further submissions would only overload its own validator and displace its votes.
+   */
+  long getSubmissionIntervalMs() {
+    int hostCount = host.cluster().getGenesisRoster().getActiveHosts(host.domain()).size();
+    return Math.max(floodIntervalMs, DOMAIN_SUBMISSION_INTERVAL_MS * hostCount);
   }
 
   ClusterView getView() {

@@ -56,11 +56,20 @@ public final class Behaviors {
               "impersonations"),
           defineBehavior("stall", StallBehavior::new, "joins_withheld", "anchors_delayed"),
           defineBehavior(
+              "valid-flood",
+              ValidFloodBehavior::new,
+              "challenges",
+              "inline_batches",
+              "block_bytes",
+              "log_requests",
+              "transfer_requests"),
+          defineBehavior(
               "flood",
               FloodBehavior::new,
               "challenges",
               "evidence_rejected",
               "inline_batches",
+              "block_bytes",
               "future_blocks"));
 
   private Behaviors() {}

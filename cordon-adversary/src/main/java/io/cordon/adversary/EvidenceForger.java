@@ -29,6 +29,7 @@ import io.cordon.protocol.proto.WrongExecution;
 import io.cordon.protocol.runtime.Channel;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 
 /** Builds evidence against correct hosts from what they really signed, and offers it to others. */
 final class EvidenceForger {
@@ -37,7 +38,14 @@ final class EvidenceForger {
   private final AttackContext attack;
   private final LruCache<Corroboration, ByteString> deliveries = new LruCache<>(MAX_OPEN_OFFERS);
 
+  private final IntPredicate receiverFilter;
+
   EvidenceForger(AttackContext attack) {
+    this(attack, _ -> true);
+  }
+
+  EvidenceForger(AttackContext attack, IntPredicate receiverFilter) {
+    this.receiverFilter = receiverFilter;
     this.attack = attack;
   }
 
@@ -45,7 +53,10 @@ final class EvidenceForger {
   void offerForgery(int receiverCount, int proofBytes) {
     Evidence evidence =
         attack.getRandom().nextInt(5) == 0 ? forgeTwinBlocks() : forgeHeaderEvidence(proofBytes);
-    List<Integer> receivers = attack.drawElements(attack.listCorrectHosts(), receiverCount);
+    List<Integer> receivers =
+        attack.drawElements(attack.listCorrectHosts(), receiverCount).stream()
+            .filter(receiverFilter::test)
+            .toList();
     Corroboration claim =
         Corroboration.newBuilder()
             .setAccusedHost(getVictim(evidence))

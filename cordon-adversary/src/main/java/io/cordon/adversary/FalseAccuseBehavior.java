@@ -19,18 +19,33 @@ final class FalseAccuseBehavior implements Behavior {
   private static final int RECEIVERS_PER_BURST = 8;
   private static final int CHALLENGED_HEIGHTS_PER_BURST = 2;
   private static final int OMITTED_VOTE_MASK = 15;
+  private static final int RARE_CHALLENGE_FACTOR = 50;
 
   private final AttackContext attack;
   private final EvidenceForger forger;
+  private final FloodLinks links;
+  private final boolean forging;
 
   FalseAccuseBehavior(AttackContext attack) {
+    this(attack, /* forging= */ true);
+  }
+
+  FalseAccuseBehavior(AttackContext attack, boolean forging) {
+    this.forging = forging;
     this.attack = attack;
-    forger = new EvidenceForger(attack);
+    links = new FloodLinks(attack);
+    forger = new EvidenceForger(attack, links::tryAcquireMessage);
   }
 
   @Override
   public void start() {
-    attack.repeatAction(attack.floodIntervalMs(), this::sendAccusations);
+    if (forging) {
+      attack.repeatAction(attack.floodIntervalMs(), this::offerForgery);
+    }
+    // Challenges come first in the budget that they share with inline batches, which cost more.
+    attack.repeatAction(
+        attack.getSubmissionIntervalMs() * (forging ? 1 : RARE_CHALLENGE_FACTOR),
+        this::sendAccusations);
   }
 
   @Override
@@ -57,8 +72,13 @@ final class FalseAccuseBehavior implements Behavior {
     next.acceptMessage(host, channel, message);
   }
 
+  private void offerForgery() {
+    if (links.isSender()) {
+      forger.offerForgery(RECEIVERS_PER_BURST, /* proofBytes= */ 256);
+    }
+  }
+
   private void sendAccusations() {
-    forger.offerForgery(RECEIVERS_PER_BURST, /* proofBytes= */ 256);
     Payload.Builder payload = Payload.newBuilder();
     for (Member self : attack.drawElements(attack.listOwnMembers(), 2)) {
       addChallenges(payload, self);

@@ -2,6 +2,7 @@ package io.cordon.adversary;
 
 import com.google.protobuf.ByteString;
 import io.cordon.cluster.ReplicaIds;
+import io.cordon.consensus.LogApplication;
 import io.cordon.consensus.proto.BlockContent;
 import io.cordon.consensus.proto.BlockList;
 import io.cordon.consensus.proto.ConsensusMessage;
@@ -31,28 +32,35 @@ import io.cordon.replica.proto.TransferMessage;
 
 /**
  * Adds to the accusations of {@link FalseAccuseBehavior} every other message that costs a correct
- * host work: large evidence, inline batches of forged requests, far-future blocks with invented
- * parents, fetches, and headers with invalid signatures. It stays a timely member meanwhile.
+ * host work: full blocks, large evidence, inline batches of forged requests, far-future blocks with
+ * invented parents, fetches, and headers with invalid signatures. It stays a timely member
+ * meanwhile.
  */
 final class FloodBehavior implements Behavior {
   private static final int RECEIVERS_PER_BURST = 4;
+  private static final int INLINE_BATCHES_PER_SUBMISSION = 3;
   private static final int PROOF_BYTES = 24 << 10;
   private static final int MAX_ROUNDS_AHEAD = 32;
 
   private final AttackContext attack;
   private final FalseAccuseBehavior accusations;
   private final EvidenceForger forger;
+  private final FloodLinks links;
+  private final ByteString noise;
 
   FloodBehavior(AttackContext attack) {
     this.attack = attack;
     accusations = new FalseAccuseBehavior(attack);
-    forger = new EvidenceForger(attack);
+    links = new FloodLinks(attack);
+    forger = new EvidenceForger(attack, links::tryAcquireMessage);
+    noise = attack.drawBytes(PROOF_BYTES);
   }
 
   @Override
   public void start() {
     accusations.start();
     attack.repeatAction(attack.floodIntervalMs(), this::sendBurst);
+    attack.repeatAction(attack.getSubmissionIntervalMs(), this::submitInlineBatches);
   }
 
   @Override
@@ -66,7 +74,15 @@ final class FloodBehavior implements Behavior {
     accusations.receiveFromPeer(host, channel, message, next);
   }
 
+  @Override
+  public LogApplication wrapApplication(LogApplication application) {
+    return new BlockFiller(attack, application);
+  }
+
   private void sendBurst() {
+    if (!links.isSender()) {
+      return;
+    }
     forger.offerForgery(RECEIVERS_PER_BURST, PROOF_BYTES);
     ByteString block = createFutureBlock();
     ByteString rangeRequest =
@@ -87,11 +103,13 @@ final class FloodBehavior implements Behavior {
                                 - 1)))
             .build()
             .toByteString();
-    ByteString noise = attack.drawBytes(PROOF_BYTES);
+
     for (int host : attack.drawElements(attack.listCorrectHosts(), RECEIVERS_PER_BURST)) {
       sendCounted(host, Channel.CONSENSUS, block, "future_blocks");
       sendCounted(host, Channel.CATCH_UP, rangeRequest, "range_requests");
-      sendCounted(host, Channel.EVIDENCE, noise, "unsolicited_frames");
+      if (links.isIdle(host)) {
+        sendCounted(host, Channel.EVIDENCE, noise, "unsolicited_frames");
+      }
     }
     attack.drawElements(attack.listOwnMembers(), 1).forEach(this::floodGroup);
   }
@@ -120,12 +138,20 @@ final class FloodBehavior implements Behavior {
         .toByteString();
   }
 
+  private void submitInlineBatches() {
+    Payload.Builder payload = Payload.newBuilder();
+    for (Member self :
+        attack.drawElements(attack.listOwnMembers(), INLINE_BATCHES_PER_SUBMISSION)) {
+      payload.addInlineBatches(createForgedBatch(self, ReplicaIds.getObject(self.getReplicaId())));
+    }
+    attack.countAction("inline_batches", payload.getInlineBatchesCount());
+    attack.submitPayload(payload);
+  }
+
   private void floodGroup(Member self) {
     int object = ReplicaIds.getObject(self.getReplicaId());
     long headHeight = attack.getView().getHead(object).getHeight();
-    Batch batch = createForgedBatch(self, object);
-    attack.submitPayload(Payload.newBuilder().addInlineBatches(batch));
-    attack.countAction("inline_batches", 1);
+
     SignedHeader.Builder header =
         SignedHeader.newBuilder()
             .setHeader(
@@ -186,7 +212,9 @@ final class FloodBehavior implements Behavior {
   }
 
   private void sendCounted(int host, Channel channel, ByteString message, String action) {
-    attack.countAction(action, 1);
-    attack.sendMessage(host, channel, message);
+    if (links.tryAcquireMessage(host)) {
+      attack.countAction(action, 1);
+      attack.sendMessage(host, channel, message);
+    }
   }
 }

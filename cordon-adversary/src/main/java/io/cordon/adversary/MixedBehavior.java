@@ -1,6 +1,7 @@
 package io.cordon.adversary;
 
 import com.google.protobuf.ByteString;
+import io.cordon.consensus.LogApplication;
 import io.cordon.execution.ServiceResolver;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.ClientConnection;
@@ -133,5 +134,10 @@ record MixedBehavior(Behavior delegate, BooleanSupplier enabled) implements Beha
 
   private static int computeRank(AttackContext attack) {
     return attack.coalition().countDomainsBelow(attack.host().domain());
+  }
+
+  @Override
+  public LogApplication wrapApplication(LogApplication application) {
+    return delegate.wrapApplication(application);
   }
 }

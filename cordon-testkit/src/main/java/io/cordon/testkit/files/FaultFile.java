@@ -32,6 +32,7 @@ public final class FaultFile {
           "stall",
           "flood",
           "covert-fork",
+          "valid-flood",
           "mixed");
   private static final List<String> FIELDS =
       List.of("at_ms", "action", "targets", "disk", "duration_ms", "one_way", "behavior");
