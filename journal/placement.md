@@ -62,8 +62,10 @@ more transfers for each host than six domains of 40 cause. Each figure is one tr
 | A vacancy goes to the host with the fewest transfers | The receiver's core is the limit | At most 2 for each host after six domains, in `HostSelectionTest` |
 | Members displace spares; memory reports | Candidates resigned repeatedly after 12 domains were lost | Unit tests only. With the larger heap, 18 states fit, and the reference capacity is 16. |
 
-Early spares answer a silence that has no sanction, so hostile domains could cause transfers for free. Each domain can do so once in
-5 minutes, which is no more than its free resignations already allow.
+Early spares answer a silence that has no sanction, so hostile domains could cause transfers for free. The first limit was one
+episode for a domain in 5 minutes. That was wrong: in a 40-domain trial, no group got an early spare for one of the six lost domains,
+and its groups were the last 22 to recover. A short silence during the warm-up is the likely cause. A domain now has a budget of its even share of
+the members, which its free resignations allow anyway.
 
 The wait for better-ranked candidates was kept. It occurs only from the second attempt on, since spares do not wait. Without it
 hostile candidates, which need no transfer to claim that they are ready, would win every parallel attempt.

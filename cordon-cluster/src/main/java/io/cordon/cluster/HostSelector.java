@@ -88,15 +88,17 @@ final class HostSelector {
   }
 
   /**
-   * Each transfer loads the hosts of a whole group, so urgent ones displace the others. They leave
-   * a part of the budget, or domains that keep resigning could prevent all spares.
+   * Each transfer loads the hosts of a whole group and the log, so urgent ones and a slow log
+   * displace the others. A part of the budget always stays, or hostile domains could prevent all
+   * spares.
    */
   boolean hasBackgroundSlot() {
     int budget =
         Math.max(
             MIN_BACKGROUND_TRANSFERS, state.roster.getHostCount() / HOSTS_PER_BACKGROUND_TRANSFER);
-    return backgroundCount
-        < Math.max(budget / URGENT_TRANSFER_WEIGHT, budget - URGENT_TRANSFER_WEIGHT * urgentCount);
+    boolean logSlow = state.progress.getMeanRoundMs() > state.timeouts.maxRoundMs;
+    int unusedBudget = logSlow ? 0 : budget - URGENT_TRANSFER_WEIGHT * urgentCount;
+    return backgroundCount < Math.max(budget / URGENT_TRANSFER_WEIGHT, unusedBudget);
   }
 
   /** Returns whether a further candidate needs the room of one of the host's spares. */

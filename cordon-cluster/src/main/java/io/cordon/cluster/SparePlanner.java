@@ -44,7 +44,7 @@ final class SparePlanner {
     for (GroupState group : state.groups) {
       List<Integer> domains = listUnresponsiveMemberDomains(group);
       if (!domains.isEmpty()) {
-        placeEarlySpares(group, domains.stream().filter(this::mayCauseEarlySpares).toList());
+        placeEarlySpares(group, domains);
       } else if (group.candidates.size() > 1 && !group.hasVacancy()) {
         cancelEarlySpares(group);
       }
@@ -77,40 +77,45 @@ final class SparePlanner {
             .toList();
   }
 
-  /**
-   * A silence below the timeout has no sanction, so the transfers that it causes are limited: to
-   * one suspicion timeout in each period in which an offence is forgotten.
-   */
-  private boolean mayCauseEarlySpares(int domain) {
-    long endMs = state.domains.get(domain).getEarlySpareEndMs();
-    return endMs == 0
-        || state.getActiveMs() < endMs
-        || state.getActiveMs() >= endMs + state.timeouts.decayMs;
-  }
-
-  private void placeEarlySpares(GroupState group, List<Integer> causingDomains) {
-    if (causingDomains.isEmpty() || state.progress.getRecentlyOverloaded()) {
+  private void placeEarlySpares(GroupState group, List<Integer> memberDomains) {
+    if (state.progress.getRecentlyOverloaded()) {
       return;
     }
     IntPredicate responsive = domain -> !unresponsiveDomains.get(domain);
     long missingCount =
         admission.countVacancies(group)
-            + causingDomains.size()
+            + memberDomains.size()
             - group.candidates.stream()
                 .filter(candidate -> responsive.test(candidate.getMember().getDomain()))
                 .count();
-    for (int i = 0; i < Math.min(missingCount, causingDomains.size()); i++) {
+    for (int i = 0; i < Math.min(missingCount, memberDomains.size()); i++) {
+      DomainRecord.Builder payer =
+          memberDomains.stream()
+              .map(state.domains::get)
+              .min(Comparator.comparingLong(DomainRecord.Builder::getEarlySpareRefillMs))
+              .orElseThrow();
+      long refillMs =
+          Math.max(state.getActiveMs(), payer.getEarlySpareRefillMs()) + getChargeMs(group);
+      if (refillMs > state.getActiveMs() + state.timeouts.decayMs) {
+        return;
+      }
       int host = hostSelector.selectVacancyHost(findSpareHosts(group, responsive));
       if (!addSpare(group, host, /* urgent= */ true)) {
         return;
       }
-      for (int domain : causingDomains) {
-        DomainRecord.Builder record = state.domains.get(domain);
-        if (state.getActiveMs() >= record.getEarlySpareEndMs()) {
-          record.setEarlySpareEndMs(state.getActiveMs() + state.timeouts.suspicionMs);
-        }
-      }
+      payer.setEarlySpareRefillMs(refillMs);
     }
+  }
+
+  /**
+   * A silence below the timeout has no sanction, so a budget limits the transfers that it causes: a
+   * domain's even share of the members, refilled in the time in which an offence is forgotten. Its
+   * free resignations allow as many.
+   */
+  private long getChargeMs(GroupState group) {
+    int memberCount = state.groups.size() * group.placement.getTargetCount();
+    return state.timeouts.decayMs
+        / Math.ceilDiv(memberCount, state.roster.getActiveDomains().size());
   }
 
   /** Keeps the spare that would be activated first. */

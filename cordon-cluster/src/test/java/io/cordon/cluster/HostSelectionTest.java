@@ -61,6 +61,17 @@ class HostSelectionTest {
     assertThat(countCandidatesForVacancies()).isGreaterThan(2 * candidateCount);
   }
 
+  @ParameterizedTest
+  @CsvSource({"120, 52", "200, 8"})
+  void aSlowLogLeavesAnEighthOfTheBudgetForSpares(long commitIntervalMs, int spareCount) {
+    startReferenceCluster();
+    driver.commitIntervalMs = commitIntervalMs;
+    driver.runFor(2_000);
+    int firstRecord = loseDomains(1, /* transferMs= */ 5_000);
+    driver.runFor(1_000);
+    assertThat(listPlacedSince(firstRecord)).hasSizeBetween(spareCount, spareCount * 5 / 4);
+  }
+
   @Test
   void membersDisplaceSparesWhenThirteenDomainsAreLost() {
     // 27 domains have room for 2,160 copies, and 2,100 members need it.
@@ -127,7 +138,7 @@ class HostSelectionTest {
     int recordCount = driver.records.size();
     IntStream.range(0, domainCount).forEach(driver.silentDomains::add);
     driver.transferMs = transferMs;
-    driver.runUntil(() -> !areGroupsFull(), 5_000);
+    driver.runUntil(() -> !areGroupsFull(), 10_000);
     return recordCount;
   }
 

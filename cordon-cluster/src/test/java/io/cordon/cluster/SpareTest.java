@@ -122,16 +122,18 @@ class SpareTest {
   }
 
   @Test
-  void domainsThatReturnCancelTheEarlySpareAndCauseNoOtherForFiveMinutes() {
+  void domainsThatReturnCancelTheEarlySpareAndCauseOneEachInFiveMinutes() {
     Member spare = getSpare();
     driver.transferMs = 3_000;
-    for (int spareCount : List.of(2, 1, 2)) {
+    // The number of spares during each silence, and the time after it.
+    for (int[] step : new int[][] {{2, 10_000}, {2, 280_000}, {1, 10_000}, {2, 10_000}}) {
+      int spareCount = step[0];
       driver.silentDomains.addAll(driver.getMemberDomains(0).subList(0, 2));
       driver.runFor(2_000);
       assertThat(getGroup().getSpareReplicaIdsList()).hasSize(spareCount);
       assertThat(getGroup().getUrgent()).isEqualTo(spareCount == 2);
       driver.silentDomains.clear();
-      driver.runFor(spareCount == 2 ? 290_000 : 15_000);
+      driver.runFor(step[1]);
       assertThat(getSpare()).isEqualTo(spare);
     }
     assertThat(getGroup().getView().getNumber()).isZero();
