@@ -8,8 +8,9 @@ import java.util.Arrays;
  * validators would set the pace, and the others would fall behind until they count as silent.
  *
  * <p>Each validator requests the interval at which its event loop would be busy for {@link
- * #TARGET_BUSY_PERCENT} of the time, and all use the (f + 1)-th longest request. Hostile domains
- * therefore cannot move the interval outside the range of the correct requests. See
+ * #TARGET_BUSY_PERCENT} of the time, and all use the (f + 1)-th longest request, which hostile
+ * domains cannot move outside the range of the correct ones. For a validator that is close to
+ * saturation they add up to a half, which is also the most that hostile domains can add. See
  * journal/round-pacing.md.
  */
 final class RoundInterval {
@@ -21,6 +22,9 @@ final class RoundInterval {
    * requests, which longer rounds would only delay.
    */
   static final int MAX_MS_PER_DOMAIN = 3;
+
+  /** The interval grows if the slowest validator would be busier than this. */
+  static final int MAX_BUSY_PERCENT = 85;
 
   /** A sample closes this share of the gap to the request, so a request falls more slowly. */
   private static final double INCREASE_WEIGHT = 0.3;
@@ -51,7 +55,9 @@ final class RoundInterval {
     if (roundCount > 0) {
       double busyMsPerRound = (double) (sample.busyTimeMs() - previous.busyTimeMs()) / roundCount;
       double neededMs =
-          Math.min(busyMsPerRound * 100 / TARGET_BUSY_PERCENT, parameters.getIdleRoundIntervalMs());
+          Math.min(
+              busyMsPerRound * 100 / TARGET_BUSY_PERCENT,
+              2.0 * parameters.getIdleRoundIntervalMs());
       requestedMs +=
           (neededMs - requestedMs) * (neededMs > requestedMs ? INCREASE_WEIGHT : DECREASE_WEIGHT);
     }
@@ -68,10 +74,10 @@ final class RoundInterval {
     Arrays.sort(sorted);
     long limitMs =
         Math.min((long) MAX_MS_PER_DOMAIN * sorted.length, parameters.getIdleRoundIntervalMs());
-    intervalMs =
-        Math.max(
-            parameters.getRoundIntervalMs(),
-            Math.min(sorted[sorted.length - 1 - maxFaulty], limitMs));
+    long baseMs = sorted[sorted.length - 1 - maxFaulty];
+    long slowestMs = sorted[sorted.length - 1] * TARGET_BUSY_PERCENT / MAX_BUSY_PERCENT;
+    long neededMs = Math.clamp(slowestMs, baseMs, baseMs * 3 / 2);
+    intervalMs = Math.max(parameters.getRoundIntervalMs(), Math.min(neededMs, limitMs));
   }
 
   int getRequestedMs() {

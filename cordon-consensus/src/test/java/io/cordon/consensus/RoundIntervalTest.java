@@ -31,14 +31,16 @@ class RoundIntervalTest {
 
   @ParameterizedTest
   @CsvSource({
-    "13, 4000000000, 30",
+    "1, 40, 30",
+    "1, 4000000000, 45",
+    "13, 4000000000, 45",
     "14, 90, 90",
     "14, 4000000000, 100",
     "13, 0, 30",
     "26, 0, 30",
     "27, 0, 20"
   })
-  void thirteenOfFortyDomainsCannotMoveTheInterval(int count, long requestMs, long expectedMs) {
+  void thirteenOfFortyDomainsCanAddAtMostAHalf(int count, long requestMs, long expectedMs) {
     long[] requestsMs = new long[40];
     Arrays.fill(requestsMs, 30);
     Arrays.fill(requestsMs, 0, count, requestMs);
@@ -53,7 +55,7 @@ class RoundIntervalTest {
   }
 
   @Test
-  void logSlowsDownOnlyWhileMoreThanFValidatorsAreBusy() {
+  void logSlowsDownWhileMoreThanFValidatorsAreBusy() {
     LogCluster cluster = new LogCluster(13, 1, 1).startCluster();
     for (int host = 0; host < 4; host++) {
       cluster.getMachine(host).setBusyPercent(100);
