@@ -320,7 +320,8 @@ public final class ClientCore {
                     && isMoreReliable(host.getAsInt(), last.host, nowMs)));
     if (!free && waitedMs < hedging.getRetryDelayMs() && !hedging.tryAcquireHedge(nowMs)) {
       // Requests that waited here would take the budget oldest first, and be served too late.
-      if (health.isOverloaded(last.host, nowMs)
+      if (hedging.isOverloadSustained(nowMs)
+          && health.isOverloaded(last.host, nowMs)
           && health.isOverloaded(host.orElse(last.host), nowMs)
           && pending.isShedByEveryAttempt()) {
         completeRequest(
@@ -358,7 +359,9 @@ public final class ClientCore {
     switch (message.getRefusal().getReason()) {
       case REFUSAL_REASON_OVERLOADED -> {
         progress = Progress.SHED;
-        health.recordOverloadRefusal(attempt.host, environment.getMonotonicTimeMs());
+        long nowMs = environment.getMonotonicTimeMs();
+        health.recordOverloadRefusal(attempt.host, nowMs);
+        hedging.recordOverloadRefusal(nowMs);
       }
       case REFUSAL_REASON_RATE_LIMITED -> progress = Progress.SHED;
       case REFUSAL_REASON_NOT_MEMBER, REFUSAL_REASON_NO_QUORUM -> tracker.requestRefresh();

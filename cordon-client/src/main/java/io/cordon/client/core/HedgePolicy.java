@@ -11,6 +11,10 @@ final class HedgePolicy {
   /** The budget holds the requests of about this period, so a light load cannot multiply itself. */
   private static final double BUDGET_PERIOD_MS = 2_000;
 
+  /** Refusals after a pause or a partition end sooner than this, and a retry then succeeds. */
+  static final long SUSTAINED_OVERLOAD_MS = 3_000;
+
+  private static final long MAX_OVERLOAD_GAP_MS = 1_000;
   private static final int MIN_BUDGET_CAPACITY = 64;
   private static final double BUDGET_PER_MS = 0.005;
   private static final double INITIAL_MEDIAN_MS = 100;
@@ -27,6 +31,8 @@ final class HedgePolicy {
   private double spentBudget;
   private double recentRequestCount;
   private long lastRefillMs;
+  private long firstOverloadMs;
+  private long lastOverloadMs = Long.MIN_VALUE / 2;
 
   HedgePolicy(long nowMs) {
     lastRefillMs = nowMs;
@@ -65,11 +71,32 @@ final class HedgePolicy {
 
   boolean tryAcquireHedge(long nowMs) {
     refillBudget(nowMs);
-    if (spentBudget + 1 > getBudgetCapacity()) {
+    if (!hasBudget()) {
       return false;
     }
     spentBudget++;
     return true;
+  }
+
+  /** Records a refusal for overload. It counts only if no budget is left for a retry. */
+  void recordOverloadRefusal(long nowMs) {
+    refillBudget(nowMs);
+    if (!hasBudget()) {
+      if (nowMs - lastOverloadMs > MAX_OVERLOAD_GAP_MS) {
+        firstOverloadMs = nowMs;
+      }
+      lastOverloadMs = nowMs;
+    }
+  }
+
+  /** Returns whether refusals have exceeded the budget in each of the last few seconds. */
+  boolean isOverloadSustained(long nowMs) {
+    return nowMs - lastOverloadMs <= MAX_OVERLOAD_GAP_MS
+        && lastOverloadMs - firstOverloadMs >= SUSTAINED_OVERLOAD_MS;
+  }
+
+  private boolean hasBudget() {
+    return spentBudget + 1 <= getBudgetCapacity();
   }
 
   private double getBudgetCapacity() {

@@ -15,11 +15,7 @@ final class HostHealth {
   private static final long FAILURE_MEMORY_MS = 120_000;
   private static final int MAX_CONSECUTIVE_SLOW_REPLIES = 8;
   private static final long RECENT_RECEIPT_MS = 4_000;
-
-  /** Refusals after a pause or a partition end sooner than this, and a retry then succeeds. */
-  static final long SUSTAINED_OVERLOAD_MS = 3_000;
-
-  private static final long MAX_OVERLOAD_GAP_MS = 1_000;
+  private static final long RECENT_OVERLOAD_MS = 3_000;
   private static final long NEVER = Long.MIN_VALUE / 2;
 
   private static final class Entry {
@@ -29,7 +25,6 @@ final class HostHealth {
     long lastFailureMs = NEVER;
     long lastReplyMs = NEVER;
     long lastReceiptMs = NEVER;
-    long firstOverloadMs;
     long lastOverloadMs = NEVER;
     long nextProbeMs;
     long disconnectCount;
@@ -79,18 +74,12 @@ final class HostHealth {
   }
 
   void recordOverloadRefusal(int host, long nowMs) {
-    Entry entry = getEntry(host);
-    if (nowMs - entry.lastOverloadMs > MAX_OVERLOAD_GAP_MS) {
-      entry.firstOverloadMs = nowMs;
-    }
-    entry.lastOverloadMs = nowMs;
+    getEntry(host).lastOverloadMs = nowMs;
   }
 
-  /** Returns true if the host has refused for overload in each of the last few seconds. */
+  /** Returns true if the host has recently refused a request for overload. */
   boolean isOverloaded(int host, long nowMs) {
-    Entry entry = getEntry(host);
-    return nowMs - entry.lastOverloadMs <= MAX_OVERLOAD_GAP_MS
-        && entry.lastOverloadMs - entry.firstOverloadMs >= SUSTAINED_OVERLOAD_MS;
+    return nowMs - getEntry(host).lastOverloadMs <= RECENT_OVERLOAD_MS;
   }
 
   void recordDisconnect(int host, long nowMs) {

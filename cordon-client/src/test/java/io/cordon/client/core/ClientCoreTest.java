@@ -131,7 +131,7 @@ class ClientCoreTest {
         hosts.completions.stream()
             .filter(c -> c.outcome() instanceof Outcome.Unknown && c.latencyMs() < 100)
             .count();
-    if (overloadMs < HostHealth.SUSTAINED_OVERLOAD_MS) {
+    if (overloadMs < HedgePolicy.SUSTAINED_OVERLOAD_MS) {
       assertAllCertified();
     } else {
       assertThat(quickFailureCount).isGreaterThan(5_000);
