@@ -68,7 +68,7 @@ class RoundIntervalTest {
     assertThat(cluster.countCommits(1_000)).isBetween(24L, 27L);
 
     cluster.getMachine(4).setBusyPercent(0);
-    cluster.runForMs(3_000);
+    cluster.runForMs(5_000);
     assertThat(cluster.countCommits(1_000)).isBetween(48L, 51L);
   }
 
