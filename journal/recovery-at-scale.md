@@ -8,7 +8,7 @@ Where a change's own gain is unknown, the table says so.
 
 | change | why | gain |
 |---|---|---|
-| A spare for each object | A 100 MB transfer takes about 3 s on a loaded core, which is the whole target | In one recovery (run 13), spares joined 0.4 s after the conviction and the last candidate after 3.9 s. It costs a seventh more memory and execution, so it is off by default. |
+| A spare for each object | A 100 MB transfer takes about 3 s on a loaded core, which is the whole target | In one recovery (run 13), spares joined 0.4 s after the conviction and the last candidate after 3.9 s. It costs a seventh more memory and execution, and was off by default at first. |
 | States limited to 65% of the heap; retired copies on disk | Hosts held 14 to 20 copies in a full heap | Not isolated. In run 14 candidates resigned at the limit, and the host that was read kept running. |
 | Paced downloads and snapshots | Transfers made members late | Not isolated |
 | Overload remembers late domains for 2T, and slows silence and grace too | A convicted domain stopped counting as late, so a rolling cascade never looked like overload | Unit tests only |
@@ -59,7 +59,6 @@ Only the total is measured. The parts follow from the protocol.
 - **A flood from 12 domains of 10 hosts stops the service.** The next step is a profile of a correct validator under it.
 - A late member is still convicted when that takes its group below the quorum.
 - Grace periods now stretch under overload, but a restart of all hosts was not repeated on separate machines.
-- The first epoch change of a process slows the log for about 3 s, and cost a correct domain its replicas in run 13. It was
-  not profiled; code that has never run is the likely cause.
+- The slow first epoch change of run 13 was deoptimization; see [jvm-options.md](jvm-options.md).
 - After 12 domains were convicted at once (run 14), the others had no memory for all replicas, and candidates resigned
-  repeatedly while the log made one round a second. Placement knows capacity, but not memory.
+  repeatedly while the log made one round a second. [placement.md](placement.md) has the changes since.

@@ -20,6 +20,9 @@ final class CollectionTrigger {
   /** Young collections reclaim what a cycle has found, a part each, and need time for that. */
   static final int MIN_INTERVAL_SECONDS = 10;
 
+  /** An idle host also has to find the states that it has deleted, and release their pages. */
+  static final int MAX_INTERVAL_SECONDS = 60;
+
   /** A smaller old generation is not worth the processor time of a collection. */
   private static final long MIN_OLD_BYTES = 512L << 20;
 
@@ -53,8 +56,9 @@ final class CollectionTrigger {
   Action recordUsage(long oldBytes) {
     lowestOldBytes = Math.min(lowestOldBytes, oldBytes);
     peakOldBytes = Math.max(peakOldBytes, oldBytes);
-    if (++elapsedSeconds < MIN_INTERVAL_SECONDS
-        || oldBytes < Math.max(minOldBytes, lowestOldBytes + MAX_GROWTH_BYTES)) {
+    boolean grown = oldBytes >= lowestOldBytes + MAX_GROWTH_BYTES;
+    if (++elapsedSeconds < (grown ? MIN_INTERVAL_SECONDS : MAX_INTERVAL_SECONDS)
+        || oldBytes < minOldBytes) {
       return Action.NONE;
     }
     elapsedSeconds = 0;

@@ -18,10 +18,10 @@ class CollectionTriggerTest {
   @Test
   void growthCountsFromTheLowestUsageSinceTheLastCollection() {
     holdUsage(LIVE_BYTES + 100 * MIB, 3);
-    holdUsage(LIVE_BYTES, 60);
+    holdUsage(LIVE_BYTES, 30);
     assertThat(trigger.recordUsage(LIVE_BYTES + MAX_GROWTH_BYTES - 1)).isEqualTo(Action.NONE);
     assertThat(trigger.recordUsage(LIVE_BYTES + MAX_GROWTH_BYTES)).isEqualTo(Action.COLLECT);
-    holdUsage(LIVE_BYTES + MAX_GROWTH_BYTES, 60);
+    holdUsage(LIVE_BYTES + MAX_GROWTH_BYTES, 30);
   }
 
   @Test
@@ -29,6 +29,12 @@ class CollectionTriggerTest {
     holdUsage(LIVE_BYTES, 1);
     holdUsage(2 * LIVE_BYTES, MIN_INTERVAL_SECONDS - 2);
     assertThat(trigger.recordUsage(2 * LIVE_BYTES)).isEqualTo(Action.COLLECT);
+  }
+
+  @Test
+  void anIdleHeapIsCollectedAtTheMaximumInterval() {
+    holdUsage(LIVE_BYTES, CollectionTrigger.MAX_INTERVAL_SECONDS - 1);
+    assertThat(trigger.recordUsage(LIVE_BYTES)).isEqualTo(Action.COLLECT);
   }
 
   @ParameterizedTest
@@ -45,9 +51,9 @@ class CollectionTriggerTest {
   void memoryIsReleasedOnceAfterAPeak(long missingBytes, Action action) {
     long dueBytes = LIVE_BYTES + MAX_GROWTH_BYTES;
     holdUsage(dueBytes + CollectionTrigger.MIN_RELEASE_BYTES - missingBytes, 1);
-    holdUsage(LIVE_BYTES, 60);
+    holdUsage(LIVE_BYTES, 30);
     assertThat(trigger.recordUsage(dueBytes)).isEqualTo(action);
-    holdUsage(LIVE_BYTES, 60);
+    holdUsage(LIVE_BYTES, 30);
     assertThat(trigger.recordUsage(dueBytes)).isEqualTo(Action.COLLECT);
   }
 
