@@ -14,3 +14,15 @@ root that the accused signed.
 **Importing.** Raw keys and values would expose each service's storage format and skip its rules. The import executes
 requests offline at their recorded times. The time is required: defaulting to now would extend old prescriptions.
 Denials stop the import, since a skipped fill could be dispensed twice.
+
+**Times.** One object of 1,000,000 prescriptions (113 MB), five managers on loopback, one run each. The 32-core machine was
+overloaded by other work (load average about 100), so read these as upper bounds. Times include the start of the JVM.
+
+| command | wall time | CPU time |
+|---|---|---|
+| `restore records` | 52 s | 37 s |
+| `cluster up` on the result | 17 s | |
+| `backup` | 13 s | 9 s |
+| `backup` again, during writes, with less other work | 6 s | 6 s |
+| `verify` | 5 s | 4 s |
+| `restore cluster` | 8 s | 5 s |
