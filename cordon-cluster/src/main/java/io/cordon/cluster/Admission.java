@@ -113,7 +113,9 @@ final class Admission {
     activateSpares(group);
     int pendingCount = 0;
     for (CandidateRecord.Builder candidate : List.copyOf(group.candidates)) {
-      if (candidate.getSpare() || isObsolete(group, candidate)) {
+      if (candidate.getSpare()
+          || isObsolete(group, candidate)
+          || Lateness.isLateHost(state, candidate.getMember().getHost())) {
         continue;
       }
       if (isReady(group, candidate)) {
@@ -268,7 +270,7 @@ final class Admission {
       return;
     }
     if (displaced != null) {
-      if (displaced.domain != domain && Lateness.isLate(state, group, displaced)) {
+      if (displaced.domain != domain && Lateness.isLate(state, displaced)) {
         addOffences(group, displaced.domain, 2);
       }
       viewChanges.removeMember(group, displaced, Cause.CAUSE_DISPLACED);
@@ -280,7 +282,7 @@ final class Admission {
   private @Nullable Replica selectDisplaced(GroupState group, int domain) {
     Replica worst = group.getWorstMember();
     return Stream.concat(
-            group.members.stream().filter(member -> Lateness.isLate(state, group, member)),
+            group.members.stream().filter(member -> Lateness.isLate(state, member)),
             group.members.stream().filter(this::isDraining))
         .findFirst()
         .orElse(group.getRank(domain) < group.getRank(worst.domain) ? worst : null);

@@ -261,12 +261,12 @@ public final class ClusterStateMachine {
       group.tallies.removeExpired(state.getLogTimeMs());
       deadlines.postponeDeadlines(group, elapsedMs - countedMs);
       deadlines.checkDeadlines(group, countedMs);
-      lateness.findBlockingMembers(group, countedMs);
       checkpoints.settleCheckpoints(group);
       admission.removeDecayedPenalties(group);
       viewChanges.removeExpiredViews(group);
     }
     lateness.judgeMissedItems();
+    lateness.findBlockingMembers(countedMs);
   }
 
   private void applySanctions(boolean sweepDue) {

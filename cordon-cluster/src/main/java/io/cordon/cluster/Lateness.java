@@ -45,10 +45,15 @@ final class Lateness {
    * Returns whether a substitute may displace the member. One that has caught up stays. A pause
    * blocks receipts once, and for less than the limit, so it costs transfers but no seat.
    */
-  static boolean isLate(ClusterState state, GroupState group, Replica member) {
+  static boolean isLate(ClusterState state, Replica member) {
     return member.isOverdue()
         || (member.lastBlockingMs == state.progress.getLastSweepMs()
-            && group.placement.getBlockingMs() == state.timeouts.maxBlockingMs);
+            && isLateHost(state, member.host));
+  }
+
+  /** Returns whether the host has recently been late for longer than a pause explains. */
+  static boolean isLateHost(ClusterState state, int host) {
+    return state.getActiveMs() < state.hosts.get(host).getLateUntilMs();
   }
 
   /** Challenged headers and batches are never excused: disputes and other members wait for them. */
@@ -61,18 +66,60 @@ final class Lateness {
     return Math.max(0, limitMs - item.getExcusedMs());
   }
 
-  void findBlockingMembers(GroupState group, long elapsedMs) {
-    boolean blocked = false;
-    for (Replica member : group.members) {
-      if (!state.progress.getOverloaded() && isBlockingReceipts(group, member)) {
-        member.lastBlockingMs = state.getActiveMs();
-        group.placement.setBlockedUntilMs(state.getActiveMs() + state.timeouts.blockedMs);
-        blocked = true;
+  /**
+   * Hosts that block one group would block each other group whose quorum needs them. Waiting for
+   * that would add its client's hedges and its proposer's stall to the outage.
+   */
+  void findBlockingMembers(long elapsedMs) {
+    BitSet blockingHosts = new BitSet();
+    state.groups.forEach(group -> chargeBlockingTime(group, elapsedMs, blockingHosts));
+    for (int host = 0; host < state.hosts.size(); host++) {
+      if (isLateHost(state, host)) {
+        blockingHosts.set(host);
       }
     }
-    long changeMs = blocked ? elapsedMs : -elapsedMs / BLOCKING_DECAY_DIVISOR;
-    group.placement.setBlockingMs(
-        Math.clamp(group.placement.getBlockingMs() + changeMs, 0, state.timeouts.maxBlockingMs));
+    if (blockingHosts.isEmpty() || state.progress.getOverloaded()) {
+      return;
+    }
+    for (GroupState group : state.groups) {
+      if (lacksQuorumWithout(group, blockingHosts)) {
+        group.members.stream()
+            .filter(member -> blockingHosts.get(member.host))
+            .forEach(member -> markBlocking(group, member));
+      }
+    }
+  }
+
+  private void chargeBlockingTime(GroupState group, long elapsedMs, BitSet blockingHosts) {
+    List<Replica> blockers =
+        state.progress.getOverloaded()
+            ? List.of()
+            : group.members.stream().filter(member -> isBlockingReceipts(group, member)).toList();
+    long changeMs = blockers.isEmpty() ? -elapsedMs / BLOCKING_DECAY_DIVISOR : elapsedMs;
+    long blockingMs =
+        Math.clamp(group.placement.getBlockingMs() + changeMs, 0, state.timeouts.maxBlockingMs);
+    group.placement.setBlockingMs(blockingMs);
+    for (Replica member : blockers) {
+      markBlocking(group, member);
+      blockingHosts.set(member.host);
+      if (blockingMs == state.timeouts.maxBlockingMs) {
+        markLateHost(member.host);
+      }
+    }
+  }
+
+  private void markBlocking(GroupState group, Replica member) {
+    member.lastBlockingMs = state.getActiveMs();
+    group.placement.setBlockedUntilMs(state.getActiveMs() + state.timeouts.blockedMs);
+  }
+
+  private void markLateHost(int host) {
+    state.hosts.get(host).setLateUntilMs(state.getActiveMs() + state.timeouts.suspicionMs);
+  }
+
+  private static boolean lacksQuorumWithout(GroupState group, BitSet hosts) {
+    return group.members.stream().filter(member -> !hosts.get(member.host)).count()
+        < group.getQuorum();
   }
 
   void addMissedItem(GroupState group, Replica member, OwedItem.Builder item) {
@@ -100,6 +147,9 @@ final class Lateness {
         item.setDeadlineMs(state.getActiveMs() + excuseMs)
             .setExcusedMs(item.getExcusedMs() + excuseMs);
         state.changes.markGroupChanged(missed.group());
+        if (!member.starting && !state.progress.getRecentlyOverloaded()) {
+          markLateHost(member.host);
+        }
       } else if (item.getExtensionMs() > 0
           || (item.getKind() != ObligationKind.OBLIGATION_KIND_BATCH
               && member.lackedHeights.floor(item.getHeight()) != null)) {
@@ -123,8 +173,7 @@ final class Lateness {
     }
     BitSet neededHosts = new BitSet();
     for (GroupState group : state.groups) {
-      if (group.members.stream().filter(member -> !lateHosts.get(member.host)).count()
-          < group.getQuorum()) {
+      if (lacksQuorumWithout(group, lateHosts)) {
         group.members.forEach(member -> neededHosts.set(member.host));
       }
     }

@@ -46,10 +46,9 @@ class LatenessTest {
   }
 
   @Test
-  void membersThatResumeBeforeASubstituteIsReadyKeepTheirSeats() {
-    driver.transferMs = 2_500;
+  void substitutesAreCancelledWhenPausedMembersResume() {
     blockReceipt();
-    driver.runFor(3_000);
+    driver.runFor(1_700);
     assertThat(driver.view.getGroup(0).getCandidatesList()).hasSize(6);
 
     driver.stallingDomains.clear();
@@ -128,6 +127,39 @@ class LatenessTest {
 
     assertThat(driver.runUntil(() -> !driver.getPurgatoryHosts().isEmpty(), 30_000))
         .isBetween(20_000L, 21_000L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1700, 0", "2200, 3"})
+  void hostsThatBlockOneGroupAreAlsoDisplacedFromAnIdleGroupThatNeedsThem(
+      long delayMs, int displacedCount) {
+    List<Integer> lateDomains = List.of(0, 1, 2);
+    LogDriver log =
+        new LogDriver(
+            TestCluster.newBuilder()
+                .setDomains(22, 1)
+                .setObjects(2, 7)
+                .customizeGenesis(
+                    genesis ->
+                        genesis
+                            .getObjectsBuilderList()
+                            .forEach(object -> object.addAllPinnedDomains(lateDomains))));
+    log.commitIntervalMs = 50;
+    log.orderBatch(0);
+    log.orderBatch(1);
+    log.runFor(5_000);
+    Member proposer = log.getMembers(0).getLast();
+
+    log.stallingDomains.addAll(lateDomains);
+    log.getPayload(proposer.getDomain()).addInlineBatches(log.createBatch(0, proposer));
+    log.runFor(delayMs);
+    log.stallingDomains.clear();
+    log.runFor(3_000);
+
+    assertThat(log.getMemberDomains(1))
+        .hasSize(7)
+        .filteredOn(lateDomains::contains)
+        .hasSize(3 - displacedCount);
   }
 
   @Test
