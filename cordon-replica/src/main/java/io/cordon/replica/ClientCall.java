@@ -69,10 +69,6 @@ final class ClientCall {
     hostWindow.addCall();
   }
 
-  boolean isInWindow() {
-    return window != null;
-  }
-
   void sendReceipt(Receipt.Builder receipt) {
     sendReply(ManagerMessage.newBuilder().setReceipt(receipt));
   }

@@ -100,9 +100,7 @@ final class Proposer {
             Math.max(
                 calls.getUnansweredCount() / (double) MAX_UNANSWERED_CALLS,
                 calls.getWaitingBytes() / (double) MAX_WAITING_BYTES));
-    if (!call.isInWindow()) {
-      load = Math.max(load, context.admissionWindow.getLoad());
-    }
+    load = Math.max(load, context.admissionWindow.getLoad());
     return load >= 1 || (load >= 0.5 && calls.hasUsedFairShare(call.getClient()))
         ? OVERLOADED
         : null;

@@ -149,6 +149,8 @@ final class RequestIntake {
     if (rejection != null) {
       refuseCall(call, rejection);
     } else if (replicas.findMember(call.getObject()) instanceof Replica replica) {
+      // Only now, or forgeries that wait for their check would fill the window.
+      call.enterWindow(context.admissionWindow);
       replica.proposer.enqueueCall(call);
     }
   }
@@ -178,7 +180,6 @@ final class RequestIntake {
         refuseCall(call, rejection);
         return null;
       }
-      call.enterWindow(context.admissionWindow);
       return () -> {
         try {
           context.authenticator.verifyRequest(call.request, call.getObject(), clients);

@@ -1,9 +1,11 @@
 package io.cordon.replica;
 
+import static io.cordon.protocol.proto.RefusalReason.REFUSAL_REASON_NOT_AUTHENTIC;
 import static io.cordon.protocol.proto.RefusalReason.REFUSAL_REASON_OVERLOADED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.fixtures.Latency;
+import io.cordon.protocol.proto.SignedRequest;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -34,6 +36,23 @@ class AdmissionWindowTest {
     harness.getHost(0).setComputeLatency(Latency.ofMs(1, 1));
     harness.runLoad(0, AdmissionWindow.HOLD_MS + 500);
     assertThat(countBurstReceipts()).isEqualTo(BURST_SIZE);
+  }
+
+  @Test
+  void forgeriesDoNotFillTheWindow() {
+    harness.getHost(0).setComputeLatency(Latency.ofMs(40, 40));
+    harness.runLoad(0, 3_000);
+    SignedRequest forgery =
+        harness.createRequest(0, 0, "").toBuilder()
+            .setSignature(harness.createRequest(1, 0, "").getSignature())
+            .build();
+    List<Long> forgedIds =
+        IntStream.range(0, 200).mapToObj(_ -> harness.sendRequest(0, forgery, 99)).toList();
+    harness.cluster.runForMs(10);
+
+    harness.waitForReceipt(harness.sendIncrement(0));
+    assertThat(forgedIds.stream().map(id -> harness.waitForReply(id).getRefusal().getReason()))
+        .containsOnly(REFUSAL_REASON_NOT_AUTHENTIC);
   }
 
   @Test
