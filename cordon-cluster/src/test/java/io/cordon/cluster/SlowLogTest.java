@@ -43,6 +43,8 @@ class SlowLogTest {
     driver.stallingDomains.remove(member.getDomain());
     driver.runFor(100 + delayMs);
     assertThat(driver.getRemovalCauses().contains(Cause.CAUSE_DISPLACED)).isEqualTo(substituted);
+    assertThat(driver.getRemovalCauses()).allMatch(Cause.CAUSE_DISPLACED::equals);
+    assertThat(driver.getPurgatoryHosts()).isEmpty();
   }
 
   @ParameterizedTest

@@ -70,10 +70,11 @@ final class DagFloodTest {
         Behaviors.encodeHoldingAnswer(List.of(chain.getLast().getKey().toReference())));
     cluster.runForMs(100);
 
+    long deadlineMs = cluster.getTimeMs() + 5_000;
     cluster.waitUntil(
         () -> cluster.oracle.committedBlockTimesMs[3] == timestampMs - Scheduler.START_WALL_TIME_MS,
         5_000);
-    cluster.waitForDomains(List.of(0, 1, 2), 1_000);
+    cluster.waitForDomains(List.of(0, 1, 2), Math.min(1_000, deadlineMs - cluster.getTimeMs()));
   }
 
   @Test
