@@ -318,7 +318,7 @@ public final class ClientCore {
             && (last.progress == Progress.FAILED
                 || (health.isUnresponsive(last.host, last.lastSendMs)
                     && isMoreReliable(host.getAsInt(), last.host, nowMs)));
-    if (!free && waitedMs < hedging.getRetryDelayMs() && !hedging.tryAcquireHedge(nowMs)) {
+    if (!free && waitedMs < hedging.getRetryDelayMs() && !tryAcquireHedge(pending, last, nowMs)) {
       // Requests that waited here would take the budget oldest first, and be served too late.
       if (hedging.isOverloadSustained(nowMs)
           && health.isOverloaded(last.host, nowMs)
@@ -335,6 +335,14 @@ public final class ClientCore {
       host = proposers.selectNextHost(view, pending::isTriedInPass, nowMs);
     }
     sendRequest(pending, host.orElseThrow(), nowMs);
+  }
+
+  private boolean tryAcquireHedge(PendingRequest pending, Attempt last, long nowMs) {
+    return hedging.tryAcquireHedge(nowMs)
+        || (last.progress == Progress.WAITING
+            && pending.pass == 0
+            && proposers.tryAcquireFreeHedge(
+                pending.getObject(), last.lastSendMs, hedging.getUnprovenHedgeDelayMs(), nowMs));
   }
 
   private boolean isMoreReliable(int host, int suspectedHost, long nowMs) {

@@ -31,6 +31,8 @@ final class ProposerSelector {
     int requestCount;
     double meanBatchSize;
     long nextChangeMs = Long.MIN_VALUE;
+    long lastReceiptMs = Long.MIN_VALUE;
+    long nextFreeHedgeMs = Long.MIN_VALUE;
   }
 
   private final HostHealth health;
@@ -74,8 +76,22 @@ final class ProposerSelector {
     return bestHost < 0 ? OptionalInt.empty() : OptionalInt.of(bestHost);
   }
 
+  /**
+   * Allows one hedge without budget in each {@code intervalMs} to an object that has had no receipt
+   * since {@code sendMs}. Blocked objects spend the budget, and others must still find a proposer.
+   */
+  boolean tryAcquireFreeHedge(int object, long sendMs, long intervalMs, long nowMs) {
+    Entry entry = entries[object];
+    if (entry.lastReceiptMs >= sendMs || nowMs < entry.nextFreeHedgeMs) {
+      return false;
+    }
+    entry.nextFreeHedgeMs = nowMs + intervalMs;
+    return true;
+  }
+
   void recordBatchSize(int object, int batchSize, long nowMs) {
     Entry entry = entries[object];
+    entry.lastReceiptMs = nowMs;
     entry.meanBatchSize += (batchSize - entry.meanBatchSize) * BATCH_SIZE_WEIGHT;
     if (nowMs < entry.nextChangeMs) {
       return;

@@ -94,6 +94,25 @@ class ClientCoreTest {
   }
 
   @Test
+  void objectsThatSpendTheHedgeBudgetDoNotKeepAnotherAtASilentProposer() {
+    hosts.runLoad(1, 200);
+    hosts.setAllBehaviors(
+        request -> request.getObject() == 0 ? hosts.createReceiptReply(request, 100) : null);
+    hosts.requestHosts.clear();
+    hosts.runRequest();
+    hosts.requestBehaviors.put(hosts.requestHosts.getFirst(), _ -> null);
+    for (int index = 0; index < 1_000; index++) {
+      hosts.submitRequest(1);
+    }
+    hosts.scheduler.runForMs(500);
+
+    ScriptedHosts.Completion completion = hosts.runRequest();
+
+    assertThat(completion.outcome()).isInstanceOf(Outcome.Certified.class);
+    assertThat(completion.latencyMs()).isLessThan(1_000);
+  }
+
+  @Test
   void refusalsForOverloadDoNotFanOutToEveryMember() {
     hosts.setAllBehaviors(
         _ -> ScriptedHosts.createRefusal(RefusalReason.REFUSAL_REASON_OVERLOADED));
