@@ -26,7 +26,7 @@ final class WithheldBacklogTest {
   @ParameterizedTest
   @ValueSource(ints = {MAX_FAULTY, MAX_FAULTY + 1})
   void backlogShownToHalfOfTheCorrectValidatorsDoesNotStallTheLog(int targetCount) {
-    checkAttack(targetCount, LogApplication.MAX_PAYLOAD_BYTES, false, 500);
+    checkAttack(targetCount, LogApplication.MAX_PAYLOAD_BYTES, false, 100);
   }
 
   @Test
