@@ -42,7 +42,7 @@ record AttackContext(
     long floodIntervalMs,
     BooleanSupplier enabled) {
 
-  private static final long DOMAIN_SUBMISSION_INTERVAL_MS = 40;
+  private static final long DOMAIN_SUBMISSION_INTERVAL_MS = 200;
 
   /** Returns a context that is enabled while this one is and {@code condition} holds. */
   AttackContext deriveContext(String name, BooleanSupplier condition) {

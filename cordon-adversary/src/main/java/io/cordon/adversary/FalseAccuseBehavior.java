@@ -19,7 +19,7 @@ final class FalseAccuseBehavior implements Behavior {
   private static final int RECEIVERS_PER_BURST = 8;
   private static final int CHALLENGED_HEIGHTS_PER_BURST = 2;
   private static final int OMITTED_VOTE_MASK = 15;
-  private static final int RARE_CHALLENGE_FACTOR = 50;
+  private static final int RARE_CHALLENGE_FACTOR = 10;
 
   private final AttackContext attack;
   private final EvidenceForger forger;

@@ -38,7 +38,7 @@ import io.cordon.replica.proto.TransferMessage;
  */
 final class FloodBehavior implements Behavior {
   private static final int RECEIVERS_PER_BURST = 4;
-  private static final int INLINE_BATCHES_PER_SUBMISSION = 3;
+  private static final int INLINE_BATCHES_PER_SUBMISSION = 6;
   private static final int PROOF_BYTES = 24 << 10;
   private static final int MAX_ROUNDS_AHEAD = 32;
 

@@ -31,7 +31,7 @@ import java.util.List;
 final class ValidFloodBehavior implements Behavior {
   private static final int CONTROL_MESSAGES_PER_SECOND = 36;
   private static final int CONTROL_MESSAGES_PER_RANGE_REQUEST = 4;
-  private static final int INLINE_BATCHES_PER_SUBMISSION = 2;
+  private static final int INLINE_BATCHES_PER_SUBMISSION = 6;
   private static final int REQUESTED_ROUNDS = 32;
   private static final int MS_PER_SECOND = 1000;
 

@@ -44,6 +44,16 @@ final class Budgets {
   /** Small claims within this total do not delay the next one. */
   private static final int CLAIM_SLACK_BYTES = 16 << 10;
 
+  /**
+   * A domain with more open votes than this for each member, and in all, gets the reduced limit.
+   */
+  private static final int MEAN_OPEN_VOTES = 8;
+
+  private static final int MIN_DOMAIN_OPEN_VOTES = 384;
+
+  /** Two rounds of batches from every proposer of a busy object. */
+  static final int REDUCED_OPEN_VOTES = 16;
+
   private static final int MS_PER_SECOND = 1000;
 
   private final ClusterState state;
@@ -87,6 +97,28 @@ final class Budgets {
     }
     record.setOpenClaimCount(record.getOpenClaimCount() + 1);
     return true;
+  }
+
+  int getOpenVoteLimit(Replica member) {
+    return state.domains.get(member.domain).getExcessOpenVotes()
+        ? REDUCED_OPEN_VOTES
+        : VoteTallies.MAX_OPEN_VOTES;
+  }
+
+  /** Votes for invented batches would otherwise be most of the state, and of each snapshot. */
+  void countOpenVotes() {
+    int[] voteCounts = new int[state.domains.size()];
+    int[] memberCounts = new int[state.domains.size()];
+    for (GroupState group : state.groups) {
+      for (Replica member : group.members) {
+        voteCounts[member.domain] += member.openVoteCount;
+        memberCounts[member.domain]++;
+      }
+    }
+    for (int domain = 0; domain < voteCounts.length; domain++) {
+      int limit = Math.max(MIN_DOMAIN_OPEN_VOTES, MEAN_OPEN_VOTES * memberCounts[domain]);
+      state.domains.get(domain).setExcessOpenVotes(voteCounts[domain] > limit);
+    }
   }
 
   void countOpenClaims() {

@@ -36,6 +36,11 @@ public final class ClusterStateMachine {
   /** View changes in quick succession share a commit certificate. */
   private static final long MIN_SNAPSHOT_INTERVAL_MS = 60;
 
+  /** Hostile members can change views all the time, and a snapshot costs several rounds' work. */
+  private static final int COMMITS_PER_SNAPSHOT = 5;
+
+  private static final int SNAPSHOT_BURST = 6;
+
   private final Placement placement;
   private final ClusterState state;
   private final ViewChanges viewChanges;
@@ -181,6 +186,10 @@ public final class ClusterStateMachine {
     return update.build();
   }
 
+  StaleItems getStaleItems() {
+    return new StaleItems(state);
+  }
+
   /** Returns how many inline batches the next block of {@code domain} should carry at most. */
   public int computeInlineAllowance(int domain) {
     return budgets.computeInlineAllowance(domain);
@@ -254,6 +263,7 @@ public final class ClusterStateMachine {
     budgets.refillBudgets(elapsedMs);
     long countedMs = overload.measureLoad(elapsedMs);
     budgets.countOpenClaims();
+    budgets.countOpenVotes();
     suspicion.postponeSilence(elapsedMs - countedMs);
     suspicion.sweepHosts();
     purgatory.releaseHosts();
@@ -292,7 +302,9 @@ public final class ClusterStateMachine {
         progress.getCommitIndex() == 1
             || update.hasMembership()
             || snapshotAgeMs >= state.cluster.getParameters().getCheckpointIntervalMs()
-            || (progress.getViewsChanged() && snapshotAgeMs >= MIN_SNAPSHOT_INTERVAL_MS);
+            || (progress.getViewsChanged()
+                && snapshotAgeMs >= MIN_SNAPSHOT_INTERVAL_MS
+                && tryChargeSnapshot());
     if (checkpoint) {
       progress.setLastSnapshotLogTimeMs(progress.getLogTimeMs()).setViewsChanged(false);
     }
@@ -301,6 +313,16 @@ public final class ClusterStateMachine {
         List.copyOf(changes.records),
         checkpoint,
         update.hasMembership() ? update.getMembership() : null);
+  }
+
+  private boolean tryChargeSnapshot() {
+    ProgressRecord.Builder progress = state.progress;
+    long debtIndex = Math.max(progress.getSnapshotDebtCommitIndex(), progress.getCommitIndex());
+    if (debtIndex - progress.getCommitIndex() > SNAPSHOT_BURST * COMMITS_PER_SNAPSHOT) {
+      return false;
+    }
+    progress.setSnapshotDebtCommitIndex(debtIndex + COMMITS_PER_SNAPSHOT);
+    return true;
   }
 
   private ClusterUpdate.Builder setTimes(ClusterUpdate.Builder update) {

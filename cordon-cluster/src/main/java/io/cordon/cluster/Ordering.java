@@ -109,7 +109,7 @@ final class Ordering {
               .setAuthenticated(isAuthenticated(group, Long.bitCount(allVoters), key.expiryMs())),
           allVoters);
     } else if (voterMask != 0) {
-      group.tallies.addVotes(key, voterMask);
+      group.tallies.addVotes(key, voterMask, budgets::getOpenVoteLimit);
     }
   }
 

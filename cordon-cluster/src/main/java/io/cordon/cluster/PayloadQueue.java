@@ -39,6 +39,8 @@ public final class PayloadQueue {
 
   private final Map<PayloadSection, SectionQueue> queues = new EnumMap<>(PayloadSection.class);
 
+  private boolean backlogged;
+
   /** Queues the items of {@code payload}, which {@code host} of this domain submitted. */
   public void add(int host, Payload payload) {
     addItems(host, PayloadSection.VOTES, payload.getVotesList());
@@ -99,6 +101,7 @@ public final class PayloadQueue {
     for (PayloadSection section : SECTIONS_BY_URGENCY) {
       usedBytes += getQueue(section).moveItems(payload, regularBytes + extensionBytes - usedBytes);
     }
+    backlogged = !isEmpty();
     return PackedVotes.packVotes(payload.build()).toByteString();
   }
 
@@ -114,6 +117,13 @@ public final class PayloadQueue {
       case INLINE_BATCHES -> regularBytes / 16;
       default -> regularBytes / 16 / SECTIONS_BY_URGENCY.size();
     };
+  }
+
+  /** Shortens a backlog that the last block left, by the items that can have no effect. */
+  public void removeStaleItems(ClusterStateMachine stateMachine) {
+    if (backlogged) {
+      queues.values().forEach(queue -> queue.removeItems(stateMachine.getStaleItems()::isStale));
+    }
   }
 
   public void clear() {

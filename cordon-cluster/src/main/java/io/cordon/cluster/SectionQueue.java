@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** The queued items of one payload section, without duplicates, served round-robin by host. */
 final class SectionQueue {
@@ -43,6 +44,21 @@ final class SectionQueue {
         key,
         message,
         CodedOutputStream.computeMessageSize(section.getFieldNumber(), message));
+  }
+
+  void removeItems(Predicate<Object> condition) {
+    for (HostBacklog backlog : backlogs.values()) {
+      for (int count = backlog.items.size(); count > 0; count--) {
+        Item item = backlog.items.removeFirst();
+        if (condition.test(item.value())) {
+          keys.remove(item.key());
+          backlog.chargeBytes -= item.chargeBytes();
+        } else {
+          backlog.items.addLast(item);
+        }
+      }
+    }
+    backlogs.values().removeIf(backlog -> backlog.items.isEmpty());
   }
 
   void addNumber(int host, long number) {

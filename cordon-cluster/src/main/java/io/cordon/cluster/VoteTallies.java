@@ -8,6 +8,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToIntFunction;
 
 /** One object's batches that have votes and are not ordered. */
 final class VoteTallies {
@@ -59,12 +60,13 @@ final class VoteTallies {
     return voterMasks.getOrDefault(key, 0L);
   }
 
-  void addVotes(Key key, long voterMask) {
+  void addVotes(Key key, long voterMask, ToIntFunction<Replica> openVoteLimits) {
     long earlierMask = getVoterMask(key);
     for (Replica member : members) {
       if ((voterMask & ~earlierMask & member.voterMask) != 0) {
-        if (member.openVoteCount >= MAX_OPEN_VOTES) {
-          removeVotes(member, 1);
+        int excessCount = member.openVoteCount + 1 - openVoteLimits.applyAsInt(member);
+        if (excessCount > 0) {
+          removeVotes(member, excessCount);
         }
         member.openVoteCount++;
       }

@@ -3,7 +3,10 @@ package io.cordon.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.cordon.cluster.proto.StateRecord;
+import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.MessageDigests;
+import io.cordon.protocol.Messages;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.GroupUpdate;
 import io.cordon.protocol.proto.ManagementRecord;
@@ -131,6 +134,27 @@ class OrderingTest {
     driver.applyCommit();
     assertThat(driver.entries).hasSize(2);
     assertThat(driver.machine.createSnapshot().state().size()).isLessThan(8_000);
+  }
+
+  @Test
+  void aDomainThatVotesForInventedBatchesInEveryGroupKeepsFewOpenVotes() {
+    LogDriver wide = new LogDriver(TestCluster.newBuilder().setDomains(7, 1).setObjects(50, 7));
+    for (int step = 0; step < 12; step++) {
+      for (int object = 0; object < 50; object++) {
+        for (Member member : wide.getMembers(object)) {
+          for (int i = 0; member.getDomain() == 0 && i < 6; i++) {
+            wide.addVotes(wide.createBatch(object, member), List.of(member));
+          }
+        }
+      }
+      wide.applyCommit();
+    }
+
+    assertThat(
+            Messages.parseTrusted(StateRecord.parser(), wide.machine.createSnapshot().state())
+                .getGroupsList())
+        .allSatisfy(
+            group -> assertThat(group.getTalliesCount()).isEqualTo(Budgets.REDUCED_OPEN_VOTES));
   }
 
   @Test

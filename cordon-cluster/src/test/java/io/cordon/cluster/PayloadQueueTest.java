@@ -10,9 +10,12 @@ import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.Challenge;
 import io.cordon.protocol.proto.Corroboration;
 import io.cordon.protocol.proto.Join;
+import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.Payload;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class PayloadQueueTest {
@@ -108,6 +111,36 @@ class PayloadQueueTest {
         .isGreaterThan(REGULAR_BYTES * 5 / 8 - 64);
     assertThat(PackedVotes.listVotes(payload)).hasSizeGreaterThan(100);
     assertThat(payload.getInlineBatchesCount()).isGreaterThan(5);
+  }
+
+  @Test
+  void aBacklogLosesTheItemsThatTheLogHasOvertaken() throws InvalidMessageException {
+    LogDriver driver = LogDriver.startGroup(13, 1, 7, LogDriver.createPacedParameters(400));
+    List<Member> members = driver.getMembers(0);
+    Member first = members.getFirst();
+    Batch ordered = driver.createBatch(0, first);
+    Batch tallied = driver.createBatch(0, first);
+    Batch waiting = driver.createBatch(0, first);
+    driver.addVotes(ordered, members.subList(1, 6));
+    driver.addVotes(tallied, List.of(first));
+    driver.applyCommit();
+    Payload.Builder backlog =
+        Payload.newBuilder()
+            .addInlineBatches(ordered)
+            .addInlineBatches(waiting)
+            .addHeaders(driver.signHeader(first, 1, LogDriver.CORRECT_ROOT));
+    Stream.of(ordered, tallied, waiting)
+        .forEach(batch -> backlog.addVotes(LogDriver.createVote(batch, first)));
+    queue.add(0, backlog.build());
+    queue.takePayload(0, 0, 0);
+
+    queue.removeStaleItems(driver.machine);
+
+    Payload payload = PayloadSection.parsePayload(takeRegularPayload());
+    assertThat(PackedVotes.listVotes(payload))
+        .containsExactly(LogDriver.createVote(waiting, first));
+    assertThat(payload.getInlineBatchesList()).containsExactly(waiting);
+    assertThat(payload.getHeadersList()).isEmpty();
   }
 
   @Test

@@ -184,6 +184,7 @@ final class Standby implements LogApplication {
 
   @Override
   public ByteString takePayload(int regularBytes, int extensionBytes) {
+    payloads.removeStaleItems(stateMachine);
     return payloads.takePayload(
         regularBytes, extensionBytes, stateMachine.computeInlineAllowance(context.domain()));
   }

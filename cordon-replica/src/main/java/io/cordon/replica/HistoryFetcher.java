@@ -23,6 +23,9 @@ final class HistoryFetcher {
   private static final long CLAIM_DELAY_MS = 700;
   private static final int MAX_CLAIMS = 64;
 
+  /** Requests that a source cannot serve earn no credit, so they must stay within its budget. */
+  private static final long STALLED_REQUEST_INTERVAL_MS = 250;
+
   /** For each source, in advance. The first to supply a batch is credited with its size too. */
   private static final int BATCH_CREDIT_BYTES = 4 << 10;
 
@@ -43,6 +46,7 @@ final class HistoryFetcher {
   private int gapAttemptCount;
   private long gapRetryAtMs = Long.MIN_VALUE;
   private int stalledTicks;
+  private long requestTimeMs;
   private long firstMissingHeight = Long.MAX_VALUE;
 
   HistoryFetcher(ReplicaContext context, ReplicaRole role, OrderLog order, BatchStore batches) {
@@ -90,6 +94,8 @@ final class HistoryFetcher {
     attempts.keySet().removeIf(digest -> !batches.isMissing(digest));
     OrderLog.Gap gap = order.findGap();
     if ((gap == null && batches.getMissingHeights().isEmpty())
+        || (getStalledMs() > STALLED_REQUEST_INTERVAL_MS
+            && context.getNowMs() - requestTimeMs < STALLED_REQUEST_INTERVAL_MS)
         || !context.environment.getLogStorage().isWritable()) {
       return;
     }
@@ -100,6 +106,7 @@ final class HistoryFetcher {
     }
     addDueBatches(request);
     if (request.getLastHeight() > 0 || request.getBatchDigestsCount() > 0) {
+      requestTimeMs = context.getNowMs();
       sendRequest(request);
     }
   }

@@ -1,0 +1,58 @@
+package io.cordon.cluster;
+
+import io.cordon.protocol.MessageDigests;
+import io.cordon.protocol.crypto.Digests;
+import io.cordon.protocol.proto.Batch;
+import io.cordon.protocol.proto.SignedHeader;
+import io.cordon.protocol.proto.Vote;
+
+/**
+ * Recognizes queued items that the log has overtaken. Hosts repeat what has had no effect yet, so
+ * after a stall most of a validator's backlog is of this kind. Dropping an item is like losing it.
+ */
+final class StaleItems {
+  /** For this long after a batch is ordered, its headers may still reach the proposer directly. */
+  private static final int RECEIPT_TIME_MS = 250;
+
+  private final ClusterState state;
+
+  StaleItems(ClusterState state) {
+    this.state = state;
+  }
+
+  boolean isStale(Object item) {
+    return switch (item) {
+      case Vote vote -> isStaleVote(vote);
+      case SignedHeader header -> isStaleHeader(header);
+      case Batch batch -> isStaleInlineBatch(batch);
+      default -> false;
+    };
+  }
+
+  private boolean isStaleVote(Vote vote) {
+    GroupState group = state.findGroupOfReplica(vote.getReplicaId());
+    if (group == null || !(group.findMember(vote.getReplicaId()) instanceof Replica voter)) {
+      return true;
+    }
+    VoteTallies.Key key = new VoteTallies.Key(vote.getBatchDigest(), vote.getExpiryMs());
+    return vote.getExpiryMs() < state.getLogTimeMs()
+        || (group.tallies.getVoterMask(key) & voter.voterMask) != 0
+        || (vote.getBatchDigest().size() == Digests.DIGEST_BYTES
+            && group.chain.findByDigest(vote.getBatchDigest()) != null);
+  }
+
+  private boolean isStaleHeader(SignedHeader header) {
+    return !(state.findGroup(header.getHeader().getObject()) instanceof GroupState group
+        && group.findMember(header.getSignature().getReplicaId()) instanceof Replica member
+        && member.owesHeader(header.getHeader().getHeight()));
+  }
+
+  /** The proposer of an ordered batch submits it again if it still lacks headers. */
+  private boolean isStaleInlineBatch(Batch batch) {
+    return batch.getExpiryMs() < state.getLogTimeMs()
+        || (state.findGroup(batch.getObject()) instanceof GroupState group
+            && group.chain.findByDigest(MessageDigests.hashBatch(batch))
+                instanceof OrderedBatch ordered
+            && (ordered.inline || state.getLogTimeMs() - ordered.logTimeMs < RECEIPT_TIME_MS));
+  }
+}
