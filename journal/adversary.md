@@ -143,8 +143,8 @@ objects, and a block that holds an invalid signature would be a new kind of evid
 exclusions in the simulator rose from 0 of 6 seeds to 8 of 8, but from changing the behavior, which now lies before its
 conviction; they stay without the fix. `DisputeTest` has the longer attack that needs it.
 
-**Open.** A member that lies from its first header leaves no evidence, and more than n - q of them stop an object for 20 s
-at a time. A signed header in the join, as in the initial design, would close that.
+A member that lied from its first header left no evidence, and more than n - q of them stopped an object for 20 s.
+[late-members.md](late-members.md) has the fixes of that, of the two failed runs and of the verifications.
 
 ## A regression from delaying a dispute's verifications
 

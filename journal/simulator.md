@@ -64,5 +64,5 @@ counts capacity. When all hosts run, capacity always suffices and the check is u
 | `014fe72` | 1 to 10,000 | 30 of 8 cores, 2 to 10 seeds a second each | All passed |
 
 The failure (seed 680) was `covert-fork` in a group of 3, whose quorum needs the hostile member. It lied from its first header,
-which stops the object for the 20 s of a dispute, and its domain's next host joined and did the same. Why that domain was not
-skipped was not found. No change was aimed at it, so the clean run does not show that it is fixed.
+which stops the object for the 20 s of a dispute, and its domain's next host joined and did the same. That build lacked the rule
+that skips such a domain: [the seed passes from that commit on](late-members.md#simulator-seed-680).
