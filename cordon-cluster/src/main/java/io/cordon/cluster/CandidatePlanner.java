@@ -14,6 +14,9 @@ import java.util.function.Predicate;
 final class CandidatePlanner {
   private static final int MAX_DOUBLINGS = 4;
 
+  /** With four attempts, a vacancy then lasts at most 28 s at the default timeout. */
+  private static final int MAX_EXTENSIONS = 2;
+
   /** Candidates may collude with the members that block a group, and its requests cannot wait. */
   private static final int BLOCKED_EXTRA_CANDIDATES = 3;
 
@@ -84,7 +87,7 @@ final class CandidatePlanner {
 
   /**
    * @param transfersSlow more than f domains are late, so the cause is load, and more candidates
-   *     would add to it. That extends one attempt of a vacancy, so P4 keeps a bound.
+   *     would add to it. That extends the attempt.
    */
   private void advanceAttempt(GroupState group, boolean vacant, boolean transfersSlow) {
     PlacementRecord.Builder placement = group.placement;
@@ -93,11 +96,11 @@ final class CandidatePlanner {
     }
     long nowMs = state.getActiveMs();
     if (!vacant) {
-      placement.clearAttemptDeadlineMs().clearMissedAttemptCount().clearAttemptExtended();
+      placement.clearAttemptDeadlineMs().clearMissedAttemptCount().clearExtensionCount();
     } else if (!group.hasVacancy()) {
       placement.setAttemptDeadlineMs(nowMs + state.timeouts.attemptMs);
     } else if (nowMs >= placement.getAttemptDeadlineMs()) {
-      if (transfersSlow && !placement.getAttemptExtended()) {
+      if (transfersSlow && placement.getExtensionCount() < MAX_EXTENSIONS) {
         extendAttempt(group, nowMs + state.timeouts.suspicionMs);
         return;
       }
@@ -115,7 +118,10 @@ final class CandidatePlanner {
         candidate.setDeadlineMs(deadlineMs);
       }
     }
-    group.placement.setAttemptDeadlineMs(deadlineMs).setAttemptExtended(true);
+    group
+        .placement
+        .setAttemptDeadlineMs(deadlineMs)
+        .setExtensionCount(group.placement.getExtensionCount() + 1);
   }
 
   /**
@@ -127,7 +133,7 @@ final class CandidatePlanner {
   private int planGroup(GroupState group, boolean lastResort) {
     int vacancyCount = admission.countVacancies(group);
     int extraCount =
-        vacancyCount > 0 && !lastResort && admission.isBlocked(group)
+        vacancyCount > 0 && !lastResort && admission.isBlocked(group) && !hostSelector.isBusy()
             ? BLOCKED_EXTRA_CANDIDATES
             : 0;
     int openCount = (vacancyCount << group.placement.getMissedAttemptCount()) + extraCount;

@@ -93,12 +93,20 @@ final class HostSelector {
    * spares.
    */
   boolean hasBackgroundSlot() {
-    int budget =
-        Math.max(
-            MIN_BACKGROUND_TRANSFERS, state.roster.getHostCount() / HOSTS_PER_BACKGROUND_TRANSFER);
+    int budget = getBudget();
     boolean logSlow = state.progress.getMeanRoundMs() > state.timeouts.maxRoundMs;
     int unusedBudget = logSlow ? 0 : budget - URGENT_TRANSFER_WEIGHT * urgentCount;
     return backgroundCount < Math.max(budget / URGENT_TRANSFER_WEIGHT, unusedBudget);
+  }
+
+  /** Returns whether so many urgent transfers run that redundant ones would slow them all. */
+  boolean isBusy() {
+    return urgentCount >= getBudget();
+  }
+
+  private int getBudget() {
+    return Math.max(
+        MIN_BACKGROUND_TRANSFERS, state.roster.getHostCount() / HOSTS_PER_BACKGROUND_TRANSFER);
   }
 
   /** Returns whether a further candidate needs the room of one of the host's spares. */

@@ -50,12 +50,12 @@ class HostSelectionTest {
   }
 
   @Test
-  void transfersThatAreLateInMoreThanFDomainsGetOneExtensionInsteadOfMoreCandidates() {
+  void transfersThatAreLateInMoreThanFDomainsGetTwoExtensionsInsteadOfMoreCandidates() {
     startReferenceCluster();
-    loseDomains(6, /* transferMs= */ 20_000);
+    loseDomains(6, /* transferMs= */ 40_000);
     driver.runFor(4_000);
     long candidateCount = countCandidatesForVacancies();
-    driver.runFor(4_700);
+    driver.runFor(8_700);
     assertThat(countCandidatesForVacancies()).isEqualTo(candidateCount);
     driver.runFor(500);
     assertThat(countCandidatesForVacancies()).isGreaterThan(2 * candidateCount);

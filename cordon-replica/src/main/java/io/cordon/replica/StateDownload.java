@@ -63,6 +63,7 @@ final class StateDownload {
   private final Checkpoint checkpoint;
   private final Consumer<ObjectState> onComplete;
   private final StateAssembler assembler;
+  private final long downloadNumber;
   private final Map<Integer, Source> sources = new LinkedHashMap<>();
 
   /** When each missing chunk was last requested, oldest first. Empty until the count is known. */
@@ -86,6 +87,7 @@ final class StateDownload {
     this.checkpoint = checkpoint;
     this.onComplete = onComplete;
     assembler = new StateAssembler(checkpoint.getStateRoot());
+    downloadNumber = context.transferPacer.registerDownload();
   }
 
   void addSource(int host) {
@@ -181,11 +183,12 @@ final class StateDownload {
       assembler.addChunk(chunk);
       snapshots.putChunk(chunk.getIndex(), bytes);
       periodChunkCount++;
-      context.transferPacer.recordChunk(Priority.getPriority(role));
+      context.transferPacer.recordChunk(Priority.getPriority(role), downloadNumber);
       context.metrics.transferredBytes.accept(bytes.size());
     }
     if (missingChunks.isEmpty()) {
       stopped = true;
+      context.transferPacer.recordCompletion();
       onComplete.accept(assembler.buildState());
     } else {
       requestChunks(source);
@@ -213,7 +216,7 @@ final class StateDownload {
         && !source.corrupt
         && nowMs >= source.retryAtMs
         && source.requestTimesMs.size() + source.verifyingCount < source.window
-        && (!chunkCountKnown || context.transferPacer.hasCapacity(priority))
+        && (!chunkCountKnown || context.transferPacer.hasCapacity(priority, downloadNumber))
         && context.environment.getSnapshotStorage().isWritable()) {
       int index = chunkCountKnown ? selectChunk(source, nowMs) : selectFirstChunk(source);
       if (index < 0) {
@@ -221,7 +224,7 @@ final class StateDownload {
       }
       source.requestTimesMs.put(index, nowMs);
       context.grantCredit(source.host, Channel.TRANSFER, StateChunk.SPAN_BYTES * 5L / 4);
-      context.transferPacer.recordRequest(priority);
+      context.transferPacer.recordRequest(priority, downloadNumber);
       context.outbox.sendTransfer(
           source.host,
           TransferMessage.newBuilder()

@@ -5,8 +5,8 @@ import io.cordon.protocol.runtime.Environment;
 import java.util.Arrays;
 
 /**
- * Makes the host's downloads yield to its requests, and to more urgent downloads. The load is
- * measured as the time that an empty task needs to pass through the worker threads and the event
+ * Makes the host's downloads yield to its requests, and to more urgent or older downloads. The load
+ * is measured as the time that an empty task needs to pass through the worker threads and the event
  * loop, which no peer can inflate by withholding data.
  */
 final class TransferPacer {
@@ -20,7 +20,7 @@ final class TransferPacer {
   private static final int TICKS_PER_YIELDED_CHUNK = 4;
 
   /** A download that has received nothing for longer, as under a stall, holds up no other. */
-  private static final int PRECEDENCE_TICKS = 2;
+  private static final int PRECEDENCE_TICKS = 4;
 
   /** Why a state is downloaded, the most urgent reason first. */
   enum Priority {
@@ -39,14 +39,18 @@ final class TransferPacer {
 
   private final Environment environment;
 
-  /** For each priority, the last tick in which it yields to a more urgent download. */
-  private final long[] lastYieldTicks = new long[Priority.values().length];
-
   private final int[] chunkCounts = new int[Priority.values().length];
   private long delayMs;
   private long probeStartMs;
   private boolean probing;
   private long tickCount = 1;
+  private long downloadCount;
+
+  /** The best rank that has recently received a chunk, and the last tick of its precedence. */
+  private long leadingRank;
+
+  private long lastLeadingTick;
+  private long nextYieldedChunkTick;
 
   TransferPacer(Environment environment) {
     this.environment = environment;
@@ -64,30 +68,54 @@ final class TransferPacer {
     Arrays.fill(chunkCounts, 0);
   }
 
+  /** Returns a new download's number. Within a priority, lower numbers have precedence. */
+  long registerDownload() {
+    return downloadCount++;
+  }
+
   /** Returns whether a download may request another chunk in this tick. */
-  boolean hasCapacity(Priority priority) {
-    return chunkCounts[priority.ordinal()] < getChunkLimit(priority);
+  boolean hasCapacity(Priority priority, long download) {
+    // A download that yields still advances, so that its sources keep the checkpoint.
+    return isYielding(priority, download)
+        ? tickCount >= nextYieldedChunkTick
+        : chunkCounts[priority.ordinal()] < getChunkLimit(priority);
   }
 
-  void recordRequest(Priority priority) {
+  void recordRequest(Priority priority, long download) {
     chunkCounts[priority.ordinal()]++;
+    if (isYielding(priority, download)) {
+      nextYieldedChunkTick = tickCount + TICKS_PER_YIELDED_CHUNK;
+    }
   }
 
-  void recordChunk(Priority priority) {
-    Arrays.fill(
-        lastYieldTicks,
-        priority.ordinal() + 1,
-        lastYieldTicks.length,
-        tickCount + PRECEDENCE_TICKS);
+  void recordChunk(Priority priority, long download) {
+    if (!isOutranked(priority, download)) {
+      leadingRank = computeRank(priority, download);
+      lastLeadingTick = tickCount + PRECEDENCE_TICKS;
+    }
   }
 
-  /** A download that yields still advances, so that its sources keep the checkpoint. */
+  void recordCompletion() {
+    lastLeadingTick = 0;
+  }
+
+  private boolean isYielding(Priority priority, long download) {
+    return isOutranked(priority, download)
+        || (priority == Priority.BACKGROUND && delayMs >= OVERLOAD_DELAY_MS);
+  }
+
+  /** Downloads that shared the host equally would all finish as late as the last one does. */
+  private boolean isOutranked(Priority priority, long download) {
+    return tickCount <= lastLeadingTick && computeRank(priority, download) > leadingRank;
+  }
+
+  private static long computeRank(Priority priority, long download) {
+    return ((long) priority.ordinal() << Integer.SIZE) + download;
+  }
+
   private int getChunkLimit(Priority priority) {
     boolean background = priority == Priority.BACKGROUND;
-    if (tickCount <= lastYieldTicks[priority.ordinal()]
-        || (background && delayMs >= OVERLOAD_DELAY_MS)) {
-      return tickCount % TICKS_PER_YIELDED_CHUNK == 0 ? 1 : 0;
-    } else if (delayMs >= OVERLOAD_DELAY_MS) {
+    if (delayMs >= OVERLOAD_DELAY_MS) {
       return OVERLOAD_URGENT_CHUNKS_PER_TICK;
     } else if (delayMs >= BUSY_DELAY_MS) {
       return background ? 1 : BUSY_URGENT_CHUNKS_PER_TICK;

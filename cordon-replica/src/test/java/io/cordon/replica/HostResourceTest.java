@@ -121,6 +121,18 @@ class HostResourceTest {
     harness.waitUntil(() -> listLoadedObjects(CANDIDATE).size() == 2, 3_000);
   }
 
+  @Test
+  void downloadsOfEqualPriorityFinishOneAfterTheOther() {
+    harness.runLoad(0, 1_500);
+    harness.getHost(CANDIDATE).setComputeLatency(Latency.ofMs(30, 30));
+    harness.log.groups.forEach(group -> group.addCandidate(CANDIDATE));
+    harness.waitUntil(() -> !listLoadedObjects(CANDIDATE).isEmpty(), 3_000);
+    assertThat(listLoadedObjects(CANDIDATE)).hasSize(1);
+    assertThat(harness.getMetric(CANDIDATE, "replica_transferred_bytes"))
+        .isLessThan(COPY_BYTES * 5 / 2);
+    harness.waitUntil(() -> listLoadedObjects(CANDIDATE).size() == OBJECT_COUNT, 3_000);
+  }
+
   private void retireCopiesOfHost4() {
     harness.waitUntil(() -> harness.getMetric(4, "replica_snapshots") == OBJECT_COUNT, 10_000);
     setMemory(4, COPY_BYTES);
