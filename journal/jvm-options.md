@@ -32,6 +32,8 @@ On 40 one-core validators (ten for each of the last four rows' options), the pau
   explains 280 MiB of the second row.
 - **A fixed heap keeps its peak.** The host at 1,660 MiB had started three downloads while it loaded its states. The trigger now shrinks and
   regrows the heap after a peak. In a scratch program that dropped 3 of 12 states, resident memory fell from 1,492 to 1,262 MiB.
+- **The final options,** with that release, held 1,425 to 1,482 MiB with nine states and about 1,295 with eight, 125 s into the load (13 hosts). Pauses took
+  0.7 to 2% of the core, with medians of 25 to 52 ms and a longest of 116 ms.
 - **Pauses are mostly page faults.** A young collection that touched no new page took 3 to 7 ms. During a transfer, pauses take 10 to 34% of the core.
 - The margin is nil: nine states, their holes and history, and 220 MiB outside the heap make about 1.5 GiB. No run was longer than five
   minutes. History in memory grows for about 20 minutes between snapshots, by an estimated 130 MB at most, which would exceed the target.

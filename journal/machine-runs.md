@@ -94,6 +94,12 @@ access. [adversary.md](adversary.md) and [simulator.md](simulator.md) have the r
 | Matrix and flood runs on seven machines each; captured groups | 42 | 9.5 | 37 |
 | Simulator | 10,000 seeds | 1 to 4 | 4 |
 
+## Recovery and memory
+
+Twenty-eight machines (29 cores) were held for 60 minutes, 29 core-hours, for eleven runs of 13 domains of two hosts with 14 objects of 100 MB. One failed on a wrong
+JVM option, one had no load, and one lost its audit. Eight more runs used the shared 40-domain cluster; one had no load and one half of it.
+[placement.md](placement.md), [transfer-cost.md](transfer-cost.md) and [jvm-options.md](jvm-options.md) have the results.
+
 ## Total
 
 All runs together used 667 core-hours.
