@@ -3,7 +3,7 @@
 ## Problem
 
 On 400 machines a 100 MB transfer took about 3 s alone, and 3 to 20 s after the loss of six domains. The guess was that encoding,
-hashing and copies were the cost. They are about a fifth of it.
+hashing and copies were the cost. They are under a third of it even on loopback.
 
 ## Where the time goes
 
@@ -27,7 +27,7 @@ One-core machines add two costs, which Cordon does not control. With 15 to 30 MB
 | The first touch of a page, which the hypervisor serves | 2 to 8 ms for each MB that a collection copied, on three hosts |
 
 A host there saturates at about 20 MB/s in each direction beside its requests, so one transfer costs the cluster 3 to 4 s of CPU,
-and the limit for a lone receiver is about 2.5 s. The gain had to come from starting fewer transfers, earlier; see
+and the fastest took 2.4 s. The gain had to come from starting fewer transfers, earlier; see
 [placement.md](placement.md).
 
 ## Changes
