@@ -16,6 +16,9 @@ final class LogWriter {
   /** It covers the groups of a state transfer. */
   private static final int MAX_REUSED_BUFFER_BYTES = 5 << 20;
 
+  /** After this many consecutive groups that need much less, the buffer shrinks. */
+  private static final int MAX_SMALL_GROUPS = 16;
+
   interface Listener {
     void onGroupDurable(long groupBytes);
   }
@@ -29,6 +32,7 @@ final class LogWriter {
   private final SpaceReserve reserve;
   private final Listener listener;
   private ByteBuffer reusedBuffer = ByteBuffer.allocate(MIN_BUFFER_BYTES);
+  private int smallGroupCount;
   private volatile boolean failing;
 
   LogWriter(
@@ -102,8 +106,11 @@ final class LogWriter {
     if (byteCount > MAX_REUSED_BUFFER_BYTES) {
       return ByteBuffer.allocate(byteCount);
     }
-    if (byteCount > reusedBuffer.capacity()) {
-      reusedBuffer = ByteBuffer.allocate(Math.min(MAX_REUSED_BUFFER_BYTES, 2 * byteCount));
+    int targetBytes = Math.clamp(2L * byteCount, MIN_BUFFER_BYTES, MAX_REUSED_BUFFER_BYTES);
+    smallGroupCount = 2 * targetBytes <= reusedBuffer.capacity() ? smallGroupCount + 1 : 0;
+    if (byteCount > reusedBuffer.capacity() || smallGroupCount > MAX_SMALL_GROUPS) {
+      reusedBuffer = ByteBuffer.allocate(targetBytes);
+      smallGroupCount = 0;
     }
     return reusedBuffer.slice(0, byteCount);
   }
