@@ -44,7 +44,15 @@ final class AdmissionWindow {
 
   /** Returns the used share of the window, or 0 if the host has processor time to spare. */
   double getLoad() {
-    return isLimited() ? callCount / Math.max(MIN_CALLS, receiptCount) : 0;
+    return isLimited() ? callCount / getCapacity() : 0;
+  }
+
+  /**
+   * Returns how many requests are worth verifying at a time, since those that find the window full
+   * afterwards are refused. A mostly empty window sets no limit, so forgeries clear quickly.
+   */
+  int getVerificationLimit() {
+    return getLoad() < 0.5 ? Integer.MAX_VALUE : Math.max(1, (int) getCapacity() - callCount);
   }
 
   boolean isLimited() {
@@ -62,6 +70,10 @@ final class AdmissionWindow {
   void removeCall(boolean hasReceipt) {
     callCount--;
     receiptCount += hasReceipt ? 1 : 0;
+  }
+
+  private double getCapacity() {
+    return Math.max(MIN_CALLS, receiptCount);
   }
 
   private void scheduleProbe() {

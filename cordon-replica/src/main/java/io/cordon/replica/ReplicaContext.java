@@ -114,6 +114,7 @@ final class ReplicaContext {
     batchQueue = createQueue("batch", 4096, 4, 32);
     // Each admitted request costs every member a verification, so admitted work goes first.
     requestQueue.setPriorityQueue(batchQueue);
+    requestQueue.setJobLimit(admissionWindow::getVerificationLimit);
     headerQueue = createQueue("header", 16_384, 2, 256);
     disputeQueue = createQueue("dispute", 1024, 1, 8);
     evidenceQueue = createQueue("evidence", 32, 1, 1);
