@@ -19,11 +19,6 @@
       <artifactId>cordon-protocol</artifactId>
     </dependency>
     <dependency>
-      <groupId>at.yawk.lz4</groupId>
-      <artifactId>lz4-java</artifactId>
-      <version>1.14.1</version>
-    </dependency>
-    <dependency>
       <groupId>io.cordon</groupId>
       <artifactId>cordon-fixtures</artifactId>
       <scope>test</scope>

@@ -189,7 +189,7 @@ final class MessageHandler {
       case REJECTION -> failover.onRejection(message.getRejection());
       case REPLICATE -> {
         Replicate replicate = message.getReplicate();
-        offerBlocks(host, domain, ReplicatedBlocks.readBlocks(replicate), false);
+        offerBlocks(host, domain, replicate.getBlocksList(), false);
         log.offerEpochChanges(replicate.getEpochChangesList(), domain);
         failover.onReplicate(host, replicate);
       }

@@ -143,10 +143,10 @@ final class Replicator {
             .setStandbyEpoch(acceptor.getStandbyEpoch())
             .setBallot(ballot)
             .setSequence(++sequence)
+            .addAllBlocks(bufferedBlocks)
             .addAllEpochChanges(epochChanges)
             .setProposalNumber(proposal.getNumber())
             .addAllAdmittedIncarnations(listAdmissions());
-    ReplicatedBlocks.addBlocks(message, bufferedBlocks);
     bufferedBlocks.clear();
     bufferedBytes = 0;
     sendTimeMs = context.environment().getMonotonicTimeMs();

@@ -208,12 +208,7 @@ final class FailoverTest {
       LogCluster cluster, int sender, int receiver, ByteString bytes) {
     Replicate replicate = Messages.parseTrusted(ConsensusMessage.parser(), bytes).getReplicate();
     Replicate heartbeat =
-        replicate.toBuilder()
-            .clearBlocks()
-            .clearCompressedBlocks()
-            .clearEpochChanges()
-            .clearProposal()
-            .build();
+        replicate.toBuilder().clearBlocks().clearEpochChanges().clearProposal().build();
     if (heartbeat.equals(replicate)) {
       return true;
     }
