@@ -18,7 +18,7 @@ import java.util.List;
  */
 final class AnchorSchedule {
   static final int MIN_PENALTY_ROUNDS = 16;
-  static final int MAX_PENALTY_ROUNDS = 512;
+  static final int MAX_PENALTY_ROUNDS = 256;
 
   /** A timely anchor's penalty halves in this many rounds, so rare pauses do not add up. */
   private static final int PENALTY_HALVING_ROUNDS = 128;
@@ -29,6 +29,7 @@ final class AnchorSchedule {
    */
   private static final int TIMELY_ROUNDS_TO_RETURN = 8;
 
+  private static final int ROUNDS_PER_FAILURE = 8;
   private static final int SCORING_DELAY_ROUNDS = 3;
 
   private final Roster roster;
@@ -108,15 +109,19 @@ final class AnchorSchedule {
     return false;
   }
 
+  /**
+   * A failing domain stays an anchor while f others have later demotions. One pause fails several
+   * rounds, which must not double its penalty until it outlasts theirs.
+   */
   private void demoteDomain(int domain, long round, boolean scheduled) {
-    if (scheduled) {
+    long penalizedRound = demotedUntilRounds[domain] - penaltyRounds[domain];
+    long untilRound = round + TIMELY_ROUNDS_TO_RETURN;
+    if (scheduled && (penaltyRounds[domain] == 0 || round >= penalizedRound + ROUNDS_PER_FAILURE)) {
       penaltyRounds[domain] =
           Math.clamp(2L * penaltyRounds[domain], MIN_PENALTY_ROUNDS, MAX_PENALTY_ROUNDS);
+      untilRound = round + penaltyRounds[domain];
     }
-    demotedUntilRounds[domain] =
-        Math.max(
-            demotedUntilRounds[domain],
-            round + (scheduled ? penaltyRounds[domain] : TIMELY_ROUNDS_TO_RETURN));
+    demotedUntilRounds[domain] = Math.max(demotedUntilRounds[domain], untilRound);
   }
 
   /** Lists the domains by the end of their last demotion, earliest first. */

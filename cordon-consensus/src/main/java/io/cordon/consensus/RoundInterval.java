@@ -14,7 +14,7 @@ import java.util.Arrays;
  * journal/round-pacing.md.
  */
 final class RoundInterval {
-  static final int TARGET_BUSY_PERCENT = 50;
+  static final int TARGET_BUSY_PERCENT = 60;
   static final int SAMPLE_INTERVAL_MS = 250;
 
   /**
