@@ -204,11 +204,12 @@ public final class ConsensusLog {
 
   private final class LogListener implements LocalLog.Listener {
     @Override
-    public void onBlockAccepted(Block block) {
+    public void onBlockAccepted(Block block, BlockSource source) {
       blockTimesMs[block.getDomain()] = environment.getMonotonicTimeMs();
       Validator validator = failover.getValidator();
       if (validator != null) {
         validator.replicator.addBlock(block);
+        handler.server.onBlockAccepted(block, source);
       }
     }
 

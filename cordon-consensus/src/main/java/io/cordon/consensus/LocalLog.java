@@ -41,7 +41,7 @@ final class LocalLog implements BlockIntake.Listener {
 
   /** Receives the changes that the validator passes on to its followers. */
   interface Listener {
-    void onBlockAccepted(Block block);
+    void onBlockAccepted(Block block, BlockSource source);
 
     void onEpochChanges(List<EpochChange> changes);
 
@@ -191,7 +191,7 @@ final class LocalLog implements BlockIntake.Listener {
     current.compactBlocks.onBlockAccepted(block);
     if (source.kind() != BlockSource.Kind.DISK) {
       store.appendBlock(block);
-      listener.onBlockAccepted(block);
+      listener.onBlockAccepted(block, source);
     }
   }
 

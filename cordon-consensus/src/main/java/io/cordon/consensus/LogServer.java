@@ -71,6 +71,26 @@ final class LogServer {
     this.peers = peers;
   }
 
+  /**
+   * Answers a relayed block that has a twin here with that twin. The relay references blocks of
+   * their author, which others must fetch in every round, until it has seen a pair of twins itself.
+   */
+  void onBlockAccepted(Block block, BlockSource source) {
+    List<Vertex> slot = log.getCurrent().dag.getRound(block.getRound()).getSlot(block.getDomain());
+    if (slot.size() > 1
+        && source.kind() == BlockSource.Kind.PUSHED
+        && source.domain() != block.getDomain()) {
+      Block twin = slot.getFirst().block;
+      if (tryCharge(fetchLimiter, source.host(), twin.getEncodedBytes() + MIN_REQUEST_COST_BYTES)) {
+        peers.sendMessage(
+            source.host(),
+            Channel.CONSENSUS,
+            ConsensusMessage.newBuilder()
+                .setBlocks(BlockList.newBuilder().addBlocks(twin.getEncoding())));
+      }
+    }
+  }
+
   /** Sends the requested blocks with the ancestors that the requester cannot have. */
   void onFetchRequest(int host, FetchRequest request) {
     Dag dag = log.findDag(request.getEpoch());

@@ -32,7 +32,7 @@ final class MessageHandler {
   private final Failover failover;
   private final BlockFetcher fetcher;
   private final CatchUp catchUp;
-  private final LogServer server;
+  final LogServer server;
   private final LongConsumer rejectionCounter;
   private final long[] penaltyEndTimesMs = new long[Limits.MAX_DOMAINS];
 
