@@ -6,7 +6,6 @@ import io.cordon.consensus.proto.FetchRequest;
 import io.cordon.consensus.proto.HoldingQuery;
 import io.cordon.consensus.proto.Progress;
 import io.cordon.protocol.Limits;
-import io.cordon.protocol.Roster;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.DomainLimiter;
 import io.cordon.protocol.runtime.Environment;
@@ -163,8 +162,9 @@ final class BlockFetcher {
     referencesByHost.forEach(this::sendRequest);
     queryHolders(requestable, nowMs);
     int compactCount = peers.isBehindByRounds(LAG_ROUNDS) ? 1 : MAX_REFERENCES;
-    for (CompactBlocks.Entry entry : current.compactBlocks.pollRequests(compactCount, nowMs)) {
-      sendRequest(entry.source.host(), List.of(entry.block.getKey().toReference()));
+    for (CompactBlocks.Entry entry :
+        current.compactBlocks.pollRequests(compactCount, nowMs, this::tryAcquireRequest)) {
+      sendAcquiredRequest(entry.source.host(), List.of(entry.block.getKey().toReference()));
     }
   }
 
@@ -237,10 +237,17 @@ final class BlockFetcher {
 
   /** A request above the rate is dropped, and repeated like a lost one. */
   private void sendRequest(int host, List<BlockReference> references) {
-    Roster roster = log.getChain().getRoster();
-    if (!requestLimiter.tryAcquire(roster, host, 1, environment.getMonotonicTimeMs())) {
-      return;
+    if (tryAcquireRequest(host)) {
+      sendAcquiredRequest(host, references);
     }
+  }
+
+  private boolean tryAcquireRequest(int host) {
+    return requestLimiter.tryAcquire(
+        log.getChain().getRoster(), host, 1, environment.getMonotonicTimeMs());
+  }
+
+  private void sendAcquiredRequest(int host, List<BlockReference> references) {
     if (peers.isBehindByRounds(LAG_ROUNDS)) {
       // Most of the reply can arrive from another host first.
       peers.grantCredit(host, Channel.CONSENSUS, LogServer.PAGE_BYTES);

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -136,10 +137,12 @@ final class CompactBlocks {
    * Returns at most {@code count} blocks to request from their senders, each block once. A reply
    * has the missing ancestors, so few of the blocks that wait for one slot are requested. Sources
    * take turns, so those that never reply delay the others by one turn at most.
+   *
+   * @param tryAcquireRequest the rate limit for a host; a block that it refuses stays unrequested
    */
-  List<Entry> pollRequests(int count, long nowMs) {
+  List<Entry> pollRequests(int count, long nowMs, IntPredicate tryAcquireRequest) {
     List<Entry> requests = new ArrayList<>();
-    Map<Slot, Integer> requestCounts = new HashMap<>();
+    Map<@Nullable Slot, Integer> requestCounts = new HashMap<>();
     for (SourceQueue queue : List.copyOf(queues.values())) {
       List.copyOf(queue.entries).stream()
           .filter(entry -> !isNeeded(entry.block))
@@ -148,8 +151,9 @@ final class CompactBlocks {
           && nowMs >= queue.nextRequestMs
           && findRequestable(queue) instanceof Entry entry
           && (entry.awaitedSlot == null
-              || requestCounts.merge(entry.awaitedSlot, 1, Integer::sum)
-                  <= MAX_REQUESTS_PER_SLOT)) {
+              || requestCounts.getOrDefault(entry.awaitedSlot, 0) < MAX_REQUESTS_PER_SLOT)
+          && tryAcquireRequest.test(entry.source.host())) {
+        requestCounts.merge(entry.awaitedSlot, 1, Integer::sum);
         entry.requested = true;
         unrequestedCount--;
         queue.nextRequestMs = nowMs + REQUEST_INTERVAL_MS;

@@ -42,7 +42,7 @@ final class CompactBlocksTest implements BlockIntake.Listener {
   }
 
   private List<Integer> pollRequestedDomains(int count, long nowMs) {
-    return compactBlocks.pollRequests(count, nowMs).stream()
+    return compactBlocks.pollRequests(count, nowMs, _ -> true).stream()
         .map(entry -> entry.source.domain())
         .toList();
   }
@@ -71,6 +71,7 @@ final class CompactBlocksTest implements BlockIntake.Listener {
     offerCompact(List.of(child));
 
     assertThat(dag.getHighestRound()).isEqualTo(1);
+    assertThat(compactBlocks.pollRequests(2, 0, _ -> false)).isEmpty();
     assertThat(pollRequestedDomains(2, 0)).containsExactly(1);
     assertThat(pollRequestedDomains(2, 1_000)).isEmpty();
   }
