@@ -48,6 +48,10 @@ final class AnchorSchedule {
     this.anchorDomains = selectAnchorDomains(state.getRound());
   }
 
+  boolean isAnchor(int domain) {
+    return anchorDomains.contains(domain);
+  }
+
   int getAnchorCount() {
     return anchorDomains.size();
   }

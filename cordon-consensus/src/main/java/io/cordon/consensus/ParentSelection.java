@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class ParentSelection {
 
+  private static final int WITHHOLDER_AVOIDANCE_ROUNDS = 4;
+
   private final Committer committer;
   private final Dag dag;
   private final long round;
@@ -50,16 +52,36 @@ final class ParentSelection {
       trySelect(ownCandidates.getLast());
     }
     for (int domain : roster.getActiveDomains()) {
-      if (domain != ownDomain && !dag.isEquivocator(domain)) {
+      if (domain != ownDomain && !isAvoided(domain, ownDomain)) {
         selectNewest(domain);
       }
     }
-    // An equivocator is referenced only to reach Q parents, since others must fetch its twin.
+    // These are referenced only to reach Q parents, since the others must fetch their blocks.
     for (int domain : roster.getActiveDomains()) {
-      if (domain != ownDomain && dag.isEquivocator(domain) && !isComplete()) {
+      if (domain != ownDomain && !isComplete() && isAvoided(domain, ownDomain)) {
         selectTwin(dag.getRound(round - 1).getSlot(domain));
       }
     }
+  }
+
+  /**
+   * Returns whether {@code domain} has twins, or is demoted and has recently shown a block to few
+   * besides this validator. Serving that one's blocks in every round would exceed the others'
+   * request rate, and make this validator's blocks late.
+   */
+  private boolean isAvoided(int domain, int ownDomain) {
+    if (dag.isEquivocator(domain)) {
+      return true;
+    }
+    for (long past = round - 2; past > round - 2 - WITHHOLDER_AVOIDANCE_ROUNDS; past--) {
+      for (Vertex vertex : dag.getRound(past).getSlot(domain)) {
+        if (vertex.voteDomains.contains(ownDomain)
+            && vertex.voteDomains.getSize() <= dag.getRoster().getMaxFaulty()) {
+          return !committer.getSchedule().isAnchor(domain);
+        }
+      }
+    }
+    return false;
   }
 
   /** Selects the domain's newest block, or else a little more of its backlog than a round adds. */
