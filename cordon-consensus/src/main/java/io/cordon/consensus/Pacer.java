@@ -37,14 +37,6 @@ final class Pacer {
   private long quorumTimeMs;
   private boolean quorumReached = true;
 
-  /** The highest round that has blocks of f + 1 domains, and when it got them. */
-  private long startedRound;
-
-  private long startedTimeMs;
-
-  /** How long after the start of its round the last own block left. */
-  private long latenessMs;
-
   Pacer(Parameters parameters, RoundInterval interval, long nowMs) {
     this.interval = interval;
     this.parameters = parameters;
@@ -55,32 +47,6 @@ final class Pacer {
   void recordProposal(long nowMs) {
     proposalTimeMs = nowMs;
     quorumReached = false;
-    latenessMs = 0;
-  }
-
-  /** Must follow the arrival of blocks. */
-  void observeDag(Dag dag, long nowMs) {
-    long round = dag.getQuorumRound() + 1;
-    if (dag.getRound(round).getDomainCount() <= dag.getRoster().getMaxFaulty()) {
-      round--;
-    }
-    if (round != startedRound) {
-      startedRound = round;
-      startedTimeMs = nowMs;
-    }
-  }
-
-  /**
-   * A validator whose block leaves after those of f + 1 domains shortens its next interval by the
-   * difference. Otherwise it would follow them by one message delay in every round, and its blocks
-   * would arrive two delays after theirs. One of the f + 1 is correct, so no round gets shorter.
-   */
-  void recordPublication(long round, long nowMs) {
-    latenessMs = round > startedRound ? 0 : nowMs - startedTimeMs;
-  }
-
-  private long computeIntervalEndMs(long intervalMs) {
-    return proposalTimeMs + intervalMs - Math.min(latenessMs, intervalMs / 2);
   }
 
   /**
@@ -94,8 +60,7 @@ final class Pacer {
     // Of f + 1 domains in the next round, a correct one has waited for its interval.
     boolean roundStarted =
         dag.getRound(round + 1).getDomainCount() > dag.getRoster().getMaxFaulty();
-    long earliestMs =
-        roundStarted ? nowMs : computeIntervalEndMs(getIntervalMs(committer, hasContent));
+    long earliestMs = roundStarted ? nowMs : proposalTimeMs + getIntervalMs(committer, hasContent);
     if (earliestMs > nowMs || round < Committer.FIRST_ANCHOR_ROUND) {
       return earliestMs;
     }
@@ -114,7 +79,7 @@ final class Pacer {
     long intervalMs = getIntervalMs(committer, /* hasContent= */ false);
     return intervalMs > interval.getIntervalMs()
         ? BlockForecast.IDLE
-        : new BlockForecast(Math.max(0, computeIntervalEndMs(intervalMs) - nowMs), intervalMs);
+        : new BlockForecast(Math.max(0, proposalTimeMs + intervalMs - nowMs), intervalMs);
   }
 
   long getMedianDelayMs() {

@@ -164,11 +164,8 @@ final class Validator {
       coldStart = null;
       startProposal(first, election.holder());
     }
-    long nowMs = environment.getMonotonicTimeMs();
-    pacer.observeDag(log.getCurrent().dag, nowMs);
     Proposal chosen = replicator.pollChosen();
     if (chosen != null) {
-      pacer.recordPublication(chosen.getRound(), nowMs);
       publishBlocks(chosen);
     }
 
