@@ -32,9 +32,7 @@ final class CompactBlocks {
   /** For each author that the source may pass on: one for another domain, all for the own. */
   static final int MAX_WAITING_BLOCKS = BlockIntake.MAX_FUTURE_ROUNDS;
 
-  /**
-   * A source is asked again after this time, or once the block that it was asked for is accepted.
-   */
+  /** A source is asked again after this time, or once the block that it was asked for is here. */
   static final int REQUEST_INTERVAL_MS = 100;
 
   static final int MAX_REQUESTS_PER_SLOT = 2;
@@ -245,7 +243,7 @@ final class CompactBlocks {
 
   private void finishEntry(Entry entry) {
     removeEntry(entry);
-    if (entry.requested && dag.findVertex(entry.block.getKey()) != null) {
+    if (entry.requested && !isNeeded(entry.block)) {
       requireNonNull(queues.get(entry.source.domain())).nextRequestMs = Long.MIN_VALUE;
     }
   }
