@@ -79,6 +79,10 @@ final class PendingBatch {
             ++waitTicks * ReplicaContext.TICK_MS,
             context.view.getActiveTimeMs() - waitStartActiveMs);
     return waitMs >= context.feed.getStallDelayMs()
-        && context.view.getCommitIndex() - waitStartRound >= FeedMonitor.MIN_STALL_ROUNDS;
+        && countWaitedRounds(context) >= FeedMonitor.MIN_STALL_ROUNDS;
+  }
+
+  long countWaitedRounds(ReplicaContext context) {
+    return context.view.getCommitIndex() - waitStartRound;
   }
 }

@@ -48,6 +48,9 @@ final class Proposer {
   /** With this many unordered batches, the next one may wait for a whole round. */
   private static final int UNORDERED_BATCHES_PER_ROUND = 2;
 
+  /** An owed header needs at least this many rounds to pass through the log. */
+  private static final int MIN_ANSWER_ROUNDS = 3;
+
   private static final long MAX_WAITING_BYTES = 4 << 20;
 
   /** Above this delay only clients below their fair share are admitted; above twice it, none. */
@@ -355,13 +358,27 @@ final class Proposer {
     if (pending.outcome == null) {
       return !pending.stored.isOrdered();
     }
-    long height = pending.outcome.header().getHeight();
-    return pending.stored.expiryMs > context.view.getLogTimeMs()
-        && role.getGroup().getObligationsList().stream()
-            .noneMatch(
-                obligation ->
-                    obligation.getKind() == ObligationKind.OBLIGATION_KIND_INLINE_HEADER
-                        && obligation.getHeight() == height);
+    return pending.stored.expiryMs > context.view.getLogTimeMs() && !isHeaderOwed(pending.outcome);
+  }
+
+  private boolean isHeaderOwed(PendingBatch.Outcome outcome) {
+    return role.getGroup().getObligationsList().stream()
+        .anyMatch(
+            obligation ->
+                obligation.getKind() == ObligationKind.OBLIGATION_KIND_INLINE_HEADER
+                    && obligation.getHeight() == outcome.header().getHeight());
+  }
+
+  /**
+   * Ends the mode if votes and messages alone have completed an inline batch. The stall then came
+   * from a congested log, which further inline batches would keep congested.
+   */
+  private void leaveNeedlessInlineMode(PendingBatch pending, PendingBatch.Outcome outcome) {
+    if (pending.inline
+        && pending.countWaitedRounds(context) < MIN_ANSWER_ROUNDS
+        && !isHeaderOwed(outcome)) {
+      inlineUntilMs = Long.MIN_VALUE;
+    }
   }
 
   private void markInline(PendingBatch pending) {
@@ -388,6 +405,7 @@ final class Proposer {
     if (!pendingBatches.remove(pending.getDigest(), pending)) {
       return;
     }
+    leaveNeedlessInlineMode(pending, outcome);
     for (int index = 0; index < pending.calls.size(); index++) {
       ClientCall call = pending.calls.get(index);
       calls.finishCall(call);

@@ -245,6 +245,20 @@ class RequestTest {
   }
 
   @Test
+  void inlineModeEndsWhenVotesOvertakeTheInlineBatchInACongestedLog() {
+    harness.log.filter = (_, _) -> false;
+    long callId = harness.sendIncrement(0);
+    harness.cluster.runForMs(600);
+    assertThat(harness.getMetric(0, "replica_inline_batches")).isEqualTo(1);
+    harness.log.filter = (_, payload) -> payload.getInlineBatchesCount() == 0;
+    List.copyOf(harness.log.submissions)
+        .forEach(lost -> harness.log.submitPayload(lost.host(), lost.payload()));
+    harness.waitForReceipt(callId);
+    harness.runLoad(0, 500);
+    assertThat(harness.getMetric(0, "replica_inline_batches")).isEqualTo(1);
+  }
+
+  @Test
   void twoSilentMembersOfSevenCauseNoInlineBatch() {
     harness.getHost(5).crash();
     harness.getHost(6).crash();
