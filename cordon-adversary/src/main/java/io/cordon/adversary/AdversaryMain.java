@@ -91,7 +91,7 @@ public final class AdversaryMain implements Callable<Integer> {
       throw new ParameterException(spec.commandLine(), e.getMessage(), e);
     }
     try {
-      HostDirectory directory = HostDirectory.read(hostDirectory);
+      HostDirectory directory = HostDirectory.readDirectory(hostDirectory);
       writeReport(directory);
       runAttack(directory);
       return 0;
@@ -122,7 +122,7 @@ public final class AdversaryMain implements Callable<Integer> {
               FILE_INTERVAL_MS,
               FILE_INTERVAL_MS,
               TimeUnit.MILLISECONDS);
-      Manager.run(
+      Manager.runManager(
           directory,
           (context, services) ->
               new CompromisedNode(

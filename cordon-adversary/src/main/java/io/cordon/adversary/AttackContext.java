@@ -3,7 +3,7 @@ package io.cordon.adversary;
 import com.google.protobuf.ByteString;
 import io.cordon.consensus.proto.BlockContent;
 import io.cordon.consensus.proto.EncodedBlock;
-import io.cordon.protocol.ClusterView;
+import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.ResultHeaders;
 import io.cordon.protocol.Roster;
@@ -80,7 +80,7 @@ record AttackContext(
     return Math.max(floodIntervalMs, DOMAIN_SUBMISSION_INTERVAL_MS * hostCount);
   }
 
-  ClusterView getView() {
+  LocalClusterState getView() {
     return observations.getView();
   }
 

@@ -21,7 +21,7 @@ public final class Coalition {
   }
 
   public void addHost(int host, ByteString privateKey) {
-    signers.computeIfAbsent(host, unused -> cluster.createSigner(privateKey));
+    signers.computeIfAbsent(host, _ -> cluster.createSigner(privateKey));
     if (cluster.getGenesisRoster().isKnownHost(host)) {
       genesisDomains.add(cluster.getGenesisRoster().getDomainOf(host));
     }

@@ -29,7 +29,7 @@ final class CoalitionFile {
         continue;
       }
       Path path = Path.of(line.strip());
-      HostDirectory directory = HostDirectory.read(path);
+      HostDirectory directory = HostDirectory.readDirectory(path);
       if (!directory.getCluster().getClusterId().equals(cluster.getClusterId())) {
         throw new IOException(file + " lists " + path + ", a host of another cluster");
       }

@@ -81,7 +81,7 @@ record CovertForkBehavior(AttackContext attack) implements Behavior {
     }
   }
 
-  /** Without a quorum of its own, the coalition would lose its seats before it has lied. */
+  /** Without a quorum of its own, the coalition would be removed before it has lied. */
   private boolean wouldBlockReceipt(ResultHeader header) {
     Group group = attack.getView().getGroup(header.getObject());
     return getLogTimeMs(header) < getForkTimeMs()

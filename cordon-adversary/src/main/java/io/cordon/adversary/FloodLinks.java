@@ -8,9 +8,10 @@ import java.util.BitSet;
 import java.util.stream.Stream;
 
 /**
- * Selects the links for a flood. A receiver reads a domain's junk at a fixed rate, whichever of its
- * hosts sends it. So the flood loses nothing by sparing the links that the domain needs in order to
- * stay a timely member, where a backlog would delay its own blocks, batches and transfers.
+ * Selects the links for a flood. A receiver reads a domain's invalid messages at a fixed rate,
+ * whichever of its hosts sends it. So the flood loses nothing by sparing the links that the domain
+ * needs in order to stay a timely member, where a backlog would delay its own blocks, batches and
+ * transfers.
  */
 final class FloodLinks {
   private static final long REFRESH_INTERVAL_MS = 200;

@@ -7,7 +7,7 @@ import io.cordon.consensus.proto.EncodedBlock;
 import io.cordon.consensus.proto.Progress;
 import io.cordon.node.Node;
 import io.cordon.node.proto.FeedMessage;
-import io.cordon.protocol.ClusterView;
+import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.LruCache;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Messages;
@@ -97,8 +97,8 @@ final class Observations implements Behavior {
     return Objects.requireNonNull(node, "the node is not constructed yet");
   }
 
-  ClusterView getView() {
-    return getNode().getClusterView();
+  LocalClusterState getView() {
+    return getNode().getClusterState();
   }
 
   List<SignedHeader> listCorrectHeaders() {

@@ -60,7 +60,7 @@ class AdversaryMainTest {
     GenesisFile.writeGenesis(genesisFile, owner.getGenesis());
     String name = owner.getRoster().getHost(host).getName();
     Path directory = Files.createDirectory(root.resolve(name));
-    HostDirectory.create(directory, name, TestCluster.getHostKey(host), genesisFile);
+    HostDirectory.createDirectory(directory, name, TestCluster.getHostKey(host), genesisFile);
     return directory;
   }
 

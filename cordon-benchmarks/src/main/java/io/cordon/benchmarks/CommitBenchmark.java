@@ -31,7 +31,7 @@ public class CommitBenchmark extends BenchmarkDefaults {
     @Setup(Level.Invocation)
     public void restoreState(CommitBenchmark benchmark) {
       stateMachine =
-          ClusterStateMachine.restore(
+          ClusterStateMachine.restoreSnapshot(
               benchmark.log.getCluster().getIdentity(), benchmark.startState);
     }
   }

@@ -148,7 +148,7 @@ public final class ReferenceLog {
   }
 
   private void submitPayload(Member member, Payload.Builder payload) {
-    queues.get(member.getDomain()).add(member.getHost(), payload.build());
+    queues.get(member.getDomain()).addPayload(member.getHost(), payload.build());
   }
 
   private ByteString createDigest() {

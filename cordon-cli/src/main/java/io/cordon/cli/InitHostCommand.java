@@ -51,7 +51,7 @@ final class InitHostCommand implements Callable<Integer> {
     Roster roster = genesis.readIdentity().getGenesisRoster();
     OptionalInt host = findHost(roster, publicKey);
     if (host.isPresent()) {
-      HostDirectory.create(
+      HostDirectory.createDirectory(
           outputDirectory, roster.getHost(host.getAsInt()).getName(), privateKey, genesis.file);
     } else {
       EpochChain chain;

@@ -37,7 +37,7 @@ final class ManagerCommand implements Callable<Integer> {
   public Integer call() throws Exception {
     HostDirectory directory;
     try {
-      directory = HostDirectory.read(hostDirectory);
+      directory = HostDirectory.readDirectory(hostDirectory);
     } catch (IOException e) {
       throw new IllegalArgumentException(e.getMessage(), e);
     }
@@ -47,7 +47,7 @@ final class ManagerCommand implements Callable<Integer> {
     if (listenAddress != null) {
       directory = directory.withListenAddress(listenAddress);
     }
-    Manager.run(directory, resumeAfterStateLoss);
+    Manager.runManager(directory, resumeAfterStateLoss);
     return CordonCommand.EXIT_SUCCESS;
   }
 }

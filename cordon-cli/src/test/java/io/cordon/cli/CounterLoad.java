@@ -53,7 +53,7 @@ final class CounterLoad implements AutoCloseable {
     long value = 0;
     int version = 0;
     for (; !stopped; requestCount++) {
-      Outcome outcome = client.submit(key, object, name, REQUEST_TIMEOUT_MS).join();
+      Outcome outcome = client.submitRequest(key, object, name, REQUEST_TIMEOUT_MS).join();
       assertThat(outcome).isInstanceOf(Outcome.Certified.class);
       long nextValue = ByteBuffer.wrap(((Outcome.Certified) outcome).getPayload()).getLong();
       assertThat(steps.subList(version, steps.size())).contains(nextValue - value);

@@ -111,7 +111,7 @@ class HostileClientIT {
     GenesisFile.writeGenesis(genesisFile, keys.getGenesis());
     for (int host = 0; host < HOST_COUNT; host++) {
       String name = keys.getRoster().getHost(host).getName();
-      HostDirectory.create(
+      HostDirectory.createDirectory(
           directory.resolve(name), name, TestCluster.getHostKey(host), genesisFile);
     }
     for (Host host : keys.getGenesis().getMembership().getHostsList()) {
@@ -430,7 +430,7 @@ class HostileClientIT {
   private static Status submitRequest(int clientId, PrescriptionRequest request) {
     Outcome outcome =
         client
-            .submit(
+            .submitRequest(
                 client.createKey(clientId, TestCluster.getClientKey(clientId)),
                 0,
                 request.encode().payload(),

@@ -40,7 +40,7 @@ class OfflineCommandsTest {
     String command =
         "init --domains 7 --hosts-per-domain 3 --objects 3 --replicas 5,6,7 --clients 2 --output %s";
     runCommand(command, directory).assertExitCode(0);
-    assertThat(HostDirectory.read(directory.resolve("hosts/d06-h02")).getConfig().host())
+    assertThat(HostDirectory.readDirectory(directory.resolve("hosts/d06-h02")).getConfig().host())
         .isEqualTo(20);
     assertThat(directory.resolve("clients").toFile().list()).hasSize(2);
     assertThat(KeyFile.readKey(directory.resolve("auditor.key")).clientId()).hasValue(3);
@@ -124,7 +124,8 @@ class OfflineCommandsTest {
             "init-host --genesis %s/cluster/genesis.json --key %s/own.key --output %s/h",
             directory, directory, directory)
         .assertExitCode(0);
-    assertThat(HostDirectory.read(directory.resolve("h")).getConfig().hostName()).isEqualTo("h");
+    assertThat(HostDirectory.readDirectory(directory.resolve("h")).getConfig().hostName())
+        .isEqualTo("h");
   }
 
   @Test

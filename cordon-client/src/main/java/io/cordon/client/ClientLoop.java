@@ -76,7 +76,7 @@ final class ClientLoop implements ClientEnvironment, ClientTransport.Listener {
   }
 
   /** Any thread may call it. The submission's callback runs exactly once. */
-  void submit(Submission submission) {
+  void submitRequest(Submission submission) {
     signingQueue.addSubmission(submission);
   }
 
@@ -203,7 +203,7 @@ final class ClientLoop implements ClientEnvironment, ClientTransport.Listener {
     } else {
       ensureStarted();
       long timeoutMs = TimeUnit.NANOSECONDS.toMillis(submission.expiryNs() - System.nanoTime());
-      core.submit(request, timeoutMs, submission.callback());
+      core.submitRequest(request, timeoutMs, submission.callback());
     }
   }
 

@@ -137,9 +137,9 @@ public final class CordonClient implements AutoCloseable {
   }
 
   /** Sends a request under a new random id. */
-  public CompletableFuture<Outcome> submit(
+  public CompletableFuture<Outcome> submitRequest(
       ClientKey key, int object, byte[] payload, long timeoutMs) {
-    return submit(key, object, payload, new RequestOptions(timeoutMs));
+    return submitRequest(key, object, payload, new RequestOptions(timeoutMs));
   }
 
   /**
@@ -147,7 +147,7 @@ public final class CordonClient implements AutoCloseable {
    * future never completes exceptionally. The timeout is limited to 80% of the cluster's {@code
    * max_request_lifetime_ms}.
    */
-  public CompletableFuture<Outcome> submit(
+  public CompletableFuture<Outcome> submitRequest(
       ClientKey key, int object, byte[] payload, RequestOptions options) {
     if (!pendingPermits.tryAcquire()) {
       return CompletableFuture.completedFuture(
@@ -175,7 +175,7 @@ public final class CordonClient implements AutoCloseable {
             .setRetentionMs(options.retentionMs());
     loops
         .get(Math.floorMod(object, loops.size()))
-        .submit(new SigningQueue.Submission(key, request, expiryNs, callback));
+        .submitRequest(new SigningQueue.Submission(key, request, expiryNs, callback));
     return future;
   }
 

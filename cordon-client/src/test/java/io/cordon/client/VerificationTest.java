@@ -123,9 +123,9 @@ class VerificationTest {
     unattested.getCertificateBuilder().removeAttestations(0);
     assertThatThrownBy(() -> verifyState(unattested.build()))
         .hasMessageContaining("3 valid attestations, expected 4");
-    CertifiedState.Builder slandered = state.toBuilder();
-    slandered.getStandingBuilder().addDownHosts(1);
-    assertThatThrownBy(() -> verifyState(slandered.build())).hasMessageContaining("standing");
+    CertifiedState.Builder withDownHost = state.toBuilder();
+    withDownHost.getStandingBuilder().addDownHosts(1);
+    assertThatThrownBy(() -> verifyState(withDownHost.build())).hasMessageContaining("standing");
   }
 
   @Test

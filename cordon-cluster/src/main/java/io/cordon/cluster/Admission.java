@@ -71,7 +71,7 @@ final class Admission {
   void removeResignedReplicas() {
     for (long replicaId : state.changes.resignedReplicaIds) {
       GroupState group = state.groups.get(ReplicaIds.getObject(replicaId));
-      Replica member = group.findMember(replicaId);
+      MemberState member = group.findMember(replicaId);
       if (member != null) {
         addOffences(group, member.domain, 1);
         viewChanges.removeMember(group, member, Cause.CAUSE_RESIGNED);
@@ -132,14 +132,14 @@ final class Admission {
   /** Returns the number of members that are missing, late or on a draining host. */
   int countVacancies(GroupState group) {
     int vacancyCount = group.placement.getTargetCount();
-    for (Replica member : group.members) {
+    for (MemberState member : group.members) {
       vacancyCount -= isDraining(member) || Lateness.needsSubstitute(state, member) ? 0 : 1;
     }
     return vacancyCount;
   }
 
-  boolean hasStayingMember(GroupState group, int domain) {
-    Replica member = group.findMemberInDomain(domain);
+  boolean hasRemainingMember(GroupState group, int domain) {
+    MemberState member = group.findMemberInDomain(domain);
     return member != null && !isDraining(member);
   }
 
@@ -188,7 +188,7 @@ final class Admission {
     }
   }
 
-  private boolean isDraining(Replica member) {
+  private boolean isDraining(MemberState member) {
     return state.hosts.get(member.host).getDraining();
   }
 
@@ -257,7 +257,7 @@ final class Admission {
       return;
     }
     int domain = candidate.getMember().getDomain();
-    Replica displaced = group.findMemberInDomain(domain);
+    MemberState displaced = group.findMemberInDomain(domain);
     if (displaced == null && group.members.size() == group.placement.getTargetCount()) {
       displaced = selectDisplaced(group, domain);
       if (displaced == null) {
@@ -279,8 +279,8 @@ final class Admission {
   }
 
   /** Returns the member of a full group that a candidate of {@code domain} replaces, or null. */
-  private @Nullable Replica selectDisplaced(GroupState group, int domain) {
-    Replica worst = group.getWorstMember();
+  private @Nullable MemberState selectDisplaced(GroupState group, int domain) {
+    MemberState worst = group.getWorstMember();
     return Stream.concat(
             group.members.stream().filter(member -> Lateness.isLate(state, member)),
             group.members.stream().filter(this::isDraining))
@@ -309,7 +309,7 @@ final class Admission {
     HostRecord.Builder host = state.hosts.get(member.getHost());
     return host.getDraining()
         || host.getDown()
-        || hasStayingMember(group, member.getDomain())
+        || hasRemainingMember(group, member.getDomain())
         || (!candidate.getSpare() && !isNeeded(group, candidate));
   }
 

@@ -28,7 +28,10 @@ final class Budgets {
   /** Includes the signature verification that the answer costs every standby. */
   private static final int HEADER_CHALLENGE_BYTES = 2 * HEADER_BYTES;
 
-  /** Inline batches leave this much unspent, so stalling a domain's batches cannot mute it. */
+  /**
+   * Inline batches leave this much unspent, so stalling a domain's batches cannot block its
+   * challenges.
+   */
   private static final int CHALLENGE_RESERVE_BYTES = 4 * HEADER_CHALLENGE_BYTES;
 
   /** The blocks of a domain that share what the committed state shows as unspent. */
@@ -99,7 +102,7 @@ final class Budgets {
     return true;
   }
 
-  int getOpenVoteLimit(Replica member) {
+  int getOpenVoteLimit(MemberState member) {
     return state.domains.get(member.domain).getExcessOpenVotes()
         ? REDUCED_OPEN_VOTES
         : VoteTallies.MAX_OPEN_VOTES;
@@ -110,7 +113,7 @@ final class Budgets {
     int[] voteCounts = new int[state.domains.size()];
     int[] memberCounts = new int[state.domains.size()];
     for (GroupState group : state.groups) {
-      for (Replica member : group.members) {
+      for (MemberState member : group.members) {
         voteCounts[member.domain] += member.openVoteCount;
         memberCounts[member.domain]++;
       }
@@ -126,7 +129,7 @@ final class Budgets {
     Set<Claim> claims = new HashSet<>();
     state.domains.forEach(DomainRecord.Builder::clearOpenClaimCount);
     for (GroupState group : state.groups) {
-      for (Replica member : group.members) {
+      for (MemberState member : group.members) {
         for (OwedItem.Builder item : member.getOwedItems()) {
           if (item.getKind() == ObligationKind.OBLIGATION_KIND_BATCH
               && claims.add(new Claim(group.object, item.getHeight(), item.getPayerDomain()))) {

@@ -143,7 +143,7 @@ final class CandidatePlanner {
         break;
       }
       CandidateRecord.Builder candidate = group.findCandidateInDomain(domain);
-      if (admission.hasStayingMember(group, domain)) {
+      if (admission.hasRemainingMember(group, domain)) {
         eligibleCount++;
       } else if (candidate != null) {
         eligibleCount++;

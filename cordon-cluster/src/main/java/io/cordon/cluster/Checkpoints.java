@@ -41,7 +41,7 @@ final class Checkpoints {
     this.viewChanges = viewChanges;
   }
 
-  void addReport(GroupState group, Replica member, ResultHeader header, boolean verified) {
+  void addReport(GroupState group, MemberState member, ResultHeader header, boolean verified) {
     PendingCheckpoint.Builder pending = group.checkpoints.pending.get(header.getHeight());
     if (pending == null) {
       compareClosedHeight(group, member, header);
@@ -80,7 +80,7 @@ final class Checkpoints {
    * has the right root. So a challenged member must sign what it reported for a checkpoint, and a
    * disagreement about an inline height opens a dispute, which keeps an earlier checkpoint listed.
    */
-  private void compareClosedHeight(GroupState group, Replica member, ResultHeader header) {
+  private void compareClosedHeight(GroupState group, MemberState member, ResultHeader header) {
     long height = header.getHeight();
     ByteString digest = hashHeader(header);
     CertifiedCheckpoint.Builder certified = group.checkpoints.certified.get(height);
@@ -108,7 +108,7 @@ final class Checkpoints {
             .setCheckpoint(Checkpoint.newBuilder().setHeight(height))
             .setVoided(true)
             .setDisputeEndMs(state.getActiveMs() + state.timeouts.disputeMs));
-    for (Replica member : group.members) {
+    for (MemberState member : group.members) {
       if (member.isAccountable(height)) {
         state.addObligation(
             group, member, ObligationKind.OBLIGATION_KIND_CHECKPOINT_HEADER, height);
@@ -219,13 +219,13 @@ final class Checkpoints {
     if (group.checkpoints.certified.get(height) instanceof CertifiedCheckpoint.Builder certified) {
       digests.add(certified.getHeaderDigest());
     }
-    List<Replica> reporters = new ArrayList<>();
+    List<MemberState> reporters = new ArrayList<>();
     for (HeaderReport report : pending.getReportsList()) {
       if (state.roster.isActiveDomain(report.getDomain())) {
         digests.add(report.getHeaderDigest());
       }
       if (!report.getVerified()
-          && group.findMember(report.getReplicaId()) instanceof Replica reporter) {
+          && group.findMember(report.getReplicaId()) instanceof MemberState reporter) {
         reporters.add(reporter);
       }
     }
@@ -234,7 +234,7 @@ final class Checkpoints {
     }
     long startMs = pending.getDisputeEndMs() - state.timeouts.disputeMs;
     if (state.getActiveMs() - startMs >= state.timeouts.suspicionMs || isUnbacked(group, pending)) {
-      for (Replica reporter : reporters) {
+      for (MemberState reporter : reporters) {
         if (!reporter.owesVerifiedHeader(height)) {
           state.addObligation(
               group, reporter, ObligationKind.OBLIGATION_KIND_CHALLENGED_HEADER, height);
@@ -314,13 +314,13 @@ final class Checkpoints {
     long settledHeight = group.checkpoints.getSettled().getHeight();
     Set<ByteString> provableDigests = new HashSet<>();
     for (HeaderReport report : reports) {
-      Replica member = group.findMember(report.getReplicaId());
+      MemberState member = group.findMember(report.getReplicaId());
       if (member != null && member.isAccountable(settledHeight)) {
         provableDigests.add(report.getHeaderDigest());
       }
     }
     for (HeaderReport report : reports) {
-      Replica member = group.findMember(report.getReplicaId());
+      MemberState member = group.findMember(report.getReplicaId());
       if (member != null
           && provableDigests.size() == 1
           && !provableDigests.contains(report.getHeaderDigest())) {
@@ -358,7 +358,7 @@ final class Checkpoints {
     Checkpoint settled = group.checkpoints.getSettled();
     group.chain.discardBatchesUpTo(settled.getHeight());
     group.formerMembers.removeIf(former -> former.getView() < settled.getView());
-    for (Replica member : group.members) {
+    for (MemberState member : group.members) {
       // By now the others have verified one of its own headers, or have challenged it.
       if (member.isAccountable(group.checkpoints.getFirstRecentHeight())
           && member.getOwedItems().stream()

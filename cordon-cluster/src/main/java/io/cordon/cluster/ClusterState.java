@@ -150,12 +150,12 @@ final class ClusterState {
   }
 
   /** Makes {@code member} owe an item, due after the suspicion timeout. */
-  void addObligation(GroupState group, Replica member, OwedItem.Builder item) {
+  void addObligation(GroupState group, MemberState member, OwedItem.Builder item) {
     member.addOwedItem(item.setDeadlineMs(getActiveMs() + timeouts.suspicionMs));
     changes.markGroupChanged(group);
   }
 
-  void addObligation(GroupState group, Replica member, ObligationKind kind, long height) {
+  void addObligation(GroupState group, MemberState member, ObligationKind kind, long height) {
     addObligation(group, member, OwedItem.newBuilder().setKind(kind).setHeight(height));
   }
 

@@ -100,7 +100,7 @@ public final class ClusterStateMachine {
   }
 
   /** Continues from the {@link ClusterSnapshot#state} of this host or of a certified commit. */
-  public static ClusterStateMachine restore(ClusterIdentity cluster, ByteString state) {
+  public static ClusterStateMachine restoreSnapshot(ClusterIdentity cluster, ByteString state) {
     return new ClusterStateMachine(cluster, Messages.parseTrusted(StateRecord.parser(), state));
   }
 
@@ -275,7 +275,7 @@ public final class ClusterStateMachine {
       admission.removeDecayedPenalties(group);
       viewChanges.removeExpiredViews(group);
     }
-    lateness.judgeMissedItems();
+    lateness.resolveMissedItems();
     lateness.findBlockingMembers(countedMs);
   }
 

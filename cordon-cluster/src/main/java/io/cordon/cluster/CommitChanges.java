@@ -37,7 +37,7 @@ final class CommitChanges {
   private final BitSet changedGroups = new BitSet();
 
   GroupUpdate.Builder getGroupUpdate(GroupState group) {
-    return groupUpdates.computeIfAbsent(group.object, unused -> GroupUpdate.newBuilder());
+    return groupUpdates.computeIfAbsent(group.object, _ -> GroupUpdate.newBuilder());
   }
 
   void markGroupChanged(GroupState group) {
@@ -54,7 +54,7 @@ final class CommitChanges {
   /** Returns the mutable list of the removals in this commit's view change. */
   List<Removal> markViewChanged(GroupState group) {
     markPlacementChanged(group);
-    return viewChanges.computeIfAbsent(group.object, unused -> new ArrayList<>());
+    return viewChanges.computeIfAbsent(group.object, _ -> new ArrayList<>());
   }
 
   void markStandingChanged() {

@@ -13,7 +13,7 @@ final class Deadlines {
    * A timeout has at least 32 rounds, so 2 extensions. {@link Budgets} lets hostile domains demand
    * 16 of the largest batches at once, and half of the extensions from then on.
    */
-  private static final int MAX_BATCH_EXCUSE_TIMEOUTS = 16;
+  private static final int MAX_BATCH_DEFERRAL_TIMEOUTS = 16;
 
   private static final ObligationKind BATCH = ObligationKind.OBLIGATION_KIND_BATCH;
 
@@ -26,7 +26,7 @@ final class Deadlines {
   }
 
   void checkDeadlines(GroupState group, long elapsedMs) {
-    for (Replica member : group.members) {
+    for (MemberState member : group.members) {
       if (member
           .getOwedItems()
           .removeIf(
@@ -51,7 +51,7 @@ final class Deadlines {
     if (delayMs == 0) {
       return;
     }
-    for (Replica member : group.members) {
+    for (MemberState member : group.members) {
       if (member.graceEndMs > state.getActiveMs()) {
         member.graceEndMs += delayMs;
       }
@@ -65,7 +65,7 @@ final class Deadlines {
   /** Gives every owed item a full timeout, because answers that were not committed are lost. */
   void restartDeadlines() {
     for (GroupState group : state.groups) {
-      for (Replica member : group.members) {
+      for (MemberState member : group.members) {
         member.getOwedItems().forEach(item -> restartDeadline(group, item));
       }
     }
@@ -81,7 +81,7 @@ final class Deadlines {
    * Stops the clock of the headers that depend on a batch which its voters have yet to publish. One
    * correct voter publishes it within a few rounds, so a false claim gains only that long.
    */
-  private void suspendDeadlines(GroupState group, Replica member, long elapsedMs) {
+  private void suspendDeadlines(GroupState group, MemberState member, long elapsedMs) {
     member.lackedHeights.headSet(group.chain.getFirstHeight()).clear();
     long blockedHeight =
         member.lackedHeights.stream()
@@ -108,7 +108,7 @@ final class Deadlines {
             || group.members.stream().anyMatch(member -> member.owesItem(BATCH, height)));
   }
 
-  private boolean isMissed(Replica member, OwedItem.Builder item) {
+  private boolean isMissed(MemberState member, OwedItem.Builder item) {
     long nowMs = state.getActiveMs();
     if (nowMs < item.getDeadlineMs()) {
       return false;
@@ -128,14 +128,15 @@ final class Deadlines {
         item.getKind() == BATCH
             ? domain.getBatchesSaturatedUntilMs()
             : domain.getHeadersSaturatedUntilMs();
-    int excusedTimeouts = item.getKind() == BATCH ? MAX_BATCH_EXCUSE_TIMEOUTS : 1;
+    int deferredTimeouts = item.getKind() == BATCH ? MAX_BATCH_DEFERRAL_TIMEOUTS : 1;
     return nowMs
-        >= Math.min(saturatedUntilMs, dueMs + excusedTimeouts * state.timeouts.suspicionMs);
+        >= Math.min(saturatedUntilMs, dueMs + deferredTimeouts * state.timeouts.suspicionMs);
   }
 
-  private void handleMissedItem(GroupState group, Replica member, OwedItem.Builder item) {
+  private void handleMissedItem(GroupState group, MemberState member, OwedItem.Builder item) {
     if (group.isOwedByAll(item.getKind(), item.getHeight())) {
-      // The cause is common, such as overload or a hung service, and replacing all cures nothing.
+      // The cause is common, such as overload or a hung service, and replacing all members would
+      // not remove it.
       group.extendDeadlines(
           item.getKind(), item.getHeight(), state.getActiveMs() + state.timeouts.suspicionMs);
       state.changes.markGroupChanged(group);

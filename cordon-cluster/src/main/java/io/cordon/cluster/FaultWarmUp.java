@@ -2,7 +2,7 @@ package io.cordon.cluster;
 
 import com.google.protobuf.ByteString;
 import io.cordon.protocol.ClusterIdentity;
-import io.cordon.protocol.ClusterView;
+import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.ResultHeaders;
 import io.cordon.protocol.Roster;
@@ -33,7 +33,7 @@ public final class FaultWarmUp {
 
   private final ClusterIdentity cluster;
   private final ClusterStateMachine machine;
-  private final ClusterView view;
+  private final LocalClusterState clusterState;
   private final long commitIntervalMs;
   private final BitSet silentDomains = new BitSet();
   private long commitIndex;
@@ -41,13 +41,13 @@ public final class FaultWarmUp {
   private FaultWarmUp(ClusterIdentity cluster) {
     this.cluster = cluster;
     machine = new ClusterStateMachine(cluster);
-    view = new ClusterView(cluster);
-    view.applyUpdate(machine.createFullUpdate());
+    clusterState = new LocalClusterState(cluster);
+    clusterState.applyUpdate(machine.createFullUpdate());
     commitIntervalMs = new Timeouts(cluster.getParameters()).maxRoundMs;
   }
 
   /** Runs the faults and returns the scratch cluster's last state. Any thread may call it. */
-  public static ClusterView simulateFaults(Genesis genesis) {
+  public static LocalClusterState simulateFaults(Genesis genesis) {
     ClusterIdentity cluster = new ClusterIdentity(genesis, Ed25519.INSTANCE);
     FaultWarmUp warmUp = new FaultWarmUp(cluster);
     Roster roster = cluster.getGenesisRoster();
@@ -60,27 +60,29 @@ public final class FaultWarmUp {
         .setAccusedHost(roster.getHostCount() - 1)
         .setEvidenceDigest(cluster.getClusterId());
     warmUp.applyCommits(COMMITS_PER_REPLACEMENT, accusation.build());
-    return warmUp.view;
+    return warmUp.clusterState;
   }
 
   /** Each domain that is not silent sends {@code commonItems} and the joins of its candidates. */
   private void applyCommits(int commitCount, Payload commonItems) {
     for (int i = 0; i < commitCount; i++) {
       List<Payload.Builder> payloads =
-          Stream.generate(commonItems::toBuilder).limit(view.getRoster().getDomainCount()).toList();
+          Stream.generate(commonItems::toBuilder)
+              .limit(clusterState.getRoster().getDomainCount())
+              .toList();
       for (int object = 0; object < cluster.getObjectCount(); object++) {
-        addJoins(view.getGroup(object), payloads);
+        addJoins(clusterState.getGroup(object), payloads);
       }
       long logTimeMs = ++commitIndex * commitIntervalMs;
       List<DomainBlock> blocks = new ArrayList<>();
-      for (int domain : view.getRoster().getActiveDomains()) {
+      for (int domain : clusterState.getRoster().getActiveDomains()) {
         if (!silentDomains.get(domain)) {
           ByteString payload = payloads.get(domain).build().toByteString();
           blocks.add(new DomainBlock(domain, commitIndex, logTimeMs, /* twin= */ false, payload));
         }
       }
       CommitEffects effects = machine.applyCommit(commitIndex, logTimeMs, blocks);
-      view.applyUpdate(
+      clusterState.applyUpdate(
           Messages.parseTrusted(ClusterUpdate.parser(), effects.update().toByteString()));
       if (effects.checkpoint()) {
         machine.createSnapshot();
@@ -100,7 +102,7 @@ public final class FaultWarmUp {
           .setCopyId(candidate.getReplicaId())
           .setCheckpointHeight(checkpoint.getHeight())
           .setCheckpointStateRoot(checkpoint.getStateRoot())
-          .setHeight(view.getHead(object).getHeight())
+          .setHeight(clusterState.getHead(object).getHeight())
           .setStartHeader(
               SignedHeader.newBuilder()
                   .setHeader(ResultHeaders.createStartHeader(object, checkpoint))

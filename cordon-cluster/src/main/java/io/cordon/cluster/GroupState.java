@@ -31,7 +31,7 @@ final class GroupState {
   final PlacementRecord.Builder placement;
 
   /** Differs from the current view only within a commit, until {@link ViewChanges} publishes it. */
-  final List<Replica> members = new ArrayList<>();
+  final List<MemberState> members = new ArrayList<>();
 
   final List<CandidateRecord.Builder> candidates = new ArrayList<>();
   final List<FormerMember> formerMembers;
@@ -56,7 +56,7 @@ final class GroupState {
     views = record.getViews();
     verificationEndMs = record.getVerificationEndMs();
     lostBatch = record.getLostBatch().toBuilder();
-    record.getMembersList().forEach(member -> members.add(new Replica(member)));
+    record.getMembersList().forEach(member -> members.add(new MemberState(member)));
     record.getCandidatesList().forEach(candidate -> candidates.add(candidate.toBuilder()));
     formerMembers = new ArrayList<>(record.getFormerMembersList());
     record.getPenaltiesList().forEach(penalty -> penalties.put(penalty.getDomain(), penalty));
@@ -99,7 +99,7 @@ final class GroupState {
             + checkpoints.certified.size()
             + checkpoints.pending.size()
             + checkpoints.inlineDigests.size();
-    for (Replica member : members) {
+    for (MemberState member : members) {
       itemCount += member.getOwedItems().size() + member.lackedHeights.size();
     }
     return itemCount;
@@ -142,8 +142,8 @@ final class GroupState {
     }
   }
 
-  @Nullable Replica findMember(long replicaId) {
-    for (Replica member : members) {
+  @Nullable MemberState findMember(long replicaId) {
+    for (MemberState member : members) {
       if (member.id == replicaId) {
         return member;
       }
@@ -152,13 +152,13 @@ final class GroupState {
   }
 
   /** Returns the member only if it is in {@code domain}, which alone may speak for it. */
-  @Nullable Replica findMember(long replicaId, int domain) {
-    Replica member = findMember(replicaId);
+  @Nullable MemberState findMember(long replicaId, int domain) {
+    MemberState member = findMember(replicaId);
     return member != null && member.domain == domain ? member : null;
   }
 
-  @Nullable Replica findMemberInDomain(int domain) {
-    for (Replica member : members) {
+  @Nullable MemberState findMemberInDomain(int domain) {
+    for (MemberState member : members) {
       if (member.domain == domain) {
         return member;
       }
@@ -183,7 +183,7 @@ final class GroupState {
   }
 
   /** Returns the member in the worst-ranked domain; the group must have a member. */
-  Replica getWorstMember() {
+  MemberState getWorstMember() {
     return Collections.max(members, Comparator.comparingInt(member -> getRank(member.domain)));
   }
 
@@ -193,20 +193,20 @@ final class GroupState {
         || kind == ObligationKind.OBLIGATION_KIND_CHALLENGED_HEADER) {
       return false;
     }
-    int debtorCount = 0;
-    for (Replica member : members) {
+    int owingMemberCount = 0;
+    for (MemberState member : members) {
       if (member.owesItem(kind, height)) {
-        debtorCount++;
+        owingMemberCount++;
       } else if (member.isAccountable(height)) {
         return false;
       }
     }
-    return debtorCount >= getQuorum();
+    return owingMemberCount >= getQuorum();
   }
 
   /** Moves every member's deadline for the item to {@code deadlineMs}, unless it is later. */
   void extendDeadlines(ObligationKind kind, long height, long deadlineMs) {
-    for (Replica member : members) {
+    for (MemberState member : members) {
       if (member.findOwedItem(kind, height) instanceof OwedItem.Builder item) {
         item.setDeadlineMs(Math.max(item.getDeadlineMs(), deadlineMs));
       }
@@ -242,7 +242,7 @@ final class GroupState {
     if (!heights.isEmpty()) {
       heights.addAll(checkpoints.listJoinableHeights(Collections.min(heights)));
     }
-    for (Replica member : members) {
+    for (MemberState member : members) {
       if (member.startHeader != null) {
         heights.add(member.startCheckpointHeight);
       }
@@ -268,7 +268,7 @@ final class GroupState {
             .setCopyId(candidate.getCopyId());
       }
     }
-    for (Replica member : members) {
+    for (MemberState member : members) {
       if (member.copyId != 0) {
         group.addCopyBindingsBuilder().setReplicaId(member.id).setCopyId(member.copyId);
       }
@@ -287,12 +287,12 @@ final class GroupState {
   private List<Obligation> listObligations(Timeouts timeouts) {
     record Key(ObligationKind kind, long height, long deadlineMs) {}
     Map<Key, Obligation.Builder> obligations = new LinkedHashMap<>();
-    for (Replica member : members) {
+    for (MemberState member : members) {
       for (OwedItem.Builder item : member.getOwedItems()) {
         // A replica resigns before a deadline that it cannot meet, so it must see its grace period.
         long deadlineMs =
             Math.max(item.getDeadlineMs(), member.graceEndMs)
-                + (member.starting ? Lateness.getRemainingExcuseMs(member, item, timeouts) : 0);
+                + (member.starting ? Lateness.getRemainingDeferralMs(member, item, timeouts) : 0);
         obligations
             .computeIfAbsent(
                 new Key(item.getKind(), item.getHeight(), deadlineMs),

@@ -1,6 +1,5 @@
 package io.cordon.cluster;
 
-import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.ResultHeaders;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.SignedHeader;
@@ -27,11 +26,6 @@ final class HeaderVerifier {
 
   /** Every standby repeats this verification. */
   boolean hasValidSignature(SignedHeader header) {
-    try {
-      resultHeaders.verifyHeader(state.roster, header);
-      return true;
-    } catch (InvalidMessageException e) {
-      return false;
-    }
+    return resultHeaders.isValidHeader(state.roster, header);
   }
 }

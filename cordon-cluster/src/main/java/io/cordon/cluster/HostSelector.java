@@ -50,7 +50,7 @@ final class HostSelector {
     }
   }
 
-  /** Starts a plan. A stalled transfer gives up its slot, or a few would block all others. */
+  /** Starts a plan. A stalled transfer releases its slot, or a few would block all others. */
   void countTransfers() {
     Arrays.fill(transferCounts, 0, state.hosts.size(), 0);
     Arrays.fill(spareCounts, 0, state.hosts.size(), 0);

@@ -10,9 +10,10 @@ import java.util.List;
  * Decides whether a late member is convicted, or keeps serving until a substitute displaces it.
  *
  * <p>Removing a member never helps its group to answer; only a new member does. So a member that
- * blocks receipts is substituted long before its deadline, without purgatory. One that misses a
- * deadline is <em>excused</em> and substituted if it may still be loading its state, or if a quorum
- * depends on its host. Excuses are bounded, and a hostile member gains no seat by them.
+ * blocks receipts is substituted long before its deadline, without purgatory. If one misses a
+ * deadline, the deadline is <em>deferred</em> and the member substituted, provided that it may
+ * still be loading its state or that a quorum depends on its host. Deferrals are bounded, and admit
+ * no hostile member.
  */
 final class Lateness {
   /** A correct member's inline header is in the log after about six rounds. */
@@ -23,7 +24,7 @@ final class Lateness {
 
   private static final ObligationKind INLINE_HEADER = ObligationKind.OBLIGATION_KIND_INLINE_HEADER;
 
-  private record MissedItem(GroupState group, Replica member, OwedItem.Builder item) {}
+  private record MissedItem(GroupState group, MemberState member, OwedItem.Builder item) {}
 
   private final ClusterState state;
 
@@ -35,7 +36,7 @@ final class Lateness {
   }
 
   /** Returns whether the member counts as a vacancy. */
-  static boolean needsSubstitute(ClusterState state, Replica member) {
+  static boolean needsSubstitute(ClusterState state, MemberState member) {
     return member.isOverdue()
         || (member.lastBlockingMs != 0
             && state.getActiveMs() < member.lastBlockingMs + state.timeouts.blockedMs);
@@ -43,9 +44,9 @@ final class Lateness {
 
   /**
    * Returns whether a substitute may displace the member. One that has caught up stays. A pause
-   * blocks receipts once, and for less than the limit, so it costs transfers but no seat.
+   * blocks receipts once, and for less than the limit, so it causes transfers but no removal.
    */
-  static boolean isLate(ClusterState state, Replica member) {
+  static boolean isLate(ClusterState state, MemberState member) {
     return member.isOverdue()
         || (member.lastBlockingMs == state.progress.getLastSweepMs()
             && isLateHost(state, member.host));
@@ -56,14 +57,16 @@ final class Lateness {
     return state.getActiveMs() < state.hosts.get(host).getLateUntilMs();
   }
 
-  /** Challenged headers and batches are never excused: disputes and other members wait for them. */
-  static long getRemainingExcuseMs(Replica member, OwedItem.Builder item, Timeouts timeouts) {
+  /**
+   * Challenged headers and batches are never deferred: disputes and other members wait for them.
+   */
+  static long getRemainingDeferralMs(MemberState member, OwedItem.Builder item, Timeouts timeouts) {
     if (item.getKind() != INLINE_HEADER
         && item.getKind() != ObligationKind.OBLIGATION_KIND_CHECKPOINT_HEADER) {
       return 0;
     }
-    long limitMs = member.starting ? timeouts.startExcuseMs : timeouts.quorumExcuseMs;
-    return Math.max(0, limitMs - item.getExcusedMs());
+    long limitMs = member.starting ? timeouts.startDeferralMs : timeouts.quorumDeferralMs;
+    return Math.max(0, limitMs - item.getDeferredMs());
   }
 
   /**
@@ -91,7 +94,7 @@ final class Lateness {
   }
 
   private void chargeBlockingTime(GroupState group, long elapsedMs, BitSet blockingHosts) {
-    List<Replica> blockers =
+    List<MemberState> blockers =
         state.progress.getOverloaded()
             ? List.of()
             : group.members.stream().filter(member -> isBlockingReceipts(group, member)).toList();
@@ -99,7 +102,7 @@ final class Lateness {
     long blockingMs =
         Math.clamp(group.placement.getBlockingMs() + changeMs, 0, state.timeouts.maxBlockingMs);
     group.placement.setBlockingMs(blockingMs);
-    for (Replica member : blockers) {
+    for (MemberState member : blockers) {
       markBlocking(group, member);
       blockingHosts.set(member.host);
       if (blockingMs == state.timeouts.maxBlockingMs) {
@@ -108,7 +111,7 @@ final class Lateness {
     }
   }
 
-  private void markBlocking(GroupState group, Replica member) {
+  private void markBlocking(GroupState group, MemberState member) {
     member.lastBlockingMs = state.getActiveMs();
     group.placement.setBlockedUntilMs(state.getActiveMs() + state.timeouts.blockedMs);
   }
@@ -122,30 +125,28 @@ final class Lateness {
         < group.getQuorum();
   }
 
-  void addMissedItem(GroupState group, Replica member, OwedItem.Builder item) {
+  void addMissedItem(GroupState group, MemberState member, OwedItem.Builder item) {
     missedItems.add(new MissedItem(group, member, item));
   }
 
-  /**
-   * Excuses or sanctions the sweep's missed items. A conviction removes all of a host's members.
-   */
-  void judgeMissedItems() {
+  /** Defers or sanctions the sweep's missed items. A conviction removes all of a host's members. */
+  void resolveMissedItems() {
     if (missedItems.isEmpty()) {
       return;
     }
     BitSet neededHosts = findNeededHosts();
     for (MissedItem missed : missedItems) {
-      Replica member = missed.member();
+      MemberState member = missed.member();
       OwedItem.Builder item = missed.item();
-      long excuseMs =
+      long deferralMs =
           Math.min(
-              state.timeouts.suspicionMs / 2, getRemainingExcuseMs(member, item, state.timeouts));
+              state.timeouts.suspicionMs / 2, getRemainingDeferralMs(member, item, state.timeouts));
       // Joins wait for a dispute, so no substitute would come.
-      if (excuseMs > 0
+      if (deferralMs > 0
           && (member.starting || neededHosts.get(member.host))
           && !missed.group().checkpoints.hasDispute()) {
-        item.setDeadlineMs(state.getActiveMs() + excuseMs)
-            .setExcusedMs(item.getExcusedMs() + excuseMs);
+        item.setDeadlineMs(state.getActiveMs() + deferralMs)
+            .setDeferredMs(item.getDeferredMs() + deferralMs);
         state.changes.markGroupChanged(missed.group());
         if (!member.starting && !state.progress.getRecentlyOverloaded()) {
           markLateHost(member.host);
@@ -168,7 +169,7 @@ final class Lateness {
     missedItems.forEach(missed -> lateHosts.set(missed.member().host));
     for (GroupState group : state.groups) {
       group.members.stream()
-          .filter(Replica::isOverdue)
+          .filter(MemberState::isOverdue)
           .forEach(member -> lateHosts.set(member.host));
     }
     BitSet neededHosts = new BitSet();
@@ -180,7 +181,7 @@ final class Lateness {
     return neededHosts;
   }
 
-  private boolean isBlockingReceipts(GroupState group, Replica member) {
+  private boolean isBlockingReceipts(GroupState group, MemberState member) {
     for (OwedItem.Builder item : member.getOwedItems()) {
       if (isBlockingReceipt(group, member, item)) {
         return true;
@@ -192,10 +193,10 @@ final class Lateness {
   /**
    * More than n - q answers show that the log is not the cause, and fewer than q are no receipt.
    */
-  private boolean isBlockingReceipt(GroupState group, Replica member, OwedItem.Builder item) {
+  private boolean isBlockingReceipt(GroupState group, MemberState member, OwedItem.Builder item) {
     Timeouts timeouts = state.timeouts;
     long ageMs =
-        state.getActiveMs() + timeouts.suspicionMs + item.getExcusedMs() - item.getDeadlineMs();
+        state.getActiveMs() + timeouts.suspicionMs + item.getDeferredMs() - item.getDeadlineMs();
     if (item.getKind() != INLINE_HEADER
         || ageMs
             < Math.max(timeouts.blockingAgeMs, BLOCKING_ROUNDS * state.progress.getMeanRoundMs())
@@ -216,7 +217,7 @@ final class Lateness {
   /**
    * Transfers would slow a restart of the cluster, which shows as overload soon after the stall.
    */
-  private boolean mayBeRestarting(Replica member) {
+  private boolean mayBeRestarting(MemberState member) {
     long stallEndMs = member.graceEndMs - state.timeouts.graceMs;
     return state.progress.getRecentlyOverloaded()
         || state.getActiveMs() < stallEndMs + state.timeouts.stallMs;

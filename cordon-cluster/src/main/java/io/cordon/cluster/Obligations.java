@@ -47,8 +47,9 @@ final class Obligations {
   }
 
   /**
-   * Only headers that were still owed count as use of a block; junk and repeats excuse nothing. A
-   * batch counts also if another voter was first, because it still took the domain's extension.
+   * Only headers that were still owed count as use of a block; invalid and repeated items extend no
+   * deadline. A batch counts also if another voter was first, because it still took the domain's
+   * extension.
    */
   void applyAnswers(int domain, Payload payload) {
     int headerBytes = 0;
@@ -86,7 +87,7 @@ final class Obligations {
     if (group == null) {
       return;
     }
-    Replica challenger = group.findMember(challengerId, domain);
+    MemberState challenger = group.findMember(challengerId, domain);
     int host;
     if (challenger != null) {
       host = challenger.host;
@@ -105,7 +106,7 @@ final class Obligations {
   }
 
   private void demandHeader(int domain, GroupState group, Challenge challenge) {
-    Replica accused = group.findMember(challenge.getAccusedReplicaId());
+    MemberState accused = group.findMember(challenge.getAccusedReplicaId());
     long height = challenge.getHeight();
     if (accused == null || accused.domain == domain) {
       return;
@@ -122,7 +123,7 @@ final class Obligations {
   }
 
   /** A new member whose lies could not be proven leaves at once, instead of stopping its object. */
-  private void verifyStartHeader(Replica member) {
+  private void verifyStartHeader(MemberState member) {
     if (member.startHeader != null
         && !member.startHeaderVerified
         && !state.changes.defaultingHosts.contains(member.host)) {
@@ -136,7 +137,7 @@ final class Obligations {
 
   /** {@code challenger} is null for a candidate, which has no deadline to suspend. */
   private void demandBatch(
-      int domain, GroupState group, @Nullable Replica challenger, long height) {
+      int domain, GroupState group, @Nullable MemberState challenger, long height) {
     OrderedBatch ordered = group.chain.findByHeight(height);
     if (ordered == null
         || (challenger != null && (ordered.voterMask & challenger.voterMask) != 0)) {
@@ -154,7 +155,7 @@ final class Obligations {
         state.changes.getGroupUpdate(group).addBatches(ordered.content);
       }
     } else if (ordered.voterMask != 0 && budgets.tryOpenBatchClaim(domain)) {
-      for (Replica member : group.members) {
+      for (MemberState member : group.members) {
         if ((ordered.voterMask & member.voterMask) != 0) {
           state.addObligation(
               group,
@@ -168,7 +169,7 @@ final class Obligations {
   private boolean acceptHeader(int domain, SignedHeader signedHeader) {
     ResultHeader header = signedHeader.getHeader();
     GroupState group = state.findGroup(header.getObject());
-    Replica member =
+    MemberState member =
         group == null ? null : group.findMember(signedHeader.getSignature().getReplicaId(), domain);
     if (group == null
         || member == null
@@ -216,7 +217,7 @@ final class Obligations {
     if (group == null) {
       return false;
     }
-    Replica member = group.findMemberInDomain(domain);
+    MemberState member = group.findMemberInDomain(domain);
     OrderedBatch ordered = group.chain.findByHeight(answer.getHeight());
     OwedItem.Builder item = member == null ? null : member.findOwedItem(BATCH, answer.getHeight());
     if (ordered == null

@@ -78,9 +78,9 @@ final class Ordering {
     long runMask = 0;
     for (int vote = votes.getFirstVote(group.object); vote != CommitVotes.NO_VOTE; ) {
       DomainBlock block = votes.getBlock(vote);
-      Replica voter = group.findMember(votes.getReplicaId(vote), block.domain());
+      MemberState voter = group.findMember(votes.getReplicaId(vote), block.domain());
       if (voter != null && isValidExpiry(votes.getExpiryMs(vote))) {
-        suspicion.noteReplicaHeard(block, group, voter);
+        suspicion.recordReplicaHeard(block, group, voter);
         runMask |= voter.voterMask;
       }
       int next = votes.getNextVote(vote);
@@ -95,7 +95,7 @@ final class Ordering {
   private void applyVotes(GroupState group, VoteTallies.Key key, long voterMask) {
     OrderedBatch ordered = group.chain.findByDigest(key.batchDigest());
     if (ordered != null) {
-      for (Replica member : group.members) {
+      for (MemberState member : group.members) {
         if (member.isAccountable(ordered.height)) {
           ordered.voterMask |= voterMask & member.voterMask;
         }
@@ -157,7 +157,7 @@ final class Ordering {
     ordered.inline = true;
     publishBatch(group, ordered, batch);
     long height = ordered.height;
-    for (Replica member : group.members) {
+    for (MemberState member : group.members) {
       if (member.isAccountable(height)) {
         state.addObligation(group, member, ObligationKind.OBLIGATION_KIND_INLINE_HEADER, height);
       }
@@ -171,7 +171,7 @@ final class Ordering {
     if (height > group.checkpoints.getLatestHeight()) {
       ordered.content = batch;
     }
-    for (Replica member : group.members) {
+    for (MemberState member : group.members) {
       member.removeOwedItem(ObligationKind.OBLIGATION_KIND_BATCH, height);
       member.lackedHeights.remove(height);
     }
@@ -254,7 +254,7 @@ final class Ordering {
                     .setHeight(head.getHeight())
                     .setView(group.getView().getNumber())
                     .setOrderHash(head.getOrderHash())));
-    for (Replica member : group.members) {
+    for (MemberState member : group.members) {
       state.addObligation(
           group, member, ObligationKind.OBLIGATION_KIND_CHECKPOINT_HEADER, head.getHeight());
     }

@@ -6,9 +6,9 @@ import io.cordon.protocol.proto.ObligationKind;
 import java.util.BitSet;
 
 /**
- * Slows the clocks of suspicion while the whole cluster is slow. A replacement then cures nothing,
- * and its transfer makes more members late. Both signs need more than f domains, so compromised
- * domains alone gain no time.
+ * Slows the clocks of suspicion while the whole cluster is slow. A replacement then does not remove
+ * the cause, and its transfer makes more members late. Both signs need more than f domains, so
+ * compromised domains alone gain no time.
  */
 final class Overload {
   /** Not a stop: f compromised domains and one broken host must still be convicted in the end. */
@@ -61,7 +61,7 @@ final class Overload {
         state.getActiveMs() - elapsedMs + state.timeouts.suspicionMs - state.timeouts.lateMs;
     BitSet lateDomains = new BitSet();
     for (GroupState group : state.groups) {
-      for (Replica member : group.members) {
+      for (MemberState member : group.members) {
         for (OwedItem.Builder item : member.getOwedItems()) {
           if (item.getDeadlineMs() <= lateDeadlineMs
               && item.getKind() == CHECKPOINT_HEADER

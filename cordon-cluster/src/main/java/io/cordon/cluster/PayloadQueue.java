@@ -42,7 +42,7 @@ public final class PayloadQueue {
   private boolean backlogged;
 
   /** Queues the items of {@code payload}, which {@code host} of this domain submitted. */
-  public void add(int host, Payload payload) {
+  public void addPayload(int host, Payload payload) {
     addItems(host, PayloadSection.VOTES, payload.getVotesList());
     for (SignedHeader header : payload.getHeadersList()) {
       // A repeated header may carry another signature.
@@ -126,7 +126,7 @@ public final class PayloadQueue {
     }
   }
 
-  public void clear() {
+  public void clearItems() {
     queues.clear();
   }
 

@@ -18,7 +18,7 @@ final class Purgatory {
     this.viewChanges = viewChanges;
   }
 
-  /** Convicts the hosts' replicas. A host that is already in purgatory is not sentenced again. */
+  /** Convicts the hosts' replicas. A host that is already in purgatory keeps its current entry. */
   void convictHosts(Collection<Integer> hosts, Cause cause) {
     List<Integer> newHosts =
         hosts.stream()
@@ -49,12 +49,12 @@ final class Purgatory {
 
   /** Releases the hosts whose entry has expired and that are heard again, and inactive hosts. */
   void releaseHosts() {
-    boolean sparesNeeded = state.groups.stream().anyMatch(Purgatory::needsSpare);
+    boolean hostsNeeded = state.groups.stream().anyMatch(Purgatory::lacksEligibleHost);
     PurgatoryChange.Builder change = PurgatoryChange.newBuilder().setCause(Cause.CAUSE_EXPIRED);
     for (int host = 0; host < state.hosts.size(); host++) {
       HostRecord.Builder record = state.hosts.get(host);
       if (record.hasPurgatory()
-          && (!state.roster.isActiveHost(host) || isReleasable(host, sparesNeeded))) {
+          && (!state.roster.isActiveHost(host) || isReleasable(host, hostsNeeded))) {
         record.clearPurgatory().setLastReleaseMs(state.getActiveMs());
         change.addHosts(host);
       }
@@ -65,22 +65,22 @@ final class Purgatory {
   }
 
   /** The group cannot lose another member, and a whole attempt has found it no candidate. */
-  private static boolean needsSpare(GroupState group) {
+  private static boolean lacksEligibleHost(GroupState group) {
     return group.members.size() <= group.getQuorum()
         && group.candidates.isEmpty()
         && group.placement.getMissedAttemptCount() > 0;
   }
 
   /**
-   * Doubling keeps a repeat offender behind better hosts. Where there is none it would only stop an
-   * object, so with {@code sparesNeeded} an entry lasts as long as a first one.
+   * Doubling keeps a repeatedly convicted host behind better hosts. Where there is none it would
+   * only stop an object, so with {@code hostsNeeded} an entry lasts as long as a first one.
    */
-  private boolean isReleasable(int host, boolean sparesNeeded) {
+  private boolean isReleasable(int host, boolean hostsNeeded) {
     HostRecord.Builder record = state.hosts.get(host);
     long firstMs = state.timeouts.purgatoryMs;
-    long waivedMs =
-        sparesNeeded ? Timeouts.doubleDuration(firstMs, record.getOffenceCount() - 1) - firstMs : 0;
-    return state.getActiveMs() >= record.getPurgatory().getEndActiveMs() - waivedMs
+    long reductionMs =
+        hostsNeeded ? Timeouts.doubleDuration(firstMs, record.getOffenceCount() - 1) - firstMs : 0;
+    return state.getActiveMs() >= record.getPurgatory().getEndActiveMs() - reductionMs
         && !record.getDown()
         && !state.domains.get(state.roster.getDomainOf(host)).getSilent();
   }

@@ -110,7 +110,7 @@ final class SectionQueue {
     if (chargeBytes > section.getQuotaBytes() || keys.contains(key)) {
       return;
     }
-    HostBacklog backlog = backlogs.computeIfAbsent(host, unused -> new HostBacklog());
+    HostBacklog backlog = backlogs.computeIfAbsent(host, _ -> new HostBacklog());
     if (backlog.chargeBytes + chargeBytes <= MAX_BACKLOG_BLOCKS * section.getQuotaBytes()) {
       keys.add(key);
       backlog.items.add(new Item(key, value, chargeBytes));

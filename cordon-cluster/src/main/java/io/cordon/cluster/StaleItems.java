@@ -31,7 +31,7 @@ final class StaleItems {
 
   private boolean isStaleVote(Vote vote) {
     GroupState group = state.findGroupOfReplica(vote.getReplicaId());
-    if (group == null || !(group.findMember(vote.getReplicaId()) instanceof Replica voter)) {
+    if (group == null || !(group.findMember(vote.getReplicaId()) instanceof MemberState voter)) {
       return true;
     }
     VoteTallies.Key key = new VoteTallies.Key(vote.getBatchDigest(), vote.getExpiryMs());
@@ -43,7 +43,7 @@ final class StaleItems {
 
   private boolean isStaleHeader(SignedHeader header) {
     return !(state.findGroup(header.getHeader().getObject()) instanceof GroupState group
-        && group.findMember(header.getSignature().getReplicaId()) instanceof Replica member
+        && group.findMember(header.getSignature().getReplicaId()) instanceof MemberState member
         && member.owesHeader(header.getHeader().getHeight()));
   }
 

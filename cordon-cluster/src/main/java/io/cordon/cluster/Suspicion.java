@@ -39,7 +39,7 @@ final class Suspicion {
       state.domains.forEach(domain -> domain.setGraceEndMs(graceEndMs));
       state.hosts.forEach(host -> host.setGraceEndMs(graceEndMs));
       for (GroupState group : state.groups) {
-        for (Replica member : group.members) {
+        for (MemberState member : group.members) {
           setReplicaGrace(group, member, graceEndMs, /* starting= */ true);
         }
       }
@@ -69,11 +69,11 @@ final class Suspicion {
   }
 
   /** A replica that votes has replayed its disk, so it and its host need no more grace. */
-  void noteReplicaHeard(DomainBlock block, GroupState group, Replica member) {
+  void recordReplicaHeard(DomainBlock block, GroupState group, MemberState member) {
     if (isAfterStall(block)) {
       long graceEndMs = member.starting && member.isOverdue() ? Long.MAX_VALUE : member.graceEndMs;
       setReplicaGrace(group, member, shortenGrace(graceEndMs), /* starting= */ false);
-      noteHostHeard(state.hosts.get(member.host));
+      recordHostHeard(state.hosts.get(member.host));
     }
   }
 
@@ -88,7 +88,7 @@ final class Suspicion {
       if (report.getDown()) {
         state.changes.downHosts.add(report.getHost());
       } else {
-        noteHostHeard(host);
+        recordHostHeard(host);
       }
     }
   }
@@ -163,7 +163,7 @@ final class Suspicion {
     }
   }
 
-  /** Applies the commit's suspicions, the widest cause first, so that a host is blamed once. */
+  /** Applies the commit's suspicions, the widest cause first, so that a host is convicted once. */
   void convictSuspects() {
     long nowMs = state.getActiveMs();
     for (int domain : state.roster.getActiveDomains()) {
@@ -214,7 +214,7 @@ final class Suspicion {
   }
 
   private void setReplicaGrace(
-      GroupState group, Replica member, long graceEndMs, boolean starting) {
+      GroupState group, MemberState member, long graceEndMs, boolean starting) {
     if ((member.graceEndMs != graceEndMs || member.starting != starting)
         && !member.getOwedItems().isEmpty()) {
       state.changes.markGroupChanged(group);
@@ -223,7 +223,7 @@ final class Suspicion {
     member.starting = starting;
   }
 
-  private void noteHostHeard(HostRecord.Builder host) {
+  private void recordHostHeard(HostRecord.Builder host) {
     host.setGraceEndMs(shortenGrace(host.getGraceEndMs()));
   }
 

@@ -36,11 +36,11 @@ final class Timeouts {
   /** A group counts as blocked, and its blocking members as vacancies, this much longer: 2 s. */
   final long blockedMs;
 
-  /** The longest excuse of a late member that a quorum depends on: 16 s. */
-  final long quorumExcuseMs;
+  /** The longest deferral for a late member that a quorum depends on: 16 s. */
+  final long quorumDeferralMs;
 
-  /** The longest excuse, after its grace period, of a member that is still starting: 40 s. */
-  final long startExcuseMs;
+  /** The longest deferral, after its grace period, for a member that is still starting: 40 s. */
+  final long startDeferralMs;
 
   /** The age at which a checkpoint header is a sign of overload: 1.5 s. */
   final long lateMs;
@@ -74,8 +74,8 @@ final class Timeouts {
     blockingAgeMs = suspicionMs * 3 / 16;
     maxBlockingMs = suspicionMs / 2 - blockingAgeMs;
     blockedMs = suspicionMs / 2;
-    quorumExcuseMs = suspicionMs * 4;
-    startExcuseMs = suspicionMs * 10;
+    quorumDeferralMs = suspicionMs * 4;
+    startDeferralMs = suspicionMs * 10;
     lateMs = suspicionMs * 3 / 8;
     attemptMs = suspicionMs * 5 / 4;
     candidateLifetimeMs = suspicionMs * 15;

@@ -36,13 +36,13 @@ final class ViewChanges {
     }
   }
 
-  void removeMembers(GroupState group, Predicate<Replica> filter, Cause cause) {
-    for (Replica member : group.members.stream().filter(filter).toList()) {
+  void removeMembers(GroupState group, Predicate<MemberState> filter, Cause cause) {
+    for (MemberState member : group.members.stream().filter(filter).toList()) {
       removeMember(group, member, cause);
     }
   }
 
-  void removeMember(GroupState group, Replica member, Cause cause) {
+  void removeMember(GroupState group, MemberState member, Cause cause) {
     group.tallies.removeVotes(member, member.openVoteCount);
     group.chain.removeVoter(member.voterMask);
     group.members.remove(member);
@@ -122,12 +122,12 @@ final class ViewChanges {
         "host %d is in purgatory",
         member.getHost());
     long usedBits = 0;
-    for (Replica other : group.members) {
+    for (MemberState other : group.members) {
       usedBits |= other.voterMask;
     }
     group.candidates.removeIf(other -> other.getMember().equals(candidate.getMember()));
     group.members.add(
-        new Replica(
+        new MemberState(
             ReplicaRecord.newBuilder()
                 .setMember(member.toBuilder().setJoinHeight(group.chain.getHeight()))
                 .setVoterBit(Long.numberOfTrailingZeros(~usedBits))

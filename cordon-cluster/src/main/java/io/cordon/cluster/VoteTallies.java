@@ -12,10 +12,10 @@ import java.util.function.ToIntFunction;
 
 /** One object's batches that have votes and are not ordered. */
 final class VoteTallies {
-  /** A member's next vote displaces its oldest, so it can crowd out only its own votes. */
+  /** A member's next vote displaces its oldest, so it can evict only its own votes. */
   static final int MAX_OPEN_VOTES = 64;
 
-  /** The expiry is part of the key, so a member that misstates it cannot spoil a tally. */
+  /** The expiry is part of the key, so a member that misstates it cannot invalidate a tally. */
   record Key(ByteString batchDigest, long expiryMs) {}
 
   private final LinkedHashMap<Key, Long> voterMasks = new LinkedHashMap<>();
@@ -23,10 +23,10 @@ final class VoteTallies {
   /** For each tally that has had its quorum and waits for further votes, the wait's last commit. */
   private final Map<Key, Long> dueCommits = new HashMap<>();
 
-  private final List<Replica> members;
+  private final List<MemberState> members;
 
   /** {@code members} is the group's live list. */
-  VoteTallies(List<Replica> members, List<TallyRecord> records) {
+  VoteTallies(List<MemberState> members, List<TallyRecord> records) {
     this.members = members;
     for (TallyRecord record : records) {
       Key key = new Key(record.getBatchDigest(), record.getExpiryLogTimeMs());
@@ -60,9 +60,9 @@ final class VoteTallies {
     return voterMasks.getOrDefault(key, 0L);
   }
 
-  void addVotes(Key key, long voterMask, ToIntFunction<Replica> openVoteLimits) {
+  void addVotes(Key key, long voterMask, ToIntFunction<MemberState> openVoteLimits) {
     long earlierMask = getVoterMask(key);
-    for (Replica member : members) {
+    for (MemberState member : members) {
       if ((voterMask & ~earlierMask & member.voterMask) != 0) {
         int excessCount = member.openVoteCount + 1 - openVoteLimits.applyAsInt(member);
         if (excessCount > 0) {
@@ -100,7 +100,7 @@ final class VoteTallies {
   }
 
   /** Removes the oldest {@code voteCount} votes of {@code voter}. */
-  void removeVotes(Replica voter, int voteCount) {
+  void removeVotes(MemberState voter, int voteCount) {
     int remainingCount = voter.openVoteCount - voteCount;
     Iterator<Map.Entry<Key, Long>> tallies = voterMasks.entrySet().iterator();
     while (voter.openVoteCount > remainingCount) {
@@ -131,7 +131,7 @@ final class VoteTallies {
   }
 
   private void adjustOpenVotes(long voterMask, int increment) {
-    for (Replica member : members) {
+    for (MemberState member : members) {
       if ((voterMask & member.voterMask) != 0) {
         member.openVoteCount += increment;
       }

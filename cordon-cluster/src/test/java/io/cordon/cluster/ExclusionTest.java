@@ -28,7 +28,7 @@ class ExclusionTest {
       driver.addCorroborations(outsiders.subList(0, 7), accused.getHost());
       driver.applyCommit();
     }
-    assertThat(driver.view.getRoster().getEpoch()).isZero();
+    assertThat(driver.clusterState.getRoster().getEpoch()).isZero();
     driver.addCorroborations(outsiders, accused.getHost());
     driver.applyCommit();
     assertThat(driver.effects.checkpoint()).isTrue();
@@ -41,21 +41,21 @@ class ExclusionTest {
                 .getCorroboratorsList())
         .hasSize(8);
     assertThat(driver.getRemovalCauses()).containsExactly(Cause.CAUSE_EXCLUDED);
-    assertThat(driver.view.getGroup(0).getCandidatesList()).hasSize(1);
+    assertThat(driver.clusterState.getGroup(0).getCandidatesList()).hasSize(1);
     driver.addCorroborations(outsiders, accused.getHost());
     driver.runFor(1_000);
-    assertThat(driver.view.getRoster().getEpoch()).isEqualTo(1);
+    assertThat(driver.clusterState.getRoster().getEpoch()).isEqualTo(1);
   }
 
   @Test
   void exclusionsStopWithAnAlarmAtFOfTheConfiguredDomains() {
     members.forEach(member -> driver.addCorroborations(outsiders, member.getHost()));
     driver.applyCommit();
-    assertThat(driver.view.getStanding().getExclusionAlarm()).isFalse();
+    assertThat(driver.clusterState.getStanding().getExclusionAlarm()).isFalse();
     driver.addCorroborations(outsiders, outsiders.getFirst());
     driver.runFor(1_000);
-    assertThat(driver.view.getRoster().getActiveDomains()).isEqualTo(outsiders);
-    assertThat(driver.view.getStanding().getExclusionAlarm()).isTrue();
+    assertThat(driver.clusterState.getRoster().getActiveDomains()).isEqualTo(outsiders);
+    assertThat(driver.clusterState.getStanding().getExclusionAlarm()).isTrue();
   }
 
   @Test
@@ -74,7 +74,7 @@ class ExclusionTest {
     for (int i = 0; i < 100; i++) {
       driver.orderBatch(0);
     }
-    assertThat(driver.view.getGroup(0).getCheckpointsList()).contains(start, wrong);
+    assertThat(driver.clusterState.getGroup(0).getCheckpointsList()).contains(start, wrong);
     WrongRoot proof =
         WrongRoot.newBuilder()
             .setHeight(wrong.getHeight())
@@ -115,7 +115,7 @@ class ExclusionTest {
         .addResignedReplicaIds(members.get(5).getReplicaId());
     driver.runFor(3_000);
     assertThat(driver.getMembers(0)).hasSize(6);
-    assertThat(driver.view.getGroup(0).getCandidatesList()).isNotEmpty();
+    assertThat(driver.clusterState.getGroup(0).getCandidatesList()).isNotEmpty();
   }
 
   @Test
@@ -125,10 +125,10 @@ class ExclusionTest {
     driver.runFor(5_000);
     assertThat(driver.records).anyMatch(ManagementRecord::hasCheckpointVoided);
     assertThat(driver.getMembers(0)).hasSize(7).containsAll(members.subList(5, 7));
-    assertThat(driver.view.getGroup(0).getCheckpointsList())
+    assertThat(driver.clusterState.getGroup(0).getCheckpointsList())
         .allMatch(checkpoint -> !checkpoint.getStateRoot().equals(LogDriver.WRONG_ROOT));
     assertThat(driver.getLatestCheckpoint(0).getHeight())
-        .isEqualTo(driver.view.getHead(0).getHeight());
+        .isEqualTo(driver.clusterState.getHead(0).getHeight());
   }
 
   @Test
@@ -155,7 +155,7 @@ class ExclusionTest {
     assertThat(driver.getPurgatoryHosts())
         .containsExactlyInAnyOrderElementsOf(
             members.subList(0, 5).stream().map(Member::getHost).toList());
-    assertThat(driver.view.getGroup(0).getCheckpointsList())
+    assertThat(driver.clusterState.getGroup(0).getCheckpointsList())
         .allMatch(checkpoint -> !checkpoint.getStateRoot().equals(LogDriver.WRONG_ROOT));
   }
 

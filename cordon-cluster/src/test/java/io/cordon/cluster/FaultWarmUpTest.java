@@ -3,7 +3,7 @@ package io.cordon.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.fixtures.TestCluster;
-import io.cordon.protocol.ClusterView;
+import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.proto.Genesis;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,12 +25,12 @@ class FaultWarmUpTest {
             .setObjects(objectCount, replicaCount)
             .build()
             .getGenesis();
-    ClusterView view = FaultWarmUp.simulateFaults(genesis);
-    assertThat(view.getStanding().getPurgatoryList()).hasSize(purgatoryCount);
-    assertThat(view.getRoster().getEpoch()).isEqualTo(epoch);
+    LocalClusterState clusterState = FaultWarmUp.simulateFaults(genesis);
+    assertThat(clusterState.getStanding().getPurgatoryList()).hasSize(purgatoryCount);
+    assertThat(clusterState.getRoster().getEpoch()).isEqualTo(epoch);
     assertThat(
             IntStream.range(0, objectCount)
-                .map(object -> view.getGroup(object).getStartHeadersCount())
+                .map(object -> clusterState.getGroup(object).getStartHeadersCount())
                 .sum())
         .isGreaterThanOrEqualTo(minJoinCount);
   }

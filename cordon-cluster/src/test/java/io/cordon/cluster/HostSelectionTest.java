@@ -160,7 +160,7 @@ class HostSelectionTest {
   }
 
   private Stream<Group> streamGroups() {
-    return IntStream.range(0, OBJECT_COUNT).mapToObj(driver.view::getGroup);
+    return IntStream.range(0, OBJECT_COUNT).mapToObj(driver.clusterState::getGroup);
   }
 
   private Stream<Member> streamCopies() {

@@ -46,8 +46,8 @@ class HostileAnswersTest {
     orderCheckpoints(3);
     driver.addCorroborations(outsiders, outsiders.getLast());
     driver.applyCommit();
-    assertThat(driver.view.getRoster().getMaxFaulty()).isEqualTo(6);
-    List<Checkpoint> listed = driver.view.getGroup(0).getCheckpointsList();
+    assertThat(driver.clusterState.getRoster().getMaxFaulty()).isEqualTo(6);
+    List<Checkpoint> listed = driver.clusterState.getGroup(0).getCheckpointsList();
     addRefutations(outsiders.subList(0, 1), createProof(listed.getFirst(), listed.getLast()));
     assertThat(driver.records).noneMatch(ManagementRecord::hasCheckpointVoided);
   }
@@ -93,9 +93,9 @@ class HostileAnswersTest {
     driver.stallingDomains.add(hostile.getDomain());
     driver.getPayload(correct.getDomain()).addInlineBatches(driver.createBatch(0, correct));
     driver.applyCommit();
-    long inlineHeight = driver.view.getHead(0).getHeight();
+    long inlineHeight = driver.clusterState.getHead(0).getHeight();
     for (int step = 0; step < 150; step++) {
-      for (Obligation obligation : driver.view.getGroup(0).getObligationsList()) {
+      for (Obligation obligation : driver.clusterState.getGroup(0).getObligationsList()) {
         boolean lying = obligation.getHeight() == inlineHeight;
         if (!lying || step >= 35) {
           driver
@@ -108,11 +108,13 @@ class HostileAnswersTest {
         }
       }
       driver.orderBatch(0);
-      assertThat(driver.view.getGroup(0).getCheckpoints(0).getHeight()).isLessThan(inlineHeight);
+      assertThat(driver.clusterState.getGroup(0).getCheckpoints(0).getHeight())
+          .isLessThan(inlineHeight);
     }
     driver.stallingDomains.clear();
     driver.runFor(10_000);
-    assertThat(driver.view.getGroup(0).getCheckpoints(0).getHeight()).isGreaterThan(inlineHeight);
+    assertThat(driver.clusterState.getGroup(0).getCheckpoints(0).getHeight())
+        .isGreaterThan(inlineHeight);
     assertThat(driver.getRemovalCauses()).isEmpty();
   }
 
@@ -158,7 +160,7 @@ class HostileAnswersTest {
         addChallenge(hostile, height, 0, /* commit= */ height == 21);
       }
     }
-    assertThat(driver.view.getGroup(0).getObligationsList())
+    assertThat(driver.clusterState.getGroup(0).getObligationsList())
         .filteredOn(obligation -> obligation.getKind() == ObligationKind.OBLIGATION_KIND_BATCH)
         .hasSize(2);
   }
@@ -169,7 +171,7 @@ class HostileAnswersTest {
     driver.stallingDomains.addAll(driver.getMemberDomains(0));
     driver.commitIntervalMs = 500;
     for (int step = 0; step < 1_400; step++) {
-      long height = driver.view.getHead(0).getHeight();
+      long height = driver.clusterState.getHead(0).getHeight();
       for (Member member : height > 2 ? members : List.<Member>of()) {
         driver
             .getPayload(member.getDomain())
@@ -177,7 +179,7 @@ class HostileAnswersTest {
       }
       driver.orderBatch(0);
     }
-    assertThat(driver.view.getGroup(0).getCheckpointsCount()).isBetween(400, 520);
+    assertThat(driver.clusterState.getGroup(0).getCheckpointsCount()).isBetween(400, 520);
   }
 
   @Test

@@ -34,7 +34,7 @@ class HostileDomainsTest {
     random = new Random(seed);
     for (int step = 0; step < 1_000; step++) {
       for (int domain = 0; domain < HOSTILE_DOMAIN_COUNT; domain++) {
-        misbehave(domain);
+        submitHostileItems(domain);
       }
       int object = random.nextInt(OBJECT_COUNT);
       driver.orderBatch(object);
@@ -42,7 +42,7 @@ class HostileDomainsTest {
       assertThat(driver.getPurgatoryHosts()).allMatch(host -> host < 2 * HOSTILE_DOMAIN_COUNT);
     }
     assertThat(driver.getRemovalCauses()).contains(Cause.CAUSE_RESIGNED, Cause.CAUSE_DISPLACED);
-    assertThat(driver.view.getRoster().getEpoch()).isZero();
+    assertThat(driver.clusterState.getRoster().getEpoch()).isZero();
     IntStream.range(0, HOSTILE_DOMAIN_COUNT).forEach(driver.silentDomains::add);
     driver.runUntil(
         () ->
@@ -58,7 +58,7 @@ class HostileDomainsTest {
 
   private void publishOwedBatches() {
     for (int object = 0; object < OBJECT_COUNT; object++) {
-      for (Obligation obligation : driver.view.getGroup(object).getObligationsList()) {
+      for (Obligation obligation : driver.clusterState.getGroup(object).getObligationsList()) {
         if (obligation.getKind() == ObligationKind.OBLIGATION_KIND_BATCH) {
           Batch batch =
               driver.batches.get(driver.findEntry(object, obligation.getHeight()).getBatchDigest());
@@ -76,7 +76,7 @@ class HostileDomainsTest {
     }
   }
 
-  private void misbehave(int domain) {
+  private void submitHostileItems(int domain) {
     int object = random.nextInt(OBJECT_COUNT);
     Member own =
         driver.getMembers(object).stream()
@@ -86,7 +86,7 @@ class HostileDomainsTest {
     long height =
         random.nextInt(8) == 0
             ? random.nextLong()
-            : driver.view.getHead(object).getHeight() + 1 - random.nextInt(6);
+            : driver.clusterState.getHead(object).getHeight() + 1 - random.nextInt(6);
     Payload.Builder payload = driver.getPayload(domain);
     payload
         .addChallengesBuilder()
@@ -136,7 +136,7 @@ class HostileDomainsTest {
 
   private Member pickReplica(int object) {
     List<Member> replicas = new ArrayList<>(driver.getMembers(object));
-    replicas.addAll(driver.view.getGroup(object).getCandidatesList());
+    replicas.addAll(driver.clusterState.getGroup(object).getCandidatesList());
     return replicas.get(random.nextInt(replicas.size()));
   }
 }

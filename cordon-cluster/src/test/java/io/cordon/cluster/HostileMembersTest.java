@@ -56,7 +56,7 @@ class HostileMembersTest {
     excludeMembers(log, initial.subList(0, 5));
     log.runUntil(
         () ->
-            log.view.getGroup(0).getCandidatesList().stream()
+            log.clusterState.getGroup(0).getCandidatesList().stream()
                 .anyMatch(
                     candidate ->
                         candidate.getDomain() == signer.getDomain()
@@ -82,7 +82,7 @@ class HostileMembersTest {
     excludeMembers(log, hostile);
     log.runUntil(
         () ->
-            log.view.getGroup(0).getCandidatesList().stream()
+            log.clusterState.getGroup(0).getCandidatesList().stream()
                 .anyMatch(candidate -> candidate.getHost() == correctVoter.getHost()),
         30_000);
     claimLostBatch(log, height);
@@ -90,14 +90,14 @@ class HostileMembersTest {
   }
 
   private static long orderUncertifiedBatch(LogDriver log, List<Member> voters) {
-    log.stallingDomains.addAll(log.view.getRoster().getActiveDomains());
+    log.stallingDomains.addAll(log.clusterState.getRoster().getActiveDomains());
     log.addVotes(log.createBatch(0, voters.getFirst()), voters);
     log.applyCommit();
     return log.entries.getLast().getHeight();
   }
 
   private static void excludeMembers(LogDriver log, List<Member> hostile) {
-    List<Integer> correctDomains = new ArrayList<>(log.view.getRoster().getActiveDomains());
+    List<Integer> correctDomains = new ArrayList<>(log.clusterState.getRoster().getActiveDomains());
     correctDomains.removeAll(hostile.stream().map(Member::getDomain).toList());
     hostile.forEach(member -> log.addCorroborations(correctDomains, member.getHost()));
     log.runFor(1_300);
@@ -105,7 +105,8 @@ class HostileMembersTest {
 
   /** Every member and candidate claims that it lacks the batch. */
   private static void claimLostBatch(LogDriver log, long height) {
-    Stream.concat(log.getMembers(0).stream(), log.view.getGroup(0).getCandidatesList().stream())
+    Stream.concat(
+            log.getMembers(0).stream(), log.clusterState.getGroup(0).getCandidatesList().stream())
         .forEach(
             replica ->
                 log.getPayload(replica.getDomain())

@@ -49,13 +49,13 @@ class LatenessTest {
   void substitutesAreCancelledWhenPausedMembersResume() {
     blockReceipt();
     driver.runFor(1_700);
-    assertThat(driver.view.getGroup(0).getCandidatesList()).hasSize(6);
+    assertThat(driver.clusterState.getGroup(0).getCandidatesList()).hasSize(6);
 
     driver.stallingDomains.clear();
     driver.runFor(2_500);
 
     assertThat(driver.getRemovalCauses()).isEmpty();
-    assertThat(driver.view.getGroup(0).getCandidatesList()).isEmpty();
+    assertThat(driver.clusterState.getGroup(0).getCandidatesList()).isEmpty();
   }
 
   @Test
@@ -120,7 +120,7 @@ class LatenessTest {
   }
 
   @Test
-  void withoutASubstituteTheExcuseEndsAfterFourMoreTimeouts() {
+  void withoutASubstituteTheDeferralEndsAfterFourMoreTimeouts() {
     driver.transferMs = NEVER_MS;
     stallMembers(lateMembers);
     driver.orderBatch(0);
@@ -194,8 +194,8 @@ class LatenessTest {
     stallMembers(members.subList(6, 7));
     driver.addVotes(driver.createBatch(0, members.getFirst()), members.subList(0, 6));
     driver.runFor(1_000);
-    assertThat(driver.view.getGroup(0).getObligations(0).getDeadlineActiveMs())
-        .isGreaterThan(driver.view.getActiveTimeMs() + 55_000);
+    assertThat(driver.clusterState.getGroup(0).getObligations(0).getDeadlineActiveMs())
+        .isGreaterThan(driver.clusterState.getActiveTimeMs() + 55_000);
 
     driver.runFor(loadMs - 1_500);
     driver.stallingDomains.clear();

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.cordon.fixtures.TestCluster;
-import io.cordon.protocol.ClusterView;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
+import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.ResultHeaders;
 import io.cordon.protocol.Views;
@@ -53,7 +53,7 @@ final class LogDriver {
 
   final TestCluster cluster;
   ClusterStateMachine machine;
-  final ClusterView view;
+  final LocalClusterState clusterState;
   final List<ManagementRecord> records = new ArrayList<>();
   final List<OrderEntry> entries = new ArrayList<>();
   final Map<ByteString, Batch> batches = new HashMap<>();
@@ -83,9 +83,11 @@ final class LogDriver {
   LogDriver(TestCluster.Builder builder) {
     cluster = builder.build();
     machine = new ClusterStateMachine(cluster.getIdentity());
-    restored = ClusterStateMachine.restore(cluster.getIdentity(), machine.createSnapshot().state());
-    view = new ClusterView(cluster.getIdentity());
-    view.applyUpdate(machine.createFullUpdate());
+    restored =
+        ClusterStateMachine.restoreSnapshot(
+            cluster.getIdentity(), machine.createSnapshot().state());
+    clusterState = new LocalClusterState(cluster.getIdentity());
+    clusterState.applyUpdate(machine.createFullUpdate());
     records.addAll(machine.getInitialRecords());
   }
 
@@ -117,11 +119,11 @@ final class LogDriver {
   }
 
   Payload.Builder getPayload(int domain) {
-    return payloads.computeIfAbsent(domain, unused -> Payload.newBuilder());
+    return payloads.computeIfAbsent(domain, _ -> Payload.newBuilder());
   }
 
   List<Member> getMembers(int object) {
-    return view.getGroup(object).getView().getMembersList();
+    return clusterState.getGroup(object).getView().getMembersList();
   }
 
   List<Integer> getMemberDomains(int object) {
@@ -129,7 +131,9 @@ final class LogDriver {
   }
 
   List<Integer> getPurgatoryHosts() {
-    return view.getStanding().getPurgatoryList().stream().map(PurgatoryEntry::getHost).toList();
+    return clusterState.getStanding().getPurgatoryList().stream()
+        .map(PurgatoryEntry::getHost)
+        .toList();
   }
 
   List<Cause> getRemovalCauses() {
@@ -144,7 +148,7 @@ final class LogDriver {
   }
 
   Checkpoint getLatestCheckpoint(int object) {
-    return view.getGroup(object).getCheckpointsList().getLast();
+    return clusterState.getGroup(object).getCheckpointsList().getLast();
   }
 
   Batch createBatch(int object, Member proposer) {
@@ -239,11 +243,11 @@ final class LogDriver {
     commitIndex++;
     logTimeMs += commitIntervalMs;
     for (int object = 0; object < cluster.getIdentity().getObjectCount(); object++) {
-      answerObligations(view.getGroup(object));
+      answerObligations(clusterState.getGroup(object));
       requestJoins(object);
     }
     List<DomainBlock> blocks = new ArrayList<>(extraBlocks);
-    for (int domain : view.getRoster().getActiveDomains()) {
+    for (int domain : clusterState.getRoster().getActiveDomains()) {
       if (!silentDomains.contains(domain)) {
         long round = commitIndex - roundLags.getOrDefault(domain, 0L);
         blocks.add(
@@ -254,7 +258,7 @@ final class LogDriver {
     payloads.clear();
     extraBlocks.clear();
     effects = machine.applyCommit(commitIndex, logTimeMs, blocks);
-    view.applyUpdate(effects.update());
+    clusterState.applyUpdate(effects.update());
     records.addAll(effects.records());
     effects.update().getGroupsList().forEach(group -> entries.addAll(group.getEntriesList()));
     if (checksRestore) {
@@ -268,27 +272,33 @@ final class LogDriver {
     if (effects.checkpoint()) {
       ClusterSnapshot snapshot = machine.createSnapshot();
       assertThat(restored.createSnapshot()).isEqualTo(snapshot);
-      restored = ClusterStateMachine.restore(cluster.getIdentity(), snapshot.state());
+      restored = ClusterStateMachine.restoreSnapshot(cluster.getIdentity(), snapshot.state());
       for (GroupUpdate group : restored.createFullUpdate().getGroupsList()) {
         assertThat(
-                view.getGroup(group.getHead().getObject()).toBuilder().clearFormerMembers().build())
+                clusterState.getGroup(group.getHead().getObject()).toBuilder()
+                    .clearFormerMembers()
+                    .build())
             .isEqualTo(group.getGroup().toBuilder().clearFormerMembers().build());
       }
     }
   }
 
   private void checkPlacement() {
-    int[] loads = new int[view.getRoster().getHostCount()];
+    int[] loads = new int[clusterState.getRoster().getHostCount()];
     List<Integer> purgatoryHosts = getPurgatoryHosts();
     for (int object = 0; object < cluster.getIdentity().getObjectCount(); object++) {
       assertThat(new HashSet<>(getMemberDomains(object))).hasSize(getMembers(object).size());
       getMembers(object).forEach(member -> loads[member.getHost()]++);
-      view.getGroup(object).getCandidatesList().forEach(member -> loads[member.getHost()]++);
+      clusterState
+          .getGroup(object)
+          .getCandidatesList()
+          .forEach(member -> loads[member.getHost()]++);
     }
     for (int host = 0; host < loads.length; host++) {
-      boolean eligible = view.getRoster().isActiveHost(host) && !purgatoryHosts.contains(host);
+      boolean eligible =
+          clusterState.getRoster().isActiveHost(host) && !purgatoryHosts.contains(host);
       assertThat(loads[host])
-          .isLessThanOrEqualTo(eligible ? view.getRoster().getHost(host).getCapacity() : 0);
+          .isLessThanOrEqualTo(eligible ? clusterState.getRoster().getHost(host).getCapacity() : 0);
     }
   }
 
@@ -307,8 +317,8 @@ final class LogDriver {
   }
 
   private void requestJoins(int object) {
-    for (Member candidate : view.getGroup(object).getCandidatesList()) {
-      long placedMs = placedTimes.computeIfAbsent(candidate.getReplicaId(), unused -> logTimeMs);
+    for (Member candidate : clusterState.getGroup(object).getCandidatesList()) {
+      long placedMs = placedTimes.computeIfAbsent(candidate.getReplicaId(), _ -> logTimeMs);
       if (!stallingDomains.contains(candidate.getDomain()) && logTimeMs >= placedMs + transferMs) {
         getPayload(candidate.getDomain()).addJoins(createJoin(object, candidate));
       }
@@ -324,6 +334,6 @@ final class LogDriver {
                 candidate, ResultHeaders.createStartHeader(object, getLatestCheckpoint(object))))
         .setCheckpointHeight(getLatestCheckpoint(object).getHeight())
         .setCheckpointStateRoot(getLatestCheckpoint(object).getStateRoot())
-        .setHeight(view.getHead(object).getHeight());
+        .setHeight(clusterState.getHead(object).getHeight());
   }
 }

@@ -53,7 +53,7 @@ class ObligationsTest {
   }
 
   @Test
-  void aQuotaFullOfRepeatsExcusesNothing() {
+  void aQuotaFullOfRepeatsDefersNoDeadline() {
     driver.stallingDomains.add(last.getDomain());
     driver.orderBatch(0);
     SignedHeader oldHeader = driver.signHeader(last, 1, LogDriver.CORRECT_ROOT);
@@ -66,7 +66,7 @@ class ObligationsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void extensionsExcuseAVoterOnlyIfTheyHoldClaimedBatches(boolean claimed) {
+  void extensionsDeferAVotersDeadlineOnlyIfTheyHoldClaimedBatches(boolean claimed) {
     Batch.Builder largeBatch = driver.createBatch(0, first).toBuilder();
     largeBatch.getRequestsBuilder(0).setSignature(ByteString.copyFrom(new byte[40 << 10]));
     Batch withheld = driver.createBatch(0, first);
@@ -102,7 +102,7 @@ class ObligationsTest {
               .addChallengesBuilder()
               .setChallengerReplicaId(hostile.getReplicaId())
               .setAccusedReplicaId(first.getReplicaId())
-              .setHeight(driver.view.getHead(0).getHeight() - j);
+              .setHeight(driver.clusterState.getHead(0).getHeight() - j);
         }
       }
       driver.applyCommit();
@@ -140,7 +140,7 @@ class ObligationsTest {
     assertThat(joiner.getJoinHeight()).isEqualTo(2);
     addChallenge(first, 2, joiner.getReplicaId());
     addChallenge(first, 3, joiner.getReplicaId());
-    assertThat(driver.view.getGroup(0).getObligationsList()).isEmpty();
+    assertThat(driver.clusterState.getGroup(0).getObligationsList()).isEmpty();
   }
 
   @Test
@@ -200,7 +200,7 @@ class ObligationsTest {
   }
 
   private List<Long> findBatchDebtors() {
-    return driver.view.getGroup(0).getObligationsList().stream()
+    return driver.clusterState.getGroup(0).getObligationsList().stream()
         .filter(obligation -> obligation.getKind() == ObligationKind.OBLIGATION_KIND_BATCH)
         .flatMap(obligation -> obligation.getReplicaIdsList().stream())
         .toList();
@@ -229,7 +229,7 @@ class ObligationsTest {
     driver.getPayload(first.getDomain()).addInlineBatches(driver.createBatch(0, first));
     driver.runFor(500);
 
-    assertThat(driver.view.getGroup(0).getObligationsList()).isEmpty();
+    assertThat(driver.clusterState.getGroup(0).getObligationsList()).isEmpty();
     assertThat(driver.cluster.getIdentity().getSanctionVerificationCount() - countBefore)
         .isEqualTo(challenged ? members.size() : 0);
   }

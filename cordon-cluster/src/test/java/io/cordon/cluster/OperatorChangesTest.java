@@ -47,10 +47,10 @@ class OperatorChangesTest {
     submitChange(change);
     submitChange(change);
     assertThat(driver.records).hasSize(LogDriver.INITIAL_RECORD_COUNT + 1);
-    assertThat(driver.view.getClients().findActiveClient(1)).isNull();
+    assertThat(driver.clusterState.getClients().findActiveClient(1)).isNull();
     driver.orderBatch(0);
     assertThat(driver.entries.getLast().getConfigDigest())
-        .isEqualTo(driver.view.getClients().getConfigDigest());
+        .isEqualTo(driver.clusterState.getClients().getConfigDigest());
   }
 
   @Test
@@ -68,8 +68,8 @@ class OperatorChangesTest {
   void oneInvalidActionRefusesTheWholeChangeWithAReason() {
     assertThat(applyChange(revokeClient, OperatorAction.newBuilder().setRemoveHost("nowhere")))
         .isEqualTo("action 2: host nowhere does not exist");
-    assertThat(driver.view.getClients().findActiveClient(1)).isNotNull();
-    assertThat(driver.view.getStanding().getOperatorSequence()).isEqualTo(1);
+    assertThat(driver.clusterState.getClients().findActiveClient(1)).isNotNull();
+    assertThat(driver.clusterState.getStanding().getOperatorSequence()).isEqualTo(1);
   }
 
   @Test
@@ -84,17 +84,17 @@ class OperatorChangesTest {
     }
     driver.addCorroborations(List.of(1, 2, 3, 10), 0);
     driver.applyCommit();
-    assertThat(driver.view.getRoster().isActiveDomain(0)).isTrue();
+    assertThat(driver.clusterState.getRoster().isActiveDomain(0)).isTrue();
     driver.addCorroborations(List.of(11), 0);
     driver.applyCommit();
-    assertThat(driver.view.getRoster().isActiveDomain(0)).isFalse();
+    assertThat(driver.clusterState.getRoster().isActiveDomain(0)).isFalse();
   }
 
   @Test
   void aReadmittedDomainGetsItsReplicasBackAndOldEvidenceDoesNotCount() {
     int domain = driver.getMemberDomains(0).getFirst();
-    String name = driver.view.getRoster().getDomain(domain).getName();
-    List<Integer> allDomains = driver.view.getRoster().getActiveDomains();
+    String name = driver.clusterState.getRoster().getDomain(domain).getName();
+    List<Integer> allDomains = driver.clusterState.getRoster().getActiveDomains();
     driver.addCorroborations(allDomains, domain);
     driver.runFor(1_000);
     OperatorAction.Builder readmit = OperatorAction.newBuilder().setReadmitDomain(name);
@@ -113,7 +113,8 @@ class OperatorChangesTest {
             .map(
                 domain ->
                     OperatorAction.newBuilder()
-                        .setRemoveDomain(driver.view.getRoster().getDomain(domain).getName()))
+                        .setRemoveDomain(
+                            driver.clusterState.getRoster().getDomain(domain).getName()))
             .toList();
     assertThat(applyChange(removals.get(0), removals.get(1)))
         .startsWith("object 0 would keep 2 members and needs 3");
@@ -128,7 +129,8 @@ class OperatorChangesTest {
       applyChange(
           OperatorAction.newBuilder()
               .setSetReplicaCount(SetReplicaCount.newBuilder().setReplicaCount(replicaCount)));
-      assertThat(driver.view.getGroup(0).getView().getReplicaCount()).isEqualTo(replicaCount);
+      assertThat(driver.clusterState.getGroup(0).getView().getReplicaCount())
+          .isEqualTo(replicaCount);
       assertThat(driver.getMembers(0)).hasSize(replicaCount);
     }
     assertThat(driver.records.stream().filter(ManagementRecord::hasViewChange))
@@ -191,7 +193,7 @@ class OperatorChangesTest {
   @Test
   void aRestoreNeedsALostQuorumAndEndsEveryReplicaId() {
     List<Member> members = driver.getMembers(0);
-    long height = driver.view.getHead(0).getHeight();
+    long height = driver.clusterState.getHead(0).getHeight();
     RestoreObject.Builder restore =
         RestoreObject.newBuilder()
             .setExpectedHeight(height)
@@ -213,7 +215,7 @@ class OperatorChangesTest {
         .contains("is at height");
     assertThat(applyChange(OperatorAction.newBuilder().setRestoreObject(restore))).isEmpty();
     assertThat(driver.getMembers(0)).isEmpty();
-    assertThat(driver.view.getGroup(0).getCheckpointsList())
+    assertThat(driver.clusterState.getGroup(0).getCheckpointsList())
         .extracting(Checkpoint::getStateRoot)
         .containsExactly(restore.getStateRoot());
 
@@ -254,18 +256,18 @@ class OperatorChangesTest {
     int secondHost = 6;
     IntStream.rangeClosed(1, earlyCount).forEach(domain -> corroborateTwins(domain, secondHost));
     driver.applyCommit();
-    String name = driver.view.getRoster().getHost(removesSigner ? secondHost : 5).getName();
+    String name = driver.clusterState.getRoster().getHost(removesSigner ? secondHost : 5).getName();
     assertThat(applyChange(OperatorAction.newBuilder().setRemoveHost(name))).isEmpty();
     IntStream.rangeClosed(1, 4).forEach(domain -> corroborateTwins(domain, secondHost));
     driver.runFor(1_000);
-    assertThat(driver.view.getRoster().isActiveDomain(0)).isEqualTo(removesSigner);
+    assertThat(driver.clusterState.getRoster().isActiveDomain(0)).isEqualTo(removesSigner);
     // Stale corroborations do not count toward other evidence, or block it.
     driver.addCorroborations(List.of(5, 6, 7), 0);
     driver.applyCommit();
-    assertThat(driver.view.getRoster().isActiveDomain(0)).isEqualTo(removesSigner);
+    assertThat(driver.clusterState.getRoster().isActiveDomain(0)).isEqualTo(removesSigner);
     driver.addCorroborations(List.of(1), 0);
     driver.applyCommit();
-    assertThat(driver.view.getRoster().isActiveDomain(0)).isFalse();
+    assertThat(driver.clusterState.getRoster().isActiveDomain(0)).isFalse();
   }
 
   private void corroborateTwins(int domain, int secondHost) {
@@ -290,7 +292,8 @@ class OperatorChangesTest {
   private SignedOperatorChange signChange(
       List<Integer> operators, OperatorAction.Builder... actions) {
     OperatorChange.Builder change =
-        OperatorChange.newBuilder().setSequence(driver.view.getStanding().getOperatorSequence());
+        OperatorChange.newBuilder()
+            .setSequence(driver.clusterState.getStanding().getOperatorSequence());
     Arrays.stream(actions).forEach(change::addActions);
     ByteString digest = MessageDigests.hashOperatorChange(change.build());
     SignedOperatorChange.Builder signed = SignedOperatorChange.newBuilder().setChange(change);
@@ -309,7 +312,7 @@ class OperatorChangesTest {
 
   private void submitChange(SignedOperatorChange change) {
     driver
-        .getPayload(driver.view.getRoster().getActiveDomains().getFirst())
+        .getPayload(driver.clusterState.getRoster().getActiveDomains().getFirst())
         .addOperatorChanges(change);
     driver.runFor(1_100);
   }

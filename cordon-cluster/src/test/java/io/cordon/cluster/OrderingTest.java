@@ -27,20 +27,20 @@ class OrderingTest {
 
   @Test
   void ordersOnceAtExactlyTheQuorumAndChainsTheEntry() {
-    OrderHead head = driver.view.getHead(0);
+    OrderHead head = driver.clusterState.getHead(0);
     for (int repeat = 0; repeat < 2; repeat++) {
       driver.addVotes(batch, members.subList(0, 4));
       driver.applyCommit();
     }
-    assertThat(driver.view.getHead(0)).isEqualTo(head);
+    assertThat(driver.clusterState.getHead(0)).isEqualTo(head);
     driver.addVotes(batch, members.subList(4, 5));
     driver.applyCommit();
     assertThat(driver.entries.getLast().getPreviousOrderHash()).isEqualTo(head.getOrderHash());
-    assertThat(driver.view.getHead(0).getOrderHash())
+    assertThat(driver.clusterState.getHead(0).getOrderHash())
         .isEqualTo(MessageDigests.hashOrderEntry(driver.entries.getLast()));
     driver.addVotes(batch, members);
     driver.applyCommit();
-    assertThat(driver.view.getHead(0).getHeight()).isEqualTo(head.getHeight() + 1);
+    assertThat(driver.clusterState.getHead(0).getHeight()).isEqualTo(head.getHeight() + 1);
   }
 
   @ParameterizedTest
@@ -74,7 +74,7 @@ class OrderingTest {
       assertThat(log.entries).hasSize(entryCount);
       log.applyCommit();
       log.machine =
-          ClusterStateMachine.restore(
+          ClusterStateMachine.restoreSnapshot(
               log.cluster.getIdentity(), log.machine.createSnapshot().state());
     }
     log.addVotes(waiting, voters.subList(6, 7));

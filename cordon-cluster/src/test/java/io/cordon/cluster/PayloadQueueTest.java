@@ -35,8 +35,8 @@ class PayloadQueueTest {
   void duplicatesAreDroppedWhileQueuedAndAcceptedAfterwards() throws InvalidMessageException {
     Payload payload = createVotes(1, 3).addResignedReplicaIds(7).build();
     for (int repeat = 0; repeat < 2; repeat++) {
-      queue.add(0, payload);
-      queue.add(1, payload);
+      queue.addPayload(0, payload);
+      queue.addPayload(1, payload);
       assertThat(PayloadSection.parsePayload(takeRegularPayload()))
           .isEqualTo(PackedVotes.packVotes(payload));
       assertThat(queue.isEmpty()).isTrue();
@@ -46,8 +46,9 @@ class PayloadQueueTest {
   @Test
   void aFloodingHostIsBoundedAndDelaysNeitherOtherHostsNorOtherSections()
       throws InvalidMessageException {
-    queue.add(0, createVotes(1, 100_000).addJoins(Join.newBuilder().setReplicaId(1)).build());
-    queue.add(1, createVotes(2, 100).build());
+    queue.addPayload(
+        0, createVotes(1, 100_000).addJoins(Join.newBuilder().setReplicaId(1)).build());
+    queue.addPayload(1, createVotes(2, 100).build());
     assertThat(queue.getItemCount()).isLessThan(6_000);
     Payload payload = PayloadSection.parsePayload(takeRegularPayload());
     assertThat(PackedVotes.listVotes(payload))
@@ -62,9 +63,9 @@ class PayloadQueueTest {
     for (int height = 1; height <= 2_000; height++) {
       flood.addCorroborationsBuilder().getWrongRootBuilder().setHeight(height);
     }
-    queue.add(0, flood.build());
+    queue.addPayload(0, flood.build());
     Corroboration exclusion = Corroboration.newBuilder().setAccusedHost(5).build();
-    queue.add(0, Payload.newBuilder().addCorroborations(exclusion).build());
+    queue.addPayload(0, Payload.newBuilder().addCorroborations(exclusion).build());
     assertThat(PayloadSection.parsePayload(takeRegularPayload()).getCorroborationsList())
         .contains(exclusion);
   }
@@ -72,12 +73,12 @@ class PayloadQueueTest {
   @Test
   void aLargeBatchWaitsForAnExtensionAndDelaysNoOtherHost() throws InvalidMessageException {
     Batch large = createBatch(0, 60 << 10);
-    queue.add(0, Payload.newBuilder().addInlineBatches(large).build());
-    queue.add(1, Payload.newBuilder().addInlineBatches(createBatch(1, 100)).build());
+    queue.addPayload(0, Payload.newBuilder().addInlineBatches(large).build());
+    queue.addPayload(1, Payload.newBuilder().addInlineBatches(createBatch(1, 100)).build());
 
     assertThat(PayloadSection.parsePayload(takeRegularPayload()).getInlineBatchesList())
         .containsExactly(createBatch(1, 100));
-    queue.add(1, createVotes(1, 10_000).addInlineBatches(createBatch(2, 10 << 10)).build());
+    queue.addPayload(1, createVotes(1, 10_000).addInlineBatches(createBatch(2, 10 << 10)).build());
     ByteString extended =
         queue.takePayload(REGULAR_BYTES, PayloadLimits.EXTENSION_BYTES, Integer.MAX_VALUE);
 
@@ -97,7 +98,7 @@ class PayloadQueueTest {
           .setHeight(i)
           .setStateRoot(LogDriver.createDigest(i));
     }
-    queue.add(0, backlog.build());
+    queue.addPayload(0, backlog.build());
 
     ByteString encoding = takeRegularPayload();
 
@@ -131,7 +132,7 @@ class PayloadQueueTest {
             .addHeaders(driver.signHeader(first, 1, LogDriver.CORRECT_ROOT));
     Stream.of(ordered, tallied, waiting)
         .forEach(batch -> backlog.addVotes(LogDriver.createVote(batch, first)));
-    queue.add(0, backlog.build());
+    queue.addPayload(0, backlog.build());
     queue.takePayload(0, 0, 0);
 
     queue.removeStaleItems(driver.machine);
@@ -146,7 +147,7 @@ class PayloadQueueTest {
   @Test
   void inlineBatchesAboveTheAllowanceWaitInOrder() throws InvalidMessageException {
     for (int object = 0; object < 3; object++) {
-      queue.add(0, Payload.newBuilder().addInlineBatches(createBatch(object, 10)).build());
+      queue.addPayload(0, Payload.newBuilder().addInlineBatches(createBatch(object, 10)).build());
     }
 
     assertThat(

@@ -79,7 +79,7 @@ class ReplacementTest {
     driver.transferMs = 100_000;
     driver.silentDomains.add(driver.getMemberDomains(0).getFirst());
     driver.runFor(4_000);
-    Member candidate = driver.view.getGroup(0).getCandidates(0);
+    Member candidate = driver.clusterState.getGroup(0).getCandidates(0);
     Join.Builder oldJoin = driver.createJoin(0, candidate);
     driver.orderBatch(0);
     driver.runFor(1_100);
@@ -104,7 +104,7 @@ class ReplacementTest {
     for (int i = 0; i < 500; i++) {
       driver.orderBatch(0);
     }
-    assertThat(driver.view.getGroup(0).getCheckpointsList())
+    assertThat(driver.clusterState.getGroup(0).getCheckpointsList())
         .hasSizeLessThan(8)
         .first()
         .extracting(Checkpoint::getHeight)
@@ -132,7 +132,7 @@ class ReplacementTest {
     driver.silentDomains.add(3);
     driver.runFor(40_000);
     assertThat(driver.getMembers(0)).hasSize(6);
-    assertThat(driver.view.getGroup(0).getCandidatesList()).isEmpty();
+    assertThat(driver.clusterState.getGroup(0).getCandidatesList()).isEmpty();
     driver.silentDomains.clear();
     driver.runFor(300);
     assertThat(driver.getMembers(0)).hasSize(7);
@@ -146,12 +146,12 @@ class ReplacementTest {
     driver.transferMs = Integer.MAX_VALUE;
     driver.runFor(200_000);
     assertThat(driver.getMembers(0)).isEmpty();
-    assertThat(driver.view.getGroup(0).getFormerMembersList())
+    assertThat(driver.clusterState.getGroup(0).getFormerMembersList())
         .containsExactlyInAnyOrderElementsOf(members);
     driver.transferMs = 0;
     driver.runUntil(() -> driver.getMembers(0).size() == 5, 6_000);
     driver.runFor(3_000);
-    assertThat(driver.view.getGroup(0).getFormerMembersList()).isEmpty();
+    assertThat(driver.clusterState.getGroup(0).getFormerMembersList()).isEmpty();
   }
 
   @Test
@@ -173,7 +173,8 @@ class ReplacementTest {
     assertThat(
             IntStream.range(0, 300)
                 .boxed()
-                .flatMap(object -> driver.view.getGroup(object).getCandidatesList().stream())
+                .flatMap(
+                    object -> driver.clusterState.getGroup(object).getCandidatesList().stream())
                 .collect(Collectors.groupingBy(Member::getHost, Collectors.counting()))
                 .values())
         .hasSize(39)

@@ -91,7 +91,7 @@ class SlowLogTest {
     driver.transferMs = 100_000;
     driver.getPayload(member.getDomain()).addResignedReplicaIds(member.getReplicaId());
     runSlowRounds(10);
-    Member candidate = driver.view.getGroup(0).getCandidates(0);
+    Member candidate = driver.clusterState.getGroup(0).getCandidates(0);
     Join.Builder join = driver.createJoin(0, candidate);
     // Without headers no checkpoint settles, which would end the join's validity.
     driver.stallingDomains.addAll(driver.getMemberDomains(0));

@@ -161,7 +161,8 @@ class SpareTest {
             .toList();
     assertThat(candidates.stream().filter(candidate -> candidate.getDomain() == 0))
         .hasSizeGreaterThan(30);
-    assertThat(candidates).noneMatch(member -> large.view.getRoster().isStandby(member.getHost()));
+    assertThat(candidates)
+        .noneMatch(member -> large.clusterState.getRoster().isStandby(member.getHost()));
   }
 
   private Member getSpare() {
@@ -172,6 +173,6 @@ class SpareTest {
   }
 
   private Group getGroup() {
-    return driver.view.getGroup(0);
+    return driver.clusterState.getGroup(0);
   }
 }

@@ -34,7 +34,7 @@ class StartHeaderTest {
             driver.createJoin(0, candidate).setCopyId(1))) {
       submitJoin(candidate, join);
       assertThat(driver.getMembers(0)).hasSize(6);
-      assertThat(driver.view.getGroup(0).getCopyBindingsList())
+      assertThat(driver.clusterState.getGroup(0).getCopyBindingsList())
           .extracting(CopyBinding::getCopyId)
           .containsExactly(candidate.getReplicaId());
     }
@@ -51,7 +51,7 @@ class StartHeaderTest {
     Join.Builder join = driver.createJoin(0, candidate);
     orderCheckpoints(laterCount);
 
-    submitJoin(candidate, join.setHeight(driver.view.getHead(0).getHeight()));
+    submitJoin(candidate, join.setHeight(driver.clusterState.getHead(0).getHeight()));
 
     assertThat(driver.getMembers(0)).hasSize(expectedMemberCount);
   }
@@ -62,16 +62,16 @@ class StartHeaderTest {
     Checkpoint start = driver.getLatestCheckpoint(0);
     Join.Builder join = driver.createJoin(0, candidate);
     orderCheckpoints(2);
-    submitJoin(candidate, join.setHeight(driver.view.getHead(0).getHeight()));
+    submitJoin(candidate, join.setHeight(driver.clusterState.getHead(0).getHeight()));
 
     orderCheckpoints(1);
-    assertThat(driver.view.getGroup(0).getStartHeadersList())
+    assertThat(driver.clusterState.getGroup(0).getStartHeadersList())
         .containsExactly(join.getStartHeader());
-    assertThat(driver.view.getGroup(0).getCheckpointsList()).contains(start);
+    assertThat(driver.clusterState.getGroup(0).getCheckpointsList()).contains(start);
 
     orderCheckpoints(1);
-    assertThat(driver.view.getGroup(0).getStartHeadersList()).isEmpty();
-    assertThat(driver.view.getGroup(0).getCheckpointsList()).doesNotContain(start);
+    assertThat(driver.clusterState.getGroup(0).getStartHeadersList()).isEmpty();
+    assertThat(driver.clusterState.getGroup(0).getCheckpointsList()).doesNotContain(start);
   }
 
   @ParameterizedTest
@@ -100,7 +100,7 @@ class StartHeaderTest {
             driver.getPayload(candidate.getDomain()).addJoins(createForgedJoin(candidate)));
     driver.applyCommit();
 
-    assertThat(driver.view.getGroup(0).getStartHeadersList()).hasSize(2);
+    assertThat(driver.clusterState.getGroup(0).getStartHeadersList()).hasSize(2);
     assertThat(driver.getMembers(0)).hasSize(6);
   }
 
@@ -108,7 +108,7 @@ class StartHeaderTest {
     driver.transferMs = 1_000_000;
     driver.silentDomains.addAll(driver.getMemberDomains(0).subList(0, vacancyCount));
     driver.runFor(4_500);
-    return driver.view.getGroup(0).getCandidatesList();
+    return driver.clusterState.getGroup(0).getCandidatesList();
   }
 
   private Join.Builder createForgedJoin(Member candidate) {

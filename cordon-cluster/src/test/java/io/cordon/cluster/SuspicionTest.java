@@ -24,8 +24,8 @@ class SuspicionTest {
     assertThat(driver.getPurgatoryHosts()).isEmpty();
     driver.applyCommit();
     assertThat(driver.getPurgatoryHosts())
-        .isEqualTo(driver.view.getRoster().getActiveHosts(domain));
-    assertThat(driver.view.getGroup(0).getCandidatesList()).hasSize(1);
+        .isEqualTo(driver.clusterState.getRoster().getActiveHosts(domain));
+    assertThat(driver.clusterState.getGroup(0).getCandidatesList()).hasSize(1);
     driver.applyCommit();
     assertThat(driver.getMembers(0)).hasSize(7);
   }
@@ -100,8 +100,8 @@ class SuspicionTest {
     driver.silentDomains.add(domain);
     reportHost(members.get(1), true);
     driver.runFor(12_000);
-    assertThat(driver.view.getGroup(0).getObligations(0).getDeadlineActiveMs())
-        .isGreaterThan(driver.view.getActiveTimeMs() + 4_000);
+    assertThat(driver.clusterState.getGroup(0).getObligations(0).getDeadlineActiveMs())
+        .isGreaterThan(driver.clusterState.getActiveTimeMs() + 4_000);
     driver.silentDomains.clear();
     reportHost(members.get(1), false);
     driver.runFor(2_000);
@@ -124,7 +124,7 @@ class SuspicionTest {
     Member substitute = driver.getMembers(0).getLast();
     assertThat(substitute.getDomain()).isEqualTo(domain);
     assertThat(substitute.getHost())
-        .isNotIn(member.getHost(), driver.view.getRoster().getStandbys(domain).getFirst());
+        .isNotIn(member.getHost(), driver.clusterState.getRoster().getStandbys(domain).getFirst());
   }
 
   @Test
@@ -171,20 +171,20 @@ class SuspicionTest {
     }
     requestDrain(6, true, false);
     driver.runFor(5_000);
-    assertThat(driver.view.getStanding().getDrainingHostsList()).containsExactly(0, 1, 6);
+    assertThat(driver.clusterState.getStanding().getDrainingHostsList()).containsExactly(0, 1, 6);
     requestDrain(0, false, true);
     requestDrain(3, true, true);
     driver.applyCommit();
-    assertThat(driver.view.getStanding().getDrainingHostsList()).containsExactly(1, 6);
+    assertThat(driver.clusterState.getStanding().getDrainingHostsList()).containsExactly(1, 6);
     requestDrain(1, false, true);
     requestDrain(3, true, true);
     driver.applyCommit();
-    assertThat(driver.view.getStanding().getDrainingHostsList()).containsExactly(3, 6);
+    assertThat(driver.clusterState.getStanding().getDrainingHostsList()).containsExactly(3, 6);
   }
 
   private void requestDrain(int host, boolean draining, boolean byOperator) {
     driver
-        .getPayload(driver.view.getRoster().getDomainOf(host))
+        .getPayload(driver.clusterState.getRoster().getDomainOf(host))
         .addDrainRequestsBuilder()
         .setHost(host)
         .setDraining(draining)

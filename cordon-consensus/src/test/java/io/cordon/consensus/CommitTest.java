@@ -114,7 +114,7 @@ final class CommitTest {
     cluster.runForMs(500);
     assertThat(cluster.countCommits(60_000)).isZero();
 
-    cluster.network.heal();
+    cluster.network.removePartitions();
     cluster.waitForDomains(LogCluster.listRange(0, 10), 1_000);
     assertThat(cluster.countCommits(1_000)).isGreaterThan(40);
   }

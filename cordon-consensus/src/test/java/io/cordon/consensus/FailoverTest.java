@@ -156,7 +156,7 @@ final class FailoverTest {
     cluster.getMachine(validator).crash();
     rolledBack.restoreDisk(image);
     rolledBack.restart();
-    cluster.network.heal();
+    cluster.network.removePartitions();
     cluster.runForMs(500);
     assertThat(cluster.countCommits(3_000)).isZero();
 

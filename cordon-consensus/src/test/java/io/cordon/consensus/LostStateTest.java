@@ -32,7 +32,7 @@ final class LostStateTest {
             cluster.injectMessage(
                 sender, receiver, channel, hideLaterRounds(bytes, lastShownRound[0])));
     cluster.getMachine(0).eraseDisk();
-    cluster.network.heal();
+    cluster.network.removePartitions();
     cluster.network.partition(List.of(1));
     cluster.getMachine(0).restart();
     cluster.runForMs(500);
@@ -41,7 +41,7 @@ final class LostStateTest {
 
     assertThat(cluster.getHost(0).log.getStatus().round()).isGreaterThan(laggingRound + 2);
     assertThat(cluster.oracle.twinCount).isZero();
-    cluster.network.heal();
+    cluster.network.removePartitions();
     cluster.setBehavior(3, cluster::injectMessage);
     cluster.waitForDomains(List.of(0, 1, 2), 5_000);
     assertThat(cluster.oracle.twinCount).isZero();

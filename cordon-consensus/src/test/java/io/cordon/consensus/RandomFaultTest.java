@@ -151,7 +151,7 @@ final class RandomFaultTest {
   }
 
   private void repairAll() {
-    cluster.network.heal();
+    cluster.network.removePartitions();
     cluster.network.setConditions(NetworkConditions.HEALTHY);
     for (SimulatedHost host : cluster.simulation.getHosts()) {
       host.setDiskFull(false);

@@ -127,7 +127,7 @@ final class RestartTest {
       cluster.network.partition(List.of(0));
       cluster.getMachine(0).pause();
       cluster.runForMs(pauseMs);
-      cluster.network.heal();
+      cluster.network.removePartitions();
       cluster.getMachine(0).resume();
       cluster.waitForCluster(1_000);
     }

@@ -39,7 +39,7 @@ final class TwinQuotaTest {
       cluster.runForMs(SuspendedBlocks.EXPIRY_MS / 20);
     }
     cluster.runForMs(SuspendedBlocks.EXPIRY_MS);
-    cluster.network.heal();
+    cluster.network.removePartitions();
     // Host 0 must not learn of the other twins, and host 1 must ask for what it lacks.
     cluster.network.addFilter((sender, _, _, bytes) -> sender != 1 || !hasBlocks(bytes));
   }

@@ -71,7 +71,7 @@ final class Accuser {
     store.listClaims().forEach(claim -> startAccusation(store.readEvidence(claim)));
   }
 
-  void accuse(Evidence evidence) {
+  void submitAccusation(Evidence evidence) {
     Roster roster = context.getRoster();
     Corroboration.Builder claim = EvidenceVerifier.createClaim(evidence, roster);
     int host = claim.getAccusedHost();
@@ -139,7 +139,7 @@ final class Accuser {
               + RelayContext.getTransferTimeMs(accusation.delivery.size());
       context.sendEncoded(host, accusation.delivery);
     } else if (status == OfferStatus.OFFER_STATUS_REJECTED && domain == context.host().domain()) {
-      // Only the own domain is believed. Keeping the accusation would block a valid one.
+      // Only the own domain is trusted. Keeping the accusation would block a valid one.
       LOGGER.warn("Withdrew rejected evidence against host {}", reply.getClaim().getAccusedHost());
       removeAccusation(reply.getClaim());
     }
@@ -178,7 +178,7 @@ final class Accuser {
       return;
     }
     Roster roster = context.getRoster();
-    if (context.view().isInitialized() && roster.isKnownHost(claim.getAccusedHost())) {
+    if (context.clusterState().isInitialized() && roster.isKnownHost(claim.getAccusedHost())) {
       Subject subject = Subject.getSubject(claim, roster);
       ByteString offer =
           RelayMessage.newBuilder().setOffer(accusation.offer).build().toByteString();
@@ -198,7 +198,7 @@ final class Accuser {
   /** Skips hosts that the log shows as down, unless all are. */
   private int selectHost(Target target, List<Integer> hosts) {
     if (!target.hasAnswered || target.offerCount == MAX_OFFERS_PER_HOST) {
-      List<Integer> downHosts = context.view().getStanding().getDownHostsList();
+      List<Integer> downHosts = context.clusterState().getStanding().getDownHostsList();
       boolean isAnyHostUp = !downHosts.containsAll(hosts);
       do {
         target.rank = (target.rank + 1) % hosts.size();
@@ -216,14 +216,13 @@ final class Accuser {
       return Subject.isSettled(claim, context.getRoster());
     }
     WrongRoot wrongRoot = claim.getWrongRoot();
-    Group group = context.view().getGroup(wrongRoot.getObject());
+    Group group = context.clusterState().getGroup(wrongRoot.getObject());
     int host = context.host().host();
     // Without a replica the checkpoints are not current, and after a restart they can be older.
-    boolean hasReplica =
-        Views.findByHost(group.getView().getMembersList(), host) != null
-            || Views.findByHost(group.getCandidatesList(), host) != null;
+    boolean hasReplica = Views.isPlacedOn(group, host);
     return !hasReplica
-        || (context.view().getHead(wrongRoot.getObject()).getHeight() >= wrongRoot.getHeight()
+        || (context.clusterState().getHead(wrongRoot.getObject()).getHeight()
+                >= wrongRoot.getHeight()
             && !canVoidCheckpoint(wrongRoot));
   }
 
@@ -233,7 +232,7 @@ final class Accuser {
       return false;
     }
     List<Checkpoint> checkpoints =
-        context.view().getGroup(wrongRoot.getObject()).getCheckpointsList();
+        context.clusterState().getGroup(wrongRoot.getObject()).getCheckpointsList();
     return checkpoints.stream()
             .anyMatch(
                 checkpoint ->

@@ -3,9 +3,9 @@ package io.cordon.evidence;
 import com.google.protobuf.ByteString;
 import io.cordon.evidence.proto.RelayMessage;
 import io.cordon.execution.ServiceResolver;
-import io.cordon.protocol.ClusterView;
 import io.cordon.protocol.EpochChain;
 import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.TokenBucket;
 import io.cordon.protocol.proto.ClusterUpdate;
@@ -46,12 +46,12 @@ public final class EvidenceRelay {
    */
   public EvidenceRelay(
       HostContext host,
-      ClusterView view,
+      LocalClusterState clusterState,
       Supplier<EpochChain> chain,
       ServiceResolver resolver,
       Supplier<OptionalInt> validatorHost,
       Consumer<Payload> submit) {
-    context = new RelayContext(host, view, chain, validatorHost);
+    context = new RelayContext(host, clusterState, chain, validatorHost);
     accuser = new Accuser(context);
     sender = new CorroborationSender(context, submit);
     archive = new EvidenceArchive(context, sender);
@@ -71,26 +71,26 @@ public final class EvidenceRelay {
   }
 
   /**
-   * Pursues valid evidence, across restarts, until its domain is excluded and any certified
+   * Relays valid evidence, across restarts, until its domain is excluded and any certified
    * checkpoint that it refutes is void. Evidence that would add nothing is dropped.
    */
-  public void accuse(Evidence evidence) {
-    accuser.accuse(evidence);
+  public void submitAccusation(Evidence evidence) {
+    accuser.submitAccusation(evidence);
   }
 
-  /** Returns whether this host is pursuing the exclusion of {@code domain}. */
+  /** Returns whether this host is relaying evidence for the exclusion of {@code domain}. */
   public boolean isAccusing(int domain) {
     return accuser.isAccusing(domain);
   }
 
-  /** Returns whether this host is pursuing the voiding of a checkpoint of {@code object}. */
+  /** Returns whether this host is relaying evidence against a checkpoint of {@code object}. */
   public boolean isDisputingCheckpoint(int object) {
     return accuser.isDisputingCheckpoint(object);
   }
 
   /** Handles untrusted bytes from the channel EVIDENCE. */
   public void onMessage(int host, ByteString message) {
-    if (!context.view().isInitialized() || !context.getRoster().isActiveHost(host)) {
+    if (!context.clusterState().isInitialized() || !context.getRoster().isActiveHost(host)) {
       return;
     }
     int domain = context.getRoster().getDomainOf(host);

@@ -107,7 +107,7 @@ final class EvidenceStore {
 
   private static ClaimedEvidence readContent(Storage storage, StorageKey key) {
     StoredEvidence stored =
-        Messages.parseTrusted(StoredEvidence.parser(), Objects.requireNonNull(storage.get(key)));
+        Messages.parseTrusted(StoredEvidence.parser(), storage.getExisting(key));
     checkInvariant(
         stored.getFormatVersion() == FORMAT_VERSION,
         "stored evidence has format_version %d, expected %d",

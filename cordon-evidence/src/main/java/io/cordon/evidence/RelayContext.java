@@ -2,8 +2,8 @@ package io.cordon.evidence;
 
 import com.google.protobuf.ByteString;
 import io.cordon.evidence.proto.RelayMessage;
-import io.cordon.protocol.ClusterView;
 import io.cordon.protocol.EpochChain;
+import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.Environment;
@@ -14,7 +14,7 @@ import java.util.function.Supplier;
 /** What the parts of an {@link EvidenceRelay} share. */
 record RelayContext(
     HostContext host,
-    ClusterView view,
+    LocalClusterState clusterState,
     Supplier<EpochChain> chain,
     Supplier<OptionalInt> validatorHost) {
   /** The rate at which evidence is sent again at most, and at which a transfer may time out. */
@@ -29,7 +29,7 @@ record RelayContext(
   }
 
   Roster getRoster() {
-    return view.getRoster();
+    return clusterState.getRoster();
   }
 
   long getNowMs() {

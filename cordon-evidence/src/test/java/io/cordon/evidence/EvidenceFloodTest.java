@@ -33,7 +33,7 @@ class EvidenceFloodTest {
 
   /** Without a flood it takes the commit delay of 60 ms and a few round trips. */
   private void assertPromptExclusion() {
-    cluster.getRelay(0).accuse(history.proveConflict(LIAR));
+    cluster.getRelay(0).submitAccusation(history.proveConflict(LIAR));
     assertThat(cluster.waitUntilExcluded(LIAR, 75)).isTrue();
   }
 

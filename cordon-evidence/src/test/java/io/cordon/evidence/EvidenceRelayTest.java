@@ -43,7 +43,7 @@ class EvidenceRelayTest {
     }
     long verificationsBefore = large.keys.getIdentity().getVerificationCount();
     for (int object = 0; object < 50; object++) {
-      large.getRelay(object * 7).accuse(proofs.get(object));
+      large.getRelay(object * 7).submitAccusation(proofs.get(object));
     }
     assertThat(large.waitUntilExcluded(39, 100)).isTrue();
     large.simulation.runForMs(10_000);
@@ -64,8 +64,8 @@ class EvidenceRelayTest {
     assertThat(MessageDigests.hashEvidence(swapped))
         .isNotEqualTo(MessageDigests.hashEvidence(original));
     for (int attempt = 0; attempt < 2; attempt++) {
-      cluster.getRelay(0).accuse(original);
-      cluster.getRelay(HOSTS_PER_DOMAIN).accuse(swapped);
+      cluster.getRelay(0).submitAccusation(original);
+      cluster.getRelay(HOSTS_PER_DOMAIN).submitAccusation(swapped);
       assertThat(cluster.waitUntilExcluded(LIAR_DOMAIN, 100)).isTrue();
       cluster.simulation.runForMs(10_000);
       assertThat(cluster.chain.getChanges()).hasSize(1);
@@ -84,19 +84,19 @@ class EvidenceRelayTest {
         .simulation
         .getHosts()
         .forEach(host -> host.setComputeLatency(Latency.ofMs(900_000, 900_000)));
-    small.getRelay(3).accuse(lies.proveWrongRoot(2));
+    small.getRelay(3).submitAccusation(lies.proveWrongRoot(2));
     small.simulation.runForMs(100);
     small.simulation.getHosts().forEach(host -> host.setComputeLatency(Latency.ofMs(1, 1)));
-    small.getRelay(0).accuse(lies.proveConflict(3));
+    small.getRelay(0).submitAccusation(lies.proveConflict(3));
     assertThat(small.waitUntilExcluded(3, 15_000)).isTrue();
     // A host whose service has not returned starts no further call of it.
-    small.getRelay(0).accuse(lies.proveWrongRoot(2));
+    small.getRelay(0).submitAccusation(lies.proveWrongRoot(2));
     assertThat(small.waitUntilExcluded(2, 15_000)).isFalse();
   }
 
   @Test
   void listedEvidenceSurvivesAPowerCutAndGivesAValidRecord() throws InvalidMessageException {
-    cluster.getRelay(0).accuse(history.proveWrongRoot(LIAR));
+    cluster.getRelay(0).submitAccusation(history.proveWrongRoot(LIAR));
     assertThat(cluster.waitUntilExcluded(LIAR_DOMAIN, 100)).isTrue();
     cluster.simulation.getHosts().forEach(SimulatedHost::restart);
     Roster roster = cluster.chain.getRoster();
@@ -128,7 +128,7 @@ class EvidenceRelayTest {
     cluster.isLogStalled = true;
     cluster.simulation.getHost(4).setDiskFull(true);
     cluster.simulation.getHost(5).setDiskFull(true);
-    cluster.getRelay(0).accuse(history.proveConflict(LIAR));
+    cluster.getRelay(0).submitAccusation(history.proveConflict(LIAR));
     cluster.simulation.runForMs(20_000);
     assertThat(cluster.submissions.values()).containsExactly(Set.of(0, 2));
     cluster.simulation.getHost(5).setDiskFull(false);
@@ -144,11 +144,11 @@ class EvidenceRelayTest {
       faulty.simulation.getHost(domain * HOSTS_PER_DOMAIN + 2).crash();
     }
     faulty.simulation.getNetwork().partition(List.of(0));
-    faulty.getRelay(0).accuse(history.proveConflict(LIAR));
+    faulty.getRelay(0).submitAccusation(history.proveConflict(LIAR));
     faulty.simulation.runForMs(100);
     faulty.simulation.getHost(0).restart();
     assertThat(faulty.getRelay(0).isAccusing(LIAR_DOMAIN)).isTrue();
-    faulty.simulation.getNetwork().heal();
+    faulty.simulation.getNetwork().removePartitions();
     faulty.simulation.getNetwork().setConditions(NetworkConditions.HEALTHY.withLoss(0.1));
     assertThat(faulty.waitUntilExcluded(LIAR_DOMAIN, 120_000)).isTrue();
     assertThat(faulty.getRelay(0).isAccusing(LIAR_DOMAIN)).isFalse();
@@ -157,7 +157,7 @@ class EvidenceRelayTest {
   @Test
   void trafficIsBoundedWhileTheLogIsStalledAndStopsAfterTheExclusion() {
     cluster.isLogStalled = true;
-    cluster.getRelay(0).accuse(history.proveConflict(LIAR));
+    cluster.getRelay(0).submitAccusation(history.proveConflict(LIAR));
     cluster.simulation.runForMs(120_000);
     cluster.sentBytes = 0;
     cluster.simulation.runForMs(600_000);
@@ -167,7 +167,7 @@ class EvidenceRelayTest {
     cluster.isLogStalled = false;
     assertThat(cluster.waitUntilExcluded(LIAR_DOMAIN, 3_500)).isTrue();
     cluster.sentBytes = 0;
-    cluster.getRelay(1).accuse(history.proveTwins(LIAR, LIAR));
+    cluster.getRelay(1).submitAccusation(history.proveTwins(LIAR, LIAR));
     cluster.simulation.runForMs(60_000);
     assertThat(cluster.sentBytes).isZero();
   }
@@ -175,7 +175,7 @@ class EvidenceRelayTest {
   @Test
   void standbysResumeStoredEvidenceWhenTheAccuserAndAllVerifiersAreGone() {
     cluster.isLogStalled = true;
-    cluster.getRelay(3).accuse(history.proveConflict(LIAR));
+    cluster.getRelay(3).submitAccusation(history.proveConflict(LIAR));
     cluster.simulation.runForMs(100);
     cluster.simulation.getHost(3).eraseDisk();
     cluster.simulation.getHosts().forEach(SimulatedHost::restart);
@@ -207,7 +207,7 @@ class EvidenceRelayTest {
         .isEqualTo(digests.subList(0, 4));
     cluster.isLogStalled = false;
     cluster.simulation.runForMs(1_000);
-    cluster.getRelay(4).accuse(history.proveConflict(LIAR));
+    cluster.getRelay(4).submitAccusation(history.proveConflict(LIAR));
     assertThat(cluster.waitUntilExcluded(LIAR_DOMAIN, 100)).isTrue();
     assertThat(digests)
         .filteredOn(digest -> cluster.getRelay(0).findEvidence(digest) != null)
@@ -216,7 +216,7 @@ class EvidenceRelayTest {
 
   @Test
   void eachWrongCheckpointIsCorroboratedAlsoAfterTheExclusion() throws InvalidMessageException {
-    cluster.getRelay(0).accuse(history.proveConflict(LIAR));
+    cluster.getRelay(0).submitAccusation(history.proveConflict(LIAR));
     assertThat(cluster.waitUntilExcluded(LIAR_DOMAIN, 100)).isTrue();
     cluster.submissions.clear();
     for (int object = 0; object < 4; object++) {
@@ -225,7 +225,7 @@ class EvidenceRelayTest {
       ResultHeader.Builder certified =
           object == 3 ? captured.getHeader(4) : captured.getHeader(4).setStateRoot(OTHER_DIGEST);
       cluster.setCheckpoints(object, 0, List.of(captured.getHeader(2), certified));
-      cluster.getRelay(0).accuse(captured.proveWrongRoot(LIAR));
+      cluster.getRelay(0).submitAccusation(captured.proveWrongRoot(LIAR));
     }
     cluster.simulation.runForMs(1_000);
     assertThat(cluster.submissions.keySet())
@@ -247,7 +247,7 @@ class EvidenceRelayTest {
   void aCheckpointWhoseStateRootIsRightIsNotCorroboratedAsWrong() throws InvalidMessageException {
     ResultHeader.Builder lie = history.getHeader(4).setResultsRoot(OTHER_DIGEST);
     cluster.setCheckpoints(0, 0, List.of(history.getHeader(2), lie));
-    cluster.getRelay(0).accuse(history.proveWrongExecution(LIAR, 2, lie));
+    cluster.getRelay(0).submitAccusation(history.proveWrongExecution(LIAR, 2, lie));
     assertThat(cluster.waitUntilExcluded(LIAR_DOMAIN, 1_000)).isTrue();
     cluster.simulation.runForMs(1_000);
     assertThat(cluster.submissions.keySet()).noneMatch(Corroboration::hasWrongRoot);
@@ -256,7 +256,7 @@ class EvidenceRelayTest {
 
   @Test
   void anAccusationThatTheOwnDomainRejectsIsWithdrawn() {
-    cluster.getRelay(0).accuse(history.proveContradiction(LIAR, history.getHeader(3), 2));
+    cluster.getRelay(0).submitAccusation(history.proveContradiction(LIAR, history.getHeader(3), 2));
     assertThat(cluster.getRelay(0).isAccusing(LIAR_DOMAIN)).isTrue();
     cluster.simulation.runForMs(100);
     assertThat(cluster.getRelay(0).isAccusing(LIAR_DOMAIN)).isFalse();

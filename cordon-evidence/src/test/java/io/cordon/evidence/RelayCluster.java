@@ -4,8 +4,8 @@ import com.google.protobuf.ByteString;
 import io.cordon.fixtures.SimulatedCluster;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.fixtures.TestCluster;
-import io.cordon.protocol.ClusterView;
 import io.cordon.protocol.EpochChain;
+import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.ClusterUpdate;
 import io.cordon.protocol.proto.Corroboration;
@@ -43,19 +43,20 @@ final class RelayCluster {
   private final Map<Integer, Map<Integer, ByteString>> tallies = new TreeMap<>();
 
   final class RelayHost implements EventHandler {
-    final ClusterView view;
+    final LocalClusterState clusterState;
     final EvidenceRelay relay;
     BiConsumer<Integer, ByteString> listener;
 
     RelayHost(HostContext context) {
-      view = new ClusterView(context.cluster());
+      clusterState = new LocalClusterState(context.cluster());
       relay =
           new EvidenceRelay(
               context,
-              view,
+              clusterState,
               () -> chain,
               CounterService.RESOLVER,
-              () -> OptionalInt.of(view.getRoster().getStandbys(context.domain()).getFirst()),
+              () ->
+                  OptionalInt.of(clusterState.getRoster().getStandbys(context.domain()).getFirst()),
               payload ->
                   payload
                       .getCorroborationsList()
@@ -75,7 +76,7 @@ final class RelayCluster {
               .setMembership(chain.getRoster().getMembership())
               .addAllGroups(groups)
               .build();
-      view.applyUpdate(update);
+      clusterState.applyUpdate(update);
       relay.onUpdate(update);
     }
 

@@ -119,7 +119,7 @@ public final class BatchExecutor {
     private Result.Builder executeOnce(Request request, Client caller, int index) {
       KeyHash key = KeyHash.hashRequestKey(request.getClient(), request.getRequestId());
       TrieReader.Lookup lookup = state.findEntry(key);
-      usedUnits += lookup.proofBytes() + Node.PAGE_BYTES;
+      usedUnits += lookup.proofBytes() + TrieNode.PAGE_BYTES;
       ByteString payloadHash =
           UnsafeByteOperations.unsafeWrap(
               StateHashes.computeHash(StateHashes.PAYLOAD_TAG, request.getPayload().toByteArray()));

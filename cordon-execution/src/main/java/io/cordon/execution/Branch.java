@@ -3,11 +3,11 @@ package io.cordon.execution;
 import java.nio.ByteBuffer;
 
 /** Divides its entries by the bit of the key hash whose index is the branch's depth. */
-final class Branch extends Node {
-  final Node left;
-  final Node right;
+final class Branch extends TrieNode {
+  final TrieNode left;
+  final TrieNode right;
 
-  Branch(Node left, Node right) {
+  Branch(TrieNode left, TrieNode right) {
     super(
         hashChildren(left, right),
         left.entryCount + right.entryCount,
@@ -17,7 +17,7 @@ final class Branch extends Node {
     this.right = right;
   }
 
-  private static byte[] hashChildren(Node left, Node right) {
+  private static byte[] hashChildren(TrieNode left, TrieNode right) {
     ByteBuffer summaries = ByteBuffer.allocate(2 * SUMMARY_BYTES);
     left.writeSummary(summaries);
     right.writeSummary(summaries);

@@ -14,10 +14,10 @@ import java.util.Optional;
 public final class ObjectState {
   public static final ObjectState EMPTY = new ObjectState(Page.EMPTY, TrieReader.UNRECORDED);
 
-  final Node rootNode;
+  final TrieNode rootNode;
   final TrieReader reader;
 
-  ObjectState(Node rootNode, TrieReader reader) {
+  ObjectState(TrieNode rootNode, TrieReader reader) {
     this.rootNode = rootNode;
     this.reader = reader;
   }

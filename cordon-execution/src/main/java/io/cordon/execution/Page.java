@@ -9,7 +9,7 @@ import java.util.Arrays;
  * A leaf: entries sorted by key hash and packed into one array. Each is the key hash, an 8-byte
  * expiry, a 2-byte value length and the value.
  */
-final class Page extends Node {
+final class Page extends TrieNode {
   static final int ENTRY_HEADER_BYTES = KeyHash.BYTES + Long.BYTES + Short.BYTES;
 
   /** A stored result has its metadata on top of the largest payload. */

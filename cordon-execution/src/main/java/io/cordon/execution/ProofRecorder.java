@@ -7,7 +7,7 @@ import java.util.Set;
 
 /** Records the parts of a state that execution touches, and encodes them. It is for one thread. */
 public final class ProofRecorder {
-  private final Set<Node> openedNodes = Collections.newSetFromMap(new IdentityHashMap<>());
+  private final Set<TrieNode> openedNodes = Collections.newSetFromMap(new IdentityHashMap<>());
   private final ObjectState recordedState;
 
   public ProofRecorder(ObjectState startState) {

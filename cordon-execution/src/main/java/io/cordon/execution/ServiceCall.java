@@ -140,7 +140,7 @@ final class ServiceCall implements ServiceContext {
         () -> {
           checkSize("value", value.length, ExecutionLimits.MAX_VALUE_BYTES);
           KeyHash hash = touchKey(key);
-          addUnits(value.length + (writes.containsKey(hash) ? 0 : Node.PAGE_BYTES));
+          addUnits(value.length + (writes.containsKey(hash) ? 0 : TrieNode.PAGE_BYTES));
           writes.put(hash, new Entry(value.clone(), expiresAtMs));
           return hash;
         });

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 public final class StateAssembler {
   private final ByteString root;
   private final Set<Integer> addedIndexes = new HashSet<>();
-  private @Nullable Node rootNode;
+  private @Nullable TrieNode rootNode;
   private int chunkCount = 1;
 
   public StateAssembler(ByteString root) {
@@ -22,7 +22,7 @@ public final class StateAssembler {
   /** Adds a chunk that was verified against this root. Adding it again has no effect. */
   public void addChunk(StateChunk chunk) {
     checkInvariant(chunk.partialState.hasRoot(root), "chunk %d has another root", chunk.getIndex());
-    Node chunkRoot = chunk.partialState.rootNode;
+    TrieNode chunkRoot = chunk.partialState.rootNode;
     if (addedIndexes.add(chunk.getIndex())) {
       rootNode = rootNode == null ? chunkRoot : mergeNodes(rootNode, chunkRoot);
       chunkCount = chunk.getChunkCount();
@@ -47,7 +47,7 @@ public final class StateAssembler {
     return new ObjectState(Objects.requireNonNull(rootNode), TrieReader.UNRECORDED);
   }
 
-  private static Node mergeNodes(Node first, Node second) {
+  private static TrieNode mergeNodes(TrieNode first, TrieNode second) {
     if (first instanceof Branch a && second instanceof Branch b) {
       return new Branch(mergeNodes(a.left, b.left), mergeNodes(a.right, b.right));
     }

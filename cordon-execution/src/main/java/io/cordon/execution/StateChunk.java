@@ -48,12 +48,12 @@ public final class StateChunk {
     return partialState.getChunkCount();
   }
 
-  static boolean overlapsChunk(Node node, long offset, int index) {
+  static boolean overlapsChunk(TrieNode node, long offset, int index) {
     long spanStart = (long) index * SPAN_BYTES;
     return offset < spanStart + SPAN_BYTES && offset + node.byteCount > spanStart;
   }
 
-  private static boolean coversChunk(Node node, long offset, int index) {
+  private static boolean coversChunk(TrieNode node, long offset, int index) {
     return switch (node) {
       case Page _ -> true;
       case Stub _ -> !overlapsChunk(node, offset, index);

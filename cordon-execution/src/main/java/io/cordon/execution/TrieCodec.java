@@ -10,7 +10,7 @@ import java.nio.ByteBuffer;
 /** The pre-order encoding of a part of a trie, which proofs and chunks share. */
 final class TrieCodec {
   /** What one level of a path adds to an encoding at most: a marker and the sibling's stub. */
-  static final int LEVEL_BYTES = 2 + Node.SUMMARY_BYTES;
+  static final int LEVEL_BYTES = 2 + TrieNode.SUMMARY_BYTES;
 
   private static final byte FORMAT_VERSION = 1;
   private static final byte EMPTY_MARKER = 0;
@@ -26,7 +26,7 @@ final class TrieCodec {
 
   /** Chooses the nodes to expand. {@code offset} counts the state's bytes to the left of a node. */
   interface Selection {
-    boolean isSelected(Node node, long offset);
+    boolean isSelected(TrieNode node, long offset);
   }
 
   private final ByteBuffer input;
@@ -38,7 +38,7 @@ final class TrieCodec {
   }
 
   /** The root is always expanded, because no parent authenticates its totals. */
-  static ByteString encodeTrie(Node root, Selection selection) {
+  static ByteString encodeTrie(TrieNode root, Selection selection) {
     Selection withRoot = (node, offset) -> node == root || selection.isSelected(node, offset);
     ByteBuffer output = ByteBuffer.allocate(1 + countEncodedBytes(root, 0, withRoot));
     encodeNode(root, 0, withRoot, output.put(FORMAT_VERSION));
@@ -46,7 +46,7 @@ final class TrieCodec {
   }
 
   /** Decodes untrusted bytes, and checks that what they expand is canonical. */
-  static Node decodeTrie(ByteString encoding) throws InvalidMessageException {
+  static TrieNode decodeTrie(ByteString encoding) throws InvalidMessageException {
     ByteBuffer input = encoding.asReadOnlyByteBuffer();
     try {
       byte version = input.get();
@@ -54,7 +54,7 @@ final class TrieCodec {
         throw new InvalidMessageException(
             "state format version is %d, expected %d", version, FORMAT_VERSION);
       }
-      Node root = new TrieCodec(input).decodeNode(0);
+      TrieNode root = new TrieCodec(input).decodeNode(0);
       if (root instanceof Stub || input.hasRemaining()) {
         throw new InvalidMessageException("state encoding omits the root or has trailing bytes");
       }
@@ -65,11 +65,11 @@ final class TrieCodec {
   }
 
   /** A second pass over the nodes costs less than the copies of a growing buffer. */
-  private static int countEncodedBytes(Node node, long offset, Selection selection) {
+  private static int countEncodedBytes(TrieNode node, long offset, Selection selection) {
     if (node.entryCount == 0) {
       return 1;
     } else if (!selection.isSelected(node, offset)) {
-      return 1 + Node.SUMMARY_BYTES;
+      return 1 + TrieNode.SUMMARY_BYTES;
     } else if (TrieReader.UNRECORDED.openNode(node) instanceof Branch branch) {
       return Math.addExact(
           1 + countEncodedBytes(branch.left, offset, selection),
@@ -78,7 +78,8 @@ final class TrieCodec {
     return 1 + Character.BYTES + (int) node.byteCount;
   }
 
-  private static void encodeNode(Node node, long offset, Selection selection, ByteBuffer output) {
+  private static void encodeNode(
+      TrieNode node, long offset, Selection selection, ByteBuffer output) {
     if (node.entryCount == 0) {
       output.put(EMPTY_MARKER);
     } else if (!selection.isSelected(node, offset)) {
@@ -93,7 +94,7 @@ final class TrieCodec {
     }
   }
 
-  private Node decodeNode(int depth) throws InvalidMessageException {
+  private TrieNode decodeNode(int depth) throws InvalidMessageException {
     byte marker = input.get();
     return switch (marker) {
       case EMPTY_MARKER -> Page.EMPTY;
@@ -104,23 +105,23 @@ final class TrieCodec {
     };
   }
 
-  private Node decodeBranch(int depth) throws InvalidMessageException {
+  private TrieNode decodeBranch(int depth) throws InvalidMessageException {
     if (depth == KeyHash.BITS || ++branchCount > MAX_BRANCHES) {
       throw new InvalidMessageException(
           "state encoding exceeds depth %d or %d branches", KeyHash.BITS, MAX_BRANCHES);
     }
     long bit = Long.MIN_VALUE >>> (depth % Long.SIZE);
     path[depth / Long.SIZE] &= ~bit;
-    Node left = decodeNode(depth + 1);
+    TrieNode left = decodeNode(depth + 1);
     path[depth / Long.SIZE] |= bit;
     Branch branch = new Branch(left, decodeNode(depth + 1));
-    if (Node.fitsPage(branch.entryCount, branch.byteCount)) {
+    if (TrieNode.fitsPage(branch.entryCount, branch.byteCount)) {
       throw new InvalidMessageException("branch at depth %d fits one page", depth);
     }
     return branch;
   }
 
-  private Node decodeStub() throws InvalidMessageException {
+  private TrieNode decodeStub() throws InvalidMessageException {
     byte[] hash = new byte[Digests.DIGEST_BYTES];
     input.get(hash);
     Stub stub = new Stub(hash, input.getLong(), input.getLong(), input.getLong());
@@ -133,7 +134,7 @@ final class TrieCodec {
     return stub;
   }
 
-  private Node decodePage(int depth) throws InvalidMessageException {
+  private TrieNode decodePage(int depth) throws InvalidMessageException {
     byte[] bytes = new byte[input.getChar()];
     input.get(bytes);
     int lastOffset = -1;
@@ -154,7 +155,7 @@ final class TrieCodec {
       throw new InvalidMessageException("page at depth %d is out of key order", depth);
     }
     Page page = Page.wrapEntries(bytes);
-    if (page.entryCount == 0 || !Node.fitsPage(page.entryCount, page.byteCount)) {
+    if (page.entryCount == 0 || !TrieNode.fitsPage(page.entryCount, page.byteCount)) {
       throw new InvalidMessageException(
           "page of %d entries in %d bytes is not canonical", page.entryCount, page.byteCount);
     }

@@ -9,14 +9,14 @@ final class TrieReader {
   /** An entry, and an upper bound of the bytes that finding it adds to a proof. */
   record Lookup(Entry entry, int proofBytes) {}
 
-  private final Consumer<Node> recorder;
+  private final Consumer<TrieNode> recorder;
 
-  TrieReader(Consumer<Node> recorder) {
+  TrieReader(Consumer<TrieNode> recorder) {
     this.recorder = recorder;
   }
 
   /** Returns {@code node}, which is then a branch or a page. */
-  Node openNode(Node node) {
+  TrieNode openNode(TrieNode node) {
     if (node instanceof Stub) {
       throw new MissingStateException();
     }
@@ -24,8 +24,8 @@ final class TrieReader {
     return node;
   }
 
-  Lookup findEntry(Node root, KeyHash key) {
-    Node node = root;
+  Lookup findEntry(TrieNode root, KeyHash key) {
+    TrieNode node = root;
     int depth = 0;
     while (openNode(node) instanceof Branch branch) {
       node = key.isBitSet(depth++) ? branch.right : branch.left;

@@ -40,19 +40,19 @@ final class TrieUpdate {
     this.purgeUnits = purgeUnits;
   }
 
-  Node updateRoot(Node root) {
+  TrieNode updateRoot(TrieNode root) {
     return updateNode(root, 0, 0, keys.length);
   }
 
   /** Applies the writes from index {@code start} up to, and excluding, {@code end}. */
-  private Node updateNode(Node node, int depth, int start, int end) {
+  private TrieNode updateNode(TrieNode node, int depth, int start, int end) {
     if (start == end) {
       if (node.entryCount == 0 || node.minExpiryMs > purgeTimeMs || purgeUnits <= 0) {
         return node;
       }
       purgeUnits -= TrieCodec.LEVEL_BYTES;
-      if (Node.fitsPage(node.entryCount, node.byteCount)) {
-        purgeUnits -= node.byteCount + Node.PAGE_BYTES;
+      if (TrieNode.fitsPage(node.entryCount, node.byteCount)) {
+        purgeUnits -= node.byteCount + TrieNode.PAGE_BYTES;
       }
     }
     if (reader.openNode(node) instanceof Branch branch) {
@@ -65,18 +65,18 @@ final class TrieUpdate {
     return buildSubtree(mergeBuffer, depth, 0, mergedBytes);
   }
 
-  private Node updateChildren(Node left, Node right, int depth, int start, int end) {
+  private TrieNode updateChildren(TrieNode left, TrieNode right, int depth, int start, int end) {
     int middle = start;
     while (middle < end && !keys[middle].isBitSet(depth)) {
       middle++;
     }
-    Node newLeft = updateNode(left, depth + 1, start, middle);
+    TrieNode newLeft = updateNode(left, depth + 1, start, middle);
     return joinChildren(newLeft, updateNode(right, depth + 1, middle, end));
   }
 
-  /** Opens at most {@link Node#PAGE_BYTES}: a page beside an empty one moves up unopened. */
-  private Node joinChildren(Node left, Node right) {
-    if (!Node.fitsPage(left.entryCount + right.entryCount, left.byteCount + right.byteCount)) {
+  /** Opens at most {@link TrieNode#PAGE_BYTES}: a page beside an empty one moves up unopened. */
+  private TrieNode joinChildren(TrieNode left, TrieNode right) {
+    if (!TrieNode.fitsPage(left.entryCount + right.entryCount, left.byteCount + right.byteCount)) {
       return new Branch(left, right);
     }
     if (left.entryCount == 0 || right.entryCount == 0) {
@@ -96,7 +96,7 @@ final class TrieUpdate {
       capacity += Page.ENTRY_HEADER_BYTES + entries[i].value().length;
     }
     if (capacity > mergeBuffer.length) {
-      mergeBuffer = new byte[Math.max(capacity, Node.PAGE_BYTES * 5 / 4)];
+      mergeBuffer = new byte[Math.max(capacity, TrieNode.PAGE_BYTES * 5 / 4)];
     }
     ByteBuffer merged = ByteBuffer.wrap(mergeBuffer);
     // The entries from runStart to offset are kept, and are not copied yet.
@@ -129,8 +129,8 @@ final class TrieUpdate {
     return offset == page.length ? 1 : -key.compareToEncoded(page, offset);
   }
 
-  private static Node buildSubtree(byte[] packed, int depth, int start, int end) {
-    if (end - start <= Node.PAGE_BYTES || Page.getEntryEnd(packed, start) == end) {
+  private static TrieNode buildSubtree(byte[] packed, int depth, int start, int end) {
+    if (end - start <= TrieNode.PAGE_BYTES || Page.getEntryEnd(packed, start) == end) {
       return Page.wrapEntries(Arrays.copyOfRange(packed, start, end));
     }
     int middle = start;

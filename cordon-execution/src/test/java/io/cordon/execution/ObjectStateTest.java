@@ -85,9 +85,10 @@ class ObjectStateTest {
           recorder.getRecordedState().applyWrites(writes, nowMs, nowMs, purgeUnits).getRoot();
       ByteString proof = recorder.encodeProof();
       // The last purge step can cross the limit by one page of this test and one merged page.
-      long chargedUnits = purgeUnits + 5100 + Node.PAGE_BYTES;
+      long chargedUnits = purgeUnits + 5100 + TrieNode.PAGE_BYTES;
       for (KeyHash key : writes.keySet()) {
-        chargedUnits += state.reader.findEntry(state.rootNode, key).proofBytes() + Node.PAGE_BYTES;
+        chargedUnits +=
+            state.reader.findEntry(state.rootNode, key).proofBytes() + TrieNode.PAGE_BYTES;
       }
       assertThat((long) proof.size()).isLessThanOrEqualTo(chargedUnits);
       ObjectState partial = ObjectState.decodeProof(state.getRoot(), proof);

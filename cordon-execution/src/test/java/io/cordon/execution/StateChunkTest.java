@@ -85,7 +85,7 @@ class StateChunkTest {
   @Test
   void aTrieThatIsNotCanonicalIsRejectedEvenUnderItsOwnRoot() {
     Branch root = (Branch) ((Branch) STATE.rootNode).left;
-    Map<String, Node> triesByReason =
+    Map<String, TrieNode> triesByReason =
         Map.of(
             "key order", new Branch(new Branch(root.right, root.left), Page.EMPTY),
             "fits one page", new Branch(ObjectStateTest.buildState(2, 1, 1).rootNode, Page.EMPTY));
@@ -128,7 +128,7 @@ class StateChunkTest {
 
   /** Decodes a trie whose only fork is at {@code depth} of the leftmost path. */
   private static void decodeFork(int depth, Page left, Page right) throws InvalidMessageException {
-    Node trie = new Branch(left, right);
+    TrieNode trie = new Branch(left, right);
     for (int level = 0; level < depth; level++) {
       trie = new Branch(trie, Page.EMPTY);
     }

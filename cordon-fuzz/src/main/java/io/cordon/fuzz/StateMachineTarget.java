@@ -129,7 +129,8 @@ final class StateMachineTarget implements FuzzTarget {
         restored.applyCommit(commit.index(), commit.logTimeMs(), blocks);
       } else if (commit.index() > restoreIndex) {
         restored =
-            ClusterStateMachine.restore(keys.getIdentity(), machine.createSnapshot().state());
+            ClusterStateMachine.restoreSnapshot(
+                keys.getIdentity(), machine.createSnapshot().state());
       }
     }
     checkInvariant(

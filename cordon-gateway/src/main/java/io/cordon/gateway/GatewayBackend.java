@@ -21,7 +21,7 @@ public interface GatewayBackend {
       @Override
       public Outcome submitRequest(EncodedRequest request, RequestOptions options) {
         int object = request.getObjectIndex(client.getCluster().getObjectCount());
-        return client.submit(key, object, request.payload(), options).join();
+        return client.submitRequest(key, object, request.payload(), options).join();
       }
 
       @Override

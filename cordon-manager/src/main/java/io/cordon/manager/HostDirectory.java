@@ -38,7 +38,7 @@ public final class HostDirectory {
   }
 
   /** Writes the directory of a host whose key has never run a manager. */
-  public static void create(
+  public static void createDirectory(
       Path directory, String hostName, ByteString privateKey, Path genesisFile) throws IOException {
     new KeyFile(privateKey).writeKey(directory.resolve(KEY_FILE_NAME));
     createWithoutKey(directory, hostName, genesisFile);
@@ -59,7 +59,7 @@ public final class HostDirectory {
       Path directory, Roster roster, int host, ByteString privateKey, Path genesisFile)
       throws IOException {
     Host entry = roster.getHost(host);
-    create(directory, entry.getName(), privateKey, genesisFile);
+    createDirectory(directory, entry.getName(), privateKey, genesisFile);
     DurableFiles.syncPath(
         Files.writeString(
             directory.resolve(ManagerConfig.FILE_NAME),
@@ -67,7 +67,7 @@ public final class HostDirectory {
   }
 
   /** Reads and cross-checks the three files. It does not touch the data directory. */
-  public static HostDirectory read(Path directory) throws IOException {
+  public static HostDirectory readDirectory(Path directory) throws IOException {
     if (!Files.isDirectory(directory)) {
       throw new InvalidFileException(
           directory, "is not a directory; expected a host directory written by cordon init");

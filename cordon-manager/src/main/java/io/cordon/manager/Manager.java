@@ -47,8 +47,9 @@ public final class Manager implements AutoCloseable {
   }
 
   /** Runs the production logic as this process's main job; see the overload. */
-  public static void run(HostDirectory directory, boolean resumeAfterStateLoss) throws IOException {
-    run(
+  public static void runManager(HostDirectory directory, boolean resumeAfterStateLoss)
+      throws IOException {
+    runManager(
         directory,
         (context, services) -> {
           Node node = new Node(context, services, directory.getInitialStates());
@@ -66,7 +67,8 @@ public final class Manager implements AutoCloseable {
    *
    * @throws IOException if the manager cannot start
    */
-  public static void run(HostDirectory directory, HandlerFactory factory) throws IOException {
+  public static void runManager(HostDirectory directory, HandlerFactory factory)
+      throws IOException {
     LogConfigurator.enableManagerLogging();
     BackgroundPriority.lowerPriority();
     CollectionTrigger.startThread();
@@ -92,7 +94,8 @@ public final class Manager implements AutoCloseable {
   }
 
   /** Starts a manager inside the calling process. It returns after the handler's first event. */
-  public static Manager start(HostDirectory directory, HandlerFactory factory) throws IOException {
+  public static Manager startManager(HostDirectory directory, HandlerFactory factory)
+      throws IOException {
     Manager manager = new Manager(directory);
     try {
       manager.startHost(factory);

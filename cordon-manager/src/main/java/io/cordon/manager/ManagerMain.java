@@ -15,7 +15,8 @@ public final class ManagerMain {
     }
     BackgroundPriority.lowerPriority();
     try {
-      Manager.run(HostDirectory.read(Path.of(arguments[0])), /* resumeAfterStateLoss= */ false);
+      Manager.runManager(
+          HostDirectory.readDirectory(Path.of(arguments[0])), /* resumeAfterStateLoss= */ false);
     } catch (IOException e) {
       System.err.println("error: " + e.getMessage());
       System.exit(e instanceof InvalidFileException ? 2 : 1);

@@ -9,7 +9,7 @@ import java.util.function.Supplier;
 
 /** The threads behind {@link Environment#compute}. */
 final class WorkerPool implements AutoCloseable {
-  /** Even on one core, a long task such as a snapshot must not hold up a batch's execution. */
+  /** Even on one core, a long task such as a snapshot must not delay a batch's execution. */
   static final int MIN_THREADS = 3;
 
   private static final int MAX_THREADS = 64;

@@ -35,7 +35,7 @@ final class CommandHandler implements EventHandler {
   }
 
   public static void main(String[] arguments) throws IOException {
-    Manager.run(HostDirectory.read(Path.of(arguments[0])), CommandHandler::new);
+    Manager.runManager(HostDirectory.readDirectory(Path.of(arguments[0])), CommandHandler::new);
   }
 
   @Override

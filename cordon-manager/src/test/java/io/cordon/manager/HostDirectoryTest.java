@@ -34,7 +34,7 @@ class HostDirectoryTest {
   @Test
   void settingsDefaultToTheGenesisEntry() throws IOException {
     Host entry = hosts.getEndpoint(2);
-    assertThat(HostDirectory.read(directory).getConfig())
+    assertThat(HostDirectory.readDirectory(directory).getConfig())
         .isEqualTo(
             new ManagerConfig(
                 entry.getName(),
@@ -93,6 +93,6 @@ class HostDirectoryTest {
 
   private ManagerConfig readConfig(String text) throws IOException {
     Files.writeString(directory.resolve("manager.yaml"), text);
-    return HostDirectory.read(directory).getConfig();
+    return HostDirectory.readDirectory(directory).getConfig();
   }
 }

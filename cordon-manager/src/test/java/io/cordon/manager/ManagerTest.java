@@ -98,7 +98,9 @@ class ManagerTest {
   }
 
   private Manager startManager(int host) throws IOException {
-    managers.add(Manager.start(HostDirectory.read(hosts.getDirectory(host)), CommandHandler::new));
+    managers.add(
+        Manager.startManager(
+            HostDirectory.readDirectory(hosts.getDirectory(host)), CommandHandler::new));
     return managers.getLast();
   }
 }

@@ -45,7 +45,7 @@ final class TestHosts implements ClientTransport.Listener, AutoCloseable {
     Path genesisFile = root.resolve(GenesisFile.FILE_NAME);
     GenesisFile.writeGenesis(genesisFile, cluster.getGenesis());
     for (int host = 0; host < 4; host++) {
-      HostDirectory.create(
+      HostDirectory.createDirectory(
           getDirectory(host),
           getEndpoint(host).getName(),
           TestCluster.getHostKey(host),

@@ -4,7 +4,7 @@ import static io.cordon.node.QueryHandler.createRefusal;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
-import io.cordon.protocol.ClusterView;
+import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.BackupQuery;
@@ -26,19 +26,19 @@ import org.jspecify.annotations.Nullable;
 /** Answers the queries whose replies hold request data. Each needs a role. */
 final class DataQueries {
   private final HostContext context;
-  private final ClusterView view;
+  private final LocalClusterState clusterState;
   private final Standby standby;
   private final EvidenceRepair evidenceCopies;
   private final ReplicaHost replicas;
 
   DataQueries(
       HostContext context,
-      ClusterView view,
+      LocalClusterState clusterState,
       Standby standby,
       EvidenceRepair evidenceCopies,
       ReplicaHost replicas) {
     this.context = context;
-    this.view = view;
+    this.clusterState = clusterState;
     this.standby = standby;
     this.evidenceCopies = evidenceCopies;
     this.replicas = replicas;
@@ -96,10 +96,10 @@ final class DataQueries {
 
   private ManagerMessage.@Nullable Builder findRefusal(
       Credentials credentials, Purpose purpose, Role role) {
-    if (!view.isInitialized()) {
+    if (!clusterState.isInitialized()) {
       return createRefusal(RefusalReason.REFUSAL_REASON_UNAVAILABLE, "the host has no state yet");
     }
-    Client client = view.getClients().findActiveClient(credentials.client());
+    Client client = clusterState.getClients().findActiveClient(credentials.client());
     if (client == null
         || credentials.host() != context.host()
         || credentials.deadlineMs() < context.environment().getWallTimeMs()

@@ -1,8 +1,8 @@
 package io.cordon.node;
 
 import com.google.protobuf.ByteString;
-import io.cordon.protocol.ClusterView;
 import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.DrainCommand;
@@ -26,7 +26,7 @@ final class DrainController {
   private static final long SUBMISSION_INTERVAL_MS = 200;
 
   private final HostContext context;
-  private final ClusterView view;
+  private final LocalClusterState clusterState;
   private final Standby standby;
   private final BooleanSupplier readiness;
   private final Consumer<Payload> submitter;
@@ -36,12 +36,12 @@ final class DrainController {
 
   DrainController(
       HostContext context,
-      ClusterView view,
+      LocalClusterState clusterState,
       Standby standby,
       BooleanSupplier readiness,
       Consumer<Payload> submitter) {
     this.context = context;
-    this.view = view;
+    this.clusterState = clusterState;
     this.standby = standby;
     this.readiness = readiness;
     this.submitter = submitter;
@@ -68,10 +68,11 @@ final class DrainController {
                 .cluster()
                 .isValidSignature(key, Purpose.DRAIN_INSTRUCTION, digest, command.getSignature());
     boolean byHost =
-        view.getRoster().isKnownHost(context.host())
-            && isSigner.test(view.getRoster().getHost(context.host()).getPublicKey());
+        clusterState.getRoster().isKnownHost(context.host())
+            && isSigner.test(clusterState.getRoster().getHost(context.host()).getPublicKey());
     if (!byHost
-        && view.getStanding().getOperators().getPublicKeysList().stream().noneMatch(isSigner)) {
+        && clusterState.getStanding().getOperators().getPublicKeysList().stream()
+            .noneMatch(isSigner)) {
       throw new InvalidMessageException(
           "the command is signed by neither this host's key nor an operator key");
     }
@@ -82,10 +83,10 @@ final class DrainController {
   }
 
   private void reconcileDrain() {
-    Standing standing = view.getStanding();
+    Standing standing = clusterState.getStanding();
     standby.setDraining(
         requested
-            && view.getRoster().getStandbys(context.domain()).stream()
+            && clusterState.getRoster().getStandbys(context.domain()).stream()
                 .anyMatch(
                     host ->
                         host != context.host()

@@ -3,7 +3,7 @@ package io.cordon.node;
 import io.cordon.node.ClusterOverview.Event;
 import io.cordon.node.ClusterOverview.EventKind;
 import io.cordon.node.ClusterOverview.Recovery;
-import io.cordon.protocol.ClusterView;
+import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.ClusterUpdate;
@@ -35,7 +35,7 @@ final class EventTimeline {
 
   private static final Logger LOG = LoggerFactory.getLogger(EventTimeline.class);
 
-  private final ClusterView view;
+  private final LocalClusterState clusterState;
   private final Deque<Event> events = new ArrayDeque<>();
   private final Deque<Recovery> recoveries = new ArrayDeque<>();
   private final View[] views;
@@ -49,9 +49,9 @@ final class EventTimeline {
   private long recoveryStartMs;
   private int lostReplicaCount;
 
-  EventTimeline(ClusterView view, int objectCount) {
-    this.view = view;
-    roster = view.getRoster();
+  EventTimeline(LocalClusterState clusterState, int objectCount) {
+    this.clusterState = clusterState;
+    roster = clusterState.getRoster();
     views = new View[objectCount];
     Arrays.fill(views, View.getDefaultInstance());
   }
@@ -93,7 +93,7 @@ final class EventTimeline {
 
   private void compareMembership() {
     Roster previous = roster;
-    roster = view.getRoster();
+    roster = clusterState.getRoster();
     Predicate<Domain> isExcluded = Domain::hasExclusion;
     BitSet wasExcluded = selectDomains(previous, isExcluded);
     BitSet present = selectDomains(roster, domain -> !domain.getRemoved());
@@ -112,7 +112,7 @@ final class EventTimeline {
 
   private void compareStanding() {
     Standing previous = standing;
-    standing = view.getStanding();
+    standing = clusterState.getStanding();
     BitSet purgatory = getPurgatoryHosts(standing);
     BitSet previousPurgatory = getPurgatoryHosts(previous);
     addDifference(EventKind.PURGATORY_ENTERED, purgatory, previousPurgatory, this::getHostName);
@@ -145,7 +145,7 @@ final class EventTimeline {
     addDifference(
         EventKind.QUORUM_RESTORED, previousWithoutQuorum, objectsWithoutQuorum, Integer::toString);
     if (!wasRecovering) {
-      recoveryStartMs = view.getLogTimeMs();
+      recoveryStartMs = clusterState.getLogTimeMs();
     } else if (degradedObjects.isEmpty()) {
       finishRecovery();
     }
@@ -180,7 +180,7 @@ final class EventTimeline {
   private Recovery createRecovery() {
     return new Recovery(
         recoveryStartMs,
-        view.getLogTimeMs() - recoveryStartMs,
+        clusterState.getLogTimeMs() - recoveryStartMs,
         degradedObjects.isEmpty(),
         listNames(recoveringDomains, this::getDomainName),
         lostReplicaCount);
@@ -196,10 +196,10 @@ final class EventTimeline {
 
   private void addEvent(EventKind kind, List<String> subjects) {
     if (initialized && !subjects.isEmpty()) {
-      addBounded(events, new Event(view.getLogTimeMs(), kind, subjects), MAX_EVENTS);
+      addBounded(events, new Event(clusterState.getLogTimeMs(), kind, subjects), MAX_EVENTS);
       LOG.atLevel(kind.warning ? Level.WARN : Level.INFO)
           .addKeyValue(kind.subjectKey, String.join(" ", subjects))
-          .addKeyValue("commit_index", view.getCommitIndex())
+          .addKeyValue("commit_index", clusterState.getCommitIndex())
           .log(kind.message);
     }
   }

@@ -3,7 +3,6 @@ package io.cordon.node;
 import io.cordon.node.proto.Heartbeat;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.ClusterUpdate;
-import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.GroupUpdate;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -52,7 +51,7 @@ final class FeedCursor {
     for (GroupUpdate group : update.getGroupsList()) {
       int object = group.getHead().getObject();
       boolean broadcast = update.getFull() || group.getPlacementChanged();
-      if (broadcast && isPlacedOn(group.getGroup(), host)) {
+      if (broadcast && Views.isPlacedOn(group.getGroup(), host)) {
         objects.set(object);
         recentPlacements.put(object, update.getCommitIndex());
       }
@@ -64,10 +63,5 @@ final class FeedCursor {
       }
     }
     return filtered.build();
-  }
-
-  static boolean isPlacedOn(Group group, int host) {
-    return Views.findByHost(group.getView().getMembersList(), host) != null
-        || Views.findByHost(group.getCandidatesList(), host) != null;
   }
 }

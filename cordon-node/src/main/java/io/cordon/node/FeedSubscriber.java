@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import io.cordon.node.proto.FeedMessage;
 import io.cordon.node.proto.FeedPage;
 import io.cordon.node.proto.Heartbeat;
-import io.cordon.protocol.ClusterView;
+import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.CertifiedState;
 import io.cordon.protocol.proto.ClusterUpdate;
@@ -21,7 +21,7 @@ import java.util.function.Supplier;
 
 /**
  * A host's link to the log: it follows the updates of its domain's validator and submits payloads
- * to it. All standbys compute the same update for a commit, so a page from a deposed validator is
+ * to it. All standbys compute the same update for a commit, so a page from a replaced validator is
  * old but never wrong.
  */
 final class FeedSubscriber {
@@ -45,7 +45,7 @@ final class FeedSubscriber {
 
   private final HostContext context;
   private final Environment environment;
-  private final ClusterView view;
+  private final LocalClusterState clusterState;
   private final Supplier<Roster> rosterSupplier;
   private final Listener listener;
   private final SubmissionBuffer submissions;
@@ -56,10 +56,13 @@ final class FeedSubscriber {
   private long nextResendMs = Long.MIN_VALUE;
 
   FeedSubscriber(
-      HostContext context, ClusterView view, Supplier<Roster> rosterSupplier, Listener listener) {
+      HostContext context,
+      LocalClusterState clusterState,
+      Supplier<Roster> rosterSupplier,
+      Listener listener) {
     this.context = context;
     this.environment = context.environment();
-    this.view = view;
+    this.clusterState = clusterState;
     this.rosterSupplier = rosterSupplier;
     this.listener = listener;
     this.lastUpdateMs = environment.getMonotonicTimeMs();
@@ -67,14 +70,14 @@ final class FeedSubscriber {
         new SubmissionBuffer(
             environment,
             context.cluster().getParameters().getRoundIntervalMs() / SUBMISSIONS_PER_ROUND,
-            view::getLogTimeMs,
+            clusterState::getLogTimeMs,
             encoding -> sendToValidator(Channel.SUBMISSION, encoding));
   }
 
   void start() {
     sendHeartbeat(true);
     environment.scheduleRepeating(
-        HEARTBEAT_INTERVAL_MS, () -> sendHeartbeat(!view.isInitialized()));
+        HEARTBEAT_INTERVAL_MS, () -> sendHeartbeat(!clusterState.isInitialized()));
   }
 
   OptionalInt getValidatorHost() {
@@ -121,21 +124,21 @@ final class FeedSubscriber {
     validatorTerm = page.getTerm();
     submissions.setBlockTimes(page.getBlockDelayMs(), page.getBlockIntervalMs());
     applyUpdates(page);
-    if (view.isInitialized() && validatorChanged) {
+    if (clusterState.isInitialized() && validatorChanged) {
       listener.onValidatorChanged();
     }
   }
 
   private void applyUpdates(FeedPage page) {
     boolean startsWithFull = page.getUpdatesCount() > 0 && page.getUpdates(0).getFull();
-    if (!startsWithFull && page.getPreviousCommitIndex() > view.getCommitIndex()) {
+    if (!startsWithFull && page.getPreviousCommitIndex() > clusterState.getCommitIndex()) {
       requestResend();
       return;
     }
     for (ClusterUpdate update : page.getUpdatesList()) {
-      if (update.getCommitIndex() > view.getCommitIndex()) {
+      if (update.getCommitIndex() > clusterState.getCommitIndex()) {
         lastUpdateMs = environment.getMonotonicTimeMs();
-        view.applyUpdate(update);
+        clusterState.applyUpdate(update);
         listener.onUpdate(update);
       }
     }
@@ -152,7 +155,7 @@ final class FeedSubscriber {
   private void sendHeartbeat(boolean resend) {
     Heartbeat.Builder heartbeat =
         Heartbeat.newBuilder()
-            .setCommitIndex(view.getCommitIndex())
+            .setCommitIndex(clusterState.getCommitIndex())
             .addAllObjects(listener.getFollowedObjects())
             .setResend(resend)
             .addAllSilentHosts(listener.getSilentHosts());

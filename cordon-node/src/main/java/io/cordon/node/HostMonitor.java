@@ -19,7 +19,7 @@ final class HostMonitor {
   /** A longer gap between ticks is a pause of this standby. */
   private static final long MAX_TICK_MS = 200;
 
-  /** A host is alive, and a standby's opinion is current, for this long after a heartbeat. */
+  /** A host is alive, and a standby's report is current, for this long after a heartbeat. */
   private static final long FRESHNESS_MS = 1_000;
 
   private static final class HostRecord {
@@ -100,6 +100,6 @@ final class HostMonitor {
   }
 
   private HostRecord getRecord(int host) {
-    return records.computeIfAbsent(host, unused -> new HostRecord());
+    return records.computeIfAbsent(host, _ -> new HostRecord());
   }
 }

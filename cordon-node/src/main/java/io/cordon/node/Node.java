@@ -6,8 +6,8 @@ import io.cordon.evidence.EvidenceRelay;
 import io.cordon.execution.ServiceResolver;
 import io.cordon.node.proto.FeedMessage;
 import io.cordon.node.proto.HistoryMessage;
-import io.cordon.protocol.ClusterView;
 import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
@@ -42,7 +42,7 @@ public final class Node implements EventHandler {
   private static final int MAX_CALL_OBJECTS = 1 << 14;
 
   private final HostContext context;
-  private final ClusterView view;
+  private final LocalClusterState clusterState;
   private final EventTimeline timeline;
   private final Standby standby;
   private final FeedSubscriber feed;
@@ -66,23 +66,24 @@ public final class Node implements EventHandler {
       UnaryOperator<LogApplication> applicationDecorator) {
     this.context = context;
     Wiring wiring = new Wiring();
-    view = new ClusterView(context.cluster());
-    timeline = new EventTimeline(view, context.cluster().getObjectCount());
-    standby = new Standby(context, view, wiring::accuse, applicationDecorator);
-    feed = new FeedSubscriber(context, view, standby::getRoster, wiring);
+    clusterState = new LocalClusterState(context.cluster());
+    timeline = new EventTimeline(clusterState, context.cluster().getObjectCount());
+    standby = new Standby(context, clusterState, wiring::submitAccusation, applicationDecorator);
+    feed = new FeedSubscriber(context, clusterState, standby::getRoster, wiring);
     relay =
         new EvidenceRelay(
             context,
-            view,
+            clusterState,
             standby::getChain,
             services,
             feed::getValidatorHost,
             feed::submitPayload);
-    replicas = new ReplicaHost(context, view, services, initialStates, wiring);
+    replicas = new ReplicaHost(context, clusterState, services, initialStates, wiring);
     this.services = services;
     evidenceRepair = new EvidenceRepair(context.environment(), standby, relay);
-    drain = new DrainController(context, view, standby, this::isReady, feed::submitPayload);
-    DataQueries dataQueries = new DataQueries(context, view, standby, evidenceRepair, replicas);
+    drain = new DrainController(context, clusterState, standby, this::isReady, feed::submitPayload);
+    DataQueries dataQueries =
+        new DataQueries(context, clusterState, standby, evidenceRepair, replicas);
     queries =
         new QueryHandler(
             context, standby, dataQueries, drain, this::getStatus, feed::submitPayload);
@@ -95,7 +96,7 @@ public final class Node implements EventHandler {
 
   @Override
   public void start() {
-    ClusterGauges.registerGauges(context, view, feed);
+    ClusterGauges.registerGauges(context, clusterState, feed);
     context
         .environment()
         .getMetrics()
@@ -154,8 +155,8 @@ public final class Node implements EventHandler {
         HostStatus.newBuilder()
             .setNotReadyReason(findNotReadyReason(replicaStatuses))
             .setEpoch(standby.getRoster().getEpoch())
-            .setCommitIndex(Math.max(0, view.getCommitIndex()))
-            .setLogTimeMs(view.getLogTimeMs())
+            .setCommitIndex(Math.max(0, clusterState.getCommitIndex()))
+            .setLogTimeMs(clusterState.getLogTimeMs())
             .setDrainNonce(drain.getNonce())
             .addAllServiceJarDigests(services.listJarDigests())
             .addAllReplicas(replicaStatuses);
@@ -172,10 +173,12 @@ public final class Node implements EventHandler {
   public ClusterOverview createOverview() {
     Roster epochRoster = standby.getRoster();
     return new ClusterOverview(
-        epochRoster.getEpoch() > view.getRoster().getEpoch() ? epochRoster : view.getRoster(),
-        view.getStanding(),
-        IntStream.range(0, view.isInitialized() ? context.cluster().getObjectCount() : 0)
-            .mapToObj(view::getGroup)
+        epochRoster.getEpoch() > clusterState.getRoster().getEpoch()
+            ? epochRoster
+            : clusterState.getRoster(),
+        clusterState.getStanding(),
+        IntStream.range(0, clusterState.isInitialized() ? context.cluster().getObjectCount() : 0)
+            .mapToObj(clusterState::getGroup)
             .toList(),
         getStatus(),
         feed.getUpdateAgeMs(),
@@ -184,8 +187,8 @@ public final class Node implements EventHandler {
   }
 
   /** Returns this host's copy of the cluster state, to be read on the event loop. */
-  public ClusterView getClusterView() {
-    return view;
+  public LocalClusterState getClusterState() {
+    return clusterState;
   }
 
   private boolean isReady() {
@@ -199,10 +202,10 @@ public final class Node implements EventHandler {
     if (!context.environment().getLogStorage().isWritable()) {
       return "the log storage is not writable";
     }
-    if (services.findService(view.getClients().getConfig().getService()).isEmpty()) {
+    if (services.findService(clusterState.getClients().getConfig().getService()).isEmpty()) {
       return "the active service version is not installed";
     }
-    if (view.getCommitIndex() <= 0) {
+    if (clusterState.getCommitIndex() <= 0) {
       return "the domain's validator has sent no commit yet";
     }
     if (feed.getUpdateAgeMs() > MAX_UPDATE_AGE_MS) {
@@ -218,7 +221,8 @@ public final class Node implements EventHandler {
 
   private boolean isMember(ReplicaStatus replica) {
     return Views.findByReplicaId(
-            view.getGroup(replica.getObject()).getView().getMembersList(), replica.getReplicaId())
+            clusterState.getGroup(replica.getObject()).getView().getMembersList(),
+            replica.getReplicaId())
         != null;
   }
 
@@ -268,7 +272,7 @@ public final class Node implements EventHandler {
       return Stream.concat(
               replicas.getHeldObjects().stream(),
               IntStream.range(0, context.cluster().getObjectCount())
-                  .filter(object -> FeedCursor.isPlacedOn(view.getGroup(object), context.host()))
+                  .filter(object -> Views.isPlacedOn(clusterState.getGroup(object), context.host()))
                   .boxed())
           .distinct()
           .toList();
@@ -280,7 +284,7 @@ public final class Node implements EventHandler {
     }
 
     @Override
-    public void submit(Payload payload) {
+    public void submitPayload(Payload payload) {
       feed.submitPayload(payload);
     }
 
@@ -290,8 +294,8 @@ public final class Node implements EventHandler {
     }
 
     @Override
-    public void accuse(Evidence evidence) {
-      relay.accuse(evidence);
+    public void submitAccusation(Evidence evidence) {
+      relay.submitAccusation(evidence);
     }
 
     @Override

@@ -13,12 +13,13 @@ import io.cordon.consensus.CommitOutcome;
 import io.cordon.consensus.ConsensusLog;
 import io.cordon.consensus.ConsensusStatus;
 import io.cordon.consensus.LogApplication;
+import io.cordon.evidence.EvidenceBuilders;
 import io.cordon.node.proto.Heartbeat;
 import io.cordon.node.proto.HistoryMessage;
 import io.cordon.node.proto.LinkedRecord;
-import io.cordon.protocol.ClusterView;
 import io.cordon.protocol.EpochChain;
 import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.CertifiedState;
@@ -32,7 +33,6 @@ import io.cordon.protocol.proto.SignedBlockHeader;
 import io.cordon.protocol.proto.SignedOperatorChange;
 import io.cordon.protocol.proto.StateProof;
 import io.cordon.protocol.proto.StateQuery;
-import io.cordon.protocol.proto.TwinBlocks;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.Environment;
 import io.cordon.protocol.runtime.HostContext;
@@ -51,7 +51,7 @@ final class Standby implements LogApplication {
 
   private final HostContext context;
   private final Environment environment;
-  private final ClusterView view;
+  private final LocalClusterState clusterState;
   private final Consumer<Evidence> accuser;
   private final ConsensusLog log;
   private final PayloadQueue payloads;
@@ -66,12 +66,12 @@ final class Standby implements LogApplication {
 
   Standby(
       HostContext context,
-      ClusterView view,
+      LocalClusterState clusterState,
       Consumer<Evidence> accuser,
       UnaryOperator<LogApplication> applicationDecorator) {
     this.context = context;
     this.environment = context.environment();
-    this.view = view;
+    this.clusterState = clusterState;
     this.accuser = accuser;
     stateMachine = new ClusterStateMachine(context.cluster());
     payloads = new PayloadQueue();
@@ -126,12 +126,7 @@ final class Standby implements LogApplication {
     return certifiedStates.findStateProof(getChain());
   }
 
-  void onHeartbeat(int host, Heartbeat heartbeat) throws InvalidMessageException {
-    for (int object : heartbeat.getObjectsList()) {
-      if (!context.cluster().isKnownObject(object)) {
-        throw new InvalidMessageException("heartbeat names unknown object %d", object);
-      }
-    }
+  void onHeartbeat(int host, Heartbeat heartbeat) {
     monitor.onHeartbeat(host, heartbeat.getSilentHostsList());
     feed.onHeartbeat(host, heartbeat);
   }
@@ -211,7 +206,7 @@ final class Standby implements LogApplication {
 
   @Override
   public void restoreSnapshot(ByteString state) {
-    stateMachine = ClusterStateMachine.restore(context.cluster(), state);
+    stateMachine = ClusterStateMachine.restoreSnapshot(context.cluster(), state);
     ApplicationSnapshot snapshot = createSnapshot();
     history.restartAt(snapshot.summary().getHistoryLength(), snapshot.summary().getHistoryDigest());
     feed.restartAt(stateMachine.createFullUpdate().getCommitIndex());
@@ -231,16 +226,13 @@ final class Standby implements LogApplication {
   @Override
   public void onRoleChanged(boolean isValidator) {
     validator = isValidator;
-    payloads.clear();
+    payloads.clearItems();
     feed.startTerm(isValidator);
   }
 
   @Override
   public void onEquivocation(SignedBlockHeader first, SignedBlockHeader second) {
-    accuser.accept(
-        Evidence.newBuilder()
-            .setTwinBlocks(TwinBlocks.newBuilder().setFirst(first).setSecond(second))
-            .build());
+    accuser.accept(EvidenceBuilders.buildTwinBlocks(first, second));
   }
 
   private BlockForecast forecastBlocks() {
@@ -249,7 +241,7 @@ final class Standby implements LogApplication {
 
   private void queuePayload(int host, Payload payload) {
     if (validator) {
-      payloads.add(host, payload);
+      payloads.addPayload(host, payload);
       log.onPayloadAvailable();
     }
   }
@@ -260,9 +252,9 @@ final class Standby implements LogApplication {
     }
     long nowMs = environment.getMonotonicTimeMs();
     monitor.advanceTime(getRoster(), nowMs);
-    if (validator && view.isInitialized() && nowMs >= nextReportMs) {
+    if (validator && clusterState.isInitialized() && nowMs >= nextReportMs) {
       List<HostReport> reports =
-          monitor.createReports(getRoster(), view.getStanding().getDownHostsList());
+          monitor.createReports(getRoster(), clusterState.getStanding().getDownHostsList());
       if (!reports.isEmpty()) {
         nextReportMs = nowMs + REPORT_INTERVAL_MS;
         queuePayload(context.host(), Payload.newBuilder().addAllHostReports(reports).build());

@@ -6,7 +6,8 @@
  *   <li>On standbys: {@code Standby}, {@code HostMonitor}, {@code CertifiedStateCache}, {@code
  *       HistoryStore}, {@code HistoryRepair}, {@code EvidenceRepair}
  *   <li>The feed, from the validator to its hosts and back: {@code FeedPublisher}, {@code
- *       FeedCursor}, {@code FeedMessages}, {@code FeedSubscriber}, {@code SubmissionBuffer}
+ *       FeedCursor}, {@code FeedMessages}, {@code FeedSubscriber}, {@code SubmissionBuffer}, {@code
+ *       FeedBacklog}
  *   <li>Client calls other than requests: {@code QueryHandler}, {@code QueryBudget}, {@code
  *       DataQueries}, {@code DrainController}
  *   <li>Monitoring: {@code ClusterGauges}, {@code ClusterOverview}, {@code EventTimeline}

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.fixtures.TestCluster;
 import io.cordon.node.ClusterOverview.Recovery;
-import io.cordon.protocol.ClusterView;
+import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.proto.ClusterUpdate;
 import io.cordon.protocol.proto.GroupUpdate;
 import io.cordon.protocol.proto.Member;
@@ -18,8 +18,8 @@ import org.junit.jupiter.api.Test;
 class EventTimelineTest {
   private final TestCluster cluster =
       TestCluster.newBuilder().setDomains(7, 1).setObjects(1, 4).build();
-  private final ClusterView view = new ClusterView(cluster.getIdentity());
-  private final EventTimeline timeline = new EventTimeline(view, 1);
+  private final LocalClusterState clusterState = new LocalClusterState(cluster.getIdentity());
+  private final EventTimeline timeline = new EventTimeline(clusterState, 1);
 
   @BeforeEach
   void applyFirstState() {
@@ -69,7 +69,7 @@ class EventTimelineTest {
     }
     assertThat(timeline.listRecoveries()).hasSize(EventTimeline.MAX_RECOVERIES);
     assertThat(timeline.listEvents()).hasSize(EventTimeline.MAX_EVENTS);
-    assertThat(timeline.listEvents().getFirst().logTimeMs()).isEqualTo(view.getLogTimeMs());
+    assertThat(timeline.listEvents().getFirst().logTimeMs()).isEqualTo(clusterState.getLogTimeMs());
   }
 
   private List<String> listEvents() {
@@ -79,10 +79,10 @@ class EventTimelineTest {
   }
 
   private void applyUpdate(ClusterUpdate.Builder builder) {
-    long commitIndex = view.getCommitIndex() + 1;
+    long commitIndex = clusterState.getCommitIndex() + 1;
     ClusterUpdate update =
         builder.setCommitIndex(commitIndex).setLogTimeMs(commitIndex * 100).build();
-    view.applyUpdate(update);
+    clusterState.applyUpdate(update);
     timeline.onUpdate(update);
   }
 

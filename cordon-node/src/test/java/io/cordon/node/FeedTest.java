@@ -8,7 +8,7 @@ import io.cordon.fixtures.NetworkConditions;
 import io.cordon.fixtures.SimulatedCluster;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.node.proto.FeedMessage;
-import io.cordon.protocol.ClusterView;
+import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.proto.ClusterUpdate;
 import io.cordon.protocol.proto.GroupUpdate;
@@ -64,10 +64,10 @@ class FeedTest {
   void hostBehindTheBacklogGetsFullUpdate() {
     cluster.getNetwork().partition(List.of(3));
     publishCommits(1_100);
-    cluster.getNetwork().heal();
+    cluster.getNetwork().removePartitions();
     cluster.runForMs(1_000);
     assertThat(subscriber.fullUpdateCount).isEqualTo(2);
-    assertThat(subscriber.view.getCommitIndex()).isEqualTo(1_100);
+    assertThat(subscriber.clusterState.getCommitIndex()).isEqualTo(1_100);
   }
 
   private void publishCommits(int count) {
@@ -90,20 +90,20 @@ class FeedTest {
   }
 
   private final class FeedHost implements EventHandler, FeedSubscriber.Listener {
-    final ClusterView view;
+    final LocalClusterState clusterState;
     final FeedPublisher publisher;
     final FeedSubscriber feed;
     final List<Long> heights = new ArrayList<>();
     int fullUpdateCount;
 
     FeedHost(HostContext context) {
-      view = new ClusterView(context.cluster());
+      clusterState = new LocalClusterState(context.cluster());
       publisher =
           new FeedPublisher(
               context.environment(),
               () -> ClusterUpdate.newBuilder().setFull(true).setCommitIndex(commitIndex).build(),
               () -> BlockForecast.IDLE);
-      feed = new FeedSubscriber(context, view, context.cluster()::getGenesisRoster, this);
+      feed = new FeedSubscriber(context, clusterState, context.cluster()::getGenesisRoster, this);
     }
 
     @Override

@@ -24,36 +24,36 @@ class HistoryStoreTest {
           .mapToObj(i -> ManagementRecord.newBuilder().setSequence(i).build())
           .toList();
   private final HistoryStore complete = createStore(0);
-  private final HistoryStore laggard = createStore(1);
+  private final HistoryStore laggingStore = createStore(1);
 
   @BeforeEach
   void skipRecordsThreeToSix() {
     complete.appendRecords(records);
-    laggard.appendRecords(records.subList(0, 3));
+    laggingStore.appendRecords(records.subList(0, 3));
     ByteString digest = clusterId;
     for (ManagementRecord record : records.subList(0, 7)) {
       digest = MessageDigests.extendHistory(digest, record);
     }
-    laggard.restartAt(7, digest);
-    laggard.appendRecords(records.subList(7, 10));
+    laggingStore.restartAt(7, digest);
+    laggingStore.appendRecords(records.subList(7, 10));
   }
 
   @Test
   void gapIsFilledFromPeer() throws InvalidMessageException {
-    assertThat(laggard.readPage(0, 1)).hasSize(3);
-    assertThat(laggard.findGapEnd()).isEqualTo(7);
-    laggard.fillGap(complete.readPage(6, -1));
-    assertThat(laggard.findGapEnd()).isZero();
-    assertThat(laggard.readPage(0, 1)).isEqualTo(complete.readPage(0, 1)).hasSize(10);
+    assertThat(laggingStore.readPage(0, 1)).hasSize(3);
+    assertThat(laggingStore.findGapEnd()).isEqualTo(7);
+    laggingStore.fillGap(complete.readPage(6, -1));
+    assertThat(laggingStore.findGapEnd()).isZero();
+    assertThat(laggingStore.readPage(0, 1)).isEqualTo(complete.readPage(0, 1)).hasSize(10);
   }
 
   @Test
   void forgedRecordIsRejectedAndNotStored() {
     LinkedRecord.Builder forged = complete.readPage(6, -1).getFirst().toBuilder();
     forged.getRecordBuilder().setLogTimeMs(1);
-    assertThatThrownBy(() -> laggard.fillGap(List.of(forged.build())))
+    assertThatThrownBy(() -> laggingStore.fillGap(List.of(forged.build())))
         .isInstanceOf(InvalidMessageException.class);
-    assertThat(laggard.findGapEnd()).isEqualTo(7);
+    assertThat(laggingStore.findGapEnd()).isEqualTo(7);
   }
 
   private HistoryStore createStore(int host) {

@@ -82,6 +82,16 @@ public final class ResultHeaders {
     verifyHeader(roster, signedHeader.getHeader(), signedHeader.getSignature());
   }
 
+  /** As {@link #verifyHeader(Roster, SignedHeader)}, for callers that do not report the reason. */
+  public boolean isValidHeader(Roster roster, SignedHeader signedHeader) {
+    try {
+      verifyHeader(roster, signedHeader);
+      return true;
+    } catch (InvalidMessageException e) {
+      return false;
+    }
+  }
+
   /** Checks that the named host signed {@code header}. It does not check membership of a view. */
   public void verifyHeader(Roster roster, ResultHeader header, HeaderSignature signature)
       throws InvalidMessageException {

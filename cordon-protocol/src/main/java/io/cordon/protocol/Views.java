@@ -1,5 +1,6 @@
 package io.cordon.protocol;
 
+import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.View;
 import java.util.List;
@@ -16,6 +17,12 @@ public final class Views {
 
   public static boolean hasQuorum(View view) {
     return view.getMembersCount() >= getQuorum(view);
+  }
+
+  /** Returns whether {@code host} has a member or a candidate of {@code group}. */
+  public static boolean isPlacedOn(Group group, int host) {
+    return findByHost(group.getView().getMembersList(), host) != null
+        || findByHost(group.getCandidatesList(), host) != null;
   }
 
   public static @Nullable Member findByHost(List<Member> members, int host) {

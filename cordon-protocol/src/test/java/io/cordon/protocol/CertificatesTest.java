@@ -28,24 +28,28 @@ class CertificatesTest {
 
   @Test
   void needsOneMoreDomainThanCanBeFaulty() throws InvalidMessageException {
-    assertThat(chain.minimizeCertificate(attest(statement, 0, 2, 4, 6)).getAttestationsCount())
+    assertThat(
+            chain
+                .minimizeCertificate(createAttestation(statement, 0, 2, 4, 6))
+                .getAttestationsCount())
         .isEqualTo(3);
-    assertRejected(attest(statement, 0, 2));
+    assertRejected(createAttestation(statement, 0, 2));
   }
 
   @Test
   void hostsOfOneDomainCountOnce() {
-    assertRejected(attest(statement, 0, 1, 2, 3));
+    assertRejected(createAttestation(statement, 0, 1, 2, 3));
   }
 
   @Test
   void invalidAttestationsAreSkippedButNotInMinimalCertificates() throws InvalidMessageException {
     CommitCertificate certificate =
-        attest(statement, 0, 2, 4).toBuilder()
+        createAttestation(statement, 0, 2, 4).toBuilder()
             .addAttestations(0, Attestation.newBuilder().setHost(6))
             .addAttestations(0, Attestation.newBuilder().setHost(-1))
             .build();
-    assertThat(chain.minimizeCertificate(certificate)).isEqualTo(attest(statement, 0, 2, 4));
+    assertThat(chain.minimizeCertificate(certificate))
+        .isEqualTo(createAttestation(statement, 0, 2, 4));
     assertThatThrownBy(
             () -> Certificates.verifyMinimalCertificate(cluster, chain.getRoster(), certificate))
         .hasMessageContaining("expected exactly 3");
@@ -54,7 +58,7 @@ class CertificatesTest {
   @Test
   void certificateOfAnotherClusterWithTheSameKeysIsRejected() {
     EpochChain otherChain = new EpochChain(createCluster("second"));
-    assertThatThrownBy(() -> otherChain.minimizeCertificate(attest(statement, 0, 2, 4)))
+    assertThatThrownBy(() -> otherChain.minimizeCertificate(createAttestation(statement, 0, 2, 4)))
         .hasMessageContaining("0 valid attestations");
   }
 
@@ -63,8 +67,9 @@ class CertificatesTest {
     EpochChain extended = chain.extendChain(List.of(createExclusion()));
     CommitStatement next = statement.toBuilder().setEpoch(1).build();
     assertThat(extended.getRoster().getMaxFaulty()).isEqualTo(1);
-    assertThat(extended.minimizeCertificate(attest(next, 0, 2, 4))).isEqualTo(attest(next, 2, 4));
-    assertThatThrownBy(() -> extended.minimizeCertificate(attest(next, 0, 2)))
+    assertThat(extended.minimizeCertificate(createAttestation(next, 0, 2, 4)))
+        .isEqualTo(createAttestation(next, 2, 4));
+    assertThatThrownBy(() -> extended.minimizeCertificate(createAttestation(next, 0, 2)))
         .hasMessageContaining("1 valid attestations");
   }
 
@@ -88,12 +93,13 @@ class CertificatesTest {
         StateSummary.newBuilder()
             .setMembershipDigest(MessageDigests.hashMembership(membership.build()));
     return EpochChange.newBuilder()
-        .setCertificate(attest(statement.toBuilder().setSummary(summary).build(), 2, 4, 6))
+        .setCertificate(
+            createAttestation(statement.toBuilder().setSummary(summary).build(), 2, 4, 6))
         .setMembership(membership)
         .build();
   }
 
-  private CommitCertificate attest(CommitStatement attested, int... hosts) {
+  private CommitCertificate createAttestation(CommitStatement attested, int... hosts) {
     CommitCertificate.Builder certificate = CommitCertificate.newBuilder().setStatement(attested);
     for (int host : hosts) {
       ByteString signature =

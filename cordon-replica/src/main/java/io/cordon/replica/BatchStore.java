@@ -12,7 +12,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -216,8 +215,7 @@ final class BatchStore {
   }
 
   private Batch readBatch(long sequence) {
-    return Messages.parseTrusted(
-        Batch.parser(), Objects.requireNonNull(storage.get(createKey(sequence))));
+    return Messages.parseTrusted(Batch.parser(), storage.getExisting(createKey(sequence)));
   }
 
   private StorageKey createKey(long sequence) {

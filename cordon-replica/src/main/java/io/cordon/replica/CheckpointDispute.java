@@ -133,6 +133,6 @@ final class CheckpointDispute {
 
   private void accuseGroup(Evidence proof) {
     nextAttemptMs = context.getNowMs() + REPEAT_INTERVAL_MS;
-    context.outputs.accuse(proof);
+    context.outputs.submitAccusation(proof);
   }
 }

@@ -67,7 +67,7 @@ final class Compactor {
     checkpoints.expirePins(context.getNowMs());
     if (order.isComplete()) {
       long marginMs = role.isRetired() ? RETIRED_EXPIRY_MARGIN_MS : 0;
-      batches.deleteExpired(context.view.getLogTimeMs() - marginMs);
+      batches.deleteExpired(context.clusterState.getLogTimeMs() - marginMs);
     }
     Checkpoint oldest = role.getGroup().getCheckpoints(0);
     if (oldest.getHeight() <= lowestOwedHeight && checkpoints.isAgreed(oldest)) {
@@ -110,8 +110,9 @@ final class Compactor {
       return false;
     }
     ClientDirectory first =
-        context.view.findClients(order.getPosition(snapshotHeight + 1).entry.getConfigDigest());
-    long currentVersion = context.view.getClients().getConfig().getVersion();
+        context.clusterState.findClients(
+            order.getPosition(snapshotHeight + 1).entry.getConfigDigest());
+    long currentVersion = context.clusterState.getClients().getConfig().getVersion();
     return first == null || currentVersion - first.getConfig().getVersion() >= MAX_CONFIG_AGE;
   }
 

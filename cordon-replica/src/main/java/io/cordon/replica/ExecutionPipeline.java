@@ -45,7 +45,7 @@ final class ExecutionPipeline {
 
   /** Everything that executing one height needs besides the state. */
   record Step(ExecutionInput input, Service service, BatchExecutor executor) {
-    ExecutedBatch execute(ObjectState state) {
+    ExecutedBatch executeBatch(ObjectState state) {
       return executor.executeBatch(state, input.entry(), input.batch(), input.clients(), service);
     }
   }
@@ -127,7 +127,7 @@ final class ExecutionPipeline {
                 ? batches.getEmptyBatch()
                 : batches.findBatch(position.entry.getBatchDigest()))
             instanceof StoredBatch stored)
-        || !(context.view.findClients(position.entry.getConfigDigest())
+        || !(context.clusterState.findClients(position.entry.getConfigDigest())
             instanceof ClientDirectory clients)) {
       return null;
     }
@@ -204,7 +204,7 @@ final class ExecutionPipeline {
   private static List<ExecutedBatch> executeSteps(ObjectState startState, List<Step> steps) {
     List<ExecutedBatch> outcomes = new ArrayList<>(steps.size());
     for (Step step : steps) {
-      outcomes.add(step.execute(outcomes.isEmpty() ? startState : outcomes.getLast().state()));
+      outcomes.add(step.executeBatch(outcomes.isEmpty() ? startState : outcomes.getLast().state()));
     }
     return outcomes;
   }

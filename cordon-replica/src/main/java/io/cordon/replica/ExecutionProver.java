@@ -69,7 +69,7 @@ final class ExecutionProver {
         inputs.add(step.input());
       }
     }
-    Roster roster = context.view.getRoster();
+    Roster roster = context.clusterState.getRoster();
     ObjectState floorState = floor.getValue();
     context.evidenceQueue.addJob(
         disputed.getSignature().getHost(),
@@ -81,7 +81,7 @@ final class ExecutionProver {
           }
           ObjectState state = floorState;
           for (Step step : replayedSteps) {
-            state = step.execute(state).state();
+            state = step.executeBatch(state).state();
           }
           return buildEvidence(start, disputed, state, inputs);
         },

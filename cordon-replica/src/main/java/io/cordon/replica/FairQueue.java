@@ -19,7 +19,7 @@ final class FairQueue<T> {
    * Adds {@code item} and returns the item that was dropped to stay within the capacity, if any.
    */
   @Nullable T addItem(long source, T item) {
-    queues.computeIfAbsent(source, unused -> new ArrayDeque<>()).addLast(item);
+    queues.computeIfAbsent(source, _ -> new ArrayDeque<>()).addLast(item);
     if (size < capacity) {
       size++;
       return null;

@@ -1,6 +1,6 @@
 package io.cordon.replica;
 
-import io.cordon.protocol.ClusterView;
+import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.runtime.Environment;
 
 /** Estimates from the feed how fast the log is, so that a slow log is not taken for a stall. */
@@ -19,16 +19,17 @@ final class FeedMonitor {
   private static final double SAMPLE_WEIGHT = 0.125;
 
   private final Environment environment;
-  private final ClusterView view;
+  private final LocalClusterState clusterState;
   private long logTimeMs;
   private long advancedAtMs;
   private long commitIndex;
   private double roundIntervalMs;
   private double orderLatencyMs;
 
-  FeedMonitor(Environment environment, ClusterView view, long initialRoundIntervalMs) {
+  FeedMonitor(
+      Environment environment, LocalClusterState clusterState, long initialRoundIntervalMs) {
     this.environment = environment;
-    this.view = view;
+    this.clusterState = clusterState;
     advancedAtMs = environment.getMonotonicTimeMs();
     roundIntervalMs = initialRoundIntervalMs;
     orderLatencyMs = MIN_STALL_DELAY_MS;
@@ -36,14 +37,14 @@ final class FeedMonitor {
 
   /** A round has one commit, and the feed skips commits that do not concern the host. */
   void recordUpdate() {
-    if (view.getLogTimeMs() > logTimeMs) {
+    if (clusterState.getLogTimeMs() > logTimeMs) {
       if (logTimeMs > 0) {
-        long roundCount = Math.max(1, view.getCommitIndex() - commitIndex);
+        long roundCount = Math.max(1, clusterState.getCommitIndex() - commitIndex);
         roundIntervalMs =
-            addSample(roundIntervalMs, (view.getLogTimeMs() - logTimeMs) / roundCount);
+            addSample(roundIntervalMs, (clusterState.getLogTimeMs() - logTimeMs) / roundCount);
       }
-      logTimeMs = view.getLogTimeMs();
-      commitIndex = view.getCommitIndex();
+      logTimeMs = clusterState.getLogTimeMs();
+      commitIndex = clusterState.getCommitIndex();
       advancedAtMs = environment.getMonotonicTimeMs();
     }
   }

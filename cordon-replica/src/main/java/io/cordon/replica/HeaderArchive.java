@@ -16,7 +16,7 @@ final class HeaderArchive {
   void addHeader(SignedHeader header, long disputedHeight) {
     TreeMap<Long, SignedHeader> headers =
         headersByReplica.computeIfAbsent(
-            header.getSignature().getReplicaId(), unused -> new TreeMap<>());
+            header.getSignature().getReplicaId(), _ -> new TreeMap<>());
     headers.put(header.getHeader().getHeight(), header);
     if (headers.size() > MAX_HEADERS_PER_REPLICA) {
       Long afterDispute = headers.higherKey(disputedHeight);

@@ -90,7 +90,7 @@ final class HeaderDisputes {
     if (!isWorthDisputing(header)
         || (source >= 0
             && !context.disputeLimiter.tryAcquire(
-                context.view.getRoster(), source, 1, context.getNowMs()))) {
+                context.clusterState.getRoster(), source, 1, context.getNowMs()))) {
       return;
     }
     context.disputeQueue.addJob(source, new VerificationJob(source, header));
@@ -117,7 +117,7 @@ final class HeaderDisputes {
   }
 
   private boolean canAccuse(int host) {
-    Roster roster = context.view.getRoster();
+    Roster roster = context.clusterState.getRoster();
     return host != context.localHost
         && roster.isActiveHost(host)
         && !context.outputs.isAccusing(roster.getDomainOf(host));
@@ -288,7 +288,7 @@ final class HeaderDisputes {
   }
 
   private void proveConflict(SignedHeader published, SignedHeader disputed) {
-    Roster roster = context.view.getRoster();
+    Roster roster = context.clusterState.getRoster();
     context.disputeQueue.addJob(
         HeaderInbox.LOG_SOURCE,
         () -> context.isValidDisputedHeader(roster, published),
@@ -339,7 +339,7 @@ final class HeaderDisputes {
     disputesByHost.remove(host);
     if (canAccuse(host)) {
       context.metrics.accusations.accept(1);
-      context.outputs.accuse(evidence);
+      context.outputs.submitAccusation(evidence);
     }
   }
 
@@ -355,7 +355,7 @@ final class HeaderDisputes {
     /** Another header may have led to an accusation while this one waited. */
     @Override
     public @Nullable Supplier<Boolean> prepareTask() {
-      Roster roster = context.view.getRoster();
+      Roster roster = context.clusterState.getRoster();
       return isWorthDisputing(header) ? () -> context.isValidDisputedHeader(roster, header) : null;
     }
 

@@ -59,7 +59,7 @@ final class HeaderInbox {
     if (waitingCounts.getOrDefault(source, 0) < quota) {
       waitingCounts.merge(source, 1, Integer::sum);
       waitingHeaders
-          .computeIfAbsent(height, unused -> new ArrayList<>())
+          .computeIfAbsent(height, _ -> new ArrayList<>())
           .add(new WaitingHeader(source, header, context.getNowMs()));
     }
   }

@@ -84,7 +84,7 @@ final class ObligationResponder {
   /** Returns whether the log is about to convict the replica for an item that it lacks. */
   private boolean isNearConviction(Obligation obligation) {
     Parameters parameters = context.cluster.getParameters();
-    long remainingMs = obligation.getDeadlineActiveMs() - context.view.getActiveTimeMs();
+    long remainingMs = obligation.getDeadlineActiveMs() - context.clusterState.getActiveTimeMs();
     long timeoutMs = parameters.getSuspicionTimeoutMs();
     long marginMs =
         Math.clamp(
@@ -106,7 +106,7 @@ final class ObligationResponder {
   /** The log lets late members stay until their substitutes join, if the others are no quorum. */
   private boolean isNeededForQuorum(Obligation obligation) {
     View view = role.getGroup().getView();
-    int debtorCount =
+    int owingMemberCount =
         role.getGroup().getObligationsList().stream()
             .filter(
                 other ->
@@ -116,10 +116,13 @@ final class ObligationResponder {
             .sum();
     return !isForBatch(obligation)
         && obligation.getKind() != ObligationKind.OBLIGATION_KIND_CHALLENGED_HEADER
-        && view.getMembersCount() - debtorCount < Views.getQuorum(view);
+        && view.getMembersCount() - owingMemberCount < Views.getQuorum(view);
   }
 
-  /** The log extends a deadline that every member misses, because replacing all cures nothing. */
+  /**
+   * The log extends a deadline that every member misses, because replacing all would not remove the
+   * cause.
+   */
   private boolean isOwedByAll(Obligation obligation) {
     View view = role.getGroup().getView();
     return !isForBatch(obligation)

@@ -99,7 +99,7 @@ final class Outbox {
     if (payload != null) {
       Payload readyPayload = payload.build();
       payload = null;
-      outputs.submit(readyPayload);
+      outputs.submitPayload(readyPayload);
     }
     for (Map.Entry<Destination, ByteString> frame : readyFrames.entrySet()) {
       Destination destination = frame.getKey();

@@ -54,7 +54,7 @@ final class PendingBatch {
     this.stored = stored;
     this.calls = calls;
     proposedAtMs = context.getNowMs();
-    proposedAtActiveMs = context.view.getActiveTimeMs();
+    proposedAtActiveMs = context.clusterState.getActiveTimeMs();
     restartWait(context);
   }
 
@@ -65,8 +65,8 @@ final class PendingBatch {
   /** Starts the wait for the order, or for the headers. */
   void restartWait(ReplicaContext context) {
     waitTicks = 0;
-    waitStartRound = context.view.getCommitIndex();
-    waitStartActiveMs = context.view.getActiveTimeMs();
+    waitStartRound = context.clusterState.getCommitIndex();
+    waitStartActiveMs = context.clusterState.getActiveTimeMs();
   }
 
   /**
@@ -77,12 +77,12 @@ final class PendingBatch {
     long waitMs =
         Math.min(
             ++waitTicks * ReplicaContext.TICK_MS,
-            context.view.getActiveTimeMs() - waitStartActiveMs);
+            context.clusterState.getActiveTimeMs() - waitStartActiveMs);
     return waitMs >= context.feed.getStallDelayMs()
         && countWaitedRounds(context) >= FeedMonitor.MIN_STALL_ROUNDS;
   }
 
   long countWaitedRounds(ReplicaContext context) {
-    return context.view.getCommitIndex() - waitStartRound;
+    return context.clusterState.getCommitIndex() - waitStartRound;
   }
 }

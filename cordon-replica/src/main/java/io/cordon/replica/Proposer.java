@@ -91,8 +91,8 @@ final class Proposer {
 
   /** Returns why {@code call} would be refused now, or null if it would be queued. */
   @Nullable Rejection checkAdmission(ClientCall call) {
-    if (findObstacle() instanceof Rejection obstacle) {
-      return obstacle;
+    if (findRejection() instanceof Rejection rejection) {
+      return rejection;
     }
     long delayMs =
         Math.max(
@@ -159,7 +159,7 @@ final class Proposer {
       boolean unordered = unorderedBatches.containsKey(pending.getDigest());
       if (context.getNowMs() - pending.proposedAtMs > MAX_PENDING_MS) {
         abandonBatch(pending, /* retry= */ false);
-      } else if (unordered && pending.stored.expiryMs < context.view.getLogTimeMs()) {
+      } else if (unordered && pending.stored.expiryMs < context.clusterState.getLogTimeMs()) {
         abandonBatch(pending, /* retry= */ true);
       } else if (pending.inline && needsNewHeight(pending)) {
         abandonBatch(pending, /* retry= */ true);
@@ -203,12 +203,12 @@ final class Proposer {
       return 0;
     }
     long waitMs =
-        context.view.getActiveTimeMs()
+        context.clusterState.getActiveTimeMs()
             - unorderedBatches.values().iterator().next().proposedAtActiveMs;
     return waitMs - context.feed.getLongestOrderLatencyMs();
   }
 
-  private @Nullable Rejection findObstacle() {
+  private @Nullable Rejection findRejection() {
     if (!role.isMember()) {
       return NOT_MEMBER;
     }
@@ -259,8 +259,8 @@ final class Proposer {
   }
 
   private void proposeDueBatches() {
-    if (findObstacle() instanceof Rejection obstacle) {
-      refuseWaitingCalls(obstacle);
+    if (findRejection() instanceof Rejection rejection) {
+      refuseWaitingCalls(rejection);
     }
     // Each inline batch costs the same budget, so a domain that is short of it needs larger ones.
     int inlineLimit =
@@ -275,7 +275,7 @@ final class Proposer {
     // The margin lets validators whose log time lags accept it. Distinct expiries make the digests
     // of repeated requests distinct.
     long lifetimeMs = context.cluster.getParameters().getBatchLifetimeMs() * 3L / 4;
-    lastExpiryMs = Math.max(lastExpiryMs + 1, context.view.getLogTimeMs() + lifetimeMs);
+    lastExpiryMs = Math.max(lastExpiryMs + 1, context.clusterState.getLogTimeMs() + lifetimeMs);
     if (Batches.awaitsAllVotes(lastExpiryMs)
         != voteWaits.shouldAwaitAllVotes(batchCalls.size(), context.getNowMs())) {
       lastExpiryMs++;
@@ -285,7 +285,7 @@ final class Proposer {
             .setObject(role.getObject())
             .setProposerReplicaId(role.getReplicaId())
             .setExpiryMs(lastExpiryMs);
-    ByteString configDigest = context.view.getClients().getConfigDigest();
+    ByteString configDigest = context.clusterState.getClients().getConfigDigest();
     boolean authentic = true;
     for (ClientCall call : batchCalls) {
       builder.addRequests(call.request);
@@ -358,7 +358,8 @@ final class Proposer {
     if (pending.outcome == null) {
       return !pending.stored.isOrdered();
     }
-    return pending.stored.expiryMs > context.view.getLogTimeMs() && !isHeaderOwed(pending.outcome);
+    return pending.stored.expiryMs > context.clusterState.getLogTimeMs()
+        && !isHeaderOwed(pending.outcome);
   }
 
   private boolean isHeaderOwed(PendingBatch.Outcome outcome) {
@@ -418,7 +419,8 @@ final class Proposer {
     pendingBatches.remove(pending.getDigest());
     unorderedBatches.remove(pending.getDigest());
     for (ClientCall call : pending.calls) {
-      if (retry && call.request.getRequest().getDeadlineMs() > context.view.getLogTimeMs()) {
+      if (retry
+          && call.request.getRequest().getDeadlineMs() > context.clusterState.getLogTimeMs()) {
         calls.requeueCall(call, context.getNowMs());
       } else {
         calls.finishCall(call);

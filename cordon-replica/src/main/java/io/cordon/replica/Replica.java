@@ -179,7 +179,7 @@ final class Replica implements ExecutionPipeline.Listener {
   public void handleReleased(OrderEntry entry, ResultHeader header) {
     if (role.canSign(entry)
         && order.getPosition(entry.getHeight()).signable
-        && context.view.getLogTimeMs() - entry.getLogTimeMs() <= MAX_REPLY_AGE_MS
+        && context.clusterState.getLogTimeMs() - entry.getLogTimeMs() <= MAX_REPLY_AGE_MS
         && batches.findBatch(entry.getBatchDigest()) instanceof StoredBatch stored
         && role.findRecentMember(stored.proposerReplicaId) instanceof Member recipient) {
       context.signer.signHeader(
@@ -197,7 +197,7 @@ final class Replica implements ExecutionPipeline.Listener {
 
   /** Ends all background work. The stored data stays. */
   void closeCopy() {
-    role.resign();
+    role.resignId();
     proposer.abortCalls();
     loader.stopLoading();
     execution.stopExecution();
@@ -257,8 +257,8 @@ final class Replica implements ExecutionPipeline.Listener {
   }
 
   /**
-   * An ordered batch earns credit for its proposal, with a margin for the tags, however it arrived.
-   * An own batch earns each member credit for its header.
+   * An ordered batch grants credit for its proposal, with a margin for the tags, however it
+   * arrived. An own batch grants each member credit for its header.
    */
   private void grantBatchCredit(StoredBatch stored) {
     if (stored.proposerReplicaId == role.getReplicaId()) {

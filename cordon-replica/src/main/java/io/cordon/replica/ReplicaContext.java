@@ -5,8 +5,7 @@ import io.cordon.execution.BatchExecutor;
 import io.cordon.execution.RequestAuthenticator;
 import io.cordon.execution.ServiceResolver;
 import io.cordon.protocol.ClusterIdentity;
-import io.cordon.protocol.ClusterView;
-import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.ResultHeaders;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.Challenge;
@@ -28,7 +27,7 @@ final class ReplicaContext {
   final Environment environment;
   final int localHost;
 
-  final ClusterView view;
+  final LocalClusterState clusterState;
   final ReplicaOutputs outputs;
   final ServiceResolver services;
   final InitialStateSource initialStates;
@@ -78,7 +77,7 @@ final class ReplicaContext {
 
   ReplicaContext(
       HostContext host,
-      ClusterView view,
+      LocalClusterState clusterState,
       ServiceResolver services,
       InitialStateSource initialStates,
       ReplicaOutputs outputs) {
@@ -86,12 +85,14 @@ final class ReplicaContext {
     this.environment = host.environment();
     this.localHost = host.host();
     this.graceEndMs = getNowMs() + cluster.getParameters().getGracePeriodMs();
-    this.view = view;
+    this.clusterState = clusterState;
     this.outputs = outputs;
     this.services = services;
     this.initialStates = initialStates;
     outbox = new Outbox(environment, outputs);
-    feed = new FeedMonitor(environment, view, cluster.getParameters().getIdleRoundIntervalMs());
+    feed =
+        new FeedMonitor(
+            environment, clusterState, cluster.getParameters().getIdleRoundIntervalMs());
     admissionWindow = new AdmissionWindow(environment);
     environment
         .getMetrics()
@@ -141,22 +142,12 @@ final class ReplicaContext {
 
   /** Verifies the signature of {@code header}. It may run off the event loop. */
   boolean isValidHeader(Roster roster, SignedHeader header) {
-    return hasValidSignature(resultHeaders, roster, header);
+    return resultHeaders.isValidHeader(roster, header);
   }
 
   /** As {@link #isValidHeader}, but counts toward the cost of sanctions. */
   boolean isValidDisputedHeader(Roster roster, SignedHeader header) {
-    return hasValidSignature(disputedHeaders, roster, header);
-  }
-
-  private static boolean hasValidSignature(
-      ResultHeaders verifier, Roster roster, SignedHeader header) {
-    try {
-      verifier.verifyHeader(roster, header);
-      return true;
-    } catch (InvalidMessageException e) {
-      return false;
-    }
+    return disputedHeaders.isValidHeader(roster, header);
   }
 
   /** Demands a header from {@code accusedReplicaId}, or with 0, the batch from its voters. */

@@ -2,11 +2,12 @@ package io.cordon.replica;
 
 import com.google.protobuf.ByteString;
 import io.cordon.execution.ServiceResolver;
-import io.cordon.protocol.ClusterView;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
+import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Messages;
+import io.cordon.protocol.SourceLimiter;
 import io.cordon.protocol.proto.BackupChunk;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.ClusterUpdate;
@@ -43,11 +44,11 @@ public final class ReplicaHost {
 
   public ReplicaHost(
       HostContext host,
-      ClusterView view,
+      LocalClusterState clusterState,
       ServiceResolver services,
       InitialStateSource initialStates,
       ReplicaOutputs outputs) {
-    context = new ReplicaContext(host, view, services, initialStates, outputs);
+    context = new ReplicaContext(host, clusterState, services, initialStates, outputs);
     replicas = new ReplicaSet(context);
     intake = new RequestIntake(context, replicas);
     transferServer = new TransferServer(context, replicas);
@@ -69,7 +70,7 @@ public final class ReplicaHost {
         c -> c.order.getOrderedHeight() - c.execution.getExecutedHeight());
   }
 
-  /** Handles an update that the caller has applied to the {@link ClusterView}. */
+  /** Handles an update that the caller has applied to the {@link LocalClusterState}. */
   public void onUpdate(ClusterUpdate update) {
     context.feed.recordUpdate();
     replicas.applyUpdate(update);

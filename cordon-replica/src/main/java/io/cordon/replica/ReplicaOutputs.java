@@ -11,7 +11,7 @@ public interface ReplicaOutputs {
    * Passes items to the domain's validator, at most once per event loop iteration. Delivery may
    * fail: the caller repeats each item until an update shows its effect.
    */
-  void submit(Payload payload);
+  void submitPayload(Payload payload);
 
   /**
    * Returns the time until submitted votes next leave this host. Under load that is once a round,
@@ -20,7 +20,7 @@ public interface ReplicaOutputs {
   long getSubmissionDelayMs();
 
   /** Distributes evidence that this host has built. */
-  void accuse(Evidence evidence);
+  void submitAccusation(Evidence evidence);
 
   /** Returns whether this host is already distributing evidence against {@code domain}. */
   boolean isAccusing(int domain);

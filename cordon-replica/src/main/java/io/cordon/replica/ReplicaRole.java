@@ -95,7 +95,7 @@ final class ReplicaRole {
   }
 
   /** Binds the copy to a new candidate id, or with 0 to none. */
-  void rebind(long replicaId, long commitIndex) {
+  void rebindId(long replicaId, long commitIndex) {
     record =
         record.toBuilder()
             .setReplicaId(replicaId)
@@ -125,7 +125,7 @@ final class ReplicaRole {
   }
 
   /** Ends the id's service. The copy stays, to serve candidates. */
-  void resign() {
+  void resignId() {
     resigned = true;
   }
 

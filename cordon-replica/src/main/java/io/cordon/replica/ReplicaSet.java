@@ -30,7 +30,7 @@ final class ReplicaSet {
   /** Each list is immutable, and the oldest copy comes first. */
   private final TreeMap<Integer, List<Replica>> copiesByObject = new TreeMap<>();
 
-  /** The id that this host has given up, for each object whose group still lists it. */
+  /** The id that this host has resigned, for each object whose group still lists it. */
   private final Map<Integer, Long> resignedIds = new TreeMap<>();
 
   /** It is repeated with the resignations that it explains. */
@@ -77,7 +77,7 @@ final class ReplicaSet {
       int object = groupUpdate.getHead().getObject();
       for (Replica copy : getCopies(object)) {
         if (isCurrent(copy) && !RetirementPolicy.isAbandoned(copy)) {
-          copy.applyUpdate(context.view.getGroup(object), groupUpdate);
+          copy.applyUpdate(context.clusterState.getGroup(object), groupUpdate);
         }
       }
       reconcileObject(groupUpdate);
@@ -94,7 +94,7 @@ final class ReplicaSet {
       reviewCopy(copy);
     }
     // A host that was added after genesis can first see a state that does not list it.
-    Roster roster = context.view.getRoster();
+    Roster roster = context.clusterState.getRoster();
     if (roster.isKnownHost(context.localHost)
         && RetirementPolicy.selectExcessCopy(
                 listCopies(), roster.getHost(context.localHost).getCapacity())
@@ -119,12 +119,12 @@ final class ReplicaSet {
     }
   }
 
-  /** Loads, unloads and gives up copies as {@link MemoryPolicy} says. */
+  /** Loads, unloads and resigns copies as {@link MemoryPolicy} says. */
   private void balanceMemory() {
     long limitBytes = context.environment.getStateMemoryBytes();
     if (MemoryPolicy.selectExcessCandidate(listCopies(), limitBytes) instanceof Replica excess) {
       String reason = "the host's states exceed " + limitBytes + " bytes of memory";
-      excess.role.resign();
+      excess.role.resignId();
       resignId(excess.role.getObject(), excess.role.getReplicaId(), reason);
       memoryReport =
           MemoryReport.newBuilder()
@@ -156,13 +156,13 @@ final class ReplicaSet {
 
   /** After a restart the feed can begin before the commit at which the copy took its id. */
   private boolean isCurrent(Replica copy) {
-    return context.view.getCommitIndex() >= copy.role.getRecord().getCommitIndex();
+    return context.clusterState.getCommitIndex() >= copy.role.getRecord().getCommitIndex();
   }
 
   /** Gives the id that the group has on this host a copy, or resigns it. */
   private void reconcileObject(GroupUpdate update) {
     int object = update.getHead().getObject();
-    Group group = context.view.getGroup(object);
+    Group group = context.clusterState.getGroup(object);
     Member member = Views.findByHost(group.getView().getMembersList(), context.localHost);
     Member local =
         member != null ? member : Views.findByHost(group.getCandidatesList(), context.localHost);
@@ -210,7 +210,7 @@ final class ReplicaSet {
 
   private void startCandidate(GroupUpdate update, long replicaId) {
     int object = update.getHead().getObject();
-    Group group = context.view.getGroup(object);
+    Group group = context.clusterState.getGroup(object);
     Replica reusable =
         getCopies(object).stream()
             .filter(RetirementPolicy::isReusable)
@@ -220,7 +220,7 @@ final class ReplicaSet {
       createCopy(update, replicaId, group.getCheckpointsList().getLast(), /* maySign= */ false);
     } else {
       LOG.info("Replica {} of object {} reuses a retired copy", replicaId, object);
-      reusable.role.rebind(replicaId, context.view.getCommitIndex());
+      reusable.role.rebindId(replicaId, context.clusterState.getCommitIndex());
       reusable.applyUpdate(group, createHeadUpdate(object));
     }
   }
@@ -232,7 +232,7 @@ final class ReplicaSet {
             .setFormatVersion(ReplicaRole.FORMAT_VERSION)
             .setObject(object)
             .setReplicaId(replicaId)
-            .setCommitIndex(context.view.getCommitIndex())
+            .setCommitIndex(context.clusterState.getCommitIndex())
             .setMaySign(maySign)
             .setOrigin(origin)
             .build();
@@ -240,7 +240,7 @@ final class ReplicaSet {
     role.writeRecord();
     Replica copy = openCopy(role, List.of());
     loadState(copy);
-    copy.applyUpdate(context.view.getGroup(object), update);
+    copy.applyUpdate(context.clusterState.getGroup(object), update);
   }
 
   private Replica openCopy(ReplicaRole role, List<StorageKey> batchKeys) {
@@ -272,14 +272,14 @@ final class ReplicaSet {
     if (canRestart) {
       LOG.info("Replica {} of object {} starts a transfer: {}", replicaId, object, failure);
       if (role.isRebound()) {
-        role.rebind(/* replicaId= */ 0, context.view.getCommitIndex());
+        role.rebindId(/* replicaId= */ 0, context.clusterState.getCommitIndex());
       } else {
         deleteCopy(copy, failure);
       }
       Checkpoint latest = role.getLatestCheckpoint();
       createCopy(createHeadUpdate(object), replicaId, latest, /* maySign= */ false);
     } else {
-      role.resign();
+      role.resignId();
       resignId(object, replicaId, failure);
     }
   }
@@ -288,11 +288,11 @@ final class ReplicaSet {
     int object = copy.role.getObject();
     ReplicaRole role = createRole(copy.role.getPartition(), copy.role.getRecord());
     if (copy.role.isResigned()) {
-      role.resign();
+      role.resignId();
     }
     removeCopy(copy);
     openCopy(role, storage.listBatchKeys().getOrDefault(role.getPartition(), List.of()))
-        .applyUpdate(context.view.getGroup(object), createHeadUpdate(object));
+        .applyUpdate(context.clusterState.getGroup(object), createHeadUpdate(object));
   }
 
   private void deleteCopy(Replica copy, String reason) {
@@ -325,7 +325,7 @@ final class ReplicaSet {
   }
 
   private GroupUpdate createHeadUpdate(int object) {
-    return GroupUpdate.newBuilder().setHead(context.view.getHead(object)).build();
+    return GroupUpdate.newBuilder().setHead(context.clusterState.getHead(object)).build();
   }
 
   private ReplicaRole createRole(long partition, ReplicaRecord record) {

@@ -5,6 +5,7 @@ import io.cordon.protocol.ClientDirectory;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.LruCache;
+import io.cordon.protocol.SourceLimiter;
 import io.cordon.protocol.TokenBucket;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Client;
@@ -94,10 +95,10 @@ final class RequestIntake {
   }
 
   private @Nullable Rejection checkAvailability(ClientCall call) {
-    if (!context.view.isInitialized() || context.feed.isStale()) {
+    if (!context.clusterState.isInitialized() || context.feed.isStale()) {
       return new Rejection(RefusalReason.REFUSAL_REASON_UNAVAILABLE, "no recent commit");
     }
-    if (!Views.hasQuorum(context.view.getGroup(call.getObject()).getView())) {
+    if (!Views.hasQuorum(context.clusterState.getGroup(call.getObject()).getView())) {
       return Proposer.NO_QUORUM;
     }
     if (rates.get(call.getClient()) instanceof ClientRate rate
@@ -118,7 +119,7 @@ final class RequestIntake {
           "the same request was accepted " + MAX_COPIES + " times");
     }
     if (chargedSignatures.get(signature) != null
-        || call.request.getRequest().getDeadlineMs() < context.view.getLogTimeMs()) {
+        || call.request.getRequest().getDeadlineMs() < context.clusterState.getLogTimeMs()) {
       copyCounts.put(copy, copyCount + 1);
       return replayLimiter.tryAcquire(copy.connectionId(), 1, context.getNowMs())
           ? null
@@ -163,7 +164,7 @@ final class RequestIntake {
   /** Its result is the reason why the request is not authentic, if there is one. */
   private final class AuthenticationJob implements ComputeQueue.Job<Optional<String>> {
     private final ClientCall call;
-    private final ClientDirectory clients = context.view.getClients();
+    private final ClientDirectory clients = context.clusterState.getClients();
     private final long queuedAtMs = context.getNowMs();
 
     AuthenticationJob(ClientCall call) {

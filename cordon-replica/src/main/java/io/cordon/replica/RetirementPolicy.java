@@ -94,13 +94,13 @@ final class RetirementPolicy {
     return null;
   }
 
-  /** Returns whether a retired copy has given up following the order. It still serves its data. */
+  /** Returns whether a retired copy has stopped following the order. It still serves its data. */
   static boolean isAbandoned(Replica copy) {
     return copy.role.isRetired() && isStuck(copy, ABANDON_AFTER_MS);
   }
 
   /**
-   * Returns the oldest expendable copy if the host has too many retired ones, or else null. A copy
+   * Returns the oldest deletable copy if the host has too many retired ones, or else null. A copy
    * that still follows the order, or disputes a checkpoint, may be the only correct one and stays.
    */
   static @Nullable Replica selectExcessCopy(List<Replica> copies, int capacity) {

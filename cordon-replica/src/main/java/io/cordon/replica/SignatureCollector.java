@@ -75,7 +75,7 @@ final class SignatureCollector {
   }
 
   private void verifyNeeded() {
-    Roster roster = context.view.getRoster();
+    Roster roster = context.clusterState.getRoster();
     while (signatures.size() + verifyingCount < quorum
         && unverifiedHeaders.pollFirst()
             instanceof UnverifiedHeader(SignedHeader header, boolean fromLog)) {

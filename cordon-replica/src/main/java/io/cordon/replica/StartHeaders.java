@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * from which a proof of wrong execution can start.
  *
  * <p>The log does not verify checkpoint headers that agree. A liar could therefore post invalid
- * signatures until its last valid one is too old for a proof. Here an invalid signature draws a
+ * signatures until its last valid one is too old for a proof. Here an invalid signature causes a
  * challenge, so the member signs a new start or leaves the group while the old one is still usable.
  */
 final class StartHeaders {
@@ -52,7 +52,7 @@ final class StartHeaders {
     if (!isRefreshDue(header)) {
       return;
     }
-    Roster roster = context.view.getRoster();
+    Roster roster = context.clusterState.getRoster();
     context.headerQueue.addJob(
         HeaderInbox.LOG_SOURCE,
         () -> context.isValidHeader(roster, header),
@@ -89,7 +89,7 @@ final class StartHeaders {
     if (Views.findByReplicaId(role.getGroup().getView().getMembersList(), replicaId) != null) {
       return false;
     }
-    long activeMs = context.view.getActiveTimeMs();
+    long activeMs = context.clusterState.getActiveTimeMs();
     long departureMs = departureTimesMs.computeIfAbsent(replicaId, _ -> activeMs);
     return activeMs - departureMs >= FORMER_MEMBER_RETENTION_MS
         || role.findRecentMember(replicaId) == null;

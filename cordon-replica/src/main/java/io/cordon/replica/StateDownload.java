@@ -25,8 +25,8 @@ import java.util.function.Consumer;
  * Fetches the chunks of one checkpoint from all sources at once, and stores them as they arrive.
  *
  * <p>A source gets its next request when it answers, so fast sources supply most chunks. An idle
- * source repeats the oldest open request of another, so one that stalls or trickles delays the end
- * by one hedge delay. A source that sends an invalid chunk is not asked again.
+ * source repeats the oldest open request of another, so one that stalls or sends slowly delays the
+ * end by one hedge delay. A source that sends an invalid chunk is not asked again.
  */
 final class StateDownload {
   private static final int MAX_WINDOW = 4;

@@ -19,7 +19,7 @@ final class TransferPacer {
   private static final int IDLE_BACKGROUND_CHUNKS_PER_TICK = 2;
   private static final int TICKS_PER_YIELDED_CHUNK = 4;
 
-  /** A download that has received nothing for longer, as under a stall, holds up no other. */
+  /** A download that has received nothing for longer, as under a stall, delays no other. */
   private static final int PRECEDENCE_TICKS = 4;
 
   /** Why a state is downloaded, the most urgent reason first. */

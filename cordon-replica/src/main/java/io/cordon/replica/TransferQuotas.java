@@ -51,18 +51,19 @@ final class TransferQuotas {
 
   /** Returns whether the domain of {@code host} gets {@code batch} for the first time. */
   boolean markServed(int host, StoredBatch batch) {
-    long mask = 1L << (context.view.getRoster().getDomainOf(host) % Long.SIZE);
+    long mask = 1L << (context.clusterState.getRoster().getDomainOf(host) % Long.SIZE);
     boolean first = (batch.servedDomainMask & mask) == 0;
     batch.servedDomainMask |= mask;
     return first;
   }
 
   boolean tryChargeRepeat(int host, long byteCount) {
-    return repeatLimiter.tryAcquire(context.view.getRoster(), host, byteCount, context.getNowMs());
+    return repeatLimiter.tryAcquire(
+        context.clusterState.getRoster(), host, byteCount, context.getNowMs());
   }
 
   boolean tryAdmitChunk(Member requester, boolean urgent, ObjectState state) {
-    Roster roster = context.view.getRoster();
+    Roster roster = context.clusterState.getRoster();
     int host = requester.getHost();
     long byteCount = Math.min(StateChunk.SPAN_BYTES, state.getByteCount());
     int servedCount =

@@ -37,7 +37,7 @@ final class TransferServer {
 
   void serveHistory(int host, HistoryRequest request) {
     if (request.getBatchDigestsCount() > HistoryFetcher.MAX_DIGESTS_PER_REQUEST
-        || !context.view.getRoster().isKnownHost(host)) {
+        || !context.clusterState.getRoster().isKnownHost(host)) {
       return;
     }
     Set<ByteString> servedDigests = new HashSet<>();

@@ -31,7 +31,7 @@ final class Voter {
   private final BatchStore batches;
   private final ExecutionPipeline execution;
 
-  /** For each batch that has earned a vote and is not ordered, when the vote is next submitted. */
+  /** For each batch that is authentic, durable and not ordered, when the vote is next submitted. */
   private final Map<StoredBatch, Long> dueTimesMs = new LinkedHashMap<>();
 
   Voter(ReplicaContext context, ReplicaRole role, BatchStore batches, ExecutionPipeline execution) {
@@ -76,7 +76,7 @@ final class Voter {
 
   private boolean isValidProposal(int host, Batch batch) {
     Member proposer = Views.findByHost(role.getGroup().getView().getMembersList(), host);
-    long logTimeMs = context.view.getLogTimeMs();
+    long logTimeMs = context.clusterState.getLogTimeMs();
     long lifetimeMs = context.cluster.getParameters().getBatchLifetimeMs();
     return proposer != null
         && proposer.getReplicaId() == batch.getProposerReplicaId()
@@ -88,7 +88,9 @@ final class Voter {
   }
 
   private boolean isSettled(StoredBatch stored) {
-    return stored.isOrdered() || stored.expiryMs < context.view.getLogTimeMs() || !role.isMember();
+    return stored.isOrdered()
+        || stored.expiryMs < context.clusterState.getLogTimeMs()
+        || !role.isMember();
   }
 
   /** Returns when to try again. A replica that is behind withholds the vote until it catches up. */
@@ -115,7 +117,7 @@ final class Voter {
     private final ByteString tags;
 
     /** The log relies on this being the configuration at the check of the batch's expiry. */
-    private final ClientDirectory clients = context.view.getClients();
+    private final ClientDirectory clients = context.clusterState.getClients();
 
     AuthenticationJob(int host, StoredBatch stored, Batch batch, ByteString tags) {
       this.host = host;

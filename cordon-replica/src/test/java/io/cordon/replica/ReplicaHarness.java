@@ -269,7 +269,7 @@ final class ReplicaHarness {
     }
 
     @Override
-    public void submit(Payload payload) {
+    public void submitPayload(Payload payload) {
       log.submitPayload(host, payload);
     }
 
@@ -279,7 +279,7 @@ final class ReplicaHarness {
     }
 
     @Override
-    public void accuse(Evidence evidence) {
+    public void submitAccusation(Evidence evidence) {
       accusations.add(new Accusation(host, evidence));
     }
 

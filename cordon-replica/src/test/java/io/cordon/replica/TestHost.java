@@ -2,7 +2,7 @@ package io.cordon.replica;
 
 import com.google.protobuf.ByteString;
 import io.cordon.fixtures.ForwardingEnvironment;
-import io.cordon.protocol.ClusterView;
+import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.proto.ClusterUpdate;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.runtime.Channel;
@@ -23,14 +23,14 @@ final class TestHost implements EventHandler {
 
   long stateMemoryBytes = Long.MAX_VALUE;
 
-  private final ClusterView view;
+  private final LocalClusterState clusterState;
 
   TestHost(
       HostContext context,
       CounterService service,
       InitialStateSource initialStates,
       ReplicaOutputs outputs) {
-    view = new ClusterView(context.cluster());
+    clusterState = new LocalClusterState(context.cluster());
     HostContext wrapped =
         new HostContext(
             context.cluster(),
@@ -38,11 +38,12 @@ final class TestHost implements EventHandler {
             context.domain(),
             context.signer(),
             new HangingEnvironment(context.environment()));
-    replicas = new ReplicaHost(wrapped, view, _ -> Optional.of(service), initialStates, outputs);
+    replicas =
+        new ReplicaHost(wrapped, clusterState, _ -> Optional.of(service), initialStates, outputs);
   }
 
   void applyUpdate(ClusterUpdate update) {
-    view.applyUpdate(update);
+    clusterState.applyUpdate(update);
     replicas.onUpdate(update);
   }
 

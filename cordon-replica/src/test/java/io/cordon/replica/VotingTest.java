@@ -80,7 +80,7 @@ class VotingTest {
     harness.log.filter = (_, payload) -> payload.getChallengesCount() == 0;
     harness.cluster.getNetwork().setLinkBlocked(0, 6, true);
     harness.incrementCounter(0);
-    harness.cluster.getNetwork().heal();
+    harness.cluster.getNetwork().removePartitions();
     harness.runLoad(0, ExecutionPipeline.MAX_LAG_MS + 100);
     long voteCount = harness.countVotes(6);
     harness.runLoad(0, 200);

@@ -11,7 +11,7 @@ import io.cordon.fixtures.SimulatedCluster;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.prescriptions.PrescriptionService;
-import io.cordon.protocol.ClusterView;
+import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.CandidateChange;
@@ -229,7 +229,7 @@ public final class Simulation {
     }
   }
 
-  ClusterView getClusterState() {
+  LocalClusterState getClusterState() {
     return monitor.getLog().getView();
   }
 

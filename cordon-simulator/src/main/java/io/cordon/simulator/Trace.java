@@ -9,8 +9,8 @@ import io.cordon.consensus.proto.ConsensusMessage;
 import io.cordon.fixtures.SimulatedCluster;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.node.proto.FeedMessage;
-import io.cordon.protocol.ClusterView;
 import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.Payload;
@@ -68,14 +68,14 @@ final class Trace {
     }
   }
 
-  void printStatusIfDue(ClusterView reference) {
+  void printStatusIfDue(LocalClusterState reference) {
     if (options.statusIntervalMs() > 0 && cluster.getScheduler().getTimeMs() >= nextStatusMs) {
       nextStatusMs = cluster.getScheduler().getTimeMs() + options.statusIntervalMs();
       printStatus(reference);
     }
   }
 
-  void printStatus(ClusterView reference) {
+  void printStatus(LocalClusterState reference) {
     if (options.output() == null) {
       return;
     }

@@ -109,7 +109,7 @@ final class Workload {
         () -> {
           if (running) {
             int burstSize = random.nextInt(50) == 0 ? random.nextInt(2, 20) : 1;
-            IntStream.range(0, burstSize).forEach(unused -> sendLoadRequest());
+            IntStream.range(0, burstSize).forEach(_ -> sendLoadRequest());
             scheduleRequest(meanGapUs);
           }
         });
@@ -171,7 +171,7 @@ final class Workload {
     checker.onSubmitted(request.getRequest());
     RandomChoices.drawElement(random, clients)
         .getCore()
-        .submit(
+        .submitRequest(
             request,
             TIMEOUT_MS,
             outcome -> {

@@ -73,7 +73,9 @@ class SteadyStateTest {
             .setPayload(
                 ByteString.copyFrom(RequestGenerator.createProbe(object, 2).encode().payload()))
             .build();
-    client.getCore().submit(cluster.getTestCluster().signRequest(request), 5_000, outcomes::add);
+    client
+        .getCore()
+        .submitRequest(cluster.getTestCluster().signRequest(request), 5_000, outcomes::add);
     cluster.getScheduler().scheduleMs(150, () -> scheduleReads(client, requestId + 1, outcomes));
   }
 

@@ -31,7 +31,6 @@ import picocli.CommandLine.Option;
     name = "check",
     description = "Check recorded histories against the promises.",
     sortOptions = false)
-@SuppressWarnings("NullAway.Init")
 final class CheckCommand implements Callable<Integer> {
   @Mixin ClusterOptions cluster;
 

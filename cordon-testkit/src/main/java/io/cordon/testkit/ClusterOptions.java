@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that identify an existing cluster. */
-@SuppressWarnings("NullAway.Init")
 final class ClusterOptions {
   @Option(
       names = "--genesis",

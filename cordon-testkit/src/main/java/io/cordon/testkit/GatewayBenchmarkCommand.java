@@ -31,7 +31,6 @@ import picocli.CommandLine.Spec;
     name = "gateway-benchmark",
     description =
         "Register prescriptions in a closed loop, alternately through the Java client and a gateway.")
-@SuppressWarnings("NullAway.Init")
 final class GatewayBenchmarkCommand implements Callable<Integer> {
   private static final int TIMEOUT_MS = 10_000;
   private static final String BODY =
@@ -89,7 +88,7 @@ final class GatewayBenchmarkCommand implements Callable<Integer> {
               EncodedRequest request =
                   new PrescriptionRequest.Register(id, "P", "D", 30, 3, 0, 86_400_000).encode();
               return client
-                      .submit(
+                      .submitRequest(
                           key,
                           request.getObjectIndex(client.getCluster().getObjectCount()),
                           request.payload(),

@@ -12,7 +12,6 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(name = "generate", description = "Write a skewed, realistic trace.jsonl.")
-@SuppressWarnings("NullAway.Init")
 final class GenerateCommand implements Callable<Integer> {
   @Option(names = "--rate", required = true, paramLabel = "R", description = "Requests a second.")
   double rate;

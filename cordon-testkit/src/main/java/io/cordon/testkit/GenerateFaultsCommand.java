@@ -13,7 +13,6 @@ import picocli.CommandLine.Option;
     name = "generate-faults",
     description =
         "Write a random faults.jsonl of honest faults that impair at most f domains at a time.")
-@SuppressWarnings("NullAway.Init")
 final class GenerateFaultsCommand implements Callable<Integer> {
   @Option(names = "--domains", required = true, paramLabel = "N", description = "At least 4.")
   int domainCount;

@@ -14,7 +14,6 @@ import picocli.CommandLine.Option;
     name = "generate-preload",
     description = "Compute the state roots of objects that start with prescriptions.",
     sortOptions = false)
-@SuppressWarnings("NullAway.Init")
 final class GeneratePreloadCommand implements Callable<Integer> {
   @Option(
       names = "--prescriptions",

@@ -26,7 +26,6 @@ import picocli.CommandLine.Option;
     name = "init-hosts",
     description = "Create a preloaded test cluster from a list of addresses.",
     sortOptions = false)
-@SuppressWarnings("NullAway.Init")
 final class InitHostsCommand implements Callable<Integer> {
   private static final Pattern ADDRESS = Pattern.compile("([\\w.-]+)(?::(\\d{1,5}))?");
   private static final int DEFAULT_PORT = 7400;

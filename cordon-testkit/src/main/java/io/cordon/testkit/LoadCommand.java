@@ -30,7 +30,6 @@ import picocli.CommandLine.Option;
     name = "load",
     description = "Send a trace to a running cluster and write history.jsonl for check.",
     sortOptions = false)
-@SuppressWarnings("NullAway.Init")
 final class LoadCommand implements Callable<Integer> {
   static final String RUN_FILE_NAME = "run.json";
   private static final long CONNECT_TIMEOUT_MS = 30_000;

@@ -16,7 +16,6 @@ import picocli.CommandLine.Option;
     name = "monitor",
     description = "Record every host's /metrics in metrics.jsonl.",
     sortOptions = false)
-@SuppressWarnings("NullAway.Init")
 final class MonitorCommand implements Callable<Integer> {
   @Mixin ClusterOptions cluster;
 

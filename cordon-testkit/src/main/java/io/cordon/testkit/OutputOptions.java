@@ -12,7 +12,6 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** Where a command prints: results on standard output, progress on standard error. */
-@SuppressWarnings("NullAway.Init")
 final class OutputOptions {
   @Spec(Spec.Target.MIXEE)
   CommandSpec command;

@@ -17,7 +17,6 @@ import picocli.CommandLine.Option;
     name = "preload",
     description = "Write the initial state files of one host's replicas.",
     sortOptions = false)
-@SuppressWarnings("NullAway.Init")
 final class PreloadCommand implements Callable<Integer> {
   @Option(
       names = "--config",
@@ -37,7 +36,7 @@ final class PreloadCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InvalidMessageException {
-    HostDirectory directory = HostDirectory.read(hostDirectory);
+    HostDirectory directory = HostDirectory.readDirectory(hostDirectory);
     Preload preload = Preload.readPreload(preloadDirectory, directory.getGenesis());
     int host = directory.getConfig().host();
     List<Integer> objects =

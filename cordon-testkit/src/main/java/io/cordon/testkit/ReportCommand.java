@@ -37,7 +37,6 @@ import picocli.CommandLine.Option;
     name = "report",
     description = "Check and report a run on separate machines, from its saved files.",
     sortOptions = false)
-@SuppressWarnings("NullAway.Init")
 final class ReportCommand implements Callable<Integer> {
   @Mixin ClusterOptions cluster;
 

@@ -12,7 +12,6 @@ import picocli.CommandLine.Option;
     name = "save-audit",
     description = "Audit a running cluster, and save its management history for report.",
     sortOptions = false)
-@SuppressWarnings("NullAway.Init")
 final class SaveAuditCommand implements Callable<Integer> {
   @Mixin ClusterOptions cluster;
 

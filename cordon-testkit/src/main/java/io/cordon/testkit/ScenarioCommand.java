@@ -15,7 +15,6 @@ import picocli.CommandLine.Spec;
     description =
         "Start a local cluster, replay a trace and faults, check the promises, and stop everything.",
     sortOptions = false)
-@SuppressWarnings("NullAway.Init")
 final class ScenarioCommand implements Callable<Integer> {
   @Spec CommandSpec command;
   @Mixin ScenarioOptions options;

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * sends its hello first; the acceptor's hello means that the connection was accepted.
  */
 abstract class Handshake extends ByteToMessageDecoder {
-  /** Generous, because a peer that is starting or paused accepts TCP long before it answers. */
+  /** Long, because a peer that is starting or paused accepts TCP long before it answers. */
   private static final long TIMEOUT_MS = 10_000;
 
   private final ByteString clusterId;

@@ -38,7 +38,8 @@ public final class ClusterInitializer {
       ByteString key = privateKeys.get(host.getPublicKey());
       Path hostDirectory = directory.getHostDirectory(host.getName());
       if (key != null) {
-        HostDirectory.create(hostDirectory, host.getName(), key, directory.getGenesisFile());
+        HostDirectory.createDirectory(
+            hostDirectory, host.getName(), key, directory.getGenesisFile());
       } else {
         HostDirectory.createWithoutKey(hostDirectory, host.getName(), directory.getGenesisFile());
       }

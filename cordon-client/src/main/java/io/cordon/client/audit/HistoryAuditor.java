@@ -198,11 +198,11 @@ public final class HistoryAuditor {
                 entry.getName(), loads[host], record.getCommitIndex(), entry.getCapacity()));
       }
     }
-    vacancies.forEach((object, open) -> ageVacancies(object, open, loads, durationMs));
+    vacancies.forEach((object, open) -> advanceVacancyTimes(object, open, loads, durationMs));
   }
 
   /** Each spare domain can fill one vacancy, the oldest first. */
-  private void ageVacancies(int object, Deque<Vacancy> open, int[] loads, long durationMs) {
+  private void advanceVacancyTimes(int object, Deque<Vacancy> open, int[] loads, long durationMs) {
     for (Vacancy vacancy : open.stream().limit(countSpareDomains(object, loads)).toList()) {
       boolean reported = vacancy.spareTimeMs > REPLACEMENT_LIMIT_MS;
       vacancy.spareTimeMs += Math.max(0, durationMs);

@@ -81,10 +81,7 @@ public final class ClientCore {
         new ClientSession(cluster, environment.getRandom()));
   }
 
-  /**
-   * Creates a core that shares the signature cache of {@code verifier}, and its session, with
-   * others.
-   */
+  /** Creates a core that shares {@code session} and the cache of {@code verifier} with others. */
   public ClientCore(
       ClusterIdentity cluster,
       ClientOptions options,
@@ -124,7 +121,7 @@ public final class ClientCore {
   }
 
   /** Calls {@code callback} exactly once, possibly before returning. */
-  public void submit(SignedRequest request, long timeoutMs, Consumer<Outcome> callback) {
+  public void submitRequest(SignedRequest request, long timeoutMs, Consumer<Outcome> callback) {
     String error = findRequestError(request.getRequest());
     if (error != null) {
       callback.accept(new Outcome.Refused(RefusalCause.INVALID_REQUEST, error));

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A request without an outcome, and its attempts. A pass tries each member at most once. */
 final class PendingRequest {
-  /** What the last attempt came to, which decides how soon the next one follows. */
+  /** The state of the last attempt, which decides how soon the next one follows. */
   enum Progress {
     WAITING,
     /** The host will not answer and did no work; the next member is tried at once. */
@@ -98,7 +98,10 @@ final class PendingRequest {
     lastAttempt = attempt;
   }
 
-  /** Returns the outcome of giving up: only a request that never left is certainly not executed. */
+  /**
+   * Returns the outcome of a timeout or abort: only a request that never left is certainly not
+   * executed.
+   */
   Outcome createFailure(Outcome.RefusalCause cause, String reason) {
     String detail = lastError.isEmpty() ? reason : reason + ": " + lastError;
     return attempts.isEmpty() ? new Outcome.Refused(cause, detail) : new Outcome.Unknown(detail);

@@ -102,7 +102,7 @@ final class ScriptedHosts implements ClientEnvironment {
             .setSessionId(sessionId)
             .setRequestId(Digests.encodeLong(requestCount++))
             .build();
-    core.submit(
+    core.submitRequest(
         SignedRequest.newBuilder().setRequest(request).build(),
         5_000,
         outcome -> completions.add(new Completion(outcome, getMonotonicTimeMs() - startMs)));

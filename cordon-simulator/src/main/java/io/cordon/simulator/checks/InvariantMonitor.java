@@ -13,9 +13,9 @@ import io.cordon.fixtures.SimulatedCluster;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.node.Node;
 import io.cordon.protocol.ClusterIdentity;
-import io.cordon.protocol.ClusterView;
 import io.cordon.protocol.EpochChain;
 import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.proto.Join;
 import io.cordon.protocol.proto.ManagementRecord;
@@ -95,11 +95,12 @@ public final class InvariantMonitor {
 
           @Override
           public void run() {
-            ClusterView view = node.getClusterView();
-            if (view.getCommitIndex() != checkedCommitIndex && isCorrectDomain(context.domain())) {
-              checkedCommitIndex = view.getCommitIndex();
-              votes.observeActiveTime(view.getActiveTimeMs());
-              log.checkHostView(context.host(), view);
+            LocalClusterState clusterState = node.getClusterState();
+            if (clusterState.getCommitIndex() != checkedCommitIndex
+                && isCorrectDomain(context.domain())) {
+              checkedCommitIndex = clusterState.getCommitIndex();
+              votes.observeActiveTime(clusterState.getActiveTimeMs());
+              log.checkHostView(context.host(), clusterState);
             }
           }
         });

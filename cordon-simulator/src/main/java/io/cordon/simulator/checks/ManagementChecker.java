@@ -3,7 +3,7 @@ package io.cordon.simulator.checks;
 import io.cordon.cluster.CommitEffects;
 import io.cordon.cluster.DomainBlock;
 import io.cordon.protocol.ClusterIdentity;
-import io.cordon.protocol.ClusterView;
+import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.proto.Domain;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.Member;
@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 /** Checks views, capacity, purgatory and exclusions at each commit of the reference log. */
 final class ManagementChecker implements ReferenceLog.Listener {
   private final ClusterIdentity cluster;
-  private final ClusterView state;
+  private final LocalClusterState state;
   private final IntPredicate correctDomain;
   private final Set<Integer> purgatoryHosts = new HashSet<>();
   private final Set<Long> usedReplicaIds = new HashSet<>();
@@ -38,7 +38,7 @@ final class ManagementChecker implements ReferenceLog.Listener {
   }
 
   /** Returns the number of members and candidates on {@code host}. */
-  static long countReplicas(ClusterIdentity cluster, ClusterView state, int host) {
+  static long countReplicas(ClusterIdentity cluster, LocalClusterState state, int host) {
     return IntStream.range(0, cluster.getObjectCount())
         .mapToObj(state::getGroup)
         .flatMap(

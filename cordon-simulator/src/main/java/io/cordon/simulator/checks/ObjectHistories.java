@@ -165,7 +165,7 @@ final class ObjectHistories implements ReferenceLog.Listener {
       JoinedReplica voter = joinedReplicas.get(vote.getReplicaId());
       if (voter != null && voter.member.getDomain() == block.domain()) {
         votersByDigest
-            .computeIfAbsent(vote.getBatchDigest(), unused -> new HashSet<>())
+            .computeIfAbsent(vote.getBatchDigest(), _ -> new HashSet<>())
             .add(vote.getReplicaId());
       }
     }

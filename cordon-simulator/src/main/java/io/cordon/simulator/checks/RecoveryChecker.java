@@ -4,7 +4,7 @@ import io.cordon.fixtures.SimulatedCluster;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.node.Node;
 import io.cordon.protocol.ClusterIdentity;
-import io.cordon.protocol.ClusterView;
+import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.View;
@@ -16,19 +16,19 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Judges whether the cluster has recovered, and whether each replacement meets its deadline. */
+/** Checks whether the cluster has recovered, and whether each replacement meets its deadline. */
 public final class RecoveryChecker {
   private static final long REPLACEMENT_DEADLINE_MS = 30_000;
 
   private final SimulatedCluster cluster;
   private final ClusterIdentity identity;
-  private final ClusterView state;
+  private final LocalClusterState state;
   private final IntPredicate correctDomain;
 
   /** For each object, the times since which its vacancies have had a spare domain, oldest first. */
   private final List<Deque<Long>> vacancyStartsMs = new ArrayList<>();
 
-  RecoveryChecker(SimulatedCluster cluster, ClusterView state, IntPredicate correctDomain) {
+  RecoveryChecker(SimulatedCluster cluster, LocalClusterState state, IntPredicate correctDomain) {
     this.cluster = cluster;
     this.identity = cluster.getTestCluster().getIdentity();
     this.state = state;
@@ -115,7 +115,10 @@ public final class RecoveryChecker {
     return state.getStanding().getPurgatoryList().stream().noneMatch(e -> e.getHost() == host);
   }
 
-  /** A candidate of a full group fills no vacancy, so it does not excuse one of another object. */
+  /**
+   * A candidate of a full group fills no vacancy, so it does not extend the deadline of another
+   * object.
+   */
   private boolean hasCapacity(int host, int object) {
     long optionalCount =
         IntStream.range(0, identity.getObjectCount())

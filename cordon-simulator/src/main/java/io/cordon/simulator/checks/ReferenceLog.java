@@ -5,8 +5,8 @@ import io.cordon.cluster.CommitEffects;
 import io.cordon.cluster.DomainBlock;
 import io.cordon.consensus.Commit;
 import io.cordon.protocol.ClusterIdentity;
-import io.cordon.protocol.ClusterView;
 import io.cordon.protocol.EpochChain;
+import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.StateSummary;
 import io.cordon.protocol.proto.View;
@@ -30,7 +30,7 @@ public final class ReferenceLog {
 
   private final ClusterIdentity cluster;
   private final ClusterStateMachine stateMachine;
-  private final ClusterView view;
+  private final LocalClusterState clusterState;
   private final List<State> states = new ArrayList<>();
   private final List<ManagementRecord> records = new ArrayList<>();
   private final List<Listener> listeners = new ArrayList<>();
@@ -39,16 +39,16 @@ public final class ReferenceLog {
   ReferenceLog(ClusterIdentity cluster) {
     this.cluster = cluster;
     stateMachine = new ClusterStateMachine(cluster);
-    view = new ClusterView(cluster);
-    view.applyUpdate(stateMachine.createFullUpdate());
+    clusterState = new LocalClusterState(cluster);
+    clusterState.applyUpdate(stateMachine.createFullUpdate());
     chain = new EpochChain(cluster);
     records.addAll(stateMachine.getInitialRecords());
     states.add(new State(new Commit(0, 0, List.of()), listViews(), null));
   }
 
   /** Returns the state after the last commit. It is current for every object. */
-  public ClusterView getView() {
-    return view;
+  public LocalClusterState getView() {
+    return clusterState;
   }
 
   public List<ManagementRecord> getRecords() {
@@ -95,7 +95,7 @@ public final class ReferenceLog {
   }
 
   /** Checks what a host has built from its domain's updates. */
-  void checkHostView(int host, ClusterView hostView) {
+  void checkHostView(int host, LocalClusterState hostView) {
     List<View> expected = getState(host, hostView.getCommitIndex()).views;
     for (int object = 0; object < expected.size(); object++) {
       View actual = hostView.getGroup(object).getView();
@@ -135,7 +135,7 @@ public final class ReferenceLog {
                 b -> new DomainBlock(b.domain(), b.round(), b.timestampMs(), b.twin(), b.payload()))
             .toList();
     CommitEffects effects = stateMachine.applyCommit(commit.index(), commit.logTimeMs(), blocks);
-    view.applyUpdate(effects.update());
+    clusterState.applyUpdate(effects.update());
     records.addAll(effects.records());
     states.add(
         new State(
@@ -147,7 +147,7 @@ public final class ReferenceLog {
 
   private List<View> listViews() {
     return IntStream.range(0, cluster.getObjectCount())
-        .mapToObj(object -> view.getGroup(object).getView())
+        .mapToObj(object -> clusterState.getGroup(object).getView())
         .toList();
   }
 

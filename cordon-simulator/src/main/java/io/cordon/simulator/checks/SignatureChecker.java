@@ -41,7 +41,7 @@ final class SignatureChecker {
       return;
     }
     Slot slot = new Slot(header.getEpoch(), header.getRound(), header.getDomain());
-    List<BlockHeader> known = blocks.computeIfAbsent(slot, unused -> new ArrayList<>(1));
+    List<BlockHeader> known = blocks.computeIfAbsent(slot, _ -> new ArrayList<>(1));
     if (known.contains(header)) {
       return;
     }
@@ -84,7 +84,7 @@ final class SignatureChecker {
   void checkSameHeader(ResultHeader header, String source) {
     Height height = new Height(header.getObject(), header.getHeight());
     Invariant.ONE_HEADER_PER_HEIGHT.checkCondition(
-        headers.computeIfAbsent(height, unused -> header).equals(header),
+        headers.computeIfAbsent(height, _ -> header).equals(header),
         "%s has another header at %s than a correct host signed earlier",
         source,
         height);

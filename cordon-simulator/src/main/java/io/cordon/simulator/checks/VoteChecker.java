@@ -84,7 +84,9 @@ final class VoteChecker {
         requiredHeight);
   }
 
-  /** A vote or join can leave just after its replica has ended; it is then not judged by height. */
+  /**
+   * A vote or join can leave just after its replica has ended; it is then not checked by height.
+   */
   private long getExecutedHeight(long replicaId) {
     return host.getHandler(Node.class).getStatus().getReplicasList().stream()
         .filter(status -> status.getReplicaId() == replicaId)

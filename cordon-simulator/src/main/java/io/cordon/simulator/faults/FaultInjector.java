@@ -3,7 +3,7 @@ package io.cordon.simulator.faults;
 import io.cordon.fixtures.Scheduler;
 import io.cordon.fixtures.SimulatedCluster;
 import io.cordon.fixtures.SimulatedHost;
-import io.cordon.protocol.ClusterView;
+import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.runtime.EventHandler;
@@ -35,7 +35,7 @@ public final class FaultInjector {
   private final HostFaults hostFaults;
   private final NetworkFaults networkFaults;
   private final OperatorChanges operatorChanges;
-  private final Supplier<ClusterView> clusterState;
+  private final Supplier<LocalClusterState> clusterState;
   private final Consumer<String> trace;
   private final List<ActiveFault> activeFaults = new ArrayList<>();
   private final Map<String, Long> faultCounts = new TreeMap<>();
@@ -47,7 +47,7 @@ public final class FaultInjector {
   public FaultInjector(
       SimulatedCluster cluster,
       List<Integer> compromisedDomains,
-      Supplier<ClusterView> clusterState,
+      Supplier<LocalClusterState> clusterState,
       Consumer<String> trace) {
     this.clusterState = clusterState;
     this.cluster = cluster;

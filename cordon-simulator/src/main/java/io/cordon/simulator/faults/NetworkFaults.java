@@ -27,7 +27,7 @@ final class NetworkFaults {
     boolean outbound = mode != 0;
     boolean inbound = mode != 1;
     boolean clientsBlocked = random.nextBoolean();
-    return activate(
+    return activateFault(
         "hosts %s, outbound %b, inbound %b, clients %b"
             .formatted(hosts, outbound, inbound, clientsBlocked),
         () -> {
@@ -41,7 +41,7 @@ final class NetworkFaults {
   ActiveFault startBrokenLinks() {
     long linkSeed = random.nextLong();
     double share = random.nextDouble(0.05, 0.4);
-    return activate(
+    return activateFault(
         "share " + share,
         () -> {
           RandomGenerator linkRandom = new SplittableRandom(linkSeed);
@@ -62,17 +62,17 @@ final class NetworkFaults {
             random.nextBoolean() ? 0 : random.nextDouble(0.3),
             random.nextBoolean() ? 0 : random.nextDouble(0.3),
             new Latency(0, RandomChoices.drawLogUniform(random, 10_000, 5_000_000)));
-    return activate(conditions.toString(), () -> network.setConditions(conditions));
+    return activateFault(conditions.toString(), () -> network.setConditions(conditions));
   }
 
-  private ActiveFault activate(String description, Runnable fault) {
+  private ActiveFault activateFault(String description, Runnable fault) {
     activeFaults.add(fault);
     fault.run();
     return new ActiveFault(
         description,
         () -> {
           activeFaults.remove(fault);
-          network.heal();
+          network.removePartitions();
           network.setConditions(NetworkConditions.HEALTHY);
           activeFaults.forEach(Runnable::run);
         });

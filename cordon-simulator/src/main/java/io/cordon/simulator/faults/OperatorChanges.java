@@ -3,7 +3,7 @@ package io.cordon.simulator.faults;
 import com.google.protobuf.ByteString;
 import io.cordon.fixtures.SimulatedCluster;
 import io.cordon.fixtures.TestCluster;
-import io.cordon.protocol.ClusterView;
+import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.crypto.Purpose;
@@ -34,7 +34,7 @@ final class OperatorChanges {
     this.budget = budget;
   }
 
-  ActiveFault sendChange(ClusterView state) {
+  ActiveFault sendChange(LocalClusterState state) {
     Roster roster = state.getRoster();
     int domain = RandomChoices.drawElement(random, roster.getActiveDomains());
     List<OperatorAction> actions =

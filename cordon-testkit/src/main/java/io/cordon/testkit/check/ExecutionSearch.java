@@ -57,7 +57,7 @@ final class ExecutionSearch {
     this.model = history.createModel();
   }
 
-  /** Gives up after {@code maxStalledNodes} nodes that get no further, or at {@code maxWork}. */
+  /** Stops after {@code maxStalledNodes} nodes that get no further, or at {@code maxWork}. */
   Verdict runSearch(long maxStalledNodes, long maxWork) {
     Deque<Task> stack = new ArrayDeque<>(List.of(new Task(furthest, false)));
     long stalledNodes = 0;

@@ -22,12 +22,11 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-/** Runs one small scenario and narrates it from the certified history. */
+/** Runs one small scenario and prints its certified history. */
 @Command(
     name = "demo",
     description =
         "Start a local cluster, compromise a host under load, show its exclusion and replacement, verify the record, and stop.")
-@SuppressWarnings("NullAway.Init")
 public final class DemoCommand implements Callable<Integer> {
   private static final int DOMAIN_COUNT = 7;
   private static final int OBJECT_COUNT = 4;
@@ -68,7 +67,7 @@ public final class DemoCommand implements Callable<Integer> {
 
     output.printf("%n2. What the managers decided, from the certified history:%n");
     Genesis genesis = GenesisFile.readGenesis(directory.resolve(GenesisFile.FILE_NAME));
-    HistoryNarrator.describeHistory(genesis, directory.resolve("management.txt"))
+    HistoryFormatter.describeHistory(genesis, directory.resolve("management.txt"))
         .forEach(line -> output.println("   " + line));
 
     output.printf(

@@ -26,7 +26,7 @@ public record Population(int prescriptionCount, int pharmacyCount, long seed, bo
 
   private static final int[] QUANTITIES = {10, 14, 28, 30, 30, 30, 60, 90};
 
-  /** Two seconds stands for a refill interval that ends during the run. */
+  /** Two seconds represents a refill interval that ends during the run. */
   private static final long[] REFILL_INTERVALS_MS = {0, 0, 2_000, Duration.ofDays(23).toMillis()};
 
   /** A prescription and the pharmacy that registers it. */

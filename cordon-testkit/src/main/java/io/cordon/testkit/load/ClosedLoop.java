@@ -20,7 +20,7 @@ final class ClosedLoop {
   private volatile long progressNs = HistoryClock.getTimeNs();
   private volatile String lastFailure = "";
 
-  /** The loop gives up when nothing has been certified for {@code stallTimeoutMs}. */
+  /** The loop stops when nothing has been certified for {@code stallTimeoutMs}. */
   ClosedLoop(
       RequestSender sender, HistoryWriter history, HistoryWriter.Phase phase, long stallTimeoutMs) {
     this.sender = sender;

@@ -26,7 +26,7 @@ public interface RequestSender {
         trace.stream().map(TraceRequest::pharmacy).distinct().toList().parallelStream()
             .collect(Collectors.toMap(index -> index, index -> loadKey(client, directory, index)));
     return (pharmacy, object, payload, timeoutMs) ->
-        client.submit(requireNonNull(keys.get(pharmacy)), object, payload, timeoutMs);
+        client.submitRequest(requireNonNull(keys.get(pharmacy)), object, payload, timeoutMs);
   }
 
   private static ClientKey loadKey(CordonClient client, ClusterDirectory directory, int pharmacy) {

@@ -150,7 +150,7 @@ final class FaultInjector {
       case HEAL -> {
         targets.forEach(host -> host.partitioned = false);
         if (filter != null) {
-          filter.healAddresses(addresses);
+          filter.unblockAddresses(addresses);
         }
       }
       case COMPROMISE -> cluster.compromiseHosts(targets, fault.behaviors());

@@ -37,7 +37,7 @@ final class PacketFilter {
     applyRules();
   }
 
-  void healAddresses(List<String> addresses) throws IOException, InterruptedException {
+  void unblockAddresses(List<String> addresses) throws IOException, InterruptedException {
     removeAddresses(addresses);
     applyRules();
   }

@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The inputs of a {@link Scenario}, and the options of the {@code scenario} command. */
-@SuppressWarnings("NullAway.Init")
 public final class ScenarioOptions {
   @Option(names = "--domains", required = true, paramLabel = "N", description = "Security domains.")
   public int domainCount;

@@ -11,7 +11,7 @@ import java.nio.ByteBuffer;
  *
  * <p>The shape is canonical: a subtree is a {@link Page} exactly if {@link #fitsPage} holds.
  */
-abstract sealed class Node permits Branch, Page, Stub {
+abstract sealed class TrieNode permits Branch, Page, Stub {
   static final int SUMMARY_BYTES = Digests.DIGEST_BYTES + 3 * Long.BYTES;
   static final int PAGE_BYTES = 2048;
 
@@ -25,7 +25,7 @@ abstract sealed class Node permits Branch, Page, Stub {
   private final long hash2;
   private final long hash3;
 
-  Node(byte[] hash, long entryCount, long byteCount, long minExpiryMs) {
+  TrieNode(byte[] hash, long entryCount, long byteCount, long minExpiryMs) {
     this.hash0 = BigEndian.readLong(hash, 0);
     this.hash1 = BigEndian.readLong(hash, Long.BYTES);
     this.hash2 = BigEndian.readLong(hash, 2 * Long.BYTES);

@@ -11,7 +11,7 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** A member of a current view, with the items that it owes the log. */
-final class Replica {
+final class MemberState {
   final Member member;
   final long id;
   final int host;
@@ -34,7 +34,7 @@ final class Replica {
 
   private final TreeMap<Long, OwedItem.Builder> owedItems = new TreeMap<>();
 
-  Replica(ReplicaRecord record) {
+  MemberState(ReplicaRecord record) {
     member = record.getMember();
     id = member.getReplicaId();
     host = member.getHost();
@@ -101,7 +101,7 @@ final class Replica {
   /** Returns whether an item has outlasted its deadline without a conviction. */
   boolean isOverdue() {
     for (OwedItem.Builder item : owedItems.values()) {
-      if (item.getExcusedMs() > 0) {
+      if (item.getDeferredMs() > 0) {
         return true;
       }
     }

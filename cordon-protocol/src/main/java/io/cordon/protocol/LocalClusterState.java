@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * current for the objects that the host has a replica of. The commit index never decreases in one
  * process, but a restarted host can see an older state than it saw before.
  */
-public final class ClusterView {
+public final class LocalClusterState {
   private final ClusterIdentity cluster;
   private final Group[] groups;
   private final OrderHead[] heads;
@@ -30,7 +30,7 @@ public final class ClusterView {
   private long logTimeMs;
   private long activeTimeMs;
 
-  public ClusterView(ClusterIdentity cluster) {
+  public LocalClusterState(ClusterIdentity cluster) {
     this.cluster = cluster;
     groups = new Group[cluster.getObjectCount()];
     heads = new OrderHead[cluster.getObjectCount()];

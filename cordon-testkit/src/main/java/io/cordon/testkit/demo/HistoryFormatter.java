@@ -23,22 +23,22 @@ import java.util.Map;
 import java.util.stream.Collectors;
 
 /** Describes the sanctions and replacements in a scenario's {@code management.txt}. */
-final class HistoryNarrator {
+final class HistoryFormatter {
   private Roster roster;
   private final Map<Integer, View> views = new HashMap<>();
 
-  private HistoryNarrator(Genesis genesis) {
+  private HistoryFormatter(Genesis genesis) {
     roster = new Roster(genesis.getMembership());
   }
 
   /** Returns one line per event, with log time counted from the first event. */
   static List<String> describeHistory(Genesis genesis, Path historyFile) throws IOException {
-    HistoryNarrator narrator = new HistoryNarrator(genesis);
+    HistoryFormatter formatter = new HistoryFormatter(genesis);
     List<String> lines = new ArrayList<>();
     long originMs = 0;
     for (String text : Files.readAllLines(historyFile)) {
       ManagementRecord record = TextFormat.parse(text, ManagementRecord.class);
-      for (String event : narrator.describeRecord(record)) {
+      for (String event : formatter.describeRecord(record)) {
         originMs = lines.isEmpty() ? record.getLogTimeMs() : originMs;
         lines.add("%+6d ms  %s".formatted(record.getLogTimeMs() - originMs, event));
       }
