@@ -8,8 +8,9 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * Selects the domains whose blocks are anchors. Every domain is an anchor in every round, except up
- * to f that are demoted for late blocks. The schedule is a function of the commit sequence.
+ * Selects the domains whose blocks are anchors. Every domain is an anchor in every round, except
+ * those that are demoted for late blocks; at least f + 1 remain. The schedule is a function of the
+ * commit sequence.
  *
  * <p>A block is <em>timely</em> if the committed anchors three rounds later reference Q
  * certificates for it. The correct domains alone supply these, so f domains cannot get a correct
@@ -35,7 +36,11 @@ final class AnchorSchedule {
   private final Roster roster;
   private final long[] demotedUntilRounds;
   private final int[] penaltyRounds;
-  private List<Integer> anchorDomains;
+
+  /** The active domains by the end of their last demotion, earliest first. */
+  private List<Integer> rankedDomains = List.of();
+
+  private int anchorCount;
 
   AnchorSchedule(Roster roster, ConsensusState state) {
     this.roster = roster;
@@ -45,29 +50,34 @@ final class AnchorSchedule {
       demotedUntilRounds[domain] = state.getScores(domain).getDemotedUntilRound();
       penaltyRounds[domain] = state.getScores(domain).getPenaltyRounds();
     }
-    this.anchorDomains = selectAnchorDomains(state.getRound());
+    rankDomains(state.getRound());
   }
 
+  /** Returns whether {@code domain} is an anchor in some rounds. */
   boolean isAnchor(int domain) {
-    return anchorDomains.contains(domain);
+    return rankedDomains.subList(0, Math.max(anchorCount, roster.getQuorum())).contains(domain);
   }
 
   int getAnchorCount() {
-    return anchorDomains.size();
+    return anchorCount;
   }
 
   /**
    * Returns the domain of anchor number {@code index} in {@code round}. An undecided first anchor
-   * delays earlier rounds too, so it is one of the Q domains with the best record. It is
-   * pseudo-random: the indirect rule steps three rounds at a time, and with a plain rotation those
-   * steps could meet faulty domains only.
+   * delays earlier rounds too, so it is one of the Q domains with the best record, of which most
+   * are correct, even if it is demoted and replaces another anchor. It is pseudo-random: the
+   * indirect rule steps three rounds at a time, and with a plain rotation those steps could meet
+   * faulty domains only.
    */
   int getAnchorDomain(long round, int index) {
     long hash = round * 0x9E3779B97F4A7C15L;
     hash = (hash ^ (hash >>> 31)) * 0xBF58476D1CE4E5B9L;
-    int rotatedCount = roster.getQuorum();
-    return anchorDomains.get(
-        index < rotatedCount ? (int) (((hash >>> 33) + index) % rotatedCount) : index);
+    int firstRank = (int) ((hash >>> 33) % roster.getQuorum());
+    if (firstRank >= anchorCount) {
+      return rankedDomains.get(index == 0 ? firstRank : index - 1);
+    }
+    int rotatedCount = Math.min(anchorCount, roster.getQuorum());
+    return rankedDomains.get(index < rotatedCount ? (firstRank + index) % rotatedCount : index);
   }
 
   /** Scores the skipped slots beside the committed {@code anchors}, and three rounds before. */
@@ -80,7 +90,9 @@ final class AnchorSchedule {
       referenced.addAll(anchor.parentPositions);
     }
     IndexSet scheduledDomains = new IndexSet();
-    anchorDomains.forEach(scheduledDomains::add);
+    for (int index = 0; index < anchorCount; index++) {
+      scheduledDomains.add(getAnchorDomain(round, index));
+    }
     long scoredRound = round - SCORING_DELAY_ROUNDS;
     for (int domain : roster.getActiveDomains()) {
       boolean scheduled = scheduledDomains.contains(domain);
@@ -92,7 +104,7 @@ final class AnchorSchedule {
         penaltyRounds[domain] /= 2;
       }
     }
-    anchorDomains = selectAnchorDomains(round);
+    rankDomains(round);
   }
 
   void saveScores(ConsensusState.Builder state) {
@@ -114,8 +126,8 @@ final class AnchorSchedule {
   }
 
   /**
-   * A failing domain stays an anchor while f others have later demotions. One pause fails several
-   * rounds, which must not double its penalty until it outlasts theirs.
+   * A failing domain stays an anchor if too few others remain. One pause fails several rounds,
+   * which must not double its penalty until it outlasts theirs.
    */
   private void demoteDomain(int domain, long round, boolean scheduled) {
     long penalizedRound = demotedUntilRounds[domain] - penaltyRounds[domain];
@@ -128,13 +140,14 @@ final class AnchorSchedule {
     demotedUntilRounds[domain] = Math.max(demotedUntilRounds[domain], untilRound);
   }
 
-  /** Lists the domains by the end of their last demotion, earliest first. */
-  private List<Integer> selectAnchorDomains(long round) {
+  private void rankDomains(long round) {
     List<Integer> domains = new ArrayList<>(roster.getActiveDomains());
     domains.sort(Comparator.comparingLong(domain -> demotedUntilRounds[domain]));
-    while (domains.size() > roster.getQuorum() && demotedUntilRounds[domains.getLast()] > round) {
-      domains.removeLast();
+    rankedDomains = domains;
+    anchorCount = domains.size();
+    while (anchorCount > roster.getMaxFaulty() + 1
+        && demotedUntilRounds[domains.get(anchorCount - 1)] > round) {
+      anchorCount--;
     }
-    return domains;
   }
 }

@@ -2,6 +2,10 @@ package io.cordon.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cordon.consensus.proto.AnchorScore;
+import io.cordon.consensus.proto.ConsensusState;
+import java.util.HashSet;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 final class AnchorScheduleTest {
@@ -27,6 +31,26 @@ final class AnchorScheduleTest {
       cluster.runForMs(650);
       assertThat(countAnchors()).isEqualTo(DOMAIN_COUNT);
     }
+  }
+
+  @Test
+  void moreThanFDomainsAreDemotedWhileTheBestQStillProvideFirstAnchors() {
+    ConsensusState.Builder state = ConsensusState.newBuilder();
+    for (int domain = 0; domain < DOMAIN_COUNT; domain++) {
+      state.addScores(AnchorScore.newBuilder().setDemotedUntilRound(domain < 2 ? 0 : 100 + domain));
+    }
+    AnchorSchedule schedule = new AnchorSchedule(cluster.keys.getRoster(), state.build());
+    assertThat(schedule.getAnchorCount()).isEqualTo(4);
+    Set<Integer> firstAnchors = new HashSet<>();
+    for (long round = 2; round < 100; round++) {
+      firstAnchors.add(schedule.getAnchorDomain(round, 0));
+      Set<Integer> anchors = new HashSet<>();
+      for (int index = 0; index < 4; index++) {
+        anchors.add(schedule.getAnchorDomain(round, index));
+      }
+      assertThat(anchors).hasSize(4).contains(0, 1, 2);
+    }
+    assertThat(firstAnchors).containsExactlyInAnyOrder(0, 1, 2, 3, 4, 5, 6);
   }
 
   @Test
