@@ -36,6 +36,7 @@ final class MessageHandler {
   private final LongConsumer rejectionCounter;
   private final long[] penaltyEndTimesMs = new long[Limits.MAX_DOMAINS];
 
+  private long creditTimeMs;
   private Progress creditedProgress = Progress.getDefaultInstance();
 
   MessageHandler(HostContext context, LocalLog log, Peers peers, Failover failover) {
@@ -111,7 +112,14 @@ final class MessageHandler {
                 : 0);
     creditedProgress = progress;
     if (roundCount > 0 && failover.getValidator() != null) {
-      peers.grantBlockCredit(roundCount);
+      long nowMs = context.environment().getMonotonicTimeMs();
+      long durationMs =
+          Math.clamp(
+              nowMs - creditTimeMs,
+              roundCount * BlockLimits.BASE_ROUND_DURATION_MS,
+              roundCount * BlockLimits.MAX_ROUND_DURATION_MS);
+      creditTimeMs = nowMs;
+      peers.grantBlockCredit(durationMs);
     }
   }
 

@@ -2,8 +2,10 @@ package io.cordon.consensus;
 
 import io.cordon.protocol.Roster;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -181,6 +183,14 @@ final class ParentSelection {
         parent.markAvailable();
       }
     }
+  }
+
+  /** Returns the regular payload that these parents allow. */
+  int computeRegularBytes() {
+    return limits.computeRegularBytes(
+        dag.getRoster(),
+        round,
+        Arrays.stream(parents).filter(Objects::nonNull).map(parent -> parent.block));
   }
 
   long getRound() {

@@ -111,8 +111,8 @@ final class Peers {
         .toByteString();
   }
 
-  /** Credits each other domain's validator for the blocks of {@code roundCount} rounds. */
-  void grantBlockCredit(long roundCount) {
+  /** Credits each other domain's validator for a block in each base round duration. */
+  void grantBlockCredit(long durationMs) {
     Roster roster = log.getChain().getRoster();
     long blockCostBytes =
         log.getCurrent().intake.getLimits().getMeanBlockBytes() + TrafficBudget.MESSAGE_COST_BYTES;
@@ -121,7 +121,8 @@ final class Peers {
         grantCredit(
             validator.host,
             Channel.CONSENSUS,
-            roundCount * blockCostBytes - TrafficBudget.MESSAGE_COST_BYTES);
+            durationMs * blockCostBytes / BlockLimits.BASE_ROUND_DURATION_MS
+                - TrafficBudget.MESSAGE_COST_BYTES);
       }
     }
   }

@@ -258,7 +258,7 @@ final class Validator {
       if (current.getFinalCheckpoint() == null && application.hasPayload()) {
         content.setPayload(
             application.takePayload(
-                current.intake.getLimits().regularPayloadBytes(),
+                selections.getLast().computeRegularBytes(),
                 PayloadLimits.getExtensionBytes(lastRound, context.domain())));
       }
     }
