@@ -213,7 +213,10 @@ final class BlockFetcher {
         .forEach(missing.askedHolders::add);
     boolean unserved =
         missing.holders.size() == 1 && missing.retryCount >= MAX_QUICK_RETRIES_OF_ONE_HOLDER;
-    if (unserved && missing.retryCount == MAX_QUICK_RETRIES_OF_ONE_HOLDER) {
+    // A lagging host drops some of its own requests, and exhausts the budgets of correct servers.
+    if (unserved
+        && missing.retryCount == MAX_QUICK_RETRIES_OF_ONE_HOLDER
+        && !peers.isBehindByRounds(MAX_ROUNDS_AHEAD)) {
       log.getCurrent().intake.recordUnservedParent(missing.holders.getFirst(), nowMs);
     }
     missing.nextRequestMs =
@@ -255,9 +258,7 @@ final class BlockFetcher {
     Dag dag = log.getCurrent().dag;
     FetchRequest.Builder request =
         FetchRequest.newBuilder().setEpoch(dag.getRoster().getEpoch()).addAllReferences(references);
-    for (int domain = 0; domain < dag.getRoster().getDomainCount(); domain++) {
-      request.addLatestRounds(Math.max(dag.getLatestRound(domain), dag.getGarbageRound()));
-    }
+    request.addAllLatestRounds(dag.listLatestRounds());
     requestCounter.accept(1);
     peers.sendMessage(
         host, Channel.CONSENSUS, ConsensusMessage.newBuilder().setFetchRequest(request));

@@ -231,6 +231,10 @@ final class CatchUp {
             .setKnownEpoch(log.getChain().getRoster().getEpoch())
             .setFirstRound(firstRound)
             .setGarbageRound(log.getCurrent().dag.getGarbageRound());
+    // A server's budget can be smaller than the undecided rounds that this host already has.
+    if (peers.isBehindByRounds(TOLERATED_LAG_ROUNDS)) {
+      request.addAllLatestRounds(log.getCurrent().dag.listLatestRounds());
+    }
     sendRequest(current, ConsensusMessage.newBuilder().setRangeRequest(request));
   }
 

@@ -6,6 +6,7 @@ import io.cordon.protocol.EncodingArena;
 import io.cordon.protocol.Roster;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -194,6 +195,13 @@ final class Dag {
   long getLatestRound(int domain) {
     Vertex latest = getLatestVertex(domain);
     return latest == null ? 0 : latest.getRound();
+  }
+
+  /** Returns for each domain the round up to which this host needs none of its blocks. */
+  List<Long> listLatestRounds() {
+    return IntStream.range(0, roster.getDomainCount())
+        .mapToObj(domain -> Math.max(getLatestRound(domain), garbageRound))
+        .toList();
   }
 
   /** Returns whether this host has seen twins of {@code domain}. It is local knowledge. */

@@ -41,7 +41,7 @@ final class LogServer {
   private static final int RANGE_BURST_BYTES = 2 << 20;
 
   /** A log that has stood still for this long has CPU time to spare, and may need the requester. */
-  private static final int STALL_MS = 250;
+  private static final int STALL_MS = 500;
 
   private static final int STALL_COST_DIVISOR = 8;
   private static final int MIN_REQUEST_COST_BYTES = TrafficBudget.MESSAGE_COST_BYTES;
@@ -64,6 +64,9 @@ final class LogServer {
   private final DomainLimiter rangeLimiter =
       new DomainLimiter(RANGE_BYTES_PER_SECOND, RANGE_BURST_BYTES);
   private final Map<Integer, Transfer> transfers = new HashMap<>();
+
+  private long lagCheckTimeMs = Long.MIN_VALUE;
+  private boolean behind;
 
   LogServer(HostContext context, LocalLog log, Peers peers) {
     this.context = context;
@@ -188,22 +191,26 @@ final class LogServer {
         recordTransfer(host, snapshot, 0);
         page.setSnapshot(snapshot.getManifest());
       } else if (dag != null) {
-        addRounds(host, dag, request.getFirstRound(), page);
+        addRounds(host, dag, request, page);
       }
     }
     peers.sendMessage(host, Channel.CATCH_UP, ConsensusMessage.newBuilder().setRangePage(page));
   }
 
-  private void addRounds(int host, Dag dag, long firstRound, RangePage.Builder page) {
+  private void addRounds(int host, Dag dag, RangeRequest request, RangePage.Builder page) {
     int domainCount = dag.getRoster().getActiveDomains().size();
     long costFactor =
         isCurrent(host) ? TrafficBudget.scaleLimit(CURRENT_DOMAIN_COST_FACTOR, domainCount) : 1;
 
     int byteCount = 0;
-    long round = Math.max(firstRound, dag.getPrunedRound() + 1);
+    long round = Math.max(request.getFirstRound(), dag.getPrunedRound() + 1);
     for (; round <= dag.getHighestRound() && byteCount < PAGE_BYTES; round++) {
 
       for (Vertex vertex : dag.getRound(round).getVertices()) {
+        if (vertex.getDomain() < request.getLatestRoundsCount()
+            && round <= request.getLatestRounds(vertex.getDomain())) {
+          continue;
+        }
         ByteString encoding = vertex.block.getEncoding();
         // The requester fetches what a truncated round lacks when later blocks reference it.
         if (byteCount < 4 * PAGE_BYTES) {
@@ -272,10 +279,23 @@ final class LogServer {
     transfers.put(host, new Transfer(snapshot, servedBytes, nowMs + TRANSFER_EXPIRY_MS));
   }
 
+  /**
+   * The answer is kept for the current millisecond, in which one request can ask for each block.
+   */
+  private boolean isBehind() {
+    long nowMs = context.environment().getMonotonicTimeMs();
+    if (nowMs != lagCheckTimeMs) {
+      lagCheckTimeMs = nowMs;
+      behind = peers.isBehindByRounds(BlockFetcher.MAX_ROUNDS_AHEAD);
+    }
+    return behind;
+  }
+
   private boolean tryCharge(DomainLimiter limiter, int host, long byteCount) {
     Roster roster = log.getChain().getRoster();
-    long costBytes =
-        log.getProgressAgeMs() >= STALL_MS ? byteCount / STALL_COST_DIVISOR : byteCount;
+    // A host that has fallen behind needs its CPU time to catch up.
+    boolean stalled = log.getProgressAgeMs() >= STALL_MS && !isBehind();
+    long costBytes = stalled ? byteCount / STALL_COST_DIVISOR : byteCount;
     return roster.getDomainOf(host) == context.domain()
         || limiter.tryAcquire(roster, host, costBytes, context.environment().getMonotonicTimeMs());
   }

@@ -23,7 +23,10 @@ import org.slf4j.LoggerFactory;
 final class MessageHandler {
   private static final Logger LOGGER = LoggerFactory.getLogger(MessageHandler.class);
 
-  /** Blocks from a domain that sent something invalid are ignored for this long. */
+  /**
+   * Blocks from a host that sent something invalid are ignored for this long. Ignoring its domain's
+   * validator too would cost more, in fetches of the blocks that other validators have accepted.
+   */
   private static final int PENALTY_MS = 1_000;
 
   private final HostContext context;
@@ -34,7 +37,7 @@ final class MessageHandler {
   private final CatchUp catchUp;
   final LogServer server;
   private final LongConsumer rejectionCounter;
-  private final long[] penaltyEndTimesMs = new long[Limits.MAX_DOMAINS];
+  private final long[] penaltyEndTimesMs = new long[Limits.MAX_HOSTS];
 
   private long creditTimeMs;
   private Progress creditedProgress = Progress.getDefaultInstance();
@@ -91,7 +94,7 @@ final class MessageHandler {
     } catch (InvalidMessageException e) {
       LOGGER.debug("Rejected a {} message of host {}: {}", channel, host, e.getMessage());
       rejectionCounter.accept(1);
-      penaltyEndTimesMs[domain] = context.environment().getMonotonicTimeMs() + PENALTY_MS;
+      penaltyEndTimesMs[host] = context.environment().getMonotonicTimeMs() + PENALTY_MS;
       catchUp.onInvalidMessage(host);
     }
     failover.advanceFailover();
@@ -153,7 +156,7 @@ final class MessageHandler {
       }
       case COLD_START_ANSWER -> {
         ColdStart coldStart = validator == null ? null : validator.getColdStart();
-        if (coldStart != null && !isPenalized(domain)) {
+        if (coldStart != null && !isPenalized(host, domain)) {
           coldStart.onAnswer(domain, message.getProgress(), message.getColdStartAnswer());
           // The sender can be the only holder of this domain's last block.
           BlockHeader latest = message.getColdStartAnswer().getLatestHeader().getHeader();
@@ -173,7 +176,7 @@ final class MessageHandler {
       case CHUNK -> catchUp.onChunk(host, message.getChunk());
       case RANGE_PAGE -> {
         RangePage page = message.getRangePage();
-        if (!isPenalized(domain)) {
+        if (!isPenalized(host, domain)) {
           offerBlocks(host, domain, page.getBlocksList(), catchUp.isServer(host));
           log.offerEpochChanges(page.getEpochChangesList(), domain);
           catchUp.onRangePage(host, page);
@@ -217,7 +220,7 @@ final class MessageHandler {
 
   private void offerBlocks(int host, int domain, List<ByteString> blocks, boolean requested)
       throws InvalidMessageException {
-    if (blocks.isEmpty() || !isWritable() || !failover.isStandby() || isPenalized(domain)) {
+    if (blocks.isEmpty() || !isWritable() || !failover.isStandby() || isPenalized(host, domain)) {
       return;
     }
     BlockSource.Kind kind = requested ? BlockSource.Kind.REQUESTED : BlockSource.Kind.PUSHED;
@@ -227,9 +230,9 @@ final class MessageHandler {
             domain == context.domain() ? BlockSource.Kind.OWN_DOMAIN : kind, host, domain));
   }
 
-  private boolean isPenalized(int domain) {
+  private boolean isPenalized(int host, int domain) {
     return domain != context.domain()
-        && context.environment().getMonotonicTimeMs() < penaltyEndTimesMs[domain];
+        && context.environment().getMonotonicTimeMs() < penaltyEndTimesMs[host];
   }
 
   private boolean isWritable() {

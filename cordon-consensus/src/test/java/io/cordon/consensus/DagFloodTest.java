@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.cordon.consensus.proto.Announcement;
 import io.cordon.consensus.proto.ConsensusMessage;
 import io.cordon.consensus.proto.Progress;
+import io.cordon.consensus.proto.RangeRequest;
 import io.cordon.fixtures.Scheduler;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.InvalidMessageException;
@@ -75,6 +76,56 @@ final class DagFloodTest {
         () -> cluster.oracle.committedBlockTimesMs[3] == timestampMs - Scheduler.START_WALL_TIME_MS,
         5_000);
     cluster.waitForDomains(List.of(0, 1, 2), Math.min(1_000, deadlineMs - cluster.getTimeMs()));
+  }
+
+  @Test
+  void rangePageLeavesOutTheBlocksThatTheRequesterHas() {
+    LogCluster cluster = new LogCluster(4, 1, 5).startCluster();
+    cluster.crashDomain(3);
+    cluster.runForMs(1_000);
+    ByteString request =
+        ConsensusMessage.newBuilder()
+            .setRangeRequest(
+                RangeRequest.newBuilder()
+                    .setFirstRound(1)
+                    .setGarbageRound(Long.MAX_VALUE)
+                    .addAllLatestRounds(List.of(30L, 30L, 20L, 30L)))
+            .build()
+            .toByteString();
+    List<Block> served = new ArrayList<>();
+    cluster.getMachine(3).restart();
+    cluster.network.addFilter(
+        (sender, receiver, _, bytes) -> {
+          if (sender == 0 && receiver == 3) {
+            Messages.parseTrusted(ConsensusMessage.parser(), bytes)
+                .getRangePage()
+                .getBlocksList()
+                .forEach(block -> served.add(Block.decodeTrusted(block)));
+          }
+          return bytes.equals(request) || (sender != 3 && receiver != 3);
+        });
+
+    cluster.injectMessage(3, 0, Channel.CATCH_UP, request);
+    cluster.runForMs(5);
+
+    assertThat(served.getFirst().getRound()).isEqualTo(21);
+    assertThat(served).allMatch(block -> block.getRound() > 30 || block.getDomain() == 2);
+  }
+
+  @Test
+  void invalidMessageOfOneHostDoesNotMuteItsDomainsValidator() {
+    LogCluster cluster = new LogCluster(4, 3, 6).startCluster();
+    int sender = cluster.findValidator(3) == 9 ? 10 : 9;
+    int receiver = cluster.findValidator(0);
+    cluster.runForMs(500);
+    long requestCount = cluster.getMetric(receiver, "consensus_fetch_requests");
+
+    cluster.injectMessage(sender, receiver, Channel.CONSENSUS, ByteString.copyFromUtf8("invalid"));
+    cluster.runForMs(500);
+
+    assertThat(cluster.getMetric(receiver, "consensus_invalid_messages")).isOne();
+    assertThat(cluster.getMetric(receiver, "consensus_fetch_requests"))
+        .isLessThan(requestCount + 3);
   }
 
   @Test
