@@ -32,6 +32,7 @@ final class HostSelector {
   // Recomputed for each plan.
   private final int[] transferCounts = new int[Limits.MAX_HOSTS];
   private final int[] spareCounts = new int[Limits.MAX_HOSTS];
+  private final int[] urgentCountsByDomain = new int[Limits.MAX_DOMAINS];
   private int urgentCount;
   private int backgroundCount;
 
@@ -54,6 +55,7 @@ final class HostSelector {
   void countTransfers() {
     Arrays.fill(transferCounts, 0, state.hosts.size(), 0);
     Arrays.fill(spareCounts, 0, state.hosts.size(), 0);
+    Arrays.fill(urgentCountsByDomain, 0);
     urgentCount = 0;
     backgroundCount = 0;
     for (GroupState group : state.groups) {
@@ -73,6 +75,7 @@ final class HostSelector {
     transferCounts[host]++;
     if (urgent) {
       urgentCount++;
+      urgentCountsByDomain[state.roster.getDomainOf(host)]++;
     } else {
       backgroundCount++;
     }
@@ -99,9 +102,17 @@ final class HostSelector {
     return backgroundCount < Math.max(budget / URGENT_TRANSFER_WEIGHT, unusedBudget);
   }
 
-  /** Returns whether so many urgent transfers run that redundant ones would slow them all. */
+  /**
+   * Returns whether so many urgent transfers run that redundant ones would slow them all. The f
+   * busiest domains do not count: their candidates may be stalling in order to prevent others.
+   */
   boolean isBusy() {
-    return urgentCount >= getBudget();
+    return urgentCount >= getBudget()
+        && Arrays.stream(urgentCountsByDomain)
+                .sorted()
+                .limit((long) Limits.MAX_DOMAINS - state.roster.getMaxFaulty())
+                .sum()
+            >= getBudget();
   }
 
   private int getBudget() {

@@ -17,7 +17,7 @@ import java.util.List;
  */
 final class Lateness {
   /** A correct member's inline header is in the log after about six rounds. */
-  private static final int BLOCKING_ROUNDS = 10;
+  private static final int BLOCKING_ROUNDS = 7;
 
   /** Time without blocked receipts cancels this fraction of as much time with them. */
   private static final int BLOCKING_DECAY_DIVISOR = 8;
@@ -102,13 +102,24 @@ final class Lateness {
     long blockingMs =
         Math.clamp(group.placement.getBlockingMs() + changeMs, 0, state.timeouts.maxBlockingMs);
     group.placement.setBlockingMs(blockingMs);
+    // A slow log detects blocking later, and a pause is no longer for it.
+    long detectionDelayMs = getBlockingAgeMs() - state.timeouts.blockingAgeMs;
+    boolean exceedsPause =
+        blockingMs
+            >= Math.max(
+                state.timeouts.maxIncrementMs, state.timeouts.maxBlockingMs - detectionDelayMs);
     for (MemberState member : blockers) {
       markBlocking(group, member);
       blockingHosts.set(member.host);
-      if (blockingMs == state.timeouts.maxBlockingMs) {
+      if (exceedsPause) {
         markLateHost(member.host);
       }
     }
+  }
+
+  private long getBlockingAgeMs() {
+    return Math.max(
+        state.timeouts.blockingAgeMs, BLOCKING_ROUNDS * state.progress.getMeanRoundMs());
   }
 
   private void markBlocking(GroupState group, MemberState member) {
@@ -198,8 +209,7 @@ final class Lateness {
     long ageMs =
         state.getActiveMs() + timeouts.suspicionMs + item.getDeferredMs() - item.getDeadlineMs();
     if (item.getKind() != INLINE_HEADER
-        || ageMs
-            < Math.max(timeouts.blockingAgeMs, BLOCKING_ROUNDS * state.progress.getMeanRoundMs())
+        || ageMs < getBlockingAgeMs()
         || (member.starting && mayBeRestarting(member))) {
       return false;
     }

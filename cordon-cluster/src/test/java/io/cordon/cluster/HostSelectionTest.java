@@ -176,4 +176,27 @@ class HostSelectionTest {
         .map(Member::getHost)
         .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()));
   }
+
+  @Test
+  void transfersInFDomainsAloneNeverMakeTheClusterBusy() throws InvalidMessageException {
+    TestCluster cluster = TestCluster.newBuilder().setDomains(13, 1).build();
+    Placement placement = Placement.createPlacement(cluster.getGenesis());
+    HostSelector selector =
+        new HostSelector(
+            new ClusterState(
+                cluster.getIdentity(),
+                placement,
+                ClusterState.createInitialRecord(cluster.getIdentity(), placement)));
+
+    for (int index = 0; index < 400; index++) {
+      selector.recordTransfer(index % 4, /* urgent= */ true);
+    }
+    for (int index = 0; index < 15; index++) {
+      selector.recordTransfer(4 + index % 9, /* urgent= */ true);
+    }
+    assertThat(selector.isBusy()).isFalse();
+
+    selector.recordTransfer(12, /* urgent= */ true);
+    assertThat(selector.isBusy()).isTrue();
+  }
 }
