@@ -57,6 +57,8 @@ public final class EncodingArena {
 
   private final Deque<Segment> freeSegments = new ArrayDeque<>();
   private Segment current = new Segment(0);
+  private long heldBytes;
+  private long freeBytes;
 
   public Entry addEncoding(ByteString encoding) {
     Entry entry = allocateEntry(encoding.size());
@@ -79,18 +81,30 @@ public final class EncodingArena {
     checkInvariant(!entry.released, "the entry is already released");
     entry.released = true;
     Segment segment = entry.segment;
+    heldBytes -= entry.byteCount;
     if (--segment.entryCount == 0
         && segment != current
         && segment.bytes.length <= MAX_SHARED_SEGMENT_BYTES
         && freeSegments.size() < MAX_FREE_SEGMENTS) {
       segment.usedBytes = 0;
       freeSegments.add(segment);
+      freeBytes += segment.bytes.length;
     }
+    // The arrays of a burst would otherwise stay for good.
+    while (freeSegments.size() > 1 && freeBytes > heldBytes / 2) {
+      freeBytes -= freeSegments.remove().bytes.length;
+    }
+  }
+
+  /** Returns the size of the arrays that wait for reuse. */
+  long getFreeBytes() {
+    return freeBytes;
   }
 
   private Entry allocateEntry(int byteCount) {
     if (byteCount > current.bytes.length - current.usedBytes) {
       Segment free = freeSegments.poll();
+      freeBytes -= free == null ? 0 : free.bytes.length;
       long sharedBytes =
           Math.min((long) ENCODINGS_PER_NEW_SEGMENT * byteCount, MAX_SHARED_SEGMENT_BYTES);
       long reusableBytes =
@@ -103,6 +117,7 @@ public final class EncodingArena {
     Entry entry = new Entry(current, byteCount);
     current.usedBytes += byteCount;
     current.entryCount++;
+    heldBytes += byteCount;
     return entry;
   }
 }

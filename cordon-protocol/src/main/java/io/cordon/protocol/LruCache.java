@@ -1,6 +1,7 @@
 package io.cordon.protocol;
 
 import java.util.LinkedHashMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A thread-safe map of bounded size that evicts the least recently used entry. */
@@ -14,6 +15,13 @@ public final class LruCache<K, V> {
 
   public synchronized @Nullable V get(K key) {
     return entries.get(key);
+  }
+
+  /** Evicts least recently used entries until one does not match {@code isStale}. */
+  public synchronized void evictStale(Predicate<V> isStale) {
+    while (!entries.isEmpty() && isStale.test(entries.firstEntry().getValue())) {
+      entries.pollFirstEntry();
+    }
   }
 
   public synchronized void put(K key, V value) {

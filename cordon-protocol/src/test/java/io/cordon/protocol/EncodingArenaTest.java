@@ -32,6 +32,17 @@ class EncodingArenaTest {
   }
 
   @Test
+  void aBurstLeavesOneArrayForReuse() {
+    ByteString encoding = ByteString.copyFrom(new byte[16 << 10]);
+    List<EncodingArena.Entry> entries = new ArrayList<>();
+    for (int count = 0; count < 500; count++) {
+      entries.add(arena.addEncoding(encoding));
+    }
+    entries.forEach(arena::releaseEntry);
+    assertThat(arena.getFreeBytes()).isEqualTo(512 << 10);
+  }
+
+  @Test
   void releasedEntryCannotBeRead() {
     EncodingArena.Entry entry = arena.addEncoding(ByteString.copyFromUtf8("block"));
     arena.releaseEntry(entry);

@@ -42,6 +42,8 @@ final class RequestIntake {
 
   private record Copy(long connectionId, ByteString signature) {}
 
+  private record CopyCount(int count, long countedAtMs) {}
+
   private static final class ClientRate {
     final int requestsPerSecond;
     final TokenBucket bucket;
@@ -56,8 +58,8 @@ final class RequestIntake {
   private final ReplicaContext context;
   private final ReplicaSet replicas;
   private final LruCache<Integer, ClientRate> rates = new LruCache<>(MAX_TRACKED_ITEMS);
-  private final LruCache<Copy, Integer> copyCounts = new LruCache<>(MAX_TRACKED_ITEMS);
-  private final LruCache<ByteString, Boolean> chargedSignatures = new LruCache<>(MAX_TRACKED_ITEMS);
+  private final LruCache<Copy, CopyCount> copyCounts = new LruCache<>(MAX_TRACKED_ITEMS);
+  private final LruCache<ByteString, Long> chargedSignatures = new LruCache<>(MAX_TRACKED_ITEMS);
   private final SourceLimiter replayLimiter = new SourceLimiter(DEFAULT_REQUESTS_PER_SECOND);
 
   RequestIntake(ReplicaContext context, ReplicaSet replicas) {
@@ -112,7 +114,8 @@ final class RequestIntake {
   private @Nullable Rejection chargeClient(ClientCall call, Client client) {
     ByteString signature = call.request.getSignature();
     Copy copy = new Copy(call.connection.getId(), signature);
-    int copyCount = copyCounts.get(copy) instanceof Integer count ? count : 0;
+    evictExpiredRequests();
+    int copyCount = copyCounts.get(copy) instanceof CopyCount earlier ? earlier.count() : 0;
     if (copyCount >= MAX_COPIES) {
       return new Rejection(
           RefusalReason.REFUSAL_REASON_RATE_LIMITED,
@@ -120,7 +123,7 @@ final class RequestIntake {
     }
     if (chargedSignatures.get(signature) != null
         || call.request.getRequest().getDeadlineMs() < context.clusterState.getLogTimeMs()) {
-      copyCounts.put(copy, copyCount + 1);
+      copyCounts.put(copy, new CopyCount(copyCount + 1, context.getNowMs()));
       return replayLimiter.tryAcquire(copy.connectionId(), 1, context.getNowMs())
           ? null
           : new Rejection(
@@ -137,9 +140,17 @@ final class RequestIntake {
       rate.refusedUntilMs = context.getNowMs() + BACKOFF_MS;
       return RATE_LIMITED;
     }
-    chargedSignatures.put(signature, true);
-    copyCounts.put(copy, copyCount + 1);
+    chargedSignatures.put(signature, context.getNowMs());
+    copyCounts.put(copy, new CopyCount(copyCount + 1, context.getNowMs()));
     return null;
+  }
+
+  /** An expired request is charged to its connection, so its entries are no longer needed. */
+  private void evictExpiredRequests() {
+    long oldestMs =
+        context.getNowMs() - 2L * context.cluster.getParameters().getMaxRequestLifetimeMs();
+    copyCounts.evictStale(copies -> copies.countedAtMs() < oldestMs);
+    chargedSignatures.evictStale(chargedAtMs -> chargedAtMs < oldestMs);
   }
 
   private void admitCall(ClientCall call, Client client) {
