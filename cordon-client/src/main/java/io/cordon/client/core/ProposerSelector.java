@@ -1,5 +1,6 @@
 package io.cordon.client.core;
 
+import io.cordon.protocol.Views;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.Member;
@@ -49,7 +50,8 @@ final class ProposerSelector {
     Entry entry = getEntry(view);
     int skipCount = Math.floorMod(entry.requestCount++, entry.proposerCount);
     for (int host : entry.rankedHosts) {
-      if (health.isSuspected(host) ? health.tryAcquireProbe(host, nowMs) : skipCount-- == 0) {
+      boolean avoided = health.isSuspected(host) && !sharesOverload(view, host, nowMs);
+      if (avoided ? health.tryAcquireProbe(host, nowMs) : skipCount-- == 0) {
         return host;
       }
     }
@@ -102,6 +104,18 @@ final class ProposerSelector {
     } else if (entry.meanBatchSize < MERGE_BELOW_BATCH_SIZE) {
       entry.proposerCount = Math.max(1, entry.proposerCount - 1);
     }
+  }
+
+  /**
+   * Under an overload of q members, each of them is slow and so suspected. Avoiding them would send
+   * every object to one host, which could not even refuse that many requests in time.
+   */
+  private boolean sharesOverload(View view, int host, long nowMs) {
+    return health.isOverloaded(host, nowMs)
+        && view.getMembersList().stream()
+                .filter(member -> health.isOverloaded(member.getHost(), nowMs))
+                .count()
+            >= Views.getQuorum(view);
   }
 
   private boolean isBetter(int host, int otherHost, long nowMs) {

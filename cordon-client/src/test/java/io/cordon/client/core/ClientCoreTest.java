@@ -158,6 +158,26 @@ class ClientCoreTest {
   }
 
   @Test
+  void overloadOfEveryMemberLeavesTheObjectsSpreadOverHosts() {
+    hosts.runLoad(1, 500);
+    int[] sendCount = {0};
+    hosts.setAllBehaviors(
+        request ->
+            sendCount[0]++ % 5 == 0
+                ? hosts.createReceiptReply(request, 1_500)
+                : ScriptedHosts.createRefusal(RefusalReason.REFUSAL_REASON_OVERLOADED));
+    hosts.runLoad(2, 8_000);
+
+    for (int start = 8_000; start + 500 < hosts.requestHosts.size(); start += 500) {
+      List<Integer> sends = hosts.requestHosts.subList(start, start + 500);
+      for (int host : Set.copyOf(sends)) {
+        assertThat(Collections.frequency(sends, host)).isLessThan(250);
+      }
+    }
+    assertThat(hosts.requestHosts.size()).isGreaterThan(10_000);
+  }
+
+  @Test
   void requestSurvivesARestartOfEveryMember() {
     hosts.setAllBehaviors(_ -> new Reply(1, null));
     hosts.schedule(3_000, hosts.requestBehaviors::clear);
