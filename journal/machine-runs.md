@@ -100,6 +100,13 @@ Twenty-eight machines (29 cores) were held for 60 minutes, 29 core-hours, for el
 JVM option, one had no load, and one lost its audit. Eight more runs used the shared 40-domain cluster; one had no load and one half of it.
 [placement.md](placement.md), [transfer-cost.md](transfer-cost.md) and [jvm-options.md](jvm-options.md) have the results.
 
+## Validator cost
+
+Eight runs of 70 to 150 s of load used the shared 40-domain cluster. In at least two, most validators were on the wrong machines. None had a violation.
+In the two longest the read-back failed, for a cause that was not located, so P1 is undecided for 300 and 23 objects. Two put correct domains in
+purgatory: several in the run with a young generation of 12 MiB, and one in another.
+Six further one-core machines, for 1 core-hour, measured packets and collectors. [validator-cost.md](validator-cost.md) has the results.
+
 ## Total
 
 All runs together used 667 core-hours.
