@@ -39,7 +39,8 @@ public final class ClusterStateMachine {
   /** Hostile members can change views all the time, and a snapshot costs several rounds' work. */
   private static final int COMMITS_PER_SNAPSHOT = 5;
 
-  private static final int SNAPSHOT_BURST = 6;
+  /** Covers the replacement of f domains, whose receipts wait for their views to be certified. */
+  private static final int SNAPSHOT_BURST = 20;
 
   private final Placement placement;
   private final ClusterState state;
