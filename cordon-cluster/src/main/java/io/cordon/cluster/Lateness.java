@@ -19,6 +19,12 @@ final class Lateness {
   /** A correct member's inline header is in the log after about six rounds. */
   private static final int BLOCKING_ROUNDS = 7;
 
+  /**
+   * The same while the domain's blocks are full of owed headers. The bursts that {@link Budgets}
+   * allows 13 of 40 domains fill them for about 31 rounds, and must not cost a member its seat.
+   */
+  private static final int SATURATED_BLOCKING_ROUNDS = 48;
+
   /** Time without blocked receipts cancels this fraction of as much time with them. */
   private static final int BLOCKING_DECAY_DIVISOR = 8;
 
@@ -103,7 +109,7 @@ final class Lateness {
         Math.clamp(group.placement.getBlockingMs() + changeMs, 0, state.timeouts.maxBlockingMs);
     group.placement.setBlockingMs(blockingMs);
     // A slow log detects blocking later, and a pause is no longer for it.
-    long detectionDelayMs = getBlockingAgeMs() - state.timeouts.blockingAgeMs;
+    long detectionDelayMs = getBlockingAgeMs(BLOCKING_ROUNDS) - state.timeouts.blockingAgeMs;
     boolean exceedsPause =
         blockingMs
             >= Math.max(
@@ -117,9 +123,9 @@ final class Lateness {
     }
   }
 
-  private long getBlockingAgeMs() {
+  private long getBlockingAgeMs(int roundCount) {
     return Math.max(
-        state.timeouts.blockingAgeMs, BLOCKING_ROUNDS * state.progress.getMeanRoundMs());
+        state.timeouts.blockingAgeMs, roundCount * state.progress.getMeanRoundMs());
   }
 
   private void markBlocking(GroupState group, MemberState member) {
@@ -208,8 +214,12 @@ final class Lateness {
     Timeouts timeouts = state.timeouts;
     long ageMs =
         state.getActiveMs() + timeouts.suspicionMs + item.getDeferredMs() - item.getDeadlineMs();
+    int blockingRounds =
+        state.getActiveMs() < state.domains.get(member.domain).getHeadersSaturatedUntilMs()
+            ? SATURATED_BLOCKING_ROUNDS
+            : BLOCKING_ROUNDS;
     if (item.getKind() != INLINE_HEADER
-        || ageMs < getBlockingAgeMs()
+        || ageMs < getBlockingAgeMs(blockingRounds)
         || (member.starting && mayBeRestarting(member))) {
       return false;
     }

@@ -3,6 +3,7 @@ package io.cordon.cluster;
 import io.cordon.cluster.proto.CandidateRecord;
 import io.cordon.cluster.proto.DomainRecord;
 import io.cordon.cluster.proto.OwedItem;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.PayloadLimits;
 import io.cordon.protocol.ResultHeaders;
@@ -23,6 +24,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Obligations {
   private static final ObligationKind BATCH = ObligationKind.OBLIGATION_KIND_BATCH;
+
+  /** Fewer bytes of owed batches leave room in the extension for the largest batch. */
+  private static final int MIN_SATURATING_BATCH_BYTES =
+      (PayloadLimits.EXTENSION_BYTES - Limits.MAX_BATCH_BYTES) / 2;
 
   private final ClusterState state;
   private final Ordering ordering;
@@ -63,11 +68,13 @@ final class Obligations {
     }
     DomainRecord.Builder record = state.domains.get(domain);
     long nowMs = state.getActiveMs();
-    record.setHeadersSaturatedUntilMs(
-        headerBytes >= budgets.getHeaderShareBytes() / 2
-            ? nowMs + state.timeouts.maxIncrementMs
-            : 0);
-    if (batchBytes >= PayloadLimits.EXTENSION_BYTES / 4) {
+    if (headerBytes >= budgets.getHeaderShareBytes() / 2) {
+      record.setHeadersSaturatedUntilMs(nowMs + state.timeouts.maxIncrementMs);
+    } else if (!payload.equals(Payload.getDefaultInstance())) {
+      // A correct validator fills skipped rounds with empty blocks, whatever its backlog.
+      record.clearHeadersSaturatedUntilMs();
+    }
+    if (batchBytes >= MIN_SATURATING_BATCH_BYTES) {
       long roundMs = Math.max(state.progress.getMeanRoundMs(), state.timeouts.maxRoundMs);
       record.setBatchesSaturatedUntilMs(
           nowMs + 2 * PayloadLimits.EXTENSION_PERIOD_ROUNDS * roundMs);
