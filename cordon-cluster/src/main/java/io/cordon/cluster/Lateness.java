@@ -19,9 +19,13 @@ final class Lateness {
   /** A correct member's inline header is in the log after about six rounds. */
   private static final int BLOCKING_ROUNDS = 7;
 
+  /** Other members can have used up the group's time, so a displacement needs a wider margin. */
+  private static final int DISPLACEMENT_ROUNDS = 10;
+
   /**
-   * The same while the domain's blocks are full of owed headers. The bursts that {@link Budgets}
-   * allows 13 of 40 domains fill them for about 31 rounds, and must not cost a member its seat.
+   * Replaces both while the domain's blocks are full of owed headers. The bursts that {@link
+   * Budgets} allows 13 of 40 domains fill them for about 31 rounds, and must not cost a member its
+   * seat.
    */
   private static final int SATURATED_BLOCKING_ROUNDS = 48;
 
@@ -103,7 +107,9 @@ final class Lateness {
     List<MemberState> blockers =
         state.progress.getOverloaded()
             ? List.of()
-            : group.members.stream().filter(member -> isBlockingReceipts(group, member)).toList();
+            : group.members.stream()
+                .filter(member -> isBlockingReceipts(group, member, BLOCKING_ROUNDS))
+                .toList();
     long changeMs = blockers.isEmpty() ? -elapsedMs / BLOCKING_DECAY_DIVISOR : elapsedMs;
     long blockingMs =
         Math.clamp(group.placement.getBlockingMs() + changeMs, 0, state.timeouts.maxBlockingMs);
@@ -117,15 +123,14 @@ final class Lateness {
     for (MemberState member : blockers) {
       markBlocking(group, member);
       blockingHosts.set(member.host);
-      if (exceedsPause) {
+      if (exceedsPause && isBlockingReceipts(group, member, DISPLACEMENT_ROUNDS)) {
         markLateHost(member.host);
       }
     }
   }
 
   private long getBlockingAgeMs(int roundCount) {
-    return Math.max(
-        state.timeouts.blockingAgeMs, roundCount * state.progress.getMeanRoundMs());
+    return Math.max(state.timeouts.blockingAgeMs, roundCount * state.progress.getMeanRoundMs());
   }
 
   private void markBlocking(GroupState group, MemberState member) {
@@ -198,9 +203,9 @@ final class Lateness {
     return neededHosts;
   }
 
-  private boolean isBlockingReceipts(GroupState group, MemberState member) {
+  private boolean isBlockingReceipts(GroupState group, MemberState member, int roundCount) {
     for (OwedItem.Builder item : member.getOwedItems()) {
-      if (isBlockingReceipt(group, member, item)) {
+      if (isBlockingReceipt(group, member, item, roundCount)) {
         return true;
       }
     }
@@ -210,14 +215,15 @@ final class Lateness {
   /**
    * More than n - q answers show that the log is not the cause, and fewer than q are no receipt.
    */
-  private boolean isBlockingReceipt(GroupState group, MemberState member, OwedItem.Builder item) {
+  private boolean isBlockingReceipt(
+      GroupState group, MemberState member, OwedItem.Builder item, int roundCount) {
     Timeouts timeouts = state.timeouts;
     long ageMs =
         state.getActiveMs() + timeouts.suspicionMs + item.getDeferredMs() - item.getDeadlineMs();
     int blockingRounds =
         state.getActiveMs() < state.domains.get(member.domain).getHeadersSaturatedUntilMs()
             ? SATURATED_BLOCKING_ROUNDS
-            : BLOCKING_ROUNDS;
+            : roundCount;
     if (item.getKind() != INLINE_HEADER
         || ageMs < getBlockingAgeMs(blockingRounds)
         || (member.starting && mayBeRestarting(member))) {

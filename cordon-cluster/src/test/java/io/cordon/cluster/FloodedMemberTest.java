@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What 13 of 40 domains can demand within their budgets costs a correct member no seat. */
@@ -62,6 +63,30 @@ class FloodedMemberTest {
     assertThat(driver.getMemberDomains(0))
         .doesNotContainAnyElementsOf(HOSTILE_DOMAINS_BY_OBJECT.getFirst());
     assertThat(driver.getPurgatoryHosts()).doesNotContain(target.getHost());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"9, true", "11, false"})
+  void theBlockingOfOthersDisplacesAMemberOnlyAfterTenRounds(int answerRounds, boolean stays) {
+    driver.commitIntervalMs = 125;
+    driver.runFor(2_000);
+    Member target = findMember(0, TARGET_DOMAIN);
+    // The hostile members block receipts for slightly less than would cost them their seats.
+    driver.stallingDomains.addAll(HOSTILE_DOMAINS_BY_OBJECT.getFirst());
+    addInlineBatches(0, 1, 1);
+    driver.runFor(1_875);
+    driver.stallingDomains.clear();
+    driver.applyCommit();
+    assertThat(driver.getRemovalCauses()).isEmpty();
+
+    driver.stallingDomains.addAll(List.of(TARGET_DOMAIN, 1, 2));
+    addInlineBatches(0, 1, 1);
+    driver.applyCommit();
+    driver.runFor(answerRounds * driver.commitIntervalMs);
+    driver.stallingDomains.clear();
+    driver.runFor(1_000);
+
+    assertThat(driver.getMembers(0).contains(target)).isEqualTo(stays);
   }
 
   @Test
