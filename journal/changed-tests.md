@@ -78,3 +78,15 @@ and that of `DagFloodTest`. It ran only `ObligationsTest`.
 | `all-disks` failed once, and passed later | **Not a wrong test: a rerun.** It is unchanged. A slow JVM start is plausible, since one took 15 s in the [promise check](promise-check.md), but was not shown for that run. |
 | `ObligationsTest` has a 400 ms idle interval | Accepted. No assertion changed. With the old line, 12 of 13 cases pass; the other is the one with 400 ms commits, which `SlowLogTest` now covers as intended behavior. |
 | `DagFloodTest.withheldChain…`: the chain goes to two validators and is confirmed | Accepted. The chain, the 5 s limit and the assertion are the same. One validator no longer references an unconfirmed chain, so the old setup would not reach the quota; a filter keeps the single source. `WithheldBacklogTest` covers a chain that is shown to one validator. |
+
+## Flood limits
+
+These follow from [limits that changed on purpose](flood.md).
+
+| test | change |
+|---|---|
+| `ObligationsTest.aQuotaFullOfOwedItems…` | Replaced by `extensionsExcuseAVoter…`. **Weaker:** it no longer checks the end of the deferral, which grew from T to 16T and outlasts the obligation in that setup. |
+| `HostileAnswersTest.aDomainHasAtMostFour…` | Two open claims with f = 6 |
+| `WithheldBacklogTest` | Blocks have the largest valid size. All cases have 40 domains; the limit for 14 validators fell from 10 s to 100 ms, and a new worst case has 2 s. |
+| `DagFloodTest`, `TwinQuotaTest`, `CommitTest` | They set `block_payload_bytes` to its maximum, to keep their large blocks. The withheld chain is awaited, since it is now referenced piece by piece. |
+| `HostTransportTest`, `WireFormatTest` | The new rates; the correct sender and a 16 MiB frame are granted credit |

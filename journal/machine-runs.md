@@ -107,6 +107,11 @@ In the two longest the read-back failed, for a cause that was not located, so P1
 purgatory: several in the run with a young generation of 12 MiB, and one in another.
 Six further one-core machines, for 1 core-hour, measured packets and collectors. [validator-cost.md](validator-cost.md) has the results.
 
+## Floods
+
+Thirteen runs of 70 to 105 s of load used the shared 40-domain cluster, whose core-hours are not counted apart. Eleven gave results, which
+[flood.md](flood.md) has; in two of those a load machine missed its start. One started too late, and one was not collected.
+
 ## Total
 
 All runs together used 667 core-hours.
