@@ -90,3 +90,35 @@ These follow from [limits that changed on purpose](flood.md).
 | `WithheldBacklogTest` | Blocks have the largest valid size. All cases have 40 domains; the limit for 14 validators fell from 10 s to 100 ms, and a new worst case has 2 s. |
 | `DagFloodTest`, `TwinQuotaTest`, `CommitTest` | They set `block_payload_bytes` to its maximum, to keep their large blocks. The withheld chain is awaited, since it is now referenced piece by piece. |
 | `HostTransportTest`, `WireFormatTest` | The new rates; the correct sender and a 16 MiB frame are granted credit |
+
+## Third review: the tests changed after 7925bde, and two earlier changes
+
+A third model read the diff of every modified test. It wrote none of the changes, except those under "Not independently checked".
+Edits that only follow a renamed method or a new field are not listed.
+
+| change | verdict |
+|---|---|
+| `HostileMembersTest`: blocking members leave after 2 s, not 3 s (de774b4) | **The threshold test is as strict, but a guarantee was lost.** Its margins are the same, 300 ms below and 200 ms above. The old lower case also showed that a 2 s pause removes nobody, and the new one does not. `FailureCaseTest.pauseOfThreeMembersOfSeven…` now shows that on whole nodes. Within minutes it caught a change that displaced members after 750 ms, which was reverted to 2 s. The threshold test is now in `LatenessTest`. The exemption under overload had no test; it has one there too. |
+| The simulator allows one record per object for its spare | **Too wide. Narrowed.** It accepted any first candidate, such as a needless move. The candidate must now be listed as a spare. A second candidate, a cancellation or a view change still fails a fault-free seed. |
+| `WithheldBacklogTest`: 40 domains instead of 10; 500 ms instead of 100 ms; 2 s instead of 10 s | **One limit was looser. Restored** to 100 ms; the stalls are 34 and 40 ms. The attack is smaller, because larger blocks are now invalid. |
+| `DagFloodTest.withheldChain…`: 5 s, and then 1 s more | **Looser. Restored** to 5 s in all. |
+| `SlowLogTest.aLateFirstAnswer…`: displacement instead of purgatory | **Lost its check that nobody enters purgatory. Restored.** |
+| `ObligationsTest`: a full quota deferred a voter's deadline by one timeout "and no longer" | **Weaker, because the rule is. Not restored.** A voter that keeps publishing a claimed batch is deferred for up to 64 s. An attempt to assert that bound failed: the member that lacks the batch is removed after about 12 s, the obligation ends, and the voter is never convicted. It needs every voter to withhold the batch. |
+| `RoundIntervalTest`: f domains "cannot move the interval", now "can add at most a half"; 5 s instead of 3 s to speed up again | **Weaker, because the rule is.** The assertions are exact. One hostile domain can now lengthen every round by a half. |
+| `ObligationsTest.anInlineBatchExposes…`, `HostileAnswersTest.aHostThatNeverVotes…`, `SlowLogTest.deadlinesRunSlower…` | Accepted. They assert exact causes and the same times, one of them a commit later. The rule is more lenient: these members are displaced, and avoid purgatory. |
+| `ExclusionTest`: the liars of a wrong checkpoint are challenged by the test | Accepted. The log no longer demands verified headers by itself. `AttackTest` shows that real replicas challenge, now with four seeds instead of two. |
+| `ReplacementTest`: fewer than 8 listed checkpoints, not 5 | Accepted. Six stay listed for joins. The test is about a bound after 500 batches, and the pinned first checkpoint. |
+| `HostResourceTest`: shorter times for a paced download | Accepted. The pace is higher, the ranges are narrower, and a case was added. |
+| `HostTransportTest`: 300 messages of a correct domain with credit, not 1,000 without | Accepted. The flood's limit fell from 4,096 to 45 a second. A fault-free seed now fails if any correct message waits for a budget. |
+| `ElectionTimeoutTest.aLargeClusterHasALongerMinimum` deleted | Accepted. The rule is gone; `thirteen-domains` measures the result. |
+| Record counts in `SuspicionTest`, `ExclusionTest` and `OperatorChangesTest` | Accepted. They are exact, and include the spare. |
+| `HostileAnswersTest`: two open claims, not four; `TwinQuotaTest`: 80 smaller twins; `AttackTest`: three waves | Accepted; as strict or stricter. |
+| `SpareTest`, `HostSelectionTest`, `LatenessTest`, `CollectionTriggerTest`, `BlockLimitsTest` | Accepted. These cases are new, and their exact values followed their rules. |
+| `ReplicatedBlocksTest` deleted | Accepted. The compression that it tested was reverted. |
+
+### Not independently checked
+
+- `overload` is the original again: seven managers, 20 ms rounds, 20 objects, the same load and limits, and a further limit on latency.
+  It names the serial collector and the 64 MiB young generation that were the default when it was written.
+- `soak-compaction` names the 512 MiB young generation that its earlier runs had. The default has since grown to 2 GiB.
+- The soaks' live heap no longer counts the collector's filler objects. These were 0 to 20 MiB of dead space.

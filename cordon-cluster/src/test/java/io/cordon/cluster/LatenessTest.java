@@ -45,6 +45,21 @@ class LatenessTest {
         .allMatch(record -> record.getViewChange().getView().getMembersCount() == 7);
   }
 
+  @ParameterizedTest
+  @CsvSource({"3, true", "4, false"})
+  void blockingDoesNotCountWhileMoreThanFDomainsAreLate(int lateCount, boolean displaced) {
+    LogDriver log = startGroup(12);
+    log.commitIntervalMs = 50;
+    log.runFor(1_000);
+    Member proposer = log.getMembers(0).getFirst();
+
+    log.stallingDomains.addAll(log.getMemberDomains(0).subList(7 - lateCount, 7));
+    log.getPayload(proposer.getDomain()).addInlineBatches(log.createBatch(0, proposer));
+    log.runFor(3_000);
+
+    assertThat(log.getRemovalCauses().contains(Cause.CAUSE_DISPLACED)).isEqualTo(displaced);
+  }
+
   @Test
   void substitutesAreCancelledWhenPausedMembersResume() {
     blockReceipt();
