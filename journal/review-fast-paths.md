@@ -13,12 +13,13 @@ blocks; none of the attacks was run end to end.
 
 | | finding | test | fix |
 |---|---|---|---|
-| 1 | **A flood displaced a correct member.** The inline bursts that 13 domains are allowed demand over 300 headers of one domain, which take 25 to 30 blocks of 8 KiB. Deadlines allowed for full blocks, but the rule for blocking members did not. | `aMemberWhoseBlocksAreFull…` | While its domain's blocks are full of owed headers, a member blocks after 48 rounds. An empty block for a skipped round no longer ends that state. |
+| 1 | **A flood displaced a correct member.** The inline bursts that 13 domains are allowed demand over 300 headers of one domain, which take 25 to 30 blocks of 8 KiB. Deadlines allowed for full blocks, but the rule for blocking members did not. | `aMemberWhoseBlocksAreFull…` | While its domain's blocks are full of owed headers, a member blocks after 48 rounds, or 4 s if that is less. An empty block for a skipped round no longer ends that state. |
 | 2 | **Other members' blocking displaced a correct one.** Blocking time belongs to the group. Three hostile members used up nearly all of it, and then one header of 9 rounds, where 6 are usual, cost a correct member its seat. | `theBlockingOfOthers…` | Substitutes still start after 7 rounds, but a displacement needs the member's own header to be 10 rounds old |
 | 3 | **Two claims put a correct voter in purgatory.** A batch of 4 KiB took one extension from one of 63 KiB, but only 16.5 KiB deferred the deadline. With 125 ms rounds the next extension came too late. | `aVoterWhoseExtension…` | The deferral starts at 1 KiB |
 
 Fix 1 is a trade-off. With no limit on the wait, hostile members that fill their own blocks with owed headers could answer at
-their deadlines for ever; with 48 rounds they can still answer that late. Its effect on the attack measurements was not
+their deadlines for ever. The first version allowed 48 rounds of any length, which at 125 ms is more than a client waits
+(`fullBlocksDeferADisplacement…`). With the limit of 4 s, such members can still answer that late. Its effect on the attack measurements was not
 measured. A first version of its test passed without the fix: its headers had no Merkle paths, and so left the queue sooner.
 
 ## Suspicions that were refuted
@@ -47,8 +48,8 @@ These are from reading, and were not run. The [threat model](../docs/threat-mode
 - A group with no correct member can have forged requests executed, and that leaves no evidence.
 - Where three members of seven are hostile, a correct member that is late for 750 ms and 10 rounds can be displaced. So a pause of
   2 s keeps its seats only if nobody else blocks the group.
-- Hostile members with full blocks can delay receipts for 48 rounds without losing their seats.
-- A flood that is also aimed at a domain's other hosts might delay one host's header for more than 48 rounds.
+- Hostile members with full blocks can delay receipts for 48 rounds or 4 s without losing their seats.
+- A flood that is also aimed at a domain's other hosts might delay one host's header for longer than that.
 - While hostile members withhold votes, a correct proposer's 32 unordered batches of 64 KiB exceed the control budget of its links until
   they are ordered.
 - A captured group can order digests with equal hash codes, which makes lookups in `DigestIndex` linear.

@@ -23,9 +23,9 @@ final class Lateness {
   private static final int DISPLACEMENT_ROUNDS = 10;
 
   /**
-   * Replaces both while the domain's blocks are full of owed headers. The bursts that {@link
-   * Budgets} allows 13 of 40 domains fill them for about 31 rounds, and must not cost a member its
-   * seat.
+   * Applies while the domain's blocks are full of owed headers. The bursts that {@link Budgets}
+   * allows 13 of 40 domains fill them for about 31 rounds, and must not cost a member its seat.
+   * Hostile members can fill their own, so the wait is at most one suspicion timeout.
    */
   private static final int SATURATED_BLOCKING_ROUNDS = 48;
 
@@ -220,12 +220,12 @@ final class Lateness {
     Timeouts timeouts = state.timeouts;
     long ageMs =
         state.getActiveMs() + timeouts.suspicionMs + item.getDeferredMs() - item.getDeadlineMs();
-    int blockingRounds =
-        state.getActiveMs() < state.domains.get(member.domain).getHeadersSaturatedUntilMs()
-            ? SATURATED_BLOCKING_ROUNDS
-            : roundCount;
+    boolean saturated =
+        state.getActiveMs() < state.domains.get(member.domain).getHeadersSaturatedUntilMs();
     if (item.getKind() != INLINE_HEADER
-        || ageMs < getBlockingAgeMs(blockingRounds)
+        || ageMs < getBlockingAgeMs(roundCount)
+        || (saturated
+            && ageMs < Math.min(timeouts.suspicionMs, getBlockingAgeMs(SATURATED_BLOCKING_ROUNDS)))
         || (member.starting && mayBeRestarting(member))) {
       return false;
     }

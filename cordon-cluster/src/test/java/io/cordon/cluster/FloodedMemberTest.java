@@ -90,6 +90,40 @@ class FloodedMemberTest {
   }
 
   @Test
+  void fullBlocksDeferADisplacementByAtMostOneTimeout() {
+    driver.commitIntervalMs = 125;
+    driver.runFor(2_000);
+    List<Integer> hostileDomains = HOSTILE_DOMAINS_BY_OBJECT.getFirst();
+    List<Member> hostileMembers =
+        hostileDomains.stream().map(domain -> findMember(0, domain)).toList();
+    driver.stallingDomains.addAll(hostileDomains);
+    addInlineBatches(0, TARGET_DOMAIN, 1);
+    driver.applyCommit();
+    long startMs = driver.logTimeMs;
+    long answeredHeight = driver.clusterState.getHead(0).getHeight();
+
+    for (int round = 0; driver.getRemovalCauses().isEmpty(); round++) {
+      assertThat(driver.logTimeMs - startMs).isLessThan(5_500);
+      // Every third block of the hostile members is full, and the others are empty.
+      for (int domain : driver.getMemberDomains(0)) {
+        addInlineBatches(0, domain, round % 3 == 0 ? 3 : 0);
+      }
+      while (round % 3 == 0 && answeredHeight < driver.clusterState.getHead(0).getHeight()) {
+        answeredHeight++;
+        for (Member member : hostileMembers) {
+          driver
+              .getPayload(member.getDomain())
+              .addHeaders(driver.signHeader(member, answeredHeight, LogDriver.CORRECT_ROOT));
+        }
+      }
+      driver.applyCommit();
+    }
+
+    assertThat(driver.logTimeMs - startMs).isGreaterThan(4_000);
+    assertThat(driver.getMembers(0)).doesNotContainAnyElementsOf(hostileMembers);
+  }
+
+  @Test
   void aVoterWhoseExtensionHeldASmallerBatchMayUseTheNextOne() {
     driver.commitIntervalMs = 125;
     Member target = findMember(1, TARGET_DOMAIN);
