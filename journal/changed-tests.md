@@ -122,3 +122,6 @@ Edits that only follow a renamed method or a new field are not listed.
   It names the serial collector and the 64 MiB young generation that were the default when it was written.
 - `soak-compaction` names the 512 MiB young generation that its earlier runs had. The default has since grown to 2 GiB.
 - The soaks' live heap no longer counts the collector's filler objects. These were 0 to 20 MiB of dead space.
+- The simulator's outage phase now also waits until stopped members of *compromised* domains have left their groups, as its comment said.
+  Seeds 5554, 7456 and 7904 of 165a129 probed an object whose quorum counted such a member, and that had no spare domain. They pass there
+  with only this change.

@@ -78,7 +78,8 @@ public final class RecoveryChecker {
             .formatted(object, view.getMembersCount(), view.getReplicaCount());
       }
       for (Member member : view.getMembersList()) {
-        if (correctDomain.test(member.getDomain()) && !isServing(member)) {
+        boolean stopped = !cluster.getHost(member.getHost()).isRunning();
+        if (stopped || (correctDomain.test(member.getDomain()) && !isServing(member))) {
           return "replica %d of object %d on host %d is not serving"
               .formatted(member.getReplicaId(), object, member.getHost());
         }
@@ -95,10 +96,8 @@ public final class RecoveryChecker {
 
   private boolean isServing(Member member) {
     SimulatedHost host = cluster.getHost(member.getHost());
-    return host.isRunning()
-        && host.getHandler(Node.class).getStatus().getReplicasList().stream()
-            .anyMatch(
-                status -> status.getReplicaId() == member.getReplicaId() && status.getServing());
+    return host.getHandler(Node.class).getStatus().getReplicasList().stream()
+        .anyMatch(status -> status.getReplicaId() == member.getReplicaId() && status.getServing());
   }
 
   private long countSpareDomains(View view, IntPredicate eligibleHost) {
