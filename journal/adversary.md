@@ -146,6 +146,56 @@ conviction; they stay without the fix. `DisputeTest` has the longer attack that 
 A member that lied from its first header left no evidence, and more than n - q of them stopped an object for 20 s.
 [late-members.md](late-members.md) has the fixes of that, of the two failed runs and of the verifications.
 
+## The whole matrix
+
+Commit `adbe7d5`, on five sets of seven machines as above: 15 behaviors, groups of 7 and 20 and three coalitions, one run each. The
+attack starts after 9 s of load and lasts 21 s. Each group has a spare. [late-members.md](late-members.md) has the changes since `014fe72`.
+
+**No run had a violation, even in a captured object, a correct domain excluded, a correct host in purgatory or a required counter
+at 0. Five of the 90 failed requests.** Coalition 3 captures one object of 7.
+
+| behavior | longest outage with 7 | with 20 | failed requests, of 4,598 or 1,370 |
+|---|---|---|---|
+| `false-accuse`, `frame`, `slow`, `flood` | 0.9 s | 1.2 s | |
+| `corrupt-snapshot`, `withhold-data`, `steer-placement` | 1.5 s | 2.0 s | |
+| `mixed` | 2.8 s | 3.2 s | |
+| `equivocate`, `wrong-reply` | 2.5 s | 4.2 s | |
+| `covert-fork` | 4.5 s | 4.6 s | |
+| `fork` | 2.4 s | 4.7 s | **1** with 20 |
+| `withhold-replies` | 3.6 s | 5.1 s | **2** with 20 |
+| `stall` | 5.1 s | 2.1 s | **30** with 7 |
+| `silent` | 4.7 s | 6.1 s | **1** with 7, **28** with 20 |
+
+`wrong-reply`, `equivocate`, `fork` and `covert-fork` ended with all 13 domains excluded. One run of `valid-flood` passed too.
+
+Eight runs were stopped before their audit had finished, since a query to a silent host waits 5 or 10 s. In all six of `mixed` and
+one of `silent`, the saved management history was audited afterwards; that leaves out the export of exclusion records and the check that
+correct hosts still answer. One of `withhold-replies` has no management history, so only its requests were checked.
+
+**Captured groups.** All 30 objects had six hostile members of 7. `wrong-reply`, `fork` and `covert-fork` passed 9 of 9 runs: all 13
+domains were excluded, and every write that a correct replica signed was consistent with a read-back of 180 prescriptions. Outages were
+2.7 to 4.9 s, and once 8.6 s with 37 failed requests, when an object's candidates restarted three times, probably once for each lost batch.
+
+### The five failures
+
+| run | what its history shows | change |
+|---|---|---|
+| `stall` and `silent`, 7 | The group got no extra candidates, and those that it had were hostile. Extras were suppressed while 16 urgent transfers ran, and hostile ones never end. | The f busiest domains do not count |
+| `silent`, 20 | Rounds of about 120 ms. Substitutes started after 3.5 s, and displaced members after 4.8 s. | They start after 7 rounds, not 10; the 2 s no longer grow with the round |
+| `withhold-replies`, 20 | The receipts named a view that was not yet certified | A longer burst of snapshots |
+| `fork`, 20 | Two epochs in a row, of 0.7 and 1.1 s, then nine replacements | None |
+
+Fifteen runs followed with those changes (`cbdf1e0`, before a rebase): the five above, six more of `silent`,
+`withhold-replies` and `covert-fork`, and four of `mixed` with time for their audits. Fourteen passed with no
+failed request. The longest outages were 0.9 s for `stall`, 3.6 s for `silent`, 3.9 s for `withhold-replies` and 4.7 s for
+`covert-fork`. A repeat is weak evidence, since timing and machines vary between runs.
+
+**`fork` with groups of 20 failed again, and worse:** 42 requests and 6.4 s. Commits were 200 to 500 ms apart for 3 s before the
+exclusions, and each of the two epochs then took a second. Why was not located, nor whether the changes contributed. It is open.
+
+Rules for hosts with full blocks changed after these runs ([review-fast-paths.md](review-fast-paths.md)). The matrix has 30 small objects
+and about one core for each manager. It says nothing about 300 objects of 100 MB, where a substitute's transfer takes seconds.
+
 ## A regression from delaying a dispute's verifications
 
 Delaying the verification of a dispute's reports (55703a0) left a window in which a candidate could join from a captured

@@ -31,6 +31,8 @@ plus one request. A healthy object with two silent proposers then took 3.7 s.
 one who cuts off three correct members gets up to three further chances at a seat, until the better-ranked transfers end.
 A pause of three members starts up to six transfers, which are then cancelled.
 
+The whole matrix then led to [three more changes](adversary.md#the-five-failures).
+
 ## Convictions that cause an outage
 
 A conviction removes all of a host's members, so the rule looks at all of its groups. A late host is not convicted while

@@ -112,6 +112,17 @@ Six further one-core machines, for 1 core-hour, measured packets and collectors.
 Thirteen runs of 70 to 105 s of load used the shared 40-domain cluster, whose core-hours are not counted apart. Eleven gave results, which
 [flood.md](flood.md) has; in two of those a load machine missed its start. One started too late, and one was not collected.
 
+## The attack matrix
+
+Machines have 8 cores. Core-hours are estimated from the time held. [adversary.md](adversary.md) has the results.
+
+| use | machines | runs | minutes | core-hours |
+|---|---|---|---|---|
+| Two trials | 7 | 9 | 15, of which 5 idle | 15 |
+| The matrix, captured groups, and repeats after fixes | 35 | 115 | 22 | 107 |
+
+One run on the shared 40-domain cluster measured [the cost of an exclusion](late-members.md).
+
 ## Total
 
 All runs together used 667 core-hours.
