@@ -184,6 +184,7 @@ final class Ordering {
     OrderChain chain = group.chain;
     boolean uncovered = chain.checkpointRequired || chain.getHeight() > chain.lastCheckpointHeight;
     if (uncovered
+        && !state.cluster.hasGroupOrdering()
         && group.hasQuorum()
         && hasRoomForCheckpoint(group)
         && state.getLogTimeMs() - chain.lastCheckpointLogTimeMs >= 2 * checkpointIntervalMs) {
@@ -208,13 +209,14 @@ final class Ordering {
         && expiryMs <= state.getLogTimeMs() + maxExpiryDistanceMs;
   }
 
-  private static boolean hasRoomForCheckpoint(GroupState group) {
+  static boolean hasRoomForCheckpoint(GroupState group) {
     return group.checkpoints.pending.size() < MAX_PENDING_CHECKPOINTS
         && group.checkpoints.certified.size() < MAX_CERTIFIED_CHECKPOINTS;
   }
 
-  private static boolean canOrder(GroupState group) {
-    return group.hasQuorum()
+  private boolean canOrder(GroupState group) {
+    return !state.cluster.hasGroupOrdering()
+        && group.hasQuorum()
         && group.chain.getHeight() - group.checkpoints.getLatestHeight() < MAX_UNCERTIFIED_HEIGHTS
         && hasRoomForCheckpoint(group);
   }
@@ -240,7 +242,7 @@ final class Ordering {
     return ordered;
   }
 
-  private void startCheckpoint(GroupState group) {
+  void startCheckpoint(GroupState group) {
     OrderHead head = group.chain.getHead();
     group.chain.lastCheckpointHeight = head.getHeight();
     group.chain.lastCheckpointLogTimeMs = state.getLogTimeMs();

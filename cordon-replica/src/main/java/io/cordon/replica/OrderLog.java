@@ -217,6 +217,10 @@ final class OrderLog {
     return forked;
   }
 
+  void markForked() {
+    forked = true;
+  }
+
   int getDetachedCount() {
     return detachedEntries.size();
   }

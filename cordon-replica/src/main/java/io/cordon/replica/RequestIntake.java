@@ -97,7 +97,8 @@ final class RequestIntake {
   }
 
   private @Nullable Rejection checkAvailability(ClientCall call) {
-    if (!context.clusterState.isInitialized() || context.feed.isStale()) {
+    if (!context.clusterState.isInitialized()
+        || (context.feed.isStale() && !context.cluster.hasGroupOrdering())) {
       return new Rejection(RefusalReason.REFUSAL_REASON_UNAVAILABLE, "no recent commit");
     }
     if (!Views.hasQuorum(context.clusterState.getGroup(call.getObject()).getView())) {

@@ -13,6 +13,7 @@ public enum Purpose {
   EXECUTION_CONFIG,
   REQUEST,
   BATCH,
+  GROUP_VOTE,
   ORDER_ENTRY,
   RESULT,
   RESULT_HEADER,

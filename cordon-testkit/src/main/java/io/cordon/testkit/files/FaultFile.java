@@ -23,6 +23,7 @@ public final class FaultFile {
           "wrong-reply",
           "equivocate",
           "fork",
+          "fork-agreement",
           "withhold-replies",
           "withhold-data",
           "corrupt-snapshot",
