@@ -118,9 +118,6 @@ public final class Behaviors {
 
   /** Returns the counters that are positive, over the coalition, after an attack under load. */
   public static List<String> listRequiredCounters(String name) {
-    if (name.equals(ForkAgreementBehavior.NAME)) {
-      return List.of();
-    }
     return name.equals(MixedBehavior.NAME)
         ? MixedBehavior.REQUIRED_COUNTERS
         : Objects.requireNonNull(DEFINITIONS.get(name)).actions().stream()
@@ -134,15 +131,12 @@ public final class Behaviors {
   }
 
   static Behavior createBehavior(AttackContext attack) {
-    if (attack.behaviorName().equals(ForkAgreementBehavior.NAME)) {
-      return new ForkAgreementBehavior(attack);
-    }
     return Objects.requireNonNull(DEFINITIONS.get(attack.behaviorName())).factory().apply(attack);
   }
 
   /** Throws {@link IllegalArgumentException} if {@code name} is unknown. */
   public static void checkName(String name) {
-    if (!getNames().contains(name) && !name.equals(ForkAgreementBehavior.NAME)) {
+    if (!getNames().contains(name)) {
       throw new IllegalArgumentException(
           "unknown behavior '" + name + "'; expected one of " + getNames());
     }

@@ -237,12 +237,6 @@ final class Admission {
   }
 
   private boolean isCaughtUp(GroupState group, Join join) {
-    if (state.cluster.hasGroupOrdering()) {
-      // The log knows only the checkpoints of the order.
-      return group.checkpoints.isCertified(
-              join.getCheckpointHeight(), join.getCheckpointStateRoot())
-          && join.getHeight() >= group.checkpoints.getFirstRecentHeight();
-    }
     if (!group.checkpoints.isCertified(join.getCheckpointHeight(), join.getCheckpointStateRoot())
         || join.getHeight() < join.getCheckpointHeight()
         || join.getHeight() > group.chain.getHeight()) {
@@ -269,9 +263,6 @@ final class Admission {
       if (displaced == null) {
         return;
       }
-    }
-    if (state.cluster.hasGroupOrdering() && !Terms.requestClose(state, group)) {
-      return;
     }
     boolean verify = needsVerifiedStart(group);
     if (verify && !headerVerifier.hasValidSignature(candidate.getJoin().getStartHeader())) {

@@ -49,7 +49,6 @@ public final class ClusterStateMachine {
   private final Suspicion suspicion;
   private final Budgets budgets;
   private final Ordering ordering;
-  private final Terms terms;
   private final Checkpoints checkpoints;
   private final LostBatches lostBatches;
   private final Obligations obligations;
@@ -85,7 +84,6 @@ public final class ClusterStateMachine {
     suspicion = new Suspicion(state, purgatory);
     budgets = new Budgets(state);
     ordering = new Ordering(state, suspicion, budgets);
-    terms = new Terms(state, ordering, suspicion);
     checkpoints = new Checkpoints(state, viewChanges);
     lostBatches = new LostBatches(state, viewChanges, ordering, checkpoints);
     HeaderVerifier headerVerifier = new HeaderVerifier(state);
@@ -155,9 +153,6 @@ public final class ClusterStateMachine {
     if (sweepDue || changes.placementRequired) {
       state.groups.forEach(admission::admitCandidates);
       viewChanges.publishViews();
-      if (state.cluster.hasGroupOrdering()) {
-        state.groups.forEach(terms::advanceTerm);
-      }
       planner.placeCandidates();
     }
     if (sweepDue) {
@@ -229,7 +224,6 @@ public final class ClusterStateMachine {
     suspicion.applyBlock(block);
     Payload payload = parsePayload(block);
     ordering.collectVotes(block, payload);
-    payload.getTermItemsList().forEach(item -> terms.applyItem(block, item));
     obligations.applyAnswers(domain, payload);
     payload.getChallengesList().forEach(challenge -> obligations.applyChallenge(domain, challenge));
     payload.getInlineBatchesList().forEach(batch -> ordering.applyInlineBatch(domain, batch));

@@ -148,8 +148,6 @@ public final class GenesisValidator {
         parameters.getGracePeriodMs(),
         parameters.getSuspicionTimeoutMs(),
         limit);
-    checkRange("group_pipeline_depth", parameters.getGroupPipelineDepth(), 0, 32);
-    checkRange("group_batch_interval_ms", parameters.getGroupBatchIntervalMs(), 0, 200);
     checkRange("spare_count", parameters.getSpareCount(), 0, 1);
     if (parameters.getBlockPayloadBytes() != 0) {
       checkRange(

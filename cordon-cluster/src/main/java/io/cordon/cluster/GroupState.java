@@ -8,7 +8,6 @@ import io.cordon.cluster.proto.GroupRecord;
 import io.cordon.cluster.proto.LostBatchRecord;
 import io.cordon.cluster.proto.OwedItem;
 import io.cordon.cluster.proto.PlacementRecord;
-import io.cordon.cluster.proto.TermRecord;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Checkpoint;
@@ -38,7 +37,6 @@ final class GroupState {
   final List<FormerMember> formerMembers;
   final TreeMap<Integer, DomainPenalty> penalties = new TreeMap<>();
   final LostBatchRecord.Builder lostBatch;
-  final TermRecord.Builder term;
   final OrderChain chain;
   final VoteTallies tallies;
   final CheckpointSet checkpoints;
@@ -58,9 +56,7 @@ final class GroupState {
     views = record.getViews();
     verificationEndMs = record.getVerificationEndMs();
     lostBatch = record.getLostBatch().toBuilder();
-    term = record.getTerm().toBuilder();
     record.getMembersList().forEach(member -> members.add(new MemberState(member)));
-
     record.getCandidatesList().forEach(candidate -> candidates.add(candidate.toBuilder()));
     formerMembers = new ArrayList<>(record.getFormerMembersList());
     record.getPenaltiesList().forEach(penalty -> penalties.put(penalty.getDomain(), penalty));
@@ -80,9 +76,6 @@ final class GroupState {
             .addAllTallies(tallies.toRecords())
             .addAllFormerMembers(formerMembers)
             .addAllPenalties(penalties.values());
-    if (term.hasTerm()) {
-      record.setTerm(term);
-    }
     members.forEach(member -> record.addMembers(member.toRecord()));
     candidates.forEach(record::addCandidates);
     checkpoints.certified.values().forEach(record::addCheckpoints);
@@ -263,9 +256,6 @@ final class GroupState {
             .setView(getView())
             .setUrgent(isUrgent())
             .addAllCheckpoints(getListedCheckpoints());
-    if (term.hasTerm()) {
-      group.setTerm(term.getTerm());
-    }
     candidates.stream()
         .filter(CandidateRecord.Builder::getSpare)
         .forEach(spare -> group.addSpareReplicaIds(spare.getMember().getReplicaId()));

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.cordon.cluster.proto.ChainRecord;
 import io.cordon.cluster.proto.ConfigUse;
 import io.cordon.protocol.MessageDigests;
-import io.cordon.protocol.proto.ChainPosition;
 import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.OrderHead;
 import io.cordon.protocol.proto.OwedBatch;
@@ -136,13 +135,6 @@ final class OrderChain {
     digestIndex.addLastBatch(linked.getBatchDigest());
     lastHeightByConfig.put(configVersion, height);
     return batch;
-  }
-
-  /** Takes a head that the group has ordered itself. The log never holds its entries. */
-  void moveHead(ChainPosition head, long configVersion) {
-    height = head.getHeight();
-    orderHash = head.getOrderHash();
-    lastHeightByConfig.put(configVersion, height);
   }
 
   @Nullable OrderedBatch findByDigest(ByteString batchDigest) {

@@ -184,7 +184,6 @@ final class Ordering {
     OrderChain chain = group.chain;
     boolean uncovered = chain.checkpointRequired || chain.getHeight() > chain.lastCheckpointHeight;
     if (uncovered
-        && !state.cluster.hasGroupOrdering()
         && group.hasQuorum()
         && hasRoomForCheckpoint(group)
         && state.getLogTimeMs() - chain.lastCheckpointLogTimeMs >= 2 * checkpointIntervalMs) {
@@ -209,14 +208,13 @@ final class Ordering {
         && expiryMs <= state.getLogTimeMs() + maxExpiryDistanceMs;
   }
 
-  static boolean hasRoomForCheckpoint(GroupState group) {
+  private static boolean hasRoomForCheckpoint(GroupState group) {
     return group.checkpoints.pending.size() < MAX_PENDING_CHECKPOINTS
         && group.checkpoints.certified.size() < MAX_CERTIFIED_CHECKPOINTS;
   }
 
-  private boolean canOrder(GroupState group) {
-    return !state.cluster.hasGroupOrdering()
-        && group.hasQuorum()
+  private static boolean canOrder(GroupState group) {
+    return group.hasQuorum()
         && group.chain.getHeight() - group.checkpoints.getLatestHeight() < MAX_UNCERTIFIED_HEIGHTS
         && hasRoomForCheckpoint(group);
   }
@@ -242,7 +240,7 @@ final class Ordering {
     return ordered;
   }
 
-  void startCheckpoint(GroupState group) {
+  private void startCheckpoint(GroupState group) {
     OrderHead head = group.chain.getHead();
     group.chain.lastCheckpointHeight = head.getHeight();
     group.chain.lastCheckpointLogTimeMs = state.getLogTimeMs();

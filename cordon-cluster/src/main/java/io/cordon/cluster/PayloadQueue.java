@@ -65,7 +65,6 @@ public final class PayloadQueue {
           List.of(corroboration));
     }
     addItems(host, PayloadSection.OPERATOR_CHANGES, payload.getOperatorChangesList());
-    addItems(host, PayloadSection.TERM_ITEMS, payload.getTermItemsList());
     addItems(host, PayloadSection.DRAIN_REQUESTS, payload.getDrainRequestsList());
     addItems(host, PayloadSection.MEMORY_REPORTS, payload.getMemoryReportsList());
   }

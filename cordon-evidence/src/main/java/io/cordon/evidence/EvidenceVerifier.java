@@ -154,10 +154,6 @@ public final class EvidenceVerifier {
 
   private void verifyContradiction(OrderContradiction evidence, EpochChain chain, WorkMeter meter)
       throws InvalidMessageException, UndecidedException {
-    if (cluster.hasGroupOrdering()) {
-      throw new InvalidMessageException(
-          "a correct member of a forked group can contradict the order");
-    }
     ResultHeader header = evidence.getHeader().getHeader();
     checkDisputable(header);
     OrderHead head = evidence.getHead();

@@ -137,9 +137,4 @@ public final class ClusterIdentity {
   public long getSanctionVerificationCount() {
     return sanctionVerificationCount.sum();
   }
-
-  /** Returns whether each group, and not the log, orders its batches. */
-  public boolean hasGroupOrdering() {
-    return getParameters().getGroupPipelineDepth() > 0;
-  }
 }

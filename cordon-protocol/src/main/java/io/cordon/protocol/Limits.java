@@ -22,9 +22,6 @@ public final class Limits {
   public static final int MAX_BATCH_BYTES = 64 << 10;
   public static final int MAX_CLIENT_MESSAGE_BYTES = 256 << 10;
 
-  /** With group-local ordering, the most heights that a member accepts above its committed one. */
-  public static final int MAX_UNCOMMITTED_HEIGHTS = 64;
-
   public static final Parameters DEFAULT_PARAMETERS =
       Parameters.newBuilder()
           .setRoundIntervalMs(20)

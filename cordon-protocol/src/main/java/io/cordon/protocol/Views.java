@@ -1,11 +1,8 @@
 package io.cordon.protocol;
 
-import io.cordon.protocol.crypto.Digests;
-import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.View;
-import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -44,19 +41,5 @@ public final class Views {
       }
     }
     return null;
-  }
-
-  /** Returns the members in the order in which clients choose a proposer. */
-  public static List<Member> rankMembers(View view) {
-    return view.getMembersList().stream()
-        .sorted(Comparator.comparingLong(member -> computeRank(view, member)))
-        .toList();
-  }
-
-  private static long computeRank(View view, Member member) {
-    long key = (long) view.getObject() << Integer.SIZE | member.getDomain();
-    return Digests.computeDigest(Purpose.PLACEMENT, Digests.encodeLong(key))
-        .asReadOnlyByteBuffer()
-        .getLong();
   }
 }

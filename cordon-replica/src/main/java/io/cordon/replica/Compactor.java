@@ -63,11 +63,11 @@ final class Compactor {
     countedHeight = baseHeight;
   }
 
-  void compactCopy(long lowestOwedHeight, long deletableTimeMs) {
+  void compactCopy(long lowestOwedHeight) {
     checkpoints.expirePins(context.getNowMs());
     if (order.isComplete()) {
       long marginMs = role.isRetired() ? RETIRED_EXPIRY_MARGIN_MS : 0;
-      batches.deleteExpired(deletableTimeMs - marginMs);
+      batches.deleteExpired(context.clusterState.getLogTimeMs() - marginMs);
     }
     Checkpoint oldest = role.getGroup().getCheckpoints(0);
     if (oldest.getHeight() <= lowestOwedHeight && checkpoints.isAgreed(oldest)) {

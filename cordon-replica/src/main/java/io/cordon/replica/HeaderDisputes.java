@@ -303,9 +303,7 @@ final class HeaderDisputes {
 
   /** Does nothing until a certified head covers the header; the dispute tries again. */
   private void proveContradiction(SignedHeader disputed, CertifiedState state) {
-    if (stopped
-        || context.cluster.hasGroupOrdering()
-        || role.getObject() >= state.getHeadsCount()) {
+    if (stopped || role.getObject() >= state.getHeadsCount()) {
       return;
     }
     long height = disputed.getHeader().getHeight();

@@ -217,10 +217,6 @@ final class OrderLog {
     return forked;
   }
 
-  void markForked() {
-    forked = true;
-  }
-
   int getDetachedCount() {
     return detachedEntries.size();
   }

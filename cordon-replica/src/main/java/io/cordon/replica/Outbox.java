@@ -7,7 +7,6 @@ import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.proto.SignedHeader;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.Environment;
-import io.cordon.replica.proto.AgreementMessage;
 import io.cordon.replica.proto.ReplicaMessage;
 import io.cordon.replica.proto.TransferMessage;
 import java.util.LinkedHashMap;
@@ -45,13 +44,6 @@ final class Outbox {
     for (int host : hosts) {
       MessageLite tags = ReplicaMessage.newBuilder().addBatchTags(tagsByHost.apply(host)).build();
       appendItem(new Destination(host, Channel.REPLICA), item.concat(tags.toByteString()));
-    }
-  }
-
-  void sendAgreement(List<Integer> hosts, AgreementMessage message) {
-    ByteString item = ReplicaMessage.newBuilder().addAgreement(message).build().toByteString();
-    for (int host : hosts) {
-      appendItem(new Destination(host, Channel.REPLICA), item);
     }
   }
 

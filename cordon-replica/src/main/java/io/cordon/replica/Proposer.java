@@ -165,7 +165,7 @@ final class Proposer {
         abandonBatch(pending, /* retry= */ true);
       } else if (pending.inline) {
         publishInline(pending);
-      } else if (!context.cluster.hasGroupOrdering() && isStalled(pending)) {
+      } else if (isStalled(pending)) {
         enterInlineMode();
         markInline(pending);
         publishInline(pending);
@@ -243,10 +243,6 @@ final class Proposer {
   }
 
   private long getProposalDelayMs() {
-    if (context.cluster.hasGroupOrdering()) {
-      long dueMs = lastProposalMs + context.cluster.getParameters().getGroupBatchIntervalMs();
-      return calls.hasFullBatch() || lastExpiryMs == 0 ? 0 : dueMs - context.getNowMs();
-    }
     if (unorderedBatches.isEmpty() || calls.hasFullBatch()) {
       return 0;
     }
@@ -270,9 +266,6 @@ final class Proposer {
     int inlineLimit =
         inlineBudgetScarce && !calls.hasFullBatch() ? 1 : MAX_UNORDERED_INLINE_BATCHES;
     int limit = isInlineMode() ? inlineLimit : MAX_UNORDERED_BATCHES;
-    if (context.cluster.hasGroupOrdering()) {
-      limit = context.cluster.getParameters().getGroupPipelineDepth();
-    }
     while (calls.hasWaitingCalls() && unorderedBatches.size() < limit) {
       proposeBatch(calls.takeBatch());
     }
@@ -317,10 +310,6 @@ final class Proposer {
         ReplicaRole.listOtherHosts(recipients, context.localHost),
         batch,
         host -> ClientCall.collectTags(batchCalls, host));
-    if (context.cluster.hasGroupOrdering()) {
-      voter.startVoting(stored);
-      return;
-    }
     if (isInlineMode()) {
       markInline(pending);
     }

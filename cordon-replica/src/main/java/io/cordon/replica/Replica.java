@@ -19,7 +19,6 @@ import io.cordon.protocol.runtime.TrafficBudget;
 import io.cordon.replica.BatchStore.StoredBatch;
 import io.cordon.replica.proto.SnapshotManifest;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** One local copy of an object. It connects the parts and routes events to them. */
 final class Replica implements ExecutionPipeline.Listener {
@@ -40,7 +39,6 @@ final class Replica implements ExecutionPipeline.Listener {
   final HeaderInbox headers;
   final HistoryFetcher fetcher;
   final ObligationResponder obligations;
-  final @Nullable GroupAgreement agreement;
 
   private final ReplicaContext context;
   private final Voter voter;
@@ -74,8 +72,6 @@ final class Replica implements ExecutionPipeline.Listener {
     voter = new Voter(context, role, batches, execution);
     proposer = new Proposer(context, role, batches, execution, voter);
     fetcher = new HistoryFetcher(context, role, order, batches);
-    agreement = context.cluster.hasGroupOrdering() ? new GroupAgreement(context, this) : null;
-    voter.agreement = agreement;
     obligations = new ObligationResponder(context, role, order, batches, execution);
     joiner = new JoinRequester(context, role, execution, checkpoints, loader);
     ExecutionProver prover = new ExecutionProver(context, execution, checkpoints);
@@ -89,11 +85,7 @@ final class Replica implements ExecutionPipeline.Listener {
 
   void applyUpdate(Group group, GroupUpdate update) {
     role.updateGroup(group);
-    if (agreement == null) {
-      order.acceptTrusted(update.getHead(), update.getEntriesList());
-    } else {
-      agreement.applyUpdate(update.getHead());
-    }
+    order.acceptTrusted(update.getHead(), update.getEntriesList());
     update.getEntriesList().forEach(proposer::recordOrdered);
     for (Batch batch : update.getBatchesList()) {
       ByteString digest = MessageDigests.hashBatch(batch);
@@ -159,9 +151,6 @@ final class Replica implements ExecutionPipeline.Listener {
     fetcher.handleTick();
     voter.repeatVotes(/* all= */ false);
     proposer.handleTick();
-    if (agreement != null) {
-      agreement.handleTick();
-    }
     headers.compareWaitingHeaders();
     obligations.answerObligations();
     joiner.requestJoin();
@@ -169,9 +158,7 @@ final class Replica implements ExecutionPipeline.Listener {
     checkpointDispute.handleTick();
     if (++tickCount % COMPACTION_TICKS == 0) {
       headers.expireHeaders();
-      compactor.compactCopy(
-          obligations.getLowestOwedHeight(),
-          agreement == null ? context.clusterState.getLogTimeMs() : agreement.getDeletableTimeMs());
+      compactor.compactCopy(obligations.getLowestOwedHeight());
     }
   }
 
@@ -180,18 +167,12 @@ final class Replica implements ExecutionPipeline.Listener {
     proposer.repeatInlineBatches();
     obligations.repeatAnswers();
     joiner.repeatJoin();
-    if (agreement != null) {
-      agreement.submitItem();
-    }
   }
 
   @Override
   public void handleExecuted(OrderEntry entry, ExecutedBatch executed) {
     checkpoints.recordExecuted(entry, executed.state());
     proposer.recordExecuted(entry, executed);
-    if (agreement != null) {
-      agreement.recordExecuted(entry);
-    }
   }
 
   @Override
@@ -223,9 +204,6 @@ final class Replica implements ExecutionPipeline.Listener {
     snapshots.stopWork();
     checkpointDispute.stopDispute();
     headerDisputes.stopDisputes();
-    if (agreement != null) {
-      agreement.closeAgreement();
-    }
   }
 
   /**

@@ -8,7 +8,6 @@ import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.ResultHeaders;
 import io.cordon.protocol.Roster;
-import io.cordon.protocol.crypto.Signer;
 import io.cordon.protocol.proto.Challenge;
 import io.cordon.protocol.proto.SignedHeader;
 import io.cordon.protocol.runtime.Channel;
@@ -37,7 +36,6 @@ final class ReplicaContext {
   final AdmissionWindow admissionWindow;
   final RoundSchedule schedule = new RoundSchedule(this);
   final HeaderSigner signer;
-  final Signer hostSigner;
   final TransferPacer transferPacer;
   final ReplicaMetrics metrics;
   final DomainLimiter disputeLimiter =
@@ -86,7 +84,6 @@ final class ReplicaContext {
     this.cluster = host.cluster();
     this.environment = host.environment();
     this.localHost = host.host();
-    this.hostSigner = host.signer();
     this.graceEndMs = getNowMs() + cluster.getParameters().getGracePeriodMs();
     this.clusterState = clusterState;
     this.outputs = outputs;

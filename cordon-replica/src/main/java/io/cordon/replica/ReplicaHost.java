@@ -22,7 +22,6 @@ import io.cordon.protocol.proto.SignedRequest;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.ClientConnection;
 import io.cordon.protocol.runtime.HostContext;
-import io.cordon.replica.proto.AgreementMessage;
 import io.cordon.replica.proto.ChunkReply;
 import io.cordon.replica.proto.ReplicaMessage;
 import io.cordon.replica.proto.TransferMessage;
@@ -154,17 +153,6 @@ public final class ReplicaHost {
       for (Replica copy : replicas.getCopies(batch.getObject())) {
         if (copy.role.isRecentPeer(host)) {
           copy.acceptProposal(host, MessageDigests.hashBatch(batch), batch, tags);
-        }
-      }
-    }
-    for (AgreementMessage item : message.getAgreementList()) {
-      for (Replica copy : replicas.getCopies(item.getObject())) {
-        if (copy.agreement != null
-            && item.getSerializedSize() <= MAX_HEADER_BYTES
-            && copy.role.isRecentPeer(host)) {
-          // A peer is not limited here, so the alternative does not resist a flood of votes.
-          context.grantCredit(host, Channel.REPLICA, item.getSerializedSize());
-          copy.agreement.acceptMessage(host, item);
         }
       }
     }

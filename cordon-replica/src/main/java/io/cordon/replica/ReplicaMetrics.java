@@ -16,7 +16,6 @@ final class ReplicaMetrics {
   final LongConsumer challenges;
   final LongConsumer accusations;
   final LongConsumer rejectedItems;
-  final LongConsumer terms;
 
   ReplicaMetrics(Metrics metrics) {
     receipts = metrics.registerCounter("replica_receipts", "Receipts sent to clients");
@@ -30,7 +29,6 @@ final class ReplicaMetrics {
         metrics.registerCounter("replica_transferred_bytes", "Verified state chunk bytes received");
     snapshots = metrics.registerCounter("replica_snapshots", "State snapshots made durable");
     challenges = metrics.registerCounter("replica_challenges", "Challenges submitted");
-    terms = metrics.registerCounter("replica_terms", "Terms of group-local ordering started");
     accusations = metrics.registerCounter("replica_accusations", "Items of evidence built");
     rejectedItems =
         metrics.registerCounter("replica_rejected_items", "Invalid messages and items from peers");

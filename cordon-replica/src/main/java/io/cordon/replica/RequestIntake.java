@@ -97,8 +97,7 @@ final class RequestIntake {
   }
 
   private @Nullable Rejection checkAvailability(ClientCall call) {
-    if (!context.clusterState.isInitialized()
-        || (context.feed.isStale() && !context.cluster.hasGroupOrdering())) {
+    if (!context.clusterState.isInitialized() || context.feed.isStale()) {
       return new Rejection(RefusalReason.REFUSAL_REASON_UNAVAILABLE, "no recent commit");
     }
     if (!Views.hasQuorum(context.clusterState.getGroup(call.getObject()).getView())) {

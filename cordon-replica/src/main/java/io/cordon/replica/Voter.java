@@ -34,9 +34,6 @@ final class Voter {
   /** For each batch that is authentic, durable and not ordered, when the vote is next submitted. */
   private final Map<StoredBatch, Long> dueTimesMs = new LinkedHashMap<>();
 
-  /** If set, it takes the authentic batches, and no vote goes to the log. */
-  @Nullable GroupAgreement agreement;
-
   Voter(ReplicaContext context, ReplicaRole role, BatchStore batches, ExecutionPipeline execution) {
     this.context = context;
     this.role = role;
@@ -55,18 +52,14 @@ final class Voter {
     }
     StoredBatch stored = batches.addBatch(digest, batch);
     if (role.isMember()) {
-      if (agreement == null) {
-        context.schedule.syncBeforeSubmission(batches, () -> startVoting(stored));
-      }
+      context.schedule.syncBeforeSubmission(batches, () -> startVoting(stored));
       context.batchQueue.addJob(host, new AuthenticationJob(host, stored, batch, tags));
     }
   }
 
   /** Votes for {@code stored} if it has become both authentic and durable. */
   void startVoting(StoredBatch stored) {
-    if (agreement != null) {
-      agreement.offerBatch(stored);
-    } else if (stored.authenticated
+    if (stored.authenticated
         && batches.isDurable(stored)
         && !dueTimesMs.containsKey(stored)
         && !isSettled(stored)) {

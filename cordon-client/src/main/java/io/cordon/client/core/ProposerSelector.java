@@ -1,9 +1,12 @@
 package io.cordon.client.core;
 
 import io.cordon.protocol.Views;
+import io.cordon.protocol.crypto.Digests;
+import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.View;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.IntPredicate;
@@ -126,8 +129,19 @@ final class ProposerSelector {
     Entry entry = entries[view.getObject()];
     if (entry.viewNumber != view.getNumber()) {
       entry.viewNumber = view.getNumber();
-      entry.rankedHosts = Views.rankMembers(view).stream().map(Member::getHost).toList();
+      entry.rankedHosts =
+          view.getMembersList().stream()
+              .sorted(Comparator.comparingLong(member -> computeRank(view, member)))
+              .map(Member::getHost)
+              .toList();
     }
     return entry;
+  }
+
+  private static long computeRank(View view, Member member) {
+    long key = (long) view.getObject() << Integer.SIZE | member.getDomain();
+    return Digests.computeDigest(Purpose.PLACEMENT, Digests.encodeLong(key))
+        .asReadOnlyByteBuffer()
+        .getLong();
   }
 }

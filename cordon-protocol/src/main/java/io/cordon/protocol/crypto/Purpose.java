@@ -13,7 +13,6 @@ public enum Purpose {
   EXECUTION_CONFIG,
   REQUEST,
   BATCH,
-  GROUP_VOTE,
   ORDER_ENTRY,
   RESULT,
   RESULT_HEADER,

@@ -23,7 +23,6 @@ public final class FaultFile {
           "wrong-reply",
           "equivocate",
           "fork",
-          "fork-agreement",
           "withhold-replies",
           "withhold-data",
           "corrupt-snapshot",
