@@ -123,6 +123,16 @@ Machines have 8 cores. Core-hours are estimated from the time held. [adversary.m
 
 One run on the shared 40-domain cluster measured [the cost of an exclusion](late-members.md).
 
+## Ordering in the log or in each group
+
+[ordering-trade-off.md](ordering-trade-off.md) has the results. The 65 core-hours include about 7 of waiting for access after the last run.
+
+| machines | cores | minutes | core-hours | runs |
+|---|---|---|---|---|
+| 42 | 48 | 45 | 39 | 4 for tuning and 11 attacks; four of these were void |
+| 42 more | 46 | 28 | 24 | 3 for tuning (one void) and one attack; with the first 42, six comparisons on 80 hosts |
+| 1 | 8 | 10 | 1.4 | 8 benchmarks with 7 domains |
+
 ## Total
 
 All runs together used 667 core-hours.
