@@ -1,6 +1,6 @@
 # Model review of the fast paths and the flood limits
 
-A model that wrote none of this code read the production changes from commit 7925bde to acd5b30 against the
+A model that wrote none of this code read the production changes from commit 7925bde to bd08d10 against the
 [promises](../docs/promises.md). It assumed 13 colluding domains of 40, and correct hosts that crash, pause and lose disks.
 
 It found no way to a wrong result, a lost write, a divergence or the exclusion of a correct domain. It found three ways to
