@@ -26,7 +26,7 @@ final class AnchorSchedule {
 
   /**
    * Nobody waits for a demoted domain, so its every pause fails. Renewing the whole penalty would
-   * keep f correct domains demoted for good.
+   * keep f correct domains demoted permanently.
    */
   private static final int TIMELY_ROUNDS_TO_RETURN = 8;
 

@@ -29,7 +29,9 @@ final class CatchUp {
   /** A gap of up to this many rounds is left to the {@link BlockFetcher} while the log moves. */
   private static final int TOLERATED_LAG_ROUNDS = 3;
 
-  /** A smaller gap, or a snapshot, is acted on once the local log has stood still for this long. */
+  /**
+   * A smaller gap, or a snapshot, is acted on once the local log has been stalled for this long.
+   */
   private static final int STALL_MS = 200;
 
   private static final int MIN_TIMEOUT_MS = 300;

@@ -25,12 +25,12 @@ final class Certifier {
   private final Roster roster;
 
   /** The newest certified checkpoint, if any, and those after it. */
-  private final List<Checkpoint> checkpoints = new ArrayList<>();
+  private final List<LogCheckpoint> checkpoints = new ArrayList<>();
 
   /** Each domain's last attestations, which can arrive before the local commit. */
   private final Map<Integer, Deque<StatementAttestation>> recentAttestations = new TreeMap<>();
 
-  private @Nullable Checkpoint certified;
+  private @Nullable LogCheckpoint certified;
   private boolean certificateChanged;
 
   Certifier(HostContext context, Roster roster) {
@@ -38,7 +38,7 @@ final class Certifier {
     this.roster = roster;
   }
 
-  void addCheckpoint(Checkpoint checkpoint) {
+  void addCheckpoint(LogCheckpoint checkpoint) {
     checkpoints.add(checkpoint);
     if (checkpoints.size() > MAX_CHECKPOINTS) {
       checkpoints.removeFirst();
@@ -55,13 +55,13 @@ final class Certifier {
       if (recent.size() > MAX_CHECKPOINTS) {
         recent.removeFirst();
       }
-      for (Checkpoint checkpoint : List.copyOf(checkpoints)) {
+      for (LogCheckpoint checkpoint : List.copyOf(checkpoints)) {
         countAttestation(checkpoint, block.getDomain(), entry);
       }
     }
   }
 
-  private void countAttestation(Checkpoint checkpoint, int domain, StatementAttestation entry) {
+  private void countAttestation(LogCheckpoint checkpoint, int domain, StatementAttestation entry) {
     if (checkpoint.addAttestation(domain, entry)
         && checkpoint.getAttestationCount() > roster.getMaxFaulty()) {
       checkpoints.subList(0, checkpoints.indexOf(checkpoint)).clear();
@@ -71,7 +71,7 @@ final class Certifier {
   }
 
   /** Returns the newest certified checkpoint if it gained an attestation since the last call. */
-  @Nullable Checkpoint pollCertified() {
+  @Nullable LogCheckpoint pollCertified() {
     boolean changed = certificateChanged;
     certificateChanged = false;
     return changed ? certified : null;

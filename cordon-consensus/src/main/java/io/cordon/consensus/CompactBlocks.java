@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * or {@link #pollRequests} has it fetched in full. Dropping it is like losing its message.
  */
 final class CompactBlocks {
-  /** A receiver can lack older parents for good, because it started from a snapshot. */
+  /** A receiver can lack older parents permanently, because it started from a snapshot. */
   static final int MAX_PARENT_AGE_ROUNDS = 8;
 
   /** For each author that the source may pass on: one for another domain, all for the own. */

@@ -160,7 +160,7 @@ final class Dag {
 
   /**
    * Archives the blocks up to {@code lastRound}, which are rarely read again. Each domain's latest
-   * block is left alone, because it is read even after it is pruned.
+   * block is not archived, because it is read even after it is pruned.
    */
   void archiveRounds(long lastRound) {
     for (archivedRound = Math.max(archivedRound, prunedRound); archivedRound < lastRound; ) {

@@ -20,7 +20,7 @@ final class EpochLog {
 
   private long checkpointRound;
   private long payloadBytesSinceCheckpoint;
-  private @Nullable Checkpoint finalCheckpoint;
+  private @Nullable LogCheckpoint finalCheckpoint;
 
   EpochLog(
       HostContext context, Roster roster, ConsensusState state, BlockIntake.Listener listener) {
@@ -59,8 +59,8 @@ final class EpochLog {
         || committer.getCommittedRound() >= checkpointRound + MAX_CHECKPOINT_INTERVAL_ROUNDS) {
       checkpointRound = committer.getCommittedRound();
       payloadBytesSinceCheckpoint = 0;
-      Checkpoint checkpoint =
-          new Checkpoint(
+      LogCheckpoint checkpoint =
+          new LogCheckpoint(
               committer.saveState(), application.createSnapshot(), outcome.nextMembership());
       certifier.addCheckpoint(checkpoint);
       if (outcome.nextMembership() != null) {
@@ -77,7 +77,7 @@ final class EpochLog {
    * Returns the checkpoint of the epoch's last commit, once it is applied. The DAG keeps growing
    * until that commit is certified, so that every correct domain can decide and attest it.
    */
-  @Nullable Checkpoint getFinalCheckpoint() {
+  @Nullable LogCheckpoint getFinalCheckpoint() {
     return finalCheckpoint;
   }
 }

@@ -45,7 +45,9 @@ final class Failover {
 
   private static final int NO_HOST = -1;
 
-  /** A draining standby stands only if no other has done so within these further ticks. */
+  /**
+   * A draining standby starts an election only if no other has done so within these further ticks.
+   */
   private static final int DRAINING_DELAY_TICKS = 40;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Failover.class);
@@ -158,7 +160,8 @@ final class Failover {
         validator != null
             ? validator.replicator.hasMajority(aliveTicks)
             : validatorHost != NO_HOST && validatorSilentTicks <= aliveTicks;
-    // A candidate that has restarted is probably behind; a recovered standby stands instead.
+    // A candidate that has restarted is probably behind; a recovered standby starts its own
+    // election.
     if ((validatorAlive && host != validatorHost) || (isRecovered() && !prepare.getRecovered())) {
       return;
     }
@@ -215,7 +218,8 @@ final class Failover {
   }
 
   /**
-   * A rejected validator stands again at once: only a live successor makes its followers refuse.
+   * A rejected validator starts an election at once: only a live successor makes its followers
+   * refuse.
    */
   void onRejection(Rejection rejection) {
     if (rejection.getPromisedBallot() > MAX_BALLOT) {
@@ -299,7 +303,10 @@ final class Failover {
     advanceElection(current);
   }
 
-  /** The candidate promises last, so that a hopeless attempt does not depose a live validator. */
+  /**
+   * The candidate promises last, so that an election that cannot succeed does not stop a live
+   * validator.
+   */
   private void advanceElection(Election current) {
     long nowMs = environment.getMonotonicTimeMs();
     if (current.isNearMajority()) {
@@ -371,7 +378,7 @@ final class Failover {
     }
   }
 
-  /** Standbys stand one after another, in list order after the last validator. */
+  /** Standbys start elections one after another, in list order after the last validator. */
   private void resetElectionTimer() {
     int distance = standbys.indexOf(context.host()) - standbys.indexOf(validatorHost) - 1;
     ticksUntilElection =

@@ -8,14 +8,14 @@ import java.util.List;
 
 /**
  * Asks the other validators whether they hold the blocks that {@link ParentSelection} defers. A
- * query costs 2(D - 1) messages and hostile domains can cause deferrals at will, so it is the last
- * resort: later blocks take up a backlog piece by piece.
+ * query costs 2(D - 1) messages and hostile domains can cause deferrals at will, so it is sent
+ * last: later blocks reference a backlog incrementally.
  */
 final class HoldingQueries {
   /** The wait for Q parents that need no query, and the interval between two queries. */
   private static final int QUERY_INTERVAL_MS = 50;
 
-  /** A deferral that is no obstacle to Q parents is queried after this many own blocks. */
+  /** A deferral that still leaves Q parents is queried after this many own blocks. */
   private static final int MAX_DEFERRAL_ROUNDS = 16;
 
   private final HostContext context;

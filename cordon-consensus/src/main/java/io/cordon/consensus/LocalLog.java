@@ -224,7 +224,7 @@ final class LocalLog implements BlockIntake.Listener {
   }
 
   private void reportCertificate() {
-    Checkpoint checkpoint = current.certifier.pollCertified();
+    LogCheckpoint checkpoint = current.certifier.pollCertified();
     if (checkpoint == null) {
       return;
     }
@@ -254,7 +254,7 @@ final class LocalLog implements BlockIntake.Listener {
   }
 
   /** Returns false if the epoch has ended already, or if too few attestations are valid yet. */
-  private boolean tryEndEpoch(Checkpoint last, Membership nextMembership) {
+  private boolean tryEndEpoch(LogCheckpoint last, Membership nextMembership) {
     if (chain.getRoster().getEpoch() != last.state.getEpoch()) {
       return false;
     }
@@ -290,7 +290,7 @@ final class LocalLog implements BlockIntake.Listener {
   }
 
   private boolean tryEnterNextEpoch() {
-    Checkpoint last = current.getFinalCheckpoint();
+    LogCheckpoint last = current.getFinalCheckpoint();
     if (last == null || !isCoveredByChain(last.state)) {
       return false;
     }

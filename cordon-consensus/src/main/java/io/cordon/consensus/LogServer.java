@@ -34,13 +34,15 @@ final class LogServer {
   static final int PAGE_BYTES = 1 << 20;
   static final int MAX_EPOCH_CHANGES_PER_PAGE = 4;
 
-  // A lagging host draws on the bursts of many servers, and a flood is left with the rates.
+  // A lagging host uses the bursts of many servers; a flood gets only the rates.
   private static final int FETCH_BYTES_PER_SECOND = 192 << 10;
   private static final int FETCH_BURST_BYTES = 1 << 20;
   private static final int RANGE_BYTES_PER_SECOND = 128 << 10;
   private static final int RANGE_BURST_BYTES = 2 << 20;
 
-  /** A log that has stood still for this long has CPU time to spare, and may need the requester. */
+  /**
+   * A log that has been stalled for this long has CPU time to spare, and may need the requester.
+   */
   private static final int STALL_MS = 500;
 
   private static final int STALL_COST_DIVISOR = 8;

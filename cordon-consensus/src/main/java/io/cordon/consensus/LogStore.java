@@ -1,7 +1,5 @@
 package io.cordon.consensus;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.protobuf.ByteString;
 import io.cordon.consensus.proto.BlockList;
 import io.cordon.consensus.proto.ConsensusState;
@@ -48,7 +46,9 @@ final class LogStore {
     EpochChain chain = new EpochChain(cluster);
     for (StorageKey key : logStorage.listKeys(Table.CONSENSUS_EPOCHS)) {
       try {
-        chain = chain.appendTrusted(Messages.parseTrusted(EpochChange.parser(), readRecord(key)));
+        chain =
+            chain.appendTrusted(
+                Messages.parseTrusted(EpochChange.parser(), logStorage.getExisting(key)));
       } catch (InvalidMessageException e) {
         throw new IllegalStateException("stored epoch change " + key + " is invalid", e);
       }
@@ -115,7 +115,7 @@ final class LogStore {
   }
 
   List<ByteString> readBlocks(StorageKey key) {
-    return Messages.parseTrusted(BlockList.parser(), readRecord(key)).getBlocksList();
+    return Messages.parseTrusted(BlockList.parser(), logStorage.getExisting(key)).getBlocksList();
   }
 
   void appendBlock(Block block) {
@@ -135,9 +135,5 @@ final class LogStore {
       buffer.clear();
       bufferedBytes = 0;
     }
-  }
-
-  private ByteString readRecord(StorageKey key) {
-    return requireNonNull(logStorage.get(key), "a listed key has no value");
   }
 }

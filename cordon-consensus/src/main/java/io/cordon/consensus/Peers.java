@@ -86,7 +86,7 @@ final class Peers {
     if (peer.ballot == 0 || (validator != null && validator.host == host)) {
       return false;
     }
-    // A deposed validator can still send for a moment; it must not displace its successor.
+    // A replaced validator can still send for a moment; it must not displace its successor.
     if (validator == null || peer.ballot > validator.ballot || !isRecent(validator)) {
       validators[peer.domain] = peer;
       return true;

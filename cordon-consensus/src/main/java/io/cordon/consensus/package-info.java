@@ -10,7 +10,7 @@
  *   <li>Blocks and the DAG: {@code Block}, {@code BlockKey}, {@code BlockSource}, {@code DagRound},
  *       {@code Vertex}, {@code IndexSet}, {@code BlockLimits}
  *   <li>Committing and certifying: {@code Committer}, {@code CommitRule}, {@code AnchorSchedule},
- *       {@code Certifier}, {@code LogStore}, {@code CommitMetrics}
+ *       {@code Certifier}, {@code LogCheckpoint}, {@code LogStore}, {@code CommitMetrics}
  *   <li>Creating a block: {@code Validator}, {@code Pacer}, {@code ParentSelection}, {@code
  *       HoldingQueries}, {@code BlockBuilder}, {@code RoundInterval}
  *   <li>Choosing the domain's validator: {@code Failover}, {@code Election}, {@code

@@ -23,7 +23,7 @@ final class HistoryFetcher {
   private static final long CLAIM_DELAY_MS = 700;
   private static final int MAX_CLAIMS = 64;
 
-  /** Requests that a source cannot serve earn no credit, so they must stay within its budget. */
+  /** Requests that a source cannot serve get no credit, so they must stay within its budget. */
   private static final long STALLED_REQUEST_INTERVAL_MS = 250;
 
   /** For each source, in advance. The first to supply a batch is credited with its size too. */

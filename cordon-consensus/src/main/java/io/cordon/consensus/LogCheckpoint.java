@@ -17,7 +17,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A snapshot of this host and the attestations that agree with it. */
-final class Checkpoint {
+final class LogCheckpoint {
   final ConsensusState state;
   final ByteString applicationState;
   final CommitStatement statement;
@@ -28,7 +28,7 @@ final class Checkpoint {
 
   private final Map<Integer, Attestation> attestationsByDomain = new TreeMap<>();
 
-  Checkpoint(
+  LogCheckpoint(
       ConsensusState.Builder consensus,
       ApplicationSnapshot application,
       @Nullable Membership nextMembership) {
