@@ -129,8 +129,9 @@ final class Deadlines {
             ? domain.getBatchesSaturatedUntilMs()
             : domain.getHeadersSaturatedUntilMs();
     int deferredTimeouts = item.getKind() == BATCH ? MAX_BATCH_DEFERRAL_TIMEOUTS : 1;
+    long deferredUntilMs = Math.max(saturatedUntilMs, domain.getInterruptedUntilMs());
     return nowMs
-        >= Math.min(saturatedUntilMs, dueMs + deferredTimeouts * state.timeouts.suspicionMs);
+        >= Math.min(deferredUntilMs, dueMs + deferredTimeouts * state.timeouts.suspicionMs);
   }
 
   private void handleMissedItem(GroupState group, MemberState member, OwedItem.Builder item) {

@@ -59,6 +59,10 @@ final class Suspicion {
       heardMs = state.progress.getRoundSamples(i).getActiveMs();
     }
     DomainRecord.Builder domain = state.domains.get(block.domain());
+    // The domain's hosts could answer nothing during a gap, and a successor lacks what they sent.
+    if (nowMs - domain.getLastBlockMs() >= timeouts.maxLagMs) {
+      domain.setInterruptedUntilMs(nowMs + timeouts.suspicionMs);
+    }
     domain.setLastBlockMs(nowMs).setLastHeardMs(Math.max(domain.getLastHeardMs(), heardMs));
     if (nowMs - heardMs <= timeouts.maxLagMs && isAfterStall(block)) {
       domain.setSilent(false).setGraceEndMs(shortenGrace(domain.getGraceEndMs()));

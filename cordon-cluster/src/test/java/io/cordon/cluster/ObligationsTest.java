@@ -35,6 +35,35 @@ class ObligationsTest {
         .isEqualTo(delayMs < 4_000 ? List.of() : List.of(last.getHost()));
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {800, 2_400})
+  void aGapOfASecondInADomainsBlocksDefersItsDeadlines(long gapMs) {
+    driver.stallingDomains.add(last.getDomain());
+    driver.orderBatch(0);
+    interruptDomain(last.getDomain(), gapMs);
+    driver.runFor(5_500 - gapMs);
+    assertThat(driver.getPurgatoryHosts())
+        .isEqualTo(gapMs < 1_000 ? List.of(last.getHost()) : List.of());
+  }
+
+  @Test
+  void repeatedGapsDeferADeadlineByOneTimeoutAtMost() {
+    driver.stallingDomains.add(last.getDomain());
+    driver.orderBatch(0);
+    for (int i = 0; i < 4; i++) {
+      assertThat(driver.getPurgatoryHosts()).isEmpty();
+      interruptDomain(last.getDomain(), 1_500);
+      driver.runFor(600);
+    }
+    assertThat(driver.getPurgatoryHosts()).containsExactly(last.getHost());
+  }
+
+  private void interruptDomain(int domain, long durationMs) {
+    driver.silentDomains.add(domain);
+    driver.runFor(durationMs);
+    driver.silentDomains.remove(domain);
+  }
+
   @Test
   void anInlineBatchExposesMembersThatIgnoreAProposer() {
     List<Member> hostile = members.subList(4, 7);
