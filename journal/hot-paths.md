@@ -57,7 +57,7 @@ signing their headers was the p99. Only its CPU figures are used above.
 
 ## Considered and not built
 
-- **Cheaper authentication.** Signatures are 57% of the managers' CPU time at 7 domains. A MAC cannot be checked by an outsider,
+- **Cheaper authentication**, since [built](request-authentication.md); this argument was wrong. Signatures are 57% of the managers' CPU time at 7 domains. A MAC cannot be checked by an outsider,
   so wrong execution would be unprovable. No maintained Java library has native batch verification, and it accepts other
   signatures than single verification. Trusting the votes of f + 1 domains helps only if a group is larger than f, which is
   false at 40 domains.
@@ -70,10 +70,46 @@ signing their headers was the p99. Only its CPU figures are used above.
   one round of D/2. But the log excuses late owed items only while a domain's last block was full, so correct domains would be
   convicted between their large blocks. The two must be designed together.
 
+## Requests per core
+
+The second round started at 30,000 requests/s for 7 domains and 11,700 for 40. *Idle* is a 32-core machine that ran nothing else;
+*shared* is one that other work loaded, where only CPU times mean much.
+
+| change | measure | before | after |
+|---|---|---|---|
+| [Session tags](request-authentication.md) | Managers' CPU a request, 7 domains, shared, one run each with the compiler still busy | 991 µs | 515 µs |
+| Client threads exchange groups, and sweep less often | The load process's CPU a request in the same runs, which includes the new tags | 110 µs | 72 µs |
+| Purging 2 s late, and one merge buffer | A request in a batch of 64, thread CPU time, shared, two runs | 38, 49 µs; 31 KB allocated | 26, 26 µs; 15 KB |
+| A lookup stops early and loads its cache lines first | The same, alone; on top of the previous row | 38, 49 µs; 26, 26 µs | 31, 46 µs; 29, 27 µs. **No clear gain.** It was kept because the lookup was a quarter of execution in a cluster's profile. |
+| These four together | Peak at 7 domains, idle, three runs | 29,800 to 30,600/s | 58,700 to 69,000/s |
+| One batch and one sync a round (`RoundSchedule`) | Median latency, 40 domains, 90 ms rounds, 4,000/s, idle, three runs | 683, 405, 377 ms | 541, 334, 338 ms |
+| | Managers' CPU a request there | 5,130 to 5,270 µs | 4,480 to 4,720 µs |
+| | Syncs a round of a host with 25 to 29 copies; batches a round of an object. Separate machines, 10,000/s, one run each with other changes between. | 22; 1.18 | 3; 0.91 |
+| Waiting for all votes, with the previous row | Peak at 40 domains without C2, idle, one run | 11,700/s; 1,832 µs | 18,000/s; 1,182 µs |
+| Young generation of 2 GiB, 8 collector threads, huge pages | Time that a manager is stopped, 7 domains, shared | 10% | 3% |
+| | Peak, idle, one run, with other changes between | 54,200/s | 71,100/s |
+| Young generation of 256 MiB and huge pages | Peak at 40 domains without C2, idle, one run | 18,000/s | 20,600/s |
+| C2 and a ramp of 70 s (options of the benchmark, not defaults) | The same | 20,600/s | 31,200/s; `baseline` also gains, from 11,400 to 17,400/s |
+| 28,000 outstanding requests instead of 16,000 | The same, with other changes between | 31,200/s | 38,900/s |
+
+Purging later changed two tests, which now advance the log time by that delay before they count entries. The trie's own tests pass
+a purge time equal to the log time and are otherwise unchanged.
+
+| tried and not kept | result |
+|---|---|
+| `round_interval_ms: 4` at 7 domains, for low-load latency | 52 ms instead of 67 in the 4 s after a peak, while the adaptive interval was still falling. On a starved machine it failed 95 requests at a median of 3 s, in one run. |
+| One client event loop for two workers instead of four | 73,800 and 77,600/s against 69,900 and 71,400/s, but one of the runs failed 4,112 requests, and the machine's noise differed. |
+
+I blamed the new traffic budget when runs on the shared machine began to fail up to 160,000 requests. It had delayed no message. The
+failures were refusals for overload with the admission window in force, and the idle machine showed none at 7 domains.
+
+BFT-SMaRt could not be installed on the idle machine. On the shared one it reached 59% of its earlier figure at 7 replicas, with the
+machine 14 to 19% idle; the cause was not located. In its first 40-replica run, rate and latency account for only half of the clients.
+
 ## Open
 
-- At 40 domains on one machine nothing was gained. The profile there is request signatures 33%, event loop 35% and execution
-  21%, all but the first under C1. With 300 objects the baseline reached 6,650/s in one run, because batches are small.
-- The machine is 15 to 20% idle at every peak. The cause is unknown. Syncs behind 70 to 220 MB/s of writes are the guess.
-- An ordinary host syncs once for each batch. Syncing twice a round, in step with its submissions, would save about 9% of its core.
-- A standby's resident memory grows to its heap limit; see the roofline.
+- The machine is still 20 to 28% idle at the peaks. Collector pauses and the limit on outstanding requests each explained a part. That
+  all members execute at the same point of a round is a guess for the rest.
+- A steep ramp on cold or starved JVMs ends in refusals, which last until the compiler has caught up.
+- At 7 domains the median at low load rose from 62 to 74 ms. It is measured right after a larger peak; the cause was not located.
+- With more than 15 domains, a member that does not vote makes its groups verify every signature again, so their capacity falls.

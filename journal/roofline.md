@@ -76,7 +76,7 @@ messages coalesce under load, which they do to an unknown degree.
 
 ## One machine of 32 cores
 
-Every member verifies every request. With groups of 7, that is 427 µs, and the client's signature 20 µs more.
+Before [session tags](request-authentication.md), every member verified every request. With groups of 7, that was 427 µs, and the client's signature 20 µs more.
 
 | µs of CPU a request | 7 domains | 40 domains, 40 objects |
 |---|---|---|
@@ -90,3 +90,7 @@ Every member verifies every request. With groups of 7, that is 427 µs, and the 
 
 At 7 domains the target is out of reach while each replica verifies each signature: signatures alone allow 71,000. At 40
 domains the roofline permits it, but the event loops cost about 700 µs a request, and 17 to 20% of the machine stayed idle.
+
+With tags, a request needs one verification (60 µs), 7 or 8 executions (25 µs each) and 60 µs in the client, so the limit with
+nothing else is about 100,000 requests/s. The measured costs are 353 µs at 7 domains and 595 µs at 40, with the client. On a fully
+busy machine they would give 91,000 and 54,000 requests/s, against the measured 68,700 and 42,100.
