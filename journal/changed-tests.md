@@ -125,3 +125,7 @@ Edits that only follow a renamed method or a new field are not listed.
 - The simulator's outage phase now also waits until stopped members of *compromised* domains have left their groups, as its comment said.
   Seeds 5554, 7456 and 7904 of 165a129 probed an object whose quorum counted such a member, and that had no spare domain. They pass there
   with only this change.
+- `thirteen-domains` failed because its three kills hit no validator: takeovers during the start had moved the role away from most first
+  standbys. It keeps those kills, and has six more on other standbys. The limits are the same.
+- `six-domains` failed because it required 300 *convicted* replicas, and 38 of the 314 were displaced before their conviction. The condition
+  now follows every replica on the killed hosts until its group is full without it. The same run was checked again, not repeated.

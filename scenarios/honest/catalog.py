@@ -63,7 +63,7 @@ PINNED_DOMAIN = Scenario(
     rate=200,
     seconds=35,
     options="--pin-domain d00",
-    conditions=[*RECOVERED[:2], partial(c.check_replacements, min_replica_count=300)],
+    conditions=[*RECOVERED, partial(c.check_lost_replicas, min_replica_count=300)],
 )
 SIX_DOMAINS = replace(PINNED_DOMAIN, options="")
 ALL_DISKS_LOST = Scenario(

@@ -88,15 +88,44 @@ def check_resumption(result: RunResult, heal_ms: int) -> Verdict:
     )
 
 
-def check_replacements(result: RunResult, min_replica_count: int = 1) -> Verdict:
+def check_replacements(result: RunResult) -> Verdict:
     """Counts from the fault, which is stricter than P4's time from the conviction."""
     recoveries = result.report["recoveries"]
     times_ms = [recovery["recovery_ms"] for recovery in recoveries]
     counts = [recovery["replica_count"] for recovery in recoveries]
     return (
-        sum(counts) >= min_replica_count
+        sum(counts) > 0
         and all(time_ms is not None and time_ms <= REPLACEMENT_LIMIT_MS for time_ms in times_ms),
         f"convicted replicas by fault: {counts}; replaced after {times_ms} ms",
+    )
+
+
+def check_lost_replicas(result: RunResult, min_replica_count: int) -> Verdict:
+    """Follows each replica that the first fault killed, whether it is convicted or displaced."""
+    fault = result.faults[0]
+    targets = tuple(fault["targets"])
+    lost_count = 0
+    delays_ms = []
+    for index, view in result.get_views_at(fault["at_ms"]).items():
+        if count := sum(host.startswith(targets) for host in view.hosts):
+            lost_count += count
+            delays_ms.append(
+                min(
+                    (
+                        later.time_ms - fault["at_ms"]
+                        for later in result.views
+                        if later.object_index == index
+                        and later.time_ms > fault["at_ms"]
+                        and len(later.hosts) >= later.replica_count
+                        and not any(host.startswith(targets) for host in later.hosts)
+                    ),
+                    default=float("inf"),
+                )
+            )
+    delay_ms = max(delays_ms, default=float("inf"))
+    return (
+        lost_count >= min_replica_count and delay_ms <= REPLACEMENT_LIMIT_MS,
+        f"replicas on the killed hosts: {lost_count}; their groups were full after {delay_ms:.0f} ms",
     )
 
 
