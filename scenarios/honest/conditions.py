@@ -125,7 +125,7 @@ def check_lost_replicas(result: RunResult, min_replica_count: int) -> Verdict:
     delay_ms = max(delays_ms, default=float("inf"))
     return (
         lost_count >= min_replica_count and delay_ms <= REPLACEMENT_LIMIT_MS,
-        f"replicas on the killed hosts: {lost_count}; their groups were full after {delay_ms:.0f} ms",
+        f"killed replicas: {lost_count}; their groups were full after {delay_ms:.0f} ms",
     )
 
 
