@@ -366,7 +366,7 @@ public final class ClientCore {
         progress = Progress.SHED;
         long nowMs = environment.getMonotonicTimeMs();
         health.recordOverloadRefusal(attempt.host, nowMs);
-        hedging.recordOverloadRefusal(nowMs);
+        hedging.recordOverloadRefusal(tracker.getRoster().getEpoch(), nowMs);
       }
       case REFUSAL_REASON_RATE_LIMITED -> progress = Progress.SHED;
       case REFUSAL_REASON_NOT_MEMBER, REFUSAL_REASON_NO_QUORUM -> tracker.requestRefresh();

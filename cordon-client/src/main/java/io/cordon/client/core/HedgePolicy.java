@@ -31,6 +31,7 @@ final class HedgePolicy {
   private double spentBudget;
   private double recentRequestCount;
   private long lastRefillMs;
+  private long overloadEpoch;
   private long firstOverloadMs;
   private long lastOverloadMs = Long.MIN_VALUE / 2;
 
@@ -78,12 +79,16 @@ final class HedgePolicy {
     return true;
   }
 
-  /** Records a refusal for overload. It counts only if no budget is left for a retry. */
-  void recordOverloadRefusal(long nowMs) {
+  /**
+   * Records a refusal for overload. It counts only if no budget is left for a retry. An epoch
+   * change pauses the log and causes refusals too, so a new {@code epoch} restarts the period.
+   */
+  void recordOverloadRefusal(long epoch, long nowMs) {
     refillBudget(nowMs);
     if (!hasBudget()) {
-      if (nowMs - lastOverloadMs > MAX_OVERLOAD_GAP_MS) {
+      if (nowMs - lastOverloadMs > MAX_OVERLOAD_GAP_MS || epoch != overloadEpoch) {
         firstOverloadMs = nowMs;
+        overloadEpoch = epoch;
       }
       lastOverloadMs = nowMs;
     }

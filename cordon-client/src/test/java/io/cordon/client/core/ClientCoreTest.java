@@ -157,6 +157,26 @@ class ClientCoreTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEpochChangeRestartsThePeriodOfASustainedOverload(boolean changesEpoch) {
+    hosts.setAllBehaviors(
+        _ -> ScriptedHosts.createRefusal(RefusalReason.REFUSAL_REASON_OVERLOADED));
+    if (changesEpoch) {
+      hosts.schedule(
+          1_500, () -> hosts.authority.excludeDomain(12, List.of(), hosts.getWallTimeMs()));
+    }
+    hosts.schedule(3_900, hosts.requestBehaviors::clear);
+
+    hosts.runLoad(2, 3_900);
+
+    assertThat(
+            hosts.completions.stream()
+                .anyMatch(
+                    c -> c.outcome() instanceof Outcome.Unknown u && u.reason().contains("budget")))
+        .isEqualTo(!changesEpoch);
+  }
+
   @Test
   void overloadOfEveryMemberLeavesTheObjectsSpreadOverHosts() {
     hosts.runLoad(1, 500);
