@@ -47,6 +47,11 @@ final class ViewChanges {
     group.chain.removeVoter(member.voterMask);
     group.members.remove(member);
     state.hostLoads[member.host]--;
+    if (cause == Cause.CAUSE_EXCLUDED) {
+      // The epoch change stalls batches, and every standby would verify all their inline headers.
+      // An attacker gains one more unverified signature for each domain that it loses.
+      group.verificationEndMs = 0;
+    }
     group.formerMembers.removeIf(former -> former.getMember().getHost() == member.host);
     if (group.formerMembers.size() == MAX_FORMER_MEMBERS) {
       group.formerMembers.removeFirst();

@@ -262,4 +262,27 @@ class ObligationsTest {
     assertThat(driver.cluster.getIdentity().getSanctionVerificationCount() - countBefore)
         .isEqualTo(challenged ? members.size() : 0);
   }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyTheExclusionOfAMemberEndsTheVerificationOfInlineHeaders(boolean excluded) {
+    driver.checksRestore = false;
+    addChallenge(first, 1, last.getReplicaId());
+    driver.runFor(500);
+    if (excluded) {
+      driver.addCorroborations(driver.getMemberDomains(0).subList(0, 5), last.getHost());
+    } else {
+      driver.getPayload(last.getDomain()).addResignedReplicaIds(last.getReplicaId());
+    }
+    driver.runFor(2_000);
+    assertThat(driver.getMembers(0)).doesNotContain(last);
+    long countBefore = driver.cluster.getIdentity().getSanctionVerificationCount();
+
+    driver.getPayload(first.getDomain()).addInlineBatches(driver.createBatch(0, first));
+    driver.runFor(500);
+
+    assertThat(driver.clusterState.getGroup(0).getObligationsList()).isEmpty();
+    assertThat(driver.cluster.getIdentity().getSanctionVerificationCount() - countBefore)
+        .isEqualTo(excluded ? 0 : driver.getMembers(0).size());
+  }
 }
