@@ -25,9 +25,10 @@ final class Lateness {
   /**
    * Applies while the domain's blocks are full of owed headers. The bursts that {@link Budgets}
    * allows 13 of 40 domains fill them for about 31 rounds, and must not cost a member its seat.
-   * Hostile members can fill their own, so the wait is at most one suspicion timeout.
+   * Hostile members can fill their own, so the wait is at most one suspicion timeout, and delays
+   * neither the substitutes nor the group's blocking time.
    */
-  private static final int SATURATED_BLOCKING_ROUNDS = 48;
+  private static final int SATURATED_DISPLACEMENT_ROUNDS = 48;
 
   /** Time without blocked receipts cancels this fraction of as much time with them. */
   private static final int BLOCKING_DECAY_DIVISOR = 8;
@@ -104,18 +105,19 @@ final class Lateness {
   }
 
   private void chargeBlockingTime(GroupState group, long elapsedMs, BitSet blockingHosts) {
+    long blockingAgeMs = getBlockingAgeMs(BLOCKING_ROUNDS);
     List<MemberState> blockers =
         state.progress.getOverloaded()
             ? List.of()
             : group.members.stream()
-                .filter(member -> isBlockingReceipts(group, member, BLOCKING_ROUNDS))
+                .filter(member -> isBlockingReceipts(group, member, blockingAgeMs))
                 .toList();
     long changeMs = blockers.isEmpty() ? -elapsedMs / BLOCKING_DECAY_DIVISOR : elapsedMs;
     long blockingMs =
         Math.clamp(group.placement.getBlockingMs() + changeMs, 0, state.timeouts.maxBlockingMs);
     group.placement.setBlockingMs(blockingMs);
     // A slow log detects blocking later, and a pause is no longer for it.
-    long detectionDelayMs = getBlockingAgeMs(BLOCKING_ROUNDS) - state.timeouts.blockingAgeMs;
+    long detectionDelayMs = blockingAgeMs - state.timeouts.blockingAgeMs;
     boolean exceedsPause =
         blockingMs
             >= Math.max(
@@ -123,7 +125,7 @@ final class Lateness {
     for (MemberState member : blockers) {
       markBlocking(group, member);
       blockingHosts.set(member.host);
-      if (exceedsPause && isBlockingReceipts(group, member, DISPLACEMENT_ROUNDS)) {
+      if (exceedsPause && isBlockingReceipts(group, member, getDisplacementAgeMs(member))) {
         markLateHost(member.host);
       }
     }
@@ -131,6 +133,16 @@ final class Lateness {
 
   private long getBlockingAgeMs(int roundCount) {
     return Math.max(state.timeouts.blockingAgeMs, roundCount * state.progress.getMeanRoundMs());
+  }
+
+  private long getDisplacementAgeMs(MemberState member) {
+    long ageMs = getBlockingAgeMs(DISPLACEMENT_ROUNDS);
+    if (state.getActiveMs() >= state.domains.get(member.domain).getHeadersSaturatedUntilMs()) {
+      return ageMs;
+    }
+    long maxToleratedAgeMs =
+        Math.min(state.timeouts.suspicionMs, getBlockingAgeMs(SATURATED_DISPLACEMENT_ROUNDS));
+    return Math.max(ageMs, maxToleratedAgeMs + 1);
   }
 
   private void markBlocking(GroupState group, MemberState member) {
@@ -203,9 +215,9 @@ final class Lateness {
     return neededHosts;
   }
 
-  private boolean isBlockingReceipts(GroupState group, MemberState member, int roundCount) {
+  private boolean isBlockingReceipts(GroupState group, MemberState member, long minAgeMs) {
     for (OwedItem.Builder item : member.getOwedItems()) {
-      if (isBlockingReceipt(group, member, item, roundCount)) {
+      if (isBlockingReceipt(group, member, item, minAgeMs)) {
         return true;
       }
     }
@@ -216,16 +228,12 @@ final class Lateness {
    * More than n - q answers show that the log is not the cause, and fewer than q are no receipt.
    */
   private boolean isBlockingReceipt(
-      GroupState group, MemberState member, OwedItem.Builder item, int roundCount) {
+      GroupState group, MemberState member, OwedItem.Builder item, long minAgeMs) {
     Timeouts timeouts = state.timeouts;
     long ageMs =
         state.getActiveMs() + timeouts.suspicionMs + item.getDeferredMs() - item.getDeadlineMs();
-    boolean saturated =
-        state.getActiveMs() < state.domains.get(member.domain).getHeadersSaturatedUntilMs();
     if (item.getKind() != INLINE_HEADER
-        || ageMs < getBlockingAgeMs(roundCount)
-        || (saturated
-            && ageMs < Math.min(timeouts.suspicionMs, getBlockingAgeMs(SATURATED_BLOCKING_ROUNDS)))
+        || ageMs < minAgeMs
         || (member.starting && mayBeRestarting(member))) {
       return false;
     }
