@@ -191,10 +191,76 @@ failed request. The longest outages were 0.9 s for `stall`, 3.6 s for `silent`, 
 `covert-fork`. A repeat is weak evidence, since timing and machines vary between runs.
 
 **`fork` with groups of 20 failed again, and worse:** 42 requests and 6.4 s. Commits were 200 to 500 ms apart for 3 s before the
-exclusions, and each of the two epochs then took a second. Why was not located, nor whether the changes contributed. It is open.
+exclusions, and each of the two epochs then took a second. [The analysis](#the-outage-of-fork-with-groups-of-20) is below.
 
 Rules for hosts with full blocks changed after these runs ([review-fast-paths.md](review-fast-paths.md)). The matrix has 30 small objects
 and about one core for each manager. It says nothing about 300 objects of 100 MB, where a substitute's transfer takes seconds.
+
+## The outage of `fork` with groups of 20
+
+This is from the repeat's request history, management records and `vmstat`; the managers' logs and metrics were not saved. Times are
+log time from the start of the attack.
+
+| time | event |
+|---|---|
+| 0 to 2.9 s | Commits slow from 50 to about 110 ms |
+| 2.9 to 4.8 s | 320 candidates are placed, with no view change. Commits are up to 410 ms apart. The four correct machines have 15 to 26% idle time, and one loses 13% to its hypervisor. |
+| 5.2 s | 321 candidates are cancelled, spares included, one commit before they are needed |
+| 5.5 and 6.6 s | Six domains are excluded, then seven. Each epoch change takes a second, and 14 of 30 groups lose their quorum. |
+| 7.6 to 8.6 s | Those groups regain it. Their first receipts arrive at 9.3 to 9.9 s by the client's clock, and the other groups' at 8.7 to 9.3 s. |
+
+**26 of the 42 failures were not timeouts.** Hosts refused with `OVERLOADED`, the client took 3 s of that for a sustained overload,
+and it ended the requests after 0.05 to 3 s, while the objects recovered. A new epoch now restarts those 3 s
+(`anEpochChangeRestartsThePeriod…`). Whether all 26 would have had a receipt in time was not run.
+
+**The other 16 timed out, and that is not fixed.** They were sent 0.7 to 2.4 s before the first exclusion into a slow log, and then
+waited for both epochs and the joins. The first run's one failure was sent at the same time.
+
+The 320 candidates fit the rule for blocking members, and their cancellation its 2 s. The records do not name the blockers. The three
+runs that started substitutes after 10 rounds, not 7, had no such candidates, and no commit gaps like these except one of 0.6 s. So that
+change probably made this run worse, but one run does not show it. The simulator has no processor limit and does not reproduce it: its
+slowest request with 13 hostile members of 20 took 1.0 s, in two seeds.
+
+Proposed, and not tried:
+
+- Count blocking hosts like late ones: if more than f domains block, the cause is load, and no substitute starts.
+- Turn an activated spare back into a spare, instead of cancelling it.
+- Let the client retry without budget when a view regains its quorum. Fourteen of the 16 last heard `NO_QUORUM`.
+
+## The cost of excluding a covert liar
+
+The 2,620 verifications were not answers to the 336 challenges. In the saved metrics, the sampled standbys verified nothing in the first
+3.2 s of the attack, and then 15 signatures each in the 3 s around the exclusion. The simulator gave the call sites (10 domains of 3 hosts,
+20 objects, one seed):
+
+| verifications | before | after |
+|---|---|---|
+| Evidence, the epoch's certificate, members' disputes | 132 | 132 |
+| Answers to challenges | 0 | 0 |
+| Inline headers of challenged groups, before the exclusion | 186 | 186 |
+| The same after the exclusion | 252 | 0 |
+
+A challenge makes the log verify the group's inline headers for 60 s, and the epoch change stalls batches. With 120 standbys, one such batch
+costs 720 verifications. A member's exclusion now ends that period. It was not measured on real processes, and two inline batches before
+the exclusion would still exceed the goal of 2,000. Verifying only the accused member's headers would remove that, but hostile members
+could then block a receipt with an invalid signature one after another.
+
+## Blocking members with full blocks
+
+The trade-off in [review-fast-paths.md](review-fast-paths.md) was confirmed. In `FullBlockAttackTest`, three members of seven block one
+object, and answer their own inline batches of another in one full block every 300 ms. The substitutes and the group's 1.25 s of blocking
+time both started after the 48 rounds. Now they start after 7 rounds, as in the matrix, and only the displacement waits.
+
+| slowest request, 40 domains, one seed | 50 ms rounds | 65 ms | 80 ms |
+|---|---|---|---|
+| Without full blocks | 3.1 s | not run | 3.6 s |
+| With them, before | 4.6 s | 10 of 287 timed out | 31 timed out |
+| With them, after | 3.4 s | 4.4 s | **8 timed out** |
+
+The price: a flood that fills correct members' blocks can again start transfers, though it displaces nobody.
+
+At 80 ms the 48 rounds alone take 3.8 s. A limit of 3 s should fit the timeout, but a permitted burst delays a correct member for 31 rounds,
+so it would let a flood steer placement at slow rounds. Smaller bursts of inline batches would allow both; that was not tried.
 
 ## A regression from delaying a dispute's verifications
 

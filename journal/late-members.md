@@ -80,8 +80,8 @@ sampled every 3 s.
 | `equivocate` | 61 | 940 |
 | `covert-fork` | 57 | **2,620**, from the start of the attack |
 
-`covert-fork` posts invalid signatures for 3 s before it lies, and drew 336 challenges. Every standby verifies the answers.
-Leaving the first answer unverified would give each such member another 4 s, so that was not done.
+`covert-fork` posts invalid signatures for 3 s before it lies, and drew 336 challenges. The cost was first attributed to
+their answers, which was [wrong](adversary.md#the-cost-of-excluding-a-covert-liar).
 
 ## Simulator seed 680
 

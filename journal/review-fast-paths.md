@@ -19,8 +19,8 @@ blocks; none of the attacks was run end to end.
 
 Fix 1 is a trade-off. With no limit on the wait, hostile members that fill their own blocks with owed headers could answer at
 their deadlines for ever. The first version allowed 48 rounds of any length, which at 125 ms is more than a client waits
-(`fullBlocksDeferADisplacement…`). With the limit of 4 s, such members can still answer that late. Its effect on the attack measurements was not
-measured. A first version of its test passed without the fix: its headers had no Merkle paths, and so left the queue sooner.
+(`fullBlocksDeferADisplacement…`). With the limit of 4 s, such members can still answer that late. Its effect was
+[measured later](adversary.md#blocking-members-with-full-blocks), and it now defers only the displacement. A first version of its test passed without the fix: its headers had no Merkle paths, and so left the queue sooner.
 
 ## Suspicions that were refuted
 
