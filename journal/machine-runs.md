@@ -133,6 +133,31 @@ One run on the shared 40-domain cluster measured [the cost of an exclusion](late
 | 42 more | 46 | 28 | 24 | 3 for tuning (one void) and one attack; with the first 42, six comparisons on 80 hosts |
 | 1 | 8 | 10 | 1.4 | 8 benchmarks with 7 domains |
 
+## The development cluster
+
+Eighty-three machines with 216 cores were held for 98 minutes, about 350 core-hours. [round-pacing.md](round-pacing.md) describes them. They ran the
+40-domain trials of the sections above, and four for pacing. The last 12 minutes (43 core-hours) were wasted: two requests to release the
+machines failed, and that went unnoticed. A trial of the scripts on 20 cores used 1 core-hour.
+
+The two read-backs that failed in the validator's longest runs ended with the load process's timeout. The scripts stopped the hosts 14 s after
+the load, probably before it had listed the prescriptions of 1.4 million requests.
+
+## Default settings on 400 machines
+
+Each run starts fresh JVMs with default parameters. [The results](../docs/performance.md) are discussed in [recovery-at-scale.md](recovery-at-scale.md).
+
+| run | hosts | commit | load and faults | minutes | core-hours |
+|---|---|---|---|---|---|
+| | 400 | | Start, copy and preload | 13 | about 110 |
+| 17 | 400 | acd5b30 | Three pauses, three lies, three silent domains. Three hosts had not finished their preload, and began in purgatory. | 6.1 | 46 |
+| 18 | 400 | acd5b30 | A flood from 12 domains, and three lies | 3.7 | 28 |
+| 19 | 400 | acd5b30 | Six domains lost, seven more, then three standbys | 4.0 | 30 |
+| 20 | 400 | acd5b30 | `mixed` from 13 domains | 3.2 | 25 |
+| 21 | 400 | f74c10e | The pauses of run 17, then six domains lost | 2.8 | 21 |
+| 22 | 400 | f74c10e | A ramp to 100,000 requests/s | 3.0 | 23 |
+| 23 | 920 on 400 machines | f74c10e | **Collapse** before the load; no audit | 4.4 | 34 |
+| 24 to 27 | 120 and 40 | f74c10e | Ramps. Both with groups of 7 were overloaded from the start. The result for groups of 5 was too large to collect, and the run for 20 was stopped. | 6 | 22 |
+
 ## Total
 
-All runs together used 667 core-hours.
+All runs together used about 1,645 core-hours.

@@ -54,11 +54,48 @@ Only the total is measured. The parts follow from the protocol.
   second. That build lacked the rule that a member gets no state after its origin. With it (run 16) they sent 3.7 MB/s, but the
   log was no faster, so that was not the only cause. Block requests rose from 2 to 3,000 a second in the whole cluster.
 
+## Default settings (runs 17 to 27)
+
+Adaptive [pacing](round-pacing.md), a [cheaper round](validator-cost.md), [flood limits](flood.md), [early spares](placement.md) and
+[session tags](request-authentication.md) all precede these runs, so their gains at this size are not separated.
+
+| | runs 12 and 13 | runs 17 to 21 |
+|---|---|---|
+| Median latency | 353 to 366 ms | 229 to 241 ms; 327 in one run |
+| Silent domain | 4.6 to 8.9 s | 4.3 to 5.4 s |
+| Lie | 2.9 to 7.4 s | 2.8 to 9.5 s |
+| Six domains | 23.2 s | 13.1 and 14.0 s |
+| Verifications for an exclusion | 1,098 to 49,313 | 1,199 to 1,492 |
+
+The third lie of run 17, in log time:
+
+| s | event |
+|---|---|
+| 0 | The domain lies and is excluded. Log time trails the wall clock, so both fall in the same tenth of a second. |
+| 0.48 | 52 of its 57 replicas are replaced |
+| 0.67 | Three more |
+| 2.74, 2.84 | The last two |
+
+The first two lies had the same shape, with tails of 9.5 and 6.5 s for two and three replicas. So the tail is the whole miss.
+
+**Pauses.** A random 5% of hosts includes two standbys of some domain in about one trial of four. In run 17 that domain's other hosts missed their
+owed headers during the pause and the failover that followed. A gap in a domain's blocks now defers its deadlines (f74c10e). Run 21 repeated the same
+pauses. The first domain then kept its standing. In the second, whose machines were slow, the standbys deposed each other six times in 9 s, and it was convicted as silent 2 s
+after the pause had ended. One host of a third such domain missed an item.
+
+**The flood** still defeats one-core validators. The development cluster had suggested otherwise (256 failed requests of 450,000), but there the flood's start moved most
+validators to four-core machines, and the load was a quarter of this one.
+
 ## Open
 
-- **A flood from 12 domains of 10 hosts stops the service.** The next step is a profile of a correct validator under it.
-- A late member is still convicted when that takes its group below the quorum.
-- Grace periods now stretch under overload, but a restart of all hosts was not repeated on separate machines.
-- The slow first epoch change of run 13 was deoptimization; see [jvm-options.md](jvm-options.md).
-- After 12 domains were convicted at once (run 14), the others had no memory for all replicas, and candidates resigned
-  repeatedly while the log made one round a second. [placement.md](placement.md) has the changes since.
+- **Flood.** The log stays at 3 rounds a second and 700 KB a round. The payload limit grows up to four times when rounds are slow, and the
+  flooders fill it, so slow rounds may sustain themselves. That is a guess. It could be tested by granting the larger limit only to domains whose recent payload had an effect.
+  Its start also causes about 90 takeovers in 12 s, for a reason that is not located.
+- **Catching up after a pause.** A validator creates no block while it is more than 8 rounds behind, and at 55% load a backlog of 2 s takes more than 2 s.
+  Creating blocks before the backlog's commits are applied might close that. A standby should also not depose a validator that is catching up.
+- **The tail of a recovery.** A second spare, or a spare that is placed before a move back, would remove most transfers from it.
+- Six domains at once caused 63 takeovers in run 19 and 5 in run 21. The cause is not located.
+- **920 hosts** never reached a normal pace (run 23): 1 round a second and 40 takeovers in every 6 s, from before the load. Machines started their hosts between 72 and 1 s
+  before it, so the start had too little time. Whether the handshakes of 23 hosts a domain or the 1,000 spares caused it is not known.
+- **Hosts that are standbys and hold many copies** (runs 24 and 25) need a longer warm-up and a flatter ramp before their throughput means anything.
+- Groups of 5 and 20, and four sites at an MTU of 1,500, have no result.
