@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One file of the log: a header, then groups. Ids are consecutive from {@link #FIRST_ID}. */
 final class Segment implements Closeable {
-  static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 2;
   static final int HEADER_BYTES = 40;
   static final long FIRST_ID = 1;
 

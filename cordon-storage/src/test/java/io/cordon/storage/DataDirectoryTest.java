@@ -69,15 +69,16 @@ class DataDirectoryTest {
     startAndWrite(Origin.EXISTING);
   }
 
-  @Test
-  void newerFormatIsRefusedAndLeftInPlace() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void otherFormatIsRefusedAndLeftInPlace(int version) throws IOException {
     startAndWrite(Origin.LOST);
     try (DiskFile file = new ChannelFile(getFirstSegment("log"))) {
-      ByteBuffer header = file.readBytes(0, Segment.HEADER_BYTES).putInt(Long.BYTES, 2);
+      ByteBuffer header = file.readBytes(0, Segment.HEADER_BYTES).putInt(Long.BYTES, version);
       file.writeBytes(0, Checksums.appendChecksum(header.position(Segment.HEADER_BYTES - 4)));
     }
     assertThatThrownBy(() -> startAndWrite(Origin.EXISTING))
-        .hasMessageContaining("format version 2, expected 1");
+        .hasMessageContaining("format version " + version + ", expected 2");
     assertThat(listFiles(directory))
         .containsExactly(directory.resolve("lock"), directory.resolve("stores"));
   }
