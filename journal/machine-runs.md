@@ -158,6 +158,16 @@ Each run starts fresh JVMs with default parameters. [The results](../docs/perfor
 | 23 | 920 on 400 machines | f74c10e | **Collapse** before the load; no audit | 4.4 | 34 |
 | 24 to 27 | 120 and 40 | f74c10e | Ramps. Both with groups of 7 were overloaded from the start. The result for groups of 5 was too large to collect, and the run for 20 was stopped. | 6 | 22 |
 
+## Honest faults
+
+About 43 core-hours, fees included. [honest-faults.md](honest-faults.md#second-round) has the results.
+
+| use | machines | minutes | core-hours |
+|---|---|---|---|
+| Power loss, twice | 42 of one core and 2 of two | 8 and 6 | 16 |
+| The same machines, started by mistake and not used | The same | 2 | 4 |
+| Small scenarios, 14,500 simulator seeds and the two soaks | 4 of 8 cores, and one for a trial | 33 to 50 | 23 |
+
 ## Total
 
 All runs together used about 1,645 core-hours.

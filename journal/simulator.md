@@ -62,7 +62,12 @@ counts capacity. When all hosts run, capacity always suffices and the check is u
 |---|---|---|---|
 | Shortly after `276978b` | 1 to 6,000 | 30 of 8 cores, 28 to 73 s each | One `PROGRESS` failure |
 | `014fe72` | 1 to 10,000 | 30 of 8 cores, 2 to 10 seeds a second each | All passed |
+| `165a129` | 1 to 10,000 | 2 of 8 cores, 553 and 639 s | Three `PROGRESS` failures, from [a wrong check](changed-tests.md#not-independently-checked) |
+| `bd08d10` | 1 to 10,000 | One of 32 cores, 491 s | All passed |
+| `004ac2e` | 1 to 2,000 | The same, 141 s | All passed |
 
-The failure (seed 680) was `covert-fork` in a group of 3, whose quorum needs the hostile member. It lied from its first header,
+At 2d8cf90 the planted bugs showed at seeds 1 (group quorum, missing fsync), 6 (consensus quorum) and 93 (vote before catch-up) of 200.
+
+The first run's failure (seed 680) was `covert-fork` in a group of 3, whose quorum needs the hostile member. It lied from its first header,
 which stops the object for the 20 s of a dispute, and its domain's next host joined and did the same. That build lacked the rule
 that skips such a domain: [the seed passes from that commit on](late-members.md#simulator-seed-680).
