@@ -114,7 +114,7 @@ Edits that only follow a renamed method or a new field are not listed.
 | Record counts in `SuspicionTest`, `ExclusionTest` and `OperatorChangesTest` | Accepted. They are exact, and include the spare. |
 | `HostileAnswersTest`: two open claims, not four; `TwinQuotaTest`: 80 smaller twins; `AttackTest`: three waves | Accepted; as strict or stricter. |
 | `SpareTest`, `HostSelectionTest`, `LatenessTest`, `CollectionTriggerTest`, `BlockLimitsTest` | Accepted. These cases are new, and their exact values followed their rules. |
-| `ObligationsTest.aGapOfASecond…`, `repeatedGaps…` (new) | Accepted. They place the threshold only between 0.8 and 1.5 s, and cover only headers. By reading, repeated gaps also defer an owed *batch* for up to 64 s, as in the row above on quotas. |
+| `ObligationsTest.aGapOfASecond…`, `repeatedGaps…` (new) | Accepted. They place the threshold only between 0.8 and 1.5 s, and cover only headers. The check also found that repeated gaps deferred an owed *batch* for up to 64 s. That is now T, with a test. |
 | `ReplicatedBlocksTest` deleted | Accepted. The compression that it tested was reverted. |
 
 ### Not independently checked

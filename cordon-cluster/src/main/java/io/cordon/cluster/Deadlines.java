@@ -129,9 +129,9 @@ final class Deadlines {
             ? domain.getBatchesSaturatedUntilMs()
             : domain.getHeadersSaturatedUntilMs();
     int deferredTimeouts = item.getKind() == BATCH ? MAX_BATCH_DEFERRAL_TIMEOUTS : 1;
-    long deferredUntilMs = Math.max(saturatedUntilMs, domain.getInterruptedUntilMs());
-    return nowMs
-        >= Math.min(deferredUntilMs, dueMs + deferredTimeouts * state.timeouts.suspicionMs);
+    long timeoutMs = state.timeouts.suspicionMs;
+    return nowMs >= Math.min(saturatedUntilMs, dueMs + deferredTimeouts * timeoutMs)
+        && nowMs >= Math.min(domain.getInterruptedUntilMs(), dueMs + timeoutMs);
   }
 
   private void handleMissedItem(GroupState group, MemberState member, OwedItem.Builder item) {

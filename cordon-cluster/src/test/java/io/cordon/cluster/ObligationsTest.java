@@ -58,6 +58,19 @@ class ObligationsTest {
     assertThat(driver.getPurgatoryHosts()).containsExactly(last.getHost());
   }
 
+  @Test
+  void repeatedGapsDeferAnOwedBatchByOneTimeoutAtMost() {
+    driver.addVotes(driver.createBatch(0, first), members.subList(0, 5));
+    driver.stallingDomains.add(last.getDomain());
+    driver.applyCommit();
+    addChallenge(last, 2, 0);
+    for (int i = 0; i < 5; i++) {
+      interruptDomain(first.getDomain(), 1_500);
+      driver.runFor(600);
+    }
+    assertThat(driver.getPurgatoryHosts()).contains(first.getHost());
+  }
+
   private void interruptDomain(int domain, long durationMs) {
     driver.silentDomains.add(domain);
     driver.runFor(durationMs);
