@@ -117,7 +117,7 @@ Edits that only follow a renamed method or a new field are not listed.
 | `ObligationsTest.aGapOfASecond…`, `repeatedGaps…` (new) | Accepted. They place the threshold only between 0.8 and 1.5 s, and cover only headers. The check also found that repeated gaps deferred an owed *batch* for up to 64 s. That is now T, with a test. |
 | `ReplicatedBlocksTest` deleted | Accepted. The compression that it tested was reverted. |
 
-### Not independently checked
+### Changed scenarios and checks
 
 - `overload` is the original again: seven managers, 20 ms rounds, 20 objects, the same load and limits, and a further limit on latency.
   It names the serial collector and the 64 MiB young generation that were the default when it was written.
@@ -130,3 +130,9 @@ Edits that only follow a renamed method or a new field are not listed.
   standbys. It keeps those kills, and has six more on other standbys. The limits are the same.
 - `six-domains` failed because it required 300 *convicted* replicas, and 38 of the 314 were displaced before their conviction. The condition
   now follows every replica on the killed hosts until its group is full without it. The same run was checked again, not repeated.
+
+A second model read the diffs of the last five, and ran nothing. The two scenarios are at least as strict: one only adds kills, and the other adds a
+condition and follows more replicas. The simulator's change adds an obstacle that recovery must clear. Filler objects are not live data, and the resident
+memory limit still counts them. The heap options restore the settings for which the limits were chosen, so those scenarios do not test the launcher's current ones.
+
+Not checked: the two execution tests that changed with the purge delay, `emptyBatchesPurgeInBoundedSteps` and `aDuplicateGetsTheStoredResultUntilTheRetentionEnds`.

@@ -110,7 +110,7 @@ the row says otherwise.
 | `pauses` | bd08d10; 004ac2e | 12,000 of 12,000 both times, p99 695 and 1,127 ms; nine rounds hit a validator; no removal |
 | `pinned-domain` | bd08d10 | 300 replicas replaced in 5.4 s; no failed request |
 | `pinned-domain-interrupted` | bd08d10 | 300 replicas in 12.2 s, and 96 more within 13.4 s of their faults; 12 candidates killed; no failed request |
-| `six-domains` | bd08d10 | 314 replicas in 7.3 s; 14 of 7,000 requests failed. **It first failed** on [a wrong count](changed-tests.md#not-independently-checked). |
+| `six-domains` | bd08d10 | 314 replicas in 7.3 s; 14 of 7,000 requests failed. **It first failed** on [a wrong count](changed-tests.md#changed-scenarios-and-checks). |
 | `six-domains-interrupted` | bd08d10 | 314 replicas in 11.9 s; 24 candidates killed; 12 of 7,000 failed |
 | `thirteen-domains` | bd08d10 | **The first run failed**, because no kill hit a validator. With six more kills, three did, and stopped receipts for 365, 372 and 377 ms. |
 | `partition` | bd08d10 | No receipt in 60 s; the first second's requests ended 1.5 s after the heal; no removal |

@@ -148,7 +148,7 @@ Each run starts fresh JVMs with default parameters. [The results](../docs/perfor
 
 | run | hosts | commit | load and faults | minutes | core-hours |
 |---|---|---|---|---|---|
-| | 400 | | Start, copy and preload | 13 | about 110 |
+| | 400 | | Start, copy and preload | 13 | about 135, fees included |
 | 17 | 400 | acd5b30 | Three pauses, three lies, three silent domains. Three hosts had not finished their preload, and began in purgatory. | 6.1 | 46 |
 | 18 | 400 | acd5b30 | A flood from 12 domains, and three lies | 3.7 | 28 |
 | 19 | 400 | acd5b30 | Six domains lost, seven more, then three standbys | 4.0 | 30 |

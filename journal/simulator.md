@@ -62,7 +62,7 @@ counts capacity. When all hosts run, capacity always suffices and the check is u
 |---|---|---|---|
 | Shortly after `276978b` | 1 to 6,000 | 30 of 8 cores, 28 to 73 s each | One `PROGRESS` failure |
 | `014fe72` | 1 to 10,000 | 30 of 8 cores, 2 to 10 seeds a second each | All passed |
-| `165a129` | 1 to 10,000 | 2 of 8 cores, 553 and 639 s | Three `PROGRESS` failures, from [a wrong check](changed-tests.md#not-independently-checked) |
+| `165a129` | 1 to 10,000 | 2 of 8 cores, 553 and 639 s | Three `PROGRESS` failures, from [a wrong check](changed-tests.md#changed-scenarios-and-checks) |
 | `bd08d10` | 1 to 10,000 | One of 32 cores, 491 s | All passed |
 | `004ac2e` | 1 to 2,000 | The same, 141 s | All passed |
 
