@@ -135,4 +135,4 @@ A second model read the diffs of the last five, and ran nothing. The two scenari
 condition and follows more replicas. The simulator's change adds an obstacle that recovery must clear. Filler objects are not live data, and the resident
 memory limit still counts them. The heap options restore the settings for which the limits were chosen, so those scenarios do not test the launcher's current ones.
 
-Not checked: the two execution tests that changed with the purge delay, `emptyBatchesPurgeInBoundedSteps` and `aDuplicateGetsTheStoredResultUntilTheRetentionEnds`.
+`emptyBatchesPurgeInBoundedSteps` and `aDuplicateGetsTheStoredResultUntilTheRetentionEnds` keep their assertions, at times shifted by the purge delay.
