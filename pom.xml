@@ -13,7 +13,7 @@
   <modules>
     <module>cordon-api</module>
     <module>cordon-protocol</module>
-    <module>cordon-fixtures</module>
+    <module>testing/cordon-fixtures</module>
     <module>cordon-prescriptions</module>
     <module>cordon-execution</module>
     <module>cordon-evidence</module>
@@ -27,12 +27,12 @@
     <module>cordon-client</module>
     <module>cordon-gateway</module>
     <module>cordon-cli</module>
-    <module>cordon-adversary</module>
-    <module>cordon-testkit</module>
-    <module>cordon-simulator</module>
-    <module>cordon-benchmarks</module>
-    <module>cordon-fuzz</module>
-    <module>cordon-architecture</module>
+    <module>testing/cordon-adversary</module>
+    <module>testing/cordon-testkit</module>
+    <module>testing/cordon-simulator</module>
+    <module>testing/cordon-benchmarks</module>
+    <module>testing/cordon-fuzz</module>
+    <module>testing/cordon-architecture</module>
   </modules>
 
   <properties>

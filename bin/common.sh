@@ -30,21 +30,24 @@ create_conda_environment() {
 # Succeeds if the published build of module $1 is newer than every source file and directory.
 is_build_current() {
   local stamp=$BUILDS_DIRECTORY/$1/stamp
-  [[ -e $stamp && -z $(find "$CORDON_ROOT"/pom.xml "$CORDON_ROOT"/cordon-*/pom.xml \
-    "$CORDON_ROOT"/cordon-*/src/main -newer "$stamp" -print -quit) ]]
+  [[ -e $stamp && -z $(find "$CORDON_ROOT"/pom.xml \
+    "$CORDON_ROOT"/{,testing/}cordon-*/pom.xml "$CORDON_ROOT"/{,testing/}cordon-*/src/main \
+    -newer "$stamp" -print -quit) ]]
 }
 
 # Copies the jars that Maven built for module $1 into a new immutable directory, so that a later
 # build cannot change the classes under a running process. File $2 carries the build's start time.
 publish_build() {
   local module=$1 start_stamp=$2 directory jar jars version class_path=
-  version=$(sed -n 's/^version=//p' "$CORDON_ROOT/$module/target/maven-archiver/pom.properties")
+  local target=$CORDON_ROOT/$module/target
+  [[ -e $CORDON_ROOT/$module/pom.xml ]] || target=$CORDON_ROOT/testing/$module/target
+  version=$(sed -n 's/^version=//p' "$target/maven-archiver/pom.properties")
   directory=$(mktemp -d "$BUILDS_DIRECTORY/$module.XXXXXX")
   chmod 755 "$directory"
-  IFS=: read -r -a jars <<<"$(<"$CORDON_ROOT/$module/target/class-path")"
-  for jar in "$CORDON_ROOT/$module/target/$module-$version.jar" "${jars[@]}"; do
+  IFS=: read -r -a jars <<<"$(<"$target/class-path")"
+  for jar in "$target/$module-$version.jar" "${jars[@]}"; do
     # Libraries never change, so a hard link is as good as a copy.
-    [[ $jar != "$CORDON_ROOT"/cordon-* ]] && ln "$jar" "$directory" 2>/dev/null ||
+    [[ ${jar##*/} != cordon-* ]] && ln "$jar" "$directory" 2>/dev/null ||
       cp "$jar" "$directory"
     class_path+=${class_path:+:}$directory/${jar##*/}
   done
@@ -65,7 +68,7 @@ ensure_build() {
     is_build_current "$module" && exit
     echo "Building $module ..." >&2
     touch "$BUILDS_DIRECTORY/started"
-    run_maven --quiet -Pfast -Dmaven.test.skip -T4 -pl "$module" -am package >&2 9>&-
+    run_maven --quiet -Pfast -Dmaven.test.skip -T4 -pl ":$module" -am package >&2 9>&-
     publish_build "$module" "$BUILDS_DIRECTORY/started"
   ) 9>"$BUILDS_DIRECTORY/lock"
 }

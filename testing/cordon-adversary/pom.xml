@@ -8,6 +8,7 @@
     <groupId>io.cordon</groupId>
     <artifactId>cordon-parent</artifactId>
     <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
   </parent>
 
   <artifactId>cordon-adversary</artifactId>

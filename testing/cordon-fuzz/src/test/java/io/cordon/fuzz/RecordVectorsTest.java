@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RecordVectorsTest {
-  private static final Path VECTORS = Path.of("..", "test-vectors");
+  private static final Path VECTORS = Path.of("..", "..", "test-vectors");
 
   static List<RecordVectors.Vector> listVectors() throws InvalidMessageException {
     return new RecordVectors().vectors;

@@ -8,23 +8,21 @@
     <groupId>io.cordon</groupId>
     <artifactId>cordon-parent</artifactId>
     <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
   </parent>
 
-  <artifactId>cordon-simulator</artifactId>
-  <description>Seeded whole-cluster simulation.</description>
+  <artifactId>cordon-benchmarks</artifactId>
+  <description>JMH benchmarks of the hot paths.</description>
 
   <properties>
     <test.fixture.module>true</test.fixture.module>
+    <jmh.version>1.37</jmh.version>
   </properties>
 
   <dependencies>
     <dependency>
       <groupId>io.cordon</groupId>
       <artifactId>cordon-node</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.cordon</groupId>
-      <artifactId>cordon-adversary</artifactId>
     </dependency>
     <dependency>
       <groupId>io.cordon</groupId>
@@ -39,17 +37,33 @@
       <artifactId>cordon-fixtures</artifactId>
     </dependency>
     <dependency>
-      <groupId>info.picocli</groupId>
-      <artifactId>picocli</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>com.fasterxml.jackson.core</groupId>
-      <artifactId>jackson-databind</artifactId>
+      <groupId>org.openjdk.jmh</groupId>
+      <artifactId>jmh-core</artifactId>
+      <version>${jmh.version}</version>
     </dependency>
   </dependencies>
 
   <build>
     <plugins>
+      <plugin>
+        <artifactId>maven-compiler-plugin</artifactId>
+        <executions>
+          <!-- JMH's processor replaces Error Prone, which rejects the code that it generates. -->
+          <execution>
+            <id>default-compile</id>
+            <configuration>
+              <compilerArgs combine.self="override"/>
+              <annotationProcessorPaths combine.self="override">
+                <path>
+                  <groupId>org.openjdk.jmh</groupId>
+                  <artifactId>jmh-generator-annprocess</artifactId>
+                  <version>${jmh.version}</version>
+                </path>
+              </annotationProcessorPaths>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
       </plugin>

@@ -8,10 +8,11 @@
     <groupId>io.cordon</groupId>
     <artifactId>cordon-parent</artifactId>
     <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
   </parent>
 
-  <artifactId>cordon-testkit</artifactId>
-  <description>Load generator, fault scenarios and history checker.</description>
+  <artifactId>cordon-fuzz</artifactId>
+  <description>Fuzzing of every decoder, and the generator of the record test vectors.</description>
 
   <properties>
     <test.fixture.module>true</test.fixture.module>
@@ -20,19 +21,17 @@
   <dependencies>
     <dependency>
       <groupId>io.cordon</groupId>
-      <artifactId>cordon-cli</artifactId>
+      <artifactId>cordon-simulator</artifactId>
     </dependency>
     <dependency>
       <groupId>io.cordon</groupId>
-      <artifactId>cordon-adversary</artifactId>
+      <artifactId>cordon-cli</artifactId>
     </dependency>
     <dependency>
-      <groupId>com.fasterxml.jackson.core</groupId>
-      <artifactId>jackson-databind</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>info.picocli</groupId>
-      <artifactId>picocli</artifactId>
+      <groupId>com.code-intelligence</groupId>
+      <artifactId>jazzer</artifactId>
+      <version>0.30.0</version>
+      <scope>runtime</scope>
     </dependency>
   </dependencies>
 

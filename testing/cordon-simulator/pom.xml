@@ -8,10 +8,11 @@
     <groupId>io.cordon</groupId>
     <artifactId>cordon-parent</artifactId>
     <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
   </parent>
 
-  <artifactId>cordon-fuzz</artifactId>
-  <description>Fuzzing of every decoder, and the generator of the record test vectors.</description>
+  <artifactId>cordon-simulator</artifactId>
+  <description>Seeded whole-cluster simulation.</description>
 
   <properties>
     <test.fixture.module>true</test.fixture.module>
@@ -20,17 +21,31 @@
   <dependencies>
     <dependency>
       <groupId>io.cordon</groupId>
-      <artifactId>cordon-simulator</artifactId>
+      <artifactId>cordon-node</artifactId>
     </dependency>
     <dependency>
       <groupId>io.cordon</groupId>
-      <artifactId>cordon-cli</artifactId>
+      <artifactId>cordon-adversary</artifactId>
     </dependency>
     <dependency>
-      <groupId>com.code-intelligence</groupId>
-      <artifactId>jazzer</artifactId>
-      <version>0.30.0</version>
-      <scope>runtime</scope>
+      <groupId>io.cordon</groupId>
+      <artifactId>cordon-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.cordon</groupId>
+      <artifactId>cordon-prescriptions</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.cordon</groupId>
+      <artifactId>cordon-fixtures</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
     </dependency>
   </dependencies>
 

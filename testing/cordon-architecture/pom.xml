@@ -8,15 +8,27 @@
     <groupId>io.cordon</groupId>
     <artifactId>cordon-parent</artifactId>
     <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
   </parent>
 
-  <artifactId>cordon-fixtures</artifactId>
-  <description>A seeded in-memory implementation of the runtime contract, for tests only.</description>
+  <artifactId>cordon-architecture</artifactId>
+  <description>Tests of the rules that span modules.</description>
+
+  <properties>
+    <test.fixture.module>true</test.fixture.module>
+  </properties>
 
   <dependencies>
     <dependency>
       <groupId>io.cordon</groupId>
-      <artifactId>cordon-protocol</artifactId>
+      <artifactId>cordon-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>com.tngtech.archunit</groupId>
+      <artifactId>archunit</artifactId>
+      <version>1.5.1</version>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -8,26 +8,16 @@
     <groupId>io.cordon</groupId>
     <artifactId>cordon-parent</artifactId>
     <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
   </parent>
 
-  <artifactId>cordon-architecture</artifactId>
-  <description>Tests of the rules that span modules.</description>
-
-  <properties>
-    <test.fixture.module>true</test.fixture.module>
-  </properties>
+  <artifactId>cordon-fixtures</artifactId>
+  <description>A seeded in-memory implementation of the runtime contract, for tests only.</description>
 
   <dependencies>
     <dependency>
       <groupId>io.cordon</groupId>
-      <artifactId>cordon-testkit</artifactId>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>com.tngtech.archunit</groupId>
-      <artifactId>archunit</artifactId>
-      <version>1.5.1</version>
-      <scope>test</scope>
+      <artifactId>cordon-protocol</artifactId>
     </dependency>
   </dependencies>
 </project>
