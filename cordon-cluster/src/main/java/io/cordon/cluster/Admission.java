@@ -19,10 +19,8 @@ final class Admission {
 
   private final ClusterState state;
   private final ViewChanges viewChanges;
-  private final HeaderVerifier headerVerifier;
 
-  Admission(ClusterState state, ViewChanges viewChanges, HeaderVerifier headerVerifier) {
-    this.headerVerifier = headerVerifier;
+  Admission(ClusterState state, ViewChanges viewChanges) {
     this.state = state;
     this.viewChanges = viewChanges;
   }
@@ -38,10 +36,7 @@ final class Admission {
       candidate.setCopyId(join.getCopyId());
       state.changes.markGroupChanged(group);
     }
-    if (join.getCopyId() == candidate.getCopyId()
-        && isCaughtUp(group, join)
-        && (!join.hasStartHeader()
-            || HeaderVerifier.isWellFormed(join.getStartHeader(), candidate.getMember()))) {
+    if (join.getCopyId() == candidate.getCopyId() && isCaughtUp(group, join)) {
       if (candidate.getSpare()) {
         candidate.setPlacedMs(state.getActiveMs());
       } else {
@@ -60,14 +55,6 @@ final class Admission {
     }
   }
 
-  /** Otherwise the domain's next host would join, and block the object for another dispute. */
-  void penalizeDissenters() {
-    for (Member member : state.changes.unprovableDissenters) {
-      addOffences(
-          state.groups.get(ReplicaIds.getObject(member.getReplicaId())), member.getDomain(), 2);
-    }
-  }
-
   void removeResignedReplicas() {
     for (long replicaId : state.changes.resignedReplicaIds) {
       GroupState group = state.groups.get(ReplicaIds.getObject(replicaId));
@@ -75,7 +62,7 @@ final class Admission {
       if (member != null) {
         addOffences(group, member.domain, 1);
         viewChanges.removeMember(group, member, Cause.CAUSE_RESIGNED);
-        if (!group.hasQuorum() && !state.progress.getRecentlyOverloaded()) {
+        if (!group.hasQuorum()) {
           group.placement.setBlockedUntilMs(state.getActiveMs() + state.timeouts.blockedMs);
         }
       }
@@ -113,9 +100,7 @@ final class Admission {
     activateSpares(group);
     int pendingCount = 0;
     for (CandidateRecord.Builder candidate : List.copyOf(group.candidates)) {
-      if (candidate.getSpare()
-          || isObsolete(group, candidate)
-          || Lateness.isLateHost(state, candidate.getMember().getHost())) {
+      if (candidate.getSpare() || isObsolete(group, candidate)) {
         continue;
       }
       if (isReady(group, candidate)) {
@@ -133,7 +118,8 @@ final class Admission {
   int countVacancies(GroupState group) {
     int vacancyCount = group.placement.getTargetCount();
     for (MemberState member : group.members) {
-      vacancyCount -= isDraining(member) || Lateness.needsSubstitute(state, member) ? 0 : 1;
+      vacancyCount -=
+          isDraining(member) || member.complaintLevel.isAtLeast(ComplaintLevel.SUBSTITUTE) ? 0 : 1;
     }
     return vacancyCount;
   }
@@ -264,39 +250,25 @@ final class Admission {
         return;
       }
     }
-    boolean verify = needsVerifiedStart(group);
-    if (verify && !headerVerifier.hasValidSignature(candidate.getJoin().getStartHeader())) {
-      rejectCandidate(group, domain);
-      return;
-    }
     if (displaced != null) {
-      if (displaced.domain != domain && Lateness.isLate(state, displaced)) {
+      if (displaced.domain != domain
+          && displaced.complaintLevel.isAtLeast(ComplaintLevel.DISPLACE)) {
         addOffences(group, displaced.domain, 2);
       }
       viewChanges.removeMember(group, displaced, Cause.CAUSE_DISPLACED);
     }
-    viewChanges.promoteCandidate(group, candidate, verify);
+    viewChanges.promoteCandidate(group, candidate);
   }
 
   /** Returns the member of a full group that a candidate of {@code domain} replaces, or null. */
   private @Nullable MemberState selectDisplaced(GroupState group, int domain) {
     MemberState worst = group.getWorstMember();
     return Stream.concat(
-            group.members.stream().filter(member -> Lateness.isLate(state, member)),
+            group.members.stream()
+                .filter(member -> member.complaintLevel.isAtLeast(ComplaintLevel.DISPLACE)),
             group.members.stream().filter(this::isDraining))
         .findFirst()
         .orElse(group.getRank(domain) < group.getRank(worst.domain) ? worst : null);
-  }
-
-  /**
-   * Up to n - q start headers of a group stay unverified, so that replacing one domain costs no
-   * verification. New members that are enough to block a quorum always leave evidence if they lie.
-   */
-  private static boolean needsVerifiedStart(GroupState group) {
-    return group.members.stream()
-            .filter(member -> member.startHeader != null && !member.startHeaderVerified)
-            .count()
-        >= group.getView().getReplicaCount() - group.getQuorum();
   }
 
   private void rejectCandidate(GroupState group, int domain) {

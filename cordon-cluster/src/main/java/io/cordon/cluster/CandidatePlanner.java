@@ -56,9 +56,6 @@ final class CandidatePlanner {
     if (hasSpares) {
       sparePlanner.planEarlySpares();
     }
-    if (state.progress.getRecentlyOverloaded()) {
-      return;
-    }
     for (GroupState group : fullGroups) {
       if (group.getRank(group.getWorstMember().domain) >= group.members.size()) {
         planGroup(group, false);
@@ -104,10 +101,8 @@ final class CandidatePlanner {
         extendAttempt(group, nowMs + state.timeouts.suspicionMs);
         return;
       }
-      if (!state.progress.getOverloaded()) {
-        placement.setMissedAttemptCount(
-            Math.min(MAX_DOUBLINGS, placement.getMissedAttemptCount() + 1));
-      }
+      placement.setMissedAttemptCount(
+          Math.min(MAX_DOUBLINGS, placement.getMissedAttemptCount() + 1));
       placement.setAttemptDeadlineMs(nowMs + state.timeouts.attemptMs);
     }
   }

@@ -19,13 +19,7 @@ final class CheckpointSet {
 
   final TreeMap<Long, PendingCheckpoint.Builder> pending = new TreeMap<>();
 
-  /** By retained inline height, the digest of the first header that a member published. */
-  final TreeMap<Long, ByteString> inlineDigests = new TreeMap<>();
-
   CheckpointSet(GroupRecord record) {
-    record
-        .getInlineReportsList()
-        .forEach(item -> inlineDigests.put(item.getHeight(), item.getHeaderDigest()));
     record
         .getCheckpointsList()
         .forEach(item -> certified.put(item.getCheckpoint().getHeight(), item.toBuilder()));

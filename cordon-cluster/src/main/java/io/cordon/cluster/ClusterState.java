@@ -7,7 +7,6 @@ import io.cordon.cluster.proto.DomainRecord;
 import io.cordon.cluster.proto.GroupRecord;
 import io.cordon.cluster.proto.HostRecord;
 import io.cordon.cluster.proto.OperatorRecord;
-import io.cordon.cluster.proto.OwedItem;
 import io.cordon.cluster.proto.ProgressRecord;
 import io.cordon.cluster.proto.StateRecord;
 import io.cordon.protocol.ClusterIdentity;
@@ -16,7 +15,6 @@ import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.Genesis;
 import io.cordon.protocol.proto.ManagementRecord;
-import io.cordon.protocol.proto.ObligationKind;
 import io.cordon.protocol.proto.Standing;
 import io.cordon.protocol.proto.View;
 import java.util.ArrayList;
@@ -25,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The replicated state on which the rules operate, and its encoding. */
 final class ClusterState {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   final ClusterIdentity cluster;
   final Timeouts timeouts;
@@ -93,7 +91,7 @@ final class ClusterState {
           .setOrderHash(orderHash)
           .setStateRoot(genesis.getObjects(view.getObject()).getInitialStateRoot());
       for (int i = 0; i < view.getMembersCount(); i++) {
-        group.addMembersBuilder().setMember(view.getMembers(i)).setVoterBit(i).setStarting(true);
+        group.addMembersBuilder().setMember(view.getMembers(i)).setVoterBit(i);
       }
     }
     return state.build();
@@ -147,16 +145,6 @@ final class ClusterState {
         .setHistoryLength(record.getSequence() + 1)
         .setHistoryDigest(MessageDigests.extendHistory(progress.getHistoryDigest(), record));
     changes.records.add(record);
-  }
-
-  /** Makes {@code member} owe an item, due after the suspicion timeout. */
-  void addObligation(GroupState group, MemberState member, OwedItem.Builder item) {
-    member.addOwedItem(item.setDeadlineMs(getActiveMs() + timeouts.suspicionMs));
-    changes.markGroupChanged(group);
-  }
-
-  void addObligation(GroupState group, MemberState member, ObligationKind kind, long height) {
-    addObligation(group, member, OwedItem.newBuilder().setKind(kind).setHeight(height));
   }
 
   /** Creates the state of the roster's new domains and hosts, each with a grace period. */

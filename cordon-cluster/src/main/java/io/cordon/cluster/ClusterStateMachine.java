@@ -9,6 +9,7 @@ import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Messages;
+import io.cordon.protocol.PayloadSection;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.ClusterUpdate;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The replicated cluster state: a deterministic function of the genesis and the commit sequence.
  *
- * <p>A commit has three phases. Its blocks order batches and answer obligations under the views in
+ * <p>A commit has three phases. Its blocks order batches and report checkpoints under the views in
  * force; sanctions and joins then change the views; last, candidates are placed for the vacancies.
  * Work that scans all objects or hosts runs only in a periodic sweep or after a management event.
  */
@@ -47,14 +48,10 @@ public final class ClusterStateMachine {
   private final ViewChanges viewChanges;
   private final Purgatory purgatory;
   private final Suspicion suspicion;
-  private final Budgets budgets;
   private final Ordering ordering;
   private final Checkpoints checkpoints;
   private final LostBatches lostBatches;
-  private final Obligations obligations;
-  private final Deadlines deadlines;
-  private final Lateness lateness;
-  private final Overload overload;
+  private final Complaints complaints;
   private final Admission admission;
   private final HostSelector hostSelector;
   private final CandidatePlanner planner;
@@ -82,20 +79,14 @@ public final class ClusterStateMachine {
     viewChanges = new ViewChanges(state);
     purgatory = new Purgatory(state, viewChanges);
     suspicion = new Suspicion(state, purgatory);
-    budgets = new Budgets(state);
-    ordering = new Ordering(state, suspicion, budgets);
+    ordering = new Ordering(state, suspicion);
     checkpoints = new Checkpoints(state, viewChanges);
     lostBatches = new LostBatches(state, viewChanges, ordering, checkpoints);
-    HeaderVerifier headerVerifier = new HeaderVerifier(state);
-    obligations =
-        new Obligations(state, ordering, checkpoints, budgets, lostBatches, headerVerifier);
-    lateness = new Lateness(state);
-    deadlines = new Deadlines(state, lateness);
-    overload = new Overload(state);
-    admission = new Admission(state, viewChanges, headerVerifier);
+    complaints = new Complaints(state);
+    admission = new Admission(state, viewChanges);
     hostSelector = new HostSelector(state);
     planner = new CandidatePlanner(state, viewChanges, admission, hostSelector);
-    Epochs epochs = new Epochs(state, viewChanges, suspicion, deadlines);
+    Epochs epochs = new Epochs(state, viewChanges, suspicion);
     exclusions = new Exclusions(state, epochs);
     operatorChanges = new OperatorChanges(state, epochs, viewChanges);
   }
@@ -173,14 +164,11 @@ public final class ClusterStateMachine {
       GroupUpdate.Builder groupUpdate =
           GroupUpdate.newBuilder()
               .setHead(group.chain.getHead())
-              .setGroup(group.buildGroup(state.roster, state.timeouts))
+              .setGroup(group.buildGroup(state.roster))
               .setPlacementChanged(true);
       for (OrderedBatch ordered :
           group.chain.getBatchesAbove(group.checkpoints.getLatestHeight())) {
         groupUpdate.addEntries(ordered.createEntry());
-        if (ordered.content != null) {
-          groupUpdate.addBatches(ordered.content);
-        }
       }
       update.addGroups(groupUpdate);
     }
@@ -191,9 +179,8 @@ public final class ClusterStateMachine {
     return new StaleItems(state);
   }
 
-  /** Returns how many inline batches the next block of {@code domain} should carry at most. */
-  public int computeInlineAllowance(int domain) {
-    return budgets.computeInlineAllowance(domain);
+  int getQuota(PayloadSection section) {
+    return state.cluster.getPayloadLimits().getQuota(section, state.roster);
   }
 
   /** Returns the number of table entries of the object that has the most. */
@@ -224,9 +211,13 @@ public final class ClusterStateMachine {
     suspicion.applyBlock(block);
     Payload payload = parsePayload(block);
     ordering.collectVotes(block, payload);
-    obligations.applyAnswers(domain, payload);
-    payload.getChallengesList().forEach(challenge -> obligations.applyChallenge(domain, challenge));
-    payload.getInlineBatchesList().forEach(batch -> ordering.applyInlineBatch(domain, batch));
+    payload.getHeadersList().forEach(header -> checkpoints.applyReport(domain, header));
+    payload
+        .getComplaintReplicaIdsList()
+        .forEach(replicaId -> complaints.applyComplaint(domain, replicaId));
+    payload
+        .getMissingBatchesList()
+        .forEach(missing -> lostBatches.applyMissingBatch(domain, missing));
     payload.getJoinsList().forEach(join -> admission.applyJoin(domain, join));
     payload
         .getResignedReplicaIdsList()
@@ -244,15 +235,15 @@ public final class ClusterStateMachine {
       }
     }
     payload
-        .getOperatorChangesList()
-        .forEach(change -> operatorChanges.applySubmission(domain, change));
+        .getChangeFragmentsList()
+        .forEach(fragment -> operatorChanges.applyFragment(domain, fragment));
   }
 
-  private static Payload parsePayload(DomainBlock block) {
+  private Payload parsePayload(DomainBlock block) {
     try {
       return block.twin() || block.payload().isEmpty()
           ? Payload.getDefaultInstance()
-          : PayloadSection.parsePayload(block.payload());
+          : state.cluster.getPayloadLimits().parsePayload(block.payload(), state.roster);
     } catch (InvalidMessageException e) {
       return Payload.getDefaultInstance();
     }
@@ -261,23 +252,16 @@ public final class ClusterStateMachine {
   private void sweepDeadlines() {
     long elapsedMs = state.getActiveMs() - state.progress.getLastSweepMs();
     state.progress.setLastSweepMs(state.getActiveMs());
-    budgets.refillBudgets(elapsedMs);
-    long countedMs = overload.measureLoad(elapsedMs);
-    budgets.countOpenClaims();
-    budgets.countOpenVotes();
-    suspicion.postponeSilence(elapsedMs - countedMs);
+    suspicion.discountSlowRounds(elapsedMs);
+    complaints.updateLevels(elapsedMs);
     suspicion.sweepHosts();
     purgatory.releaseHosts();
     for (GroupState group : state.groups) {
       group.tallies.removeExpired(state.getLogTimeMs());
-      deadlines.postponeDeadlines(group, elapsedMs - countedMs);
-      deadlines.checkDeadlines(group, countedMs);
       checkpoints.settleCheckpoints(group);
       admission.removeDecayedPenalties(group);
       viewChanges.removeExpiredViews(group);
     }
-    lateness.resolveMissedItems();
-    lateness.findBlockingMembers(countedMs);
   }
 
   private void applySanctions(boolean sweepDue) {
@@ -286,7 +270,6 @@ public final class ClusterStateMachine {
       exclusions.excludeDomains();
     }
     suspicion.convictSuspects();
-    admission.penalizeDissenters();
     admission.removeResignedReplicas();
     operatorChanges.applyPendingChange();
   }
@@ -297,7 +280,7 @@ public final class ClusterStateMachine {
     if (changes.standingChanged) {
       update.setStanding(state.buildStanding());
     }
-    changes.addGroupUpdates(state.groups, state.roster, state.timeouts);
+    changes.addGroupUpdates(state.groups, state.roster);
     long snapshotAgeMs = progress.getLogTimeMs() - progress.getLastSnapshotLogTimeMs();
     boolean checkpoint =
         progress.getCommitIndex() == 1

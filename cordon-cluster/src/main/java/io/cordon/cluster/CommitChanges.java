@@ -4,7 +4,6 @@ import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.ClusterUpdate;
 import io.cordon.protocol.proto.GroupUpdate;
 import io.cordon.protocol.proto.ManagementRecord;
-import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.Removal;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -21,8 +20,6 @@ final class CommitChanges {
   final TreeMap<Integer, List<Removal>> viewChanges = new TreeMap<>();
 
   // Sanctions wait for the last block of the commit, so all its entries are ordered in one view.
-  final TreeSet<Integer> defaultingHosts = new TreeSet<>();
-  final List<Member> unprovableDissenters = new ArrayList<>();
   final TreeSet<Integer> downHosts = new TreeSet<>();
   final TreeSet<Integer> twinDomains = new TreeSet<>();
   final TreeSet<Long> resignedReplicaIds = new TreeSet<>();
@@ -62,12 +59,12 @@ final class CommitChanges {
     placementRequired = true;
   }
 
-  void addGroupUpdates(List<GroupState> groups, Roster roster, Timeouts timeouts) {
+  void addGroupUpdates(List<GroupState> groups, Roster roster) {
     groupUpdates.forEach(
         (object, groupUpdate) -> {
           GroupState group = groups.get(object);
           if (changedGroups.get(object)) {
-            groupUpdate.setGroup(group.buildGroup(roster, timeouts));
+            groupUpdate.setGroup(group.buildGroup(roster));
           }
           update.addGroups(groupUpdate.setHead(group.chain.getHead()));
         });

@@ -17,13 +17,11 @@ final class Epochs {
   private final ClusterState state;
   private final ViewChanges viewChanges;
   private final Suspicion suspicion;
-  private final Deadlines deadlines;
 
-  Epochs(ClusterState state, ViewChanges viewChanges, Suspicion suspicion, Deadlines deadlines) {
+  Epochs(ClusterState state, ViewChanges viewChanges, Suspicion suspicion) {
     this.state = state;
     this.viewChanges = viewChanges;
     this.suspicion = suspicion;
-    this.deadlines = deadlines;
   }
 
   void startEpoch(Membership.Builder membership, Cause cause) {
@@ -70,6 +68,5 @@ final class Epochs {
       record.clearAccusations().addAllAccusations(accusations);
     }
     suspicion.startEpoch();
-    deadlines.restartDeadlines();
   }
 }

@@ -6,22 +6,17 @@ import io.cordon.cluster.proto.DomainPenalty;
 import io.cordon.cluster.proto.FormerMember;
 import io.cordon.cluster.proto.GroupRecord;
 import io.cordon.cluster.proto.LostBatchRecord;
-import io.cordon.cluster.proto.OwedItem;
 import io.cordon.cluster.proto.PlacementRecord;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Checkpoint;
 import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.ObjectViews;
-import io.cordon.protocol.proto.Obligation;
-import io.cordon.protocol.proto.ObligationKind;
 import io.cordon.protocol.proto.View;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -44,9 +39,6 @@ final class GroupState {
   /** The views that were current within the view window; the last is current. */
   ObjectViews views;
 
-  /** Until this active time, the log verifies the signatures of inline headers. */
-  long verificationEndMs;
-
   private List<Integer> ranking = List.of();
   private int[] ranks = new int[0];
 
@@ -54,7 +46,6 @@ final class GroupState {
     this.object = object;
     placement = record.getPlacement().toBuilder();
     views = record.getViews();
-    verificationEndMs = record.getVerificationEndMs();
     lostBatch = record.getLostBatch().toBuilder();
     record.getMembersList().forEach(member -> members.add(new MemberState(member)));
     record.getCandidatesList().forEach(candidate -> candidates.add(candidate.toBuilder()));
@@ -71,7 +62,6 @@ final class GroupState {
             .setPlacement(placement)
             .setLostBatch(lostBatch)
             .setViews(views)
-            .setVerificationEndMs(verificationEndMs)
             .setChain(chain.toRecord())
             .addAllTallies(tallies.toRecords())
             .addAllFormerMembers(formerMembers)
@@ -80,29 +70,20 @@ final class GroupState {
     candidates.forEach(record::addCandidates);
     checkpoints.certified.values().forEach(record::addCheckpoints);
     checkpoints.pending.values().forEach(record::addPendingCheckpoints);
-    checkpoints.inlineDigests.forEach(
-        (height, digest) ->
-            record.addInlineReportsBuilder().setHeight(height).setHeaderDigest(digest));
     return record.build();
   }
 
   /** Returns the total size of the tables whose growth members can influence. */
   long countItems() {
-    long itemCount =
-        chain.getHeight()
-            + 1
-            - chain.getFirstHeight()
-            + tallies.getTallyCount()
-            + candidates.size()
-            + formerMembers.size()
-            + views.getViewsCount()
-            + checkpoints.certified.size()
-            + checkpoints.pending.size()
-            + checkpoints.inlineDigests.size();
-    for (MemberState member : members) {
-      itemCount += member.getOwedItems().size() + member.lackedHeights.size();
-    }
-    return itemCount;
+    return chain.getHeight()
+        + 1
+        - chain.getFirstHeight()
+        + tallies.getTallyCount()
+        + candidates.size()
+        + formerMembers.size()
+        + views.getViewsCount()
+        + checkpoints.certified.size()
+        + checkpoints.pending.size();
   }
 
   View getView() {
@@ -187,32 +168,6 @@ final class GroupState {
     return Collections.max(members, Comparator.comparingInt(member -> getRank(member.domain)));
   }
 
-  /** Returns whether no member has answered a header that all of them, at least q, owe. */
-  boolean isOwedByAll(ObligationKind kind, long height) {
-    if (kind == ObligationKind.OBLIGATION_KIND_BATCH
-        || kind == ObligationKind.OBLIGATION_KIND_CHALLENGED_HEADER) {
-      return false;
-    }
-    int owingMemberCount = 0;
-    for (MemberState member : members) {
-      if (member.owesItem(kind, height)) {
-        owingMemberCount++;
-      } else if (member.isAccountable(height)) {
-        return false;
-      }
-    }
-    return owingMemberCount >= getQuorum();
-  }
-
-  /** Moves every member's deadline for the item to {@code deadlineMs}, unless it is later. */
-  void extendDeadlines(ObligationKind kind, long height, long deadlineMs) {
-    for (MemberState member : members) {
-      if (member.findOwedItem(kind, height) instanceof OwedItem.Builder item) {
-        item.setDeadlineMs(Math.max(item.getDeadlineMs(), deadlineMs));
-      }
-    }
-  }
-
   /** Returns the checkpoints that members must serve, oldest first. */
   List<Checkpoint> getListedCheckpoints() {
     TreeMap<Long, CertifiedCheckpoint.Builder> listed =
@@ -250,7 +205,7 @@ final class GroupState {
     return heights;
   }
 
-  Group buildGroup(Roster roster, Timeouts timeouts) {
+  Group buildGroup(Roster roster) {
     Group.Builder group =
         Group.newBuilder()
             .setView(getView())
@@ -269,6 +224,7 @@ final class GroupState {
       }
     }
     for (MemberState member : members) {
+      group.addReportedHeights(member.reportedHeight);
       if (member.copyId != 0) {
         group.addCopyBindingsBuilder().setReplicaId(member.id).setCopyId(member.copyId);
       }
@@ -281,32 +237,6 @@ final class GroupState {
         group.addFormerMembers(former.getMember());
       }
     }
-    return group.addAllObligations(listObligations(timeouts)).build();
-  }
-
-  private List<Obligation> listObligations(Timeouts timeouts) {
-    record Key(ObligationKind kind, long height, long deadlineMs) {}
-    Map<Key, Obligation.Builder> obligations = new LinkedHashMap<>();
-    for (MemberState member : members) {
-      for (OwedItem.Builder item : member.getOwedItems()) {
-        // A replica resigns before a deadline that it cannot meet, so it must see its grace period.
-        long deadlineMs =
-            Math.max(item.getDeadlineMs(), member.graceEndMs)
-                + (member.starting ? Lateness.getRemainingDeferralMs(member, item, timeouts) : 0);
-        obligations
-            .computeIfAbsent(
-                new Key(item.getKind(), item.getHeight(), deadlineMs),
-                key ->
-                    Obligation.newBuilder()
-                        .setKind(key.kind())
-                        .setHeight(key.height())
-                        .setDeadlineActiveMs(key.deadlineMs()))
-            .addReplicaIds(member.id);
-      }
-    }
-    return obligations.values().stream()
-        .sorted(Comparator.comparingLong(Obligation.Builder::getHeight))
-        .map(Obligation.Builder::build)
-        .toList();
+    return group.build();
   }
 }

@@ -1,10 +1,12 @@
 package io.cordon.cluster;
 
+import io.cordon.cluster.proto.CandidateRecord;
 import io.cordon.cluster.proto.FormerMember;
 import io.cordon.cluster.proto.LostBatchRecord;
 import io.cordon.protocol.proto.Cause;
 import io.cordon.protocol.proto.Domain;
 import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.MissingBatch;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -31,12 +33,25 @@ final class LostBatches {
     this.checkpoints = checkpoints;
   }
 
-  /** Counts the claim of a member or candidate on {@code host} that it lacks a batch. */
-  void applyClaim(int host, GroupState group, long height) {
+  /** Counts the statement of a member or candidate of {@code domain} that it lacks a batch. */
+  void applyMissingBatch(int domain, MissingBatch missing) {
+    long replicaId = missing.getReplicaId();
+    if (!(state.findGroupOfReplica(replicaId) instanceof GroupState group)) {
+      return;
+    }
+    if (group.findMember(replicaId, domain) instanceof MemberState member) {
+      countLackingHost(member.host, group, missing.getHeight());
+    } else if (group.findCandidate(replicaId, domain)
+        instanceof CandidateRecord.Builder candidate) {
+      countLackingHost(candidate.getMember().getHost(), group, missing.getHeight());
+    }
+  }
+
+  private void countLackingHost(int host, GroupState group, long height) {
     OrderedBatch ordered = group.chain.findByHeight(height);
     if (ordered == null
-        || ordered.published
         || ordered.voterMask != 0
+        || !group.chain.needsBatch(ordered)
         || group.checkpoints.certified.lowerKey(height) == null) {
       return;
     }

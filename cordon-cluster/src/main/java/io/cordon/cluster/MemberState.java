@@ -1,16 +1,13 @@
 package io.cordon.cluster;
 
-import io.cordon.cluster.proto.OwedItem;
+import com.google.protobuf.ByteString;
 import io.cordon.cluster.proto.ReplicaRecord;
 import io.cordon.protocol.proto.Member;
-import io.cordon.protocol.proto.ObligationKind;
 import io.cordon.protocol.proto.SignedHeader;
-import java.util.Collection;
-import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
-/** A member of a current view, with the items that it owes the log. */
+/** A member of a current view. */
 final class MemberState {
   final Member member;
   final long id;
@@ -22,17 +19,21 @@ final class MemberState {
 
   final long startCheckpointHeight;
   final long copyId;
-  final TreeSet<Long> lackedHeights = new TreeSet<>();
+
+  /** The domains that have complained in the current period of {@link Complaints}. */
+  final BitSet complaints;
+
+  final BitSet previousComplaints;
+  ComplaintLevel complaintLevel;
+
+  /** The last checkpoint height that the replica has reported, or its join height. */
+  long reportedHeight;
+
   long graceEndMs;
-  long lastBlockingMs;
-  boolean starting;
   @Nullable SignedHeader startHeader;
-  boolean startHeaderVerified;
 
   /** Votes in tallies that are short of a quorum. */
   int openVoteCount;
-
-  private final TreeMap<Long, OwedItem.Builder> owedItems = new TreeMap<>();
 
   MemberState(ReplicaRecord record) {
     member = record.getMember();
@@ -43,12 +44,11 @@ final class MemberState {
     startCheckpointHeight = record.getStartCheckpointHeight();
     copyId = record.getCopyId();
     graceEndMs = record.getGraceEndMs();
-    lastBlockingMs = record.getLastBlockingMs();
-    starting = record.getStarting();
     startHeader = record.hasStartHeader() ? record.getStartHeader() : null;
-    startHeaderVerified = record.getStartHeaderVerified();
-    lackedHeights.addAll(record.getLackedHeightsList());
-    record.getOwedItemsList().forEach(item -> addOwedItem(item.toBuilder()));
+    reportedHeight = Math.max(record.getReportedHeight(), member.getJoinHeight());
+    complaints = BitSet.valueOf(record.getComplaints().asReadOnlyByteBuffer());
+    previousComplaints = BitSet.valueOf(record.getPreviousComplaints().asReadOnlyByteBuffer());
+    complaintLevel = ComplaintLevel.values()[record.getComplaintLevel()];
   }
 
   ReplicaRecord toRecord() {
@@ -59,77 +59,18 @@ final class MemberState {
             .setVoterBit(Long.numberOfTrailingZeros(voterMask))
             .setStartCheckpointHeight(startCheckpointHeight)
             .setGraceEndMs(graceEndMs)
-            .setLastBlockingMs(lastBlockingMs)
-            .setStarting(starting)
-            .setStartHeaderVerified(startHeaderVerified)
-            .addAllLackedHeights(lackedHeights);
+            .setReportedHeight(reportedHeight)
+            .setComplaints(ByteString.copyFrom(complaints.toByteArray()))
+            .setPreviousComplaints(ByteString.copyFrom(previousComplaints.toByteArray()))
+            .setComplaintLevel(complaintLevel.ordinal());
     if (startHeader != null) {
       record.setStartHeader(startHeader);
     }
-    owedItems.values().forEach(record::addOwedItems);
     return record.build();
   }
 
   /** Returns whether the replica was a member when {@code height} was ordered. */
   boolean isAccountable(long height) {
     return height > member.getJoinHeight();
-  }
-
-  /** Returns a live view of the owed items, in order of height. */
-  Collection<OwedItem.Builder> getOwedItems() {
-    return owedItems.values();
-  }
-
-  OwedItem.@Nullable Builder findOwedItem(ObligationKind kind, long height) {
-    return owedItems.get(computeKey(kind, height));
-  }
-
-  boolean owesItem(ObligationKind kind, long height) {
-    return findOwedItem(kind, height) != null;
-  }
-
-  boolean owesVerifiedHeader(long height) {
-    return owesItem(ObligationKind.OBLIGATION_KIND_CHALLENGED_HEADER, height);
-  }
-
-  /** Returns whether an inline header is owed for {@code height} or an earlier one. */
-  boolean owesInlineHeaderUpTo(long height) {
-    return owedItems.headMap((height + 1) * Byte.SIZE).values().stream()
-        .anyMatch(item -> item.getKind() == ObligationKind.OBLIGATION_KIND_INLINE_HEADER);
-  }
-
-  /** Returns whether an item has outlasted its deadline without a conviction. */
-  boolean isOverdue() {
-    for (OwedItem.Builder item : owedItems.values()) {
-      if (item.getDeferredMs() > 0) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  boolean owesHeader(long height) {
-    return owesItem(ObligationKind.OBLIGATION_KIND_CHECKPOINT_HEADER, height)
-        || owesItem(ObligationKind.OBLIGATION_KIND_INLINE_HEADER, height)
-        || owesVerifiedHeader(height);
-  }
-
-  /** An item that is already owed keeps its deadline. */
-  void addOwedItem(OwedItem.Builder item) {
-    owedItems.putIfAbsent(computeKey(item.getKind(), item.getHeight()), item);
-  }
-
-  void removeOwedItem(ObligationKind kind, long height) {
-    owedItems.remove(computeKey(kind, height));
-  }
-
-  void removeOwedHeaders(long height) {
-    removeOwedItem(ObligationKind.OBLIGATION_KIND_CHECKPOINT_HEADER, height);
-    removeOwedItem(ObligationKind.OBLIGATION_KIND_CHALLENGED_HEADER, height);
-    removeOwedItem(ObligationKind.OBLIGATION_KIND_INLINE_HEADER, height);
-  }
-
-  private static long computeKey(ObligationKind kind, long height) {
-    return height * Byte.SIZE + kind.getNumber();
   }
 }

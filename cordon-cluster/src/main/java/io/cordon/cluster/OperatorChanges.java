@@ -3,9 +3,12 @@ package io.cordon.cluster;
 import com.google.protobuf.ByteString;
 import io.cordon.cluster.proto.DomainRecord;
 import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.MessageDigests;
+import io.cordon.protocol.Messages;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.Cause;
+import io.cordon.protocol.proto.ChangeFragment;
 import io.cordon.protocol.proto.ExecutionConfig;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.OperatorChangeOutcome;
@@ -18,8 +21,6 @@ import java.util.Set;
 
 /** Verifies operator changes and applies them, whole or not at all. */
 final class OperatorChanges {
-  /** Leaves room for the field tag and length within the section's quota. */
-  private static final int MAX_CHANGE_BYTES = PayloadSection.OPERATOR_CHANGES.getQuotaBytes() - 8;
 
   private final ClusterState state;
   private final Epochs epochs;
@@ -34,9 +35,10 @@ final class OperatorChanges {
   /** Checks the sequence number and signatures, not the actions. */
   void verifyChange(SignedOperatorChange signedChange) throws InvalidMessageException {
     OperatorPolicy policy = state.operators.getPolicy();
-    if (signedChange.getSerializedSize() > MAX_CHANGE_BYTES) {
+    if (signedChange.getSerializedSize() > Limits.MAX_OPERATOR_CHANGE_BYTES) {
       throw new InvalidMessageException(
-          "the change has %d bytes, limit %d", signedChange.getSerializedSize(), MAX_CHANGE_BYTES);
+          "the change has %d bytes, limit %d",
+          signedChange.getSerializedSize(), Limits.MAX_OPERATOR_CHANGE_BYTES);
     }
     if (signedChange.getChange().getSequence() != state.operators.getSequence()) {
       throw new InvalidMessageException(
@@ -72,17 +74,35 @@ final class OperatorChanges {
     }
   }
 
-  /** A domain that posts a forged change has its changes ignored for a while. */
-  void applySubmission(int domain, SignedOperatorChange change) {
+  /** A fragment that does not continue the domain's buffer discards it. */
+  void applyFragment(int domain, ChangeFragment fragment) {
     DomainRecord.Builder record = state.domains.get(domain);
+    ByteString prefix = fragment.getOffset() == 0 ? ByteString.EMPTY : record.getChangePrefix();
+    ByteString encoding = prefix.concat(fragment.getData());
+    record.clearChangePrefix();
+    if (fragment.getOffset() != prefix.size()
+        || encoding.size() > Limits.MAX_OPERATOR_CHANGE_BYTES) {
+      return;
+    }
+    if (fragment.getLast()) {
+      applySubmission(record, encoding);
+    } else {
+      record.setChangePrefix(encoding);
+    }
+  }
+
+  /** A domain that posts a forged change has its changes ignored for a while. */
+  private void applySubmission(DomainRecord.Builder record, ByteString encoding) {
     if (state.operators.hasPendingChange()
-        || change.getChange().getSequence() != state.operators.getSequence()
         || state.getActiveMs() < record.getNextOperatorCheckMs()) {
       return;
     }
     try {
-      verifyChange(change);
-      state.operators.setPendingChange(change);
+      SignedOperatorChange change = Messages.parseMessage(SignedOperatorChange.parser(), encoding);
+      if (change.getChange().getSequence() == state.operators.getSequence()) {
+        verifyChange(change);
+        state.operators.setPendingChange(change);
+      }
     } catch (InvalidMessageException e) {
       record.setNextOperatorCheckMs(state.getActiveMs() + state.timeouts.maxLagMs);
     }

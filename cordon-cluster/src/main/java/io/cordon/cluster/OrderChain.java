@@ -4,9 +4,9 @@ import com.google.protobuf.ByteString;
 import io.cordon.cluster.proto.ChainRecord;
 import io.cordon.cluster.proto.ConfigUse;
 import io.cordon.protocol.MessageDigests;
+import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.OrderHead;
-import io.cordon.protocol.proto.OwedBatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
@@ -15,9 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** An object's order head and its recent heights. */
 final class OrderChain {
   private static final int CHECKPOINT_FLAG = 1;
-  private static final int PUBLISHED_FLAG = 2;
-  private static final int INLINE_FLAG = 4;
-  private static final int AUTHENTICATED_FLAG = 8;
+  private static final int AUTHENTICATED_FLAG = 2;
 
   long lastCheckpointHeight;
   long lastCheckpointLogTimeMs;
@@ -51,13 +49,7 @@ final class OrderChain {
               .setConfigDigest(configs.getDigest(record.getConfigVersions(i)))
               .setAuthenticated((flags & AUTHENTICATED_FLAG) != 0)
               .setCheckpoint((flags & CHECKPOINT_FLAG) != 0);
-      OrderedBatch batch = appendEntry(entry, record.getConfigVersions(i), record.getVoterMasks(i));
-      batch.published = (flags & PUBLISHED_FLAG) != 0;
-      batch.inline = (flags & INLINE_FLAG) != 0;
-    }
-    for (OwedBatch published : record.getPublishedBatchesList()) {
-      recentBatches.get((int) (published.getHeight() - record.getFirstHeight())).content =
-          published.getBatch();
+      appendEntry(entry, record.getConfigVersions(i), record.getVoterMasks(i));
     }
     lastCheckpointHeight = record.getLastCheckpointHeight();
     lastCheckpointLogTimeMs = record.getLastCheckpointLogTimeMs();
@@ -91,14 +83,8 @@ final class OrderChain {
           .addVoterMasks(batch.voterMask)
           .addFlags(
               (batch.checkpoint ? CHECKPOINT_FLAG : 0)
-                  | (batch.authenticated ? AUTHENTICATED_FLAG : 0)
-                  | (batch.published ? PUBLISHED_FLAG : 0)
-                  | (batch.inline ? INLINE_FLAG : 0));
+                  | (batch.authenticated ? AUTHENTICATED_FLAG : 0));
       logTimeMs = batch.logTimeMs;
-      if (batch.content != null) {
-        record.addPublishedBatches(
-            OwedBatch.newBuilder().setHeight(batch.height).setBatch(batch.content));
-      }
     }
     lastHeightByConfig.forEach(
         (version, lastHeight) ->
@@ -152,16 +138,20 @@ final class OrderChain {
     return recentBatches.subList(countBatchesUpTo(floorHeight), recentBatches.size());
   }
 
+  /** Returns false if {@code batch} executes as the empty batch, which every replica has. */
+  boolean needsBatch(OrderedBatch batch) {
+    return !batch.hasBatchDigest(
+            MessageDigests.hashBatch(Batch.newBuilder().setObject(object).build()))
+        && getBatchesAbove(batch.height).stream()
+            .noneMatch(later -> later.abandonedHeight == batch.height);
+  }
+
   void removeVoter(long voterMask) {
     recentBatches.forEach(batch -> batch.voterMask &= ~voterMask);
   }
 
   void discardBatchesUpTo(long lastHeight) {
     recentBatches.subList(0, countBatchesUpTo(lastHeight)).clear();
-  }
-
-  void discardContentUpTo(long lastHeight) {
-    recentBatches.subList(0, countBatchesUpTo(lastHeight)).forEach(batch -> batch.content = null);
   }
 
   private int countBatchesUpTo(long lastHeight) {

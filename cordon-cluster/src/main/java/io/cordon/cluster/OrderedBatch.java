@@ -2,10 +2,8 @@ package io.cordon.cluster;
 
 import com.google.protobuf.ByteString;
 import io.cordon.protocol.crypto.Digests;
-import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.OrderEntry;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A recent height of an object. It holds the fields of its {@link OrderEntry} and not the message,
@@ -20,17 +18,8 @@ final class OrderedBatch {
   final boolean authenticated;
   final long configVersion;
 
-  /** The current members that voted for the batch, and so must be able to publish it. */
+  /** The current members that voted for the batch, and so must be able to serve it. */
   long voterMask;
-
-  /** The batch has been in the log. */
-  boolean published;
-
-  /** The members have been made to owe their headers. */
-  boolean inline;
-
-  /** The published batch, until a certified checkpoint covers it. */
-  @Nullable Batch content;
 
   private final int object;
   private final ByteString configDigest;

@@ -1,20 +1,17 @@
 package io.cordon.cluster;
 
-import com.google.protobuf.ByteString;
 import io.cordon.cluster.proto.PendingCheckpoint;
 import io.cordon.protocol.Batches;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.Checkpoint;
-import io.cordon.protocol.proto.ObligationKind;
 import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.OrderHead;
 import io.cordon.protocol.proto.Payload;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Objects;
 
-/** Gives heights to batches that have a quorum of votes or are published inline. */
+/** Gives heights to batches that have a quorum of votes . */
 final class Ordering {
   /** Bounds the batches that one piece of wrong-execution evidence must hold. */
   static final int MAX_CHECKPOINT_DISTANCE = 128;
@@ -33,16 +30,14 @@ final class Ordering {
   private final CommitVotes votes;
   private final ClusterState state;
   private final Suspicion suspicion;
-  private final Budgets budgets;
   private final long checkpointIntervalMs;
 
   /** Twice the batch lifetime, for proposers that estimate log time with their own clock. */
   private final long maxExpiryDistanceMs;
 
-  Ordering(ClusterState state, Suspicion suspicion, Budgets budgets) {
+  Ordering(ClusterState state, Suspicion suspicion) {
     this.state = state;
     this.suspicion = suspicion;
-    this.budgets = budgets;
     votes = new CommitVotes(state.groups.size());
     checkpointIntervalMs = state.cluster.getParameters().getCheckpointIntervalMs();
     maxExpiryDistanceMs = 2L * state.cluster.getParameters().getBatchLifetimeMs();
@@ -80,7 +75,7 @@ final class Ordering {
       DomainBlock block = votes.getBlock(vote);
       MemberState voter = group.findMember(votes.getReplicaId(vote), block.domain());
       if (voter != null && isValidExpiry(votes.getExpiryMs(vote))) {
-        suspicion.recordReplicaHeard(block, group, voter);
+        suspicion.recordReplicaHeard(block, voter);
         runMask |= voter.voterMask;
       }
       int next = votes.getNextVote(vote);
@@ -109,7 +104,7 @@ final class Ordering {
               .setAuthenticated(isAuthenticated(group, Long.bitCount(allVoters), key.expiryMs())),
           allVoters);
     } else if (voterMask != 0) {
-      group.tallies.addVotes(key, voterMask, budgets::getOpenVoteLimit);
+      group.tallies.addVotes(key, voterMask);
     }
   }
 
@@ -135,50 +130,6 @@ final class Ordering {
         && expiryMs > state.progress.getLastConfigChangeLogTimeMs() + maxExpiryDistanceMs;
   }
 
-  /** Orders the batch unless it has a height already, and makes the members owe their headers. */
-  void applyInlineBatch(int domain, Batch batch) {
-    GroupState group = state.findGroup(batch.getObject());
-    if (group == null
-        || group.findMember(batch.getProposerReplicaId(), domain) == null
-        || !isValidExpiry(batch.getExpiryMs())
-        || !Batches.isWithinLimits(batch)
-        || !canOrder(group)) {
-      return;
-    }
-    ByteString digest = MessageDigests.hashBatch(batch);
-    OrderedBatch ordered = group.chain.findByDigest(digest);
-    if ((ordered != null && ordered.inline) || !budgets.tryChargeInlineBatch(domain)) {
-      return;
-    }
-    if (ordered == null) {
-      long voterMask = group.tallies.removeTally(new VoteTallies.Key(digest, batch.getExpiryMs()));
-      ordered = appendEntry(group, OrderEntry.newBuilder().setBatchDigest(digest), voterMask);
-    }
-    ordered.inline = true;
-    publishBatch(group, ordered, batch);
-    long height = ordered.height;
-    for (MemberState member : group.members) {
-      if (member.isAccountable(height)) {
-        state.addObligation(group, member, ObligationKind.OBLIGATION_KIND_INLINE_HEADER, height);
-      }
-    }
-  }
-
-  /** Sends the batch to the group's hosts and releases its voters from publishing it. */
-  void publishBatch(GroupState group, OrderedBatch ordered, Batch batch) {
-    long height = ordered.height;
-    ordered.published = true;
-    if (height > group.checkpoints.getLatestHeight()) {
-      ordered.content = batch;
-    }
-    for (MemberState member : group.members) {
-      member.removeOwedItem(ObligationKind.OBLIGATION_KIND_BATCH, height);
-      member.lackedHeights.remove(height);
-    }
-    state.changes.getGroupUpdate(group).addBatches(batch);
-    state.changes.markGroupChanged(group);
-  }
-
   /** Orders an empty batch if no request has come to carry a checkpoint that is due. */
   void checkpointIdleObject(GroupState group) {
     OrderChain chain = group.chain;
@@ -191,16 +142,15 @@ final class Ordering {
     }
   }
 
-  /** Orders the entry that abandons {@code height}. Its batch can no longer be demanded. */
+  /** Orders the entry that abandons {@code height}. */
   void orderAbandonment(GroupState group, long height) {
-    Objects.requireNonNull(group.chain.findByHeight(height)).published = true;
     orderEmptyBatch(group, OrderEntry.newBuilder().setAbandonedHeight(height));
   }
 
   private void orderEmptyBatch(GroupState group, OrderEntry.Builder entry) {
     Batch emptyBatch = Batch.newBuilder().setObject(group.object).build();
     entry.setBatchDigest(MessageDigests.hashBatch(emptyBatch));
-    publishBatch(group, appendEntry(group, entry, /* voterMask= */ 0), emptyBatch);
+    appendEntry(group, entry, /* voterMask= */ 0);
   }
 
   private boolean isValidExpiry(long expiryMs) {
@@ -254,9 +204,5 @@ final class Ordering {
                     .setHeight(head.getHeight())
                     .setView(group.getView().getNumber())
                     .setOrderHash(head.getOrderHash())));
-    for (MemberState member : group.members) {
-      state.addObligation(
-          group, member, ObligationKind.OBLIGATION_KIND_CHECKPOINT_HEADER, head.getHeight());
-    }
   }
 }

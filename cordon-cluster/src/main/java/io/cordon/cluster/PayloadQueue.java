@@ -1,72 +1,58 @@
 package io.cordon.cluster;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.Message;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import io.cordon.protocol.Limits;
+import io.cordon.protocol.PayloadSection;
+import io.cordon.protocol.proto.ChangeFragment;
 import io.cordon.protocol.proto.Corroboration;
 import io.cordon.protocol.proto.Payload;
-import io.cordon.protocol.proto.SignedHeader;
-import java.util.Arrays;
-import java.util.Comparator;
+import io.cordon.protocol.proto.SignedOperatorChange;
+import io.cordon.protocol.proto.Vote;
+import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 
 /**
- * Items that a domain's hosts have submitted and its validator has not yet put in a block. An item
- * that does not fit is dropped; its sender repeats it.
+ * Records that a domain's hosts have submitted and its validator has not yet put in a block. A
+ * record that does not fit is dropped; its sender repeats it.
  */
 public final class PayloadQueue {
-  private static final int EXCLUSION_BACKLOG = -1;
+  private static final int EXCLUSION_KEY = -1;
+  private static final int MAX_QUEUED_CHANGES = 4;
 
-  private static final List<PayloadSection> LARGE_ITEM_SECTIONS =
-      List.of(
-          PayloadSection.OPERATOR_CHANGES,
-          PayloadSection.OWED_BATCHES,
-          PayloadSection.INLINE_BATCHES);
+  private final Map<PayloadSection, SectionQueue<Object>> queues =
+      new EnumMap<>(PayloadSection.class);
+  private final ArrayDeque<ByteString> operatorChanges = new ArrayDeque<>();
 
-  private static final List<PayloadSection> BULK_SECTIONS =
-      List.of(
-          PayloadSection.VOTES,
-          PayloadSection.HEADERS,
-          PayloadSection.OWED_BATCHES,
-          PayloadSection.INLINE_BATCHES);
-
-  /** Management items, which are rare, come first. */
-  private static final List<PayloadSection> SECTIONS_BY_URGENCY =
-      Arrays.stream(PayloadSection.values())
-          .sorted(Comparator.comparingInt(BULK_SECTIONS::indexOf))
-          .toList();
-
-  private final Map<PayloadSection, SectionQueue> queues = new EnumMap<>(PayloadSection.class);
+  /** The bytes of the first operator change that earlier blocks have carried. */
+  private int changeOffset;
 
   private boolean backlogged;
 
-  /** Queues the items of {@code payload}, which {@code host} of this domain submitted. */
+  /** Queues the records of {@code payload}, which {@code host} of this domain submitted. */
   public void addPayload(int host, Payload payload) {
-    addItems(host, PayloadSection.VOTES, payload.getVotesList());
-    for (SignedHeader header : payload.getHeadersList()) {
-      // A repeated header may carry another signature.
-      Object key = List.of(header.getSignature().getReplicaId(), header.getHeader().getHeight());
-      getQueue(PayloadSection.HEADERS).addMessage(host, key, header);
+    for (PayloadSection section : PayloadSection.values()) {
+      for (Object record : (List<?>) payload.getField(section.getField())) {
+        switch (record) {
+          case Vote vote ->
+              addRecord(section, vote.getQueueKey(), vote.toBuilder().clearQueueKey().build());
+          // Liars can produce any number of wrong roots, so exclusions have a backlog of their own.
+          case Corroboration corroboration when !corroboration.hasWrongRoot() ->
+              addRecord(section, EXCLUSION_KEY, record);
+          default -> addRecord(section, host, record);
+        }
+      }
     }
-    addItems(host, PayloadSection.OWED_BATCHES, payload.getOwedBatchesList());
-    addItems(host, PayloadSection.JOINS, payload.getJoinsList());
-    for (long replicaId : payload.getResignedReplicaIdsList()) {
-      getQueue(PayloadSection.RESIGNATIONS).addNumber(host, replicaId);
+    for (SignedOperatorChange change : payload.getOperatorChangesList()) {
+      ByteString encoding = change.toByteString();
+      if (encoding.size() <= Limits.MAX_OPERATOR_CHANGE_BYTES
+          && operatorChanges.size() < MAX_QUEUED_CHANGES
+          && !operatorChanges.contains(encoding)) {
+        operatorChanges.add(encoding);
+      }
     }
-    addItems(host, PayloadSection.HOST_REPORTS, payload.getHostReportsList());
-    addItems(host, PayloadSection.CHALLENGES, payload.getChallengesList());
-    addItems(host, PayloadSection.INLINE_BATCHES, payload.getInlineBatchesList());
-    for (Corroboration corroboration : payload.getCorroborationsList()) {
-      // Liars can produce any number of wrong roots, so exclusions have a backlog of their own.
-      addItems(
-          corroboration.hasWrongRoot() ? host : EXCLUSION_BACKLOG,
-          PayloadSection.CORROBORATIONS,
-          List.of(corroboration));
-    }
-    addItems(host, PayloadSection.OPERATOR_CHANGES, payload.getOperatorChangesList());
-    addItems(host, PayloadSection.DRAIN_REQUESTS, payload.getDrainRequestsList());
-    addItems(host, PayloadSection.MEMORY_REPORTS, payload.getMemoryReportsList());
   }
 
   public boolean isEmpty() {
@@ -74,69 +60,60 @@ public final class PayloadQueue {
   }
 
   public int getItemCount() {
-    int itemCount = 0;
-    for (SectionQueue queue : queues.values()) {
-      itemCount += queue.getItemCount();
+    int itemCount = operatorChanges.size();
+    for (SectionQueue<Object> queue : queues.values()) {
+      itemCount += queue.getRecordCount();
     }
     return itemCount;
   }
 
-  /**
-   * Removes and encodes the items of one block. The largest items get the extension, every section
-   * gets a share of the regular bytes, and the rest goes to the sections in order of urgency.
-   *
-   * @param maxInlineCount further inline batches wait, because the log would ignore them
-   */
-  public ByteString takePayload(int regularBytes, int extensionBytes, int maxInlineCount) {
+  /** Removes and encodes the records of one block. A backlog first loses its stale records. */
+  public ByteString takePayload(ClusterStateMachine stateMachine) {
     Payload.Builder payload = Payload.newBuilder();
-    queues.values().forEach(queue -> queue.startBlock(Integer.MAX_VALUE));
-    getQueue(PayloadSection.INLINE_BATCHES).startBlock(maxInlineCount);
-    int usedBytes = 0;
-    for (PayloadSection section : LARGE_ITEM_SECTIONS) {
-      usedBytes += getQueue(section).moveItems(payload, extensionBytes - usedBytes);
-    }
-    for (PayloadSection section : SECTIONS_BY_URGENCY) {
-      usedBytes += getQueue(section).moveItems(payload, computeShareBytes(section, regularBytes));
-    }
-    for (PayloadSection section : SECTIONS_BY_URGENCY) {
-      usedBytes += getQueue(section).moveItems(payload, regularBytes + extensionBytes - usedBytes);
-    }
+    queueNextFragment();
+    queues.forEach(
+        (section, queue) -> {
+          if (backlogged) {
+            queue.removeRecords(stateMachine.getStaleItems()::isStale);
+          }
+          FieldDescriptor field = section.getField();
+          queue
+              .takeRecords(stateMachine.getQuota(section))
+              .forEach(record -> payload.addRepeatedField(field, record));
+        });
     backlogged = !isEmpty();
     return PackedVotes.packVotes(payload.build()).toByteString();
   }
 
-  static int computeHeaderShareBytes(int regularBytes) {
-    return Math.min(regularBytes * 5 / 8, PayloadSection.HEADERS.getQuotaBytes());
-  }
-
-  /** The shares sum to at most {@code regularBytes}. */
-  private static int computeShareBytes(PayloadSection section, int regularBytes) {
-    return switch (section) {
-      case HEADERS -> computeHeaderShareBytes(regularBytes);
-      case VOTES -> regularBytes / 4;
-      case INLINE_BATCHES -> regularBytes / 16;
-      default -> regularBytes / 16 / SECTIONS_BY_URGENCY.size();
-    };
-  }
-
-  /** Shortens a backlog that the last block left, by the items that can have no effect. */
-  public void removeStaleItems(ClusterStateMachine stateMachine) {
-    if (backlogged) {
-      queues.values().forEach(queue -> queue.removeItems(stateMachine.getStaleItems()::isStale));
-    }
-  }
-
   public void clearItems() {
     queues.clear();
+    operatorChanges.clear();
+    changeOffset = 0;
   }
 
-  private void addItems(int host, PayloadSection section, List<? extends Message> items) {
-    for (Message item : items) {
-      getQueue(section).addMessage(host, item.toByteString(), item);
+  private void queueNextFragment() {
+    if (!(operatorChanges.peekFirst() instanceof ByteString change)) {
+      return;
+    }
+    int endOffset = Math.min(change.size(), changeOffset + Limits.CHANGE_FRAGMENT_BYTES);
+    boolean last = endOffset == change.size();
+    addRecord(
+        PayloadSection.CHANGE_FRAGMENTS,
+        /* key= */ 0,
+        ChangeFragment.newBuilder()
+            .setOffset(changeOffset)
+            .setData(change.substring(changeOffset, endOffset))
+            .setLast(last)
+            .build());
+    changeOffset = last ? 0 : endOffset;
+    if (last) {
+      operatorChanges.removeFirst();
     }
   }
 
-  private SectionQueue getQueue(PayloadSection section) {
-    return queues.computeIfAbsent(section, SectionQueue::new);
+  private void addRecord(PayloadSection section, long key, Object record) {
+    if (section.isWithinSizeLimit(record)) {
+      queues.computeIfAbsent(section, _ -> new SectionQueue<>()).addRecord(key, record);
+    }
   }
 }

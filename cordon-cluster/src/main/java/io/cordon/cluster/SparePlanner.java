@@ -78,9 +78,6 @@ final class SparePlanner {
   }
 
   private void placeEarlySpares(GroupState group, List<Integer> memberDomains) {
-    if (state.progress.getRecentlyOverloaded()) {
-      return;
-    }
     IntPredicate responsive = domain -> !unresponsiveDomains.get(domain);
     long missingCount =
         admission.countVacancies(group)

@@ -1,8 +1,6 @@
 package io.cordon.cluster;
 
-import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.crypto.Digests;
-import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.SignedHeader;
 import io.cordon.protocol.proto.Vote;
 
@@ -11,8 +9,6 @@ import io.cordon.protocol.proto.Vote;
  * after a stall most of a validator's backlog is of this kind. Dropping an item is like losing it.
  */
 final class StaleItems {
-  /** For this long after a batch is ordered, its headers may still reach the proposer directly. */
-  private static final int RECEIPT_TIME_MS = 250;
 
   private final ClusterState state;
 
@@ -24,7 +20,6 @@ final class StaleItems {
     return switch (item) {
       case Vote vote -> isStaleVote(vote);
       case SignedHeader header -> isStaleHeader(header);
-      case Batch batch -> isStaleInlineBatch(batch);
       default -> false;
     };
   }
@@ -44,15 +39,6 @@ final class StaleItems {
   private boolean isStaleHeader(SignedHeader header) {
     return !(state.findGroup(header.getHeader().getObject()) instanceof GroupState group
         && group.findMember(header.getSignature().getReplicaId()) instanceof MemberState member
-        && member.owesHeader(header.getHeader().getHeight()));
-  }
-
-  /** The proposer of an ordered batch submits it again if it still lacks headers. */
-  private boolean isStaleInlineBatch(Batch batch) {
-    return batch.getExpiryMs() < state.getLogTimeMs()
-        || (state.findGroup(batch.getObject()) instanceof GroupState group
-            && group.chain.findByDigest(MessageDigests.hashBatch(batch))
-                instanceof OrderedBatch ordered
-            && (ordered.inline || state.getLogTimeMs() - ordered.logTimeMs < RECEIPT_TIME_MS));
+        && header.getHeader().getHeight() > member.reportedHeight);
   }
 }

@@ -40,7 +40,7 @@ final class Suspicion {
       state.hosts.forEach(host -> host.setGraceEndMs(graceEndMs));
       for (GroupState group : state.groups) {
         for (MemberState member : group.members) {
-          setReplicaGrace(group, member, graceEndMs, /* starting= */ true);
+          member.graceEndMs = graceEndMs;
         }
       }
     }
@@ -59,11 +59,7 @@ final class Suspicion {
       heardMs = state.progress.getRoundSamples(i).getActiveMs();
     }
     DomainRecord.Builder domain = state.domains.get(block.domain());
-    // The domain's hosts could answer nothing during a gap, and a successor lacks what they sent.
-    if (nowMs - domain.getLastBlockMs() >= timeouts.maxLagMs) {
-      domain.setInterruptedUntilMs(nowMs + timeouts.suspicionMs);
-    }
-    domain.setLastBlockMs(nowMs).setLastHeardMs(Math.max(domain.getLastHeardMs(), heardMs));
+    domain.setLastHeardMs(Math.max(domain.getLastHeardMs(), heardMs));
     if (nowMs - heardMs <= timeouts.maxLagMs && isAfterStall(block)) {
       domain.setSilent(false).setGraceEndMs(shortenGrace(domain.getGraceEndMs()));
     }
@@ -73,10 +69,9 @@ final class Suspicion {
   }
 
   /** A replica that votes has replayed its disk, so it and its host need no more grace. */
-  void recordReplicaHeard(DomainBlock block, GroupState group, MemberState member) {
+  void recordReplicaHeard(DomainBlock block, MemberState member) {
     if (isAfterStall(block)) {
-      long graceEndMs = member.starting && member.isOverdue() ? Long.MAX_VALUE : member.graceEndMs;
-      setReplicaGrace(group, member, shortenGrace(graceEndMs), /* starting= */ false);
+      member.graceEndMs = shortenGrace(member.graceEndMs);
       recordHostHeard(state.hosts.get(member.host));
     }
   }
@@ -130,11 +125,18 @@ final class Suspicion {
   }
 
   /**
-   * Takes {@code delayMs} of {@link Overload} off every domain's silence. What slows most
-   * validators also slows a failover, and replacing a domain would add to the load.
+   * Measures the rounds of the last {@code elapsedMs}, and takes their time above {@code
+   * maxRoundMs} off every domain's silence. What slows most validators also slows a failover, and
+   * replacing a domain would add to the load.
    */
-  void postponeSilence(long delayMs) {
-    if (delayMs == 0) {
+  void discountSlowRounds(long elapsedMs) {
+    ProgressRecord.Builder progress = state.progress;
+    long roundCount = progress.getCommitIndex() - progress.getLastSweepCommitIndex();
+    progress
+        .setLastSweepCommitIndex(progress.getCommitIndex())
+        .setMeanRoundMs((3 * progress.getMeanRoundMs() + elapsedMs / roundCount) / 4);
+    long delayMs = elapsedMs - roundCount * timeouts.maxRoundMs;
+    if (delayMs <= 0) {
       return;
     }
     long nowMs = state.getActiveMs();
@@ -192,9 +194,6 @@ final class Suspicion {
               .toList(),
           Cause.CAUSE_HOST_SILENT);
     }
-    if (!state.changes.defaultingHosts.isEmpty()) {
-      purgatory.convictHosts(state.changes.defaultingHosts, Cause.CAUSE_OBLIGATION_MISSED);
-    }
   }
 
   /** Rounds start again, and each domain gets at least half a timeout to reach the new epoch. */
@@ -215,16 +214,6 @@ final class Suspicion {
 
   private boolean isAfterStall(DomainBlock block) {
     return block.round() >= state.progress.getFirstResumedRound();
-  }
-
-  private void setReplicaGrace(
-      GroupState group, MemberState member, long graceEndMs, boolean starting) {
-    if ((member.graceEndMs != graceEndMs || member.starting != starting)
-        && !member.getOwedItems().isEmpty()) {
-      state.changes.markGroupChanged(group);
-    }
-    member.graceEndMs = graceEndMs;
-    member.starting = starting;
   }
 
   private void recordHostHeard(HostRecord.Builder host) {

@@ -6,7 +6,7 @@ import io.cordon.protocol.proto.Parameters;
 final class Timeouts {
   private static final int MAX_DOUBLINGS = 10;
 
-  /** Limit on a domain's silence and on an owed item: 4 s. */
+  /** Limit on a domain's silence : 4 s. */
   final long suspicionMs;
 
   /** Replaces the suspicion timeout until first heard after the start or a stall: 20 s. */
@@ -27,23 +27,11 @@ final class Timeouts {
   /** Rounds that take longer than this count only this much toward suspicion: 125 ms. */
   final long maxRoundMs;
 
-  /** The age at which a missing inline header can count as blocking receipts: 750 ms. */
-  final long blockingAgeMs;
-
-  /** Time for which receipts may be blocked before substitutes displace the members: 1.25 s. */
-  final long maxBlockingMs;
+  /** A complaint lapses after one to two of these: 16 s. */
+  final long complaintPeriodMs;
 
   /** A group counts as blocked, and its blocking members as vacancies, this much longer: 2 s. */
   final long blockedMs;
-
-  /** The longest deferral for a late member that a quorum depends on: 16 s. */
-  final long quorumDeferralMs;
-
-  /** The longest deferral, after its grace period, for a member that is still starting: 40 s. */
-  final long startDeferralMs;
-
-  /** The age at which a checkpoint header is a sign of overload: 1.5 s. */
-  final long lateMs;
 
   /** One attempt to fill a vacancy: 5 s. */
   final long attemptMs;
@@ -53,9 +41,6 @@ final class Timeouts {
 
   /** Time for evidence about a disputed checkpoint to be corroborated: 20 s. */
   final long disputeMs;
-
-  /** After a challenge, the log verifies the group's inline headers for this long: 60 s. */
-  final long verificationMs;
 
   /** The first purgatory entry: 30 s. */
   final long purgatoryMs;
@@ -71,16 +56,11 @@ final class Timeouts {
     sweepMs = suspicionMs / 40;
     maxLagMs = suspicionMs / 4;
     maxRoundMs = Math.max(suspicionMs / 32, parameters.getIdleRoundIntervalMs() * 5L / 4);
-    blockingAgeMs = suspicionMs * 3 / 16;
-    maxBlockingMs = suspicionMs / 2 - blockingAgeMs;
+    complaintPeriodMs = suspicionMs * 4;
     blockedMs = suspicionMs / 2;
-    quorumDeferralMs = suspicionMs * 4;
-    startDeferralMs = suspicionMs * 10;
-    lateMs = suspicionMs * 3 / 8;
     attemptMs = suspicionMs * 5 / 4;
     candidateLifetimeMs = suspicionMs * 15;
     disputeMs = suspicionMs * 5;
-    verificationMs = suspicionMs * 15;
     purgatoryMs = parameters.getPurgatoryMs();
     decayMs = purgatoryMs * 10;
   }

@@ -47,11 +47,6 @@ final class ViewChanges {
     group.chain.removeVoter(member.voterMask);
     group.members.remove(member);
     state.hostLoads[member.host]--;
-    if (cause == Cause.CAUSE_EXCLUDED) {
-      // The epoch change stalls batches, and every standby would verify all their inline headers.
-      // An attacker gains one more unverified signature for each domain that it loses.
-      group.verificationEndMs = 0;
-    }
     group.formerMembers.removeIf(former -> former.getMember().getHost() == member.host);
     if (group.formerMembers.size() == MAX_FORMER_MEMBERS) {
       group.formerMembers.removeFirst();
@@ -114,8 +109,7 @@ final class ViewChanges {
   }
 
   /** Makes a ready candidate a member. The caller has made room for it. */
-  void promoteCandidate(
-      GroupState group, CandidateRecord.Builder candidate, boolean startHeaderVerified) {
+  void promoteCandidate(GroupState group, CandidateRecord.Builder candidate) {
     Member member = candidate.getMember();
     checkInvariant(
         group.findMemberInDomain(member.getDomain()) == null,
@@ -138,7 +132,6 @@ final class ViewChanges {
                 .setVoterBit(Long.numberOfTrailingZeros(~usedBits))
                 .setCopyId(candidate.getCopyId())
                 .setStartHeader(candidate.getJoin().getStartHeader())
-                .setStartHeaderVerified(startHeaderVerified)
                 .setStartCheckpointHeight(candidate.getJoin().getCheckpointHeight())
                 .build()));
     state.changes.markViewChanged(group);

@@ -8,7 +8,6 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.ToIntFunction;
 
 /** One object's batches that have votes and are not ordered. */
 final class VoteTallies {
@@ -60,13 +59,12 @@ final class VoteTallies {
     return voterMasks.getOrDefault(key, 0L);
   }
 
-  void addVotes(Key key, long voterMask, ToIntFunction<MemberState> openVoteLimits) {
+  void addVotes(Key key, long voterMask) {
     long earlierMask = getVoterMask(key);
     for (MemberState member : members) {
       if ((voterMask & ~earlierMask & member.voterMask) != 0) {
-        int excessCount = member.openVoteCount + 1 - openVoteLimits.applyAsInt(member);
-        if (excessCount > 0) {
-          removeVotes(member, excessCount);
+        if (member.openVoteCount == MAX_OPEN_VOTES) {
+          removeVotes(member, 1);
         }
         member.openVoteCount++;
       }

@@ -6,7 +6,6 @@ import io.cordon.protocol.proto.Cause;
 import io.cordon.protocol.proto.Checkpoint;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.Member;
-import io.cordon.protocol.proto.SignedHeader;
 import io.cordon.protocol.proto.WrongRoot;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -129,34 +128,6 @@ class ExclusionTest {
         .allMatch(checkpoint -> !checkpoint.getStateRoot().equals(LogDriver.WRONG_ROOT));
     assertThat(driver.getLatestCheckpoint(0).getHeight())
         .isEqualTo(driver.clusterState.getHead(0).getHeight());
-  }
-
-  @Test
-  void liarsThatNeverSignTheirCheckpointAreConvictedAndItIsVoided() {
-    driver.stallingDomains.addAll(driver.getMemberDomains(0));
-    driver.orderBatch(0);
-    for (Member liar : members.subList(0, 5)) {
-      SignedHeader.Builder header = driver.signHeader(liar, 2, LogDriver.WRONG_ROOT).toBuilder();
-      header.getSignatureBuilder().clearSignature();
-      driver.getPayload(liar.getDomain()).addHeaders(header);
-    }
-    driver.applyCommit();
-    assertThat(driver.getLatestCheckpoint(0).getStateRoot()).isEqualTo(LogDriver.WRONG_ROOT);
-    members.subList(5, 7).forEach(member -> driver.stallingDomains.remove(member.getDomain()));
-    for (Member liar : members.subList(0, 5)) {
-      driver
-          .getPayload(members.getLast().getDomain())
-          .addChallengesBuilder()
-          .setChallengerReplicaId(members.getLast().getReplicaId())
-          .setHeight(2)
-          .setAccusedReplicaId(liar.getReplicaId());
-    }
-    driver.runFor(8_000);
-    assertThat(driver.getPurgatoryHosts())
-        .containsExactlyInAnyOrderElementsOf(
-            members.subList(0, 5).stream().map(Member::getHost).toList());
-    assertThat(driver.clusterState.getGroup(0).getCheckpointsList())
-        .allMatch(checkpoint -> !checkpoint.getStateRoot().equals(LogDriver.WRONG_ROOT));
   }
 
   @Test

@@ -4,11 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.cordon.fixtures.TestCluster;
-import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.Cause;
 import io.cordon.protocol.proto.Member;
-import io.cordon.protocol.proto.Obligation;
-import io.cordon.protocol.proto.ObligationKind;
 import io.cordon.protocol.proto.Payload;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,7 +35,6 @@ class HostileDomainsTest {
       }
       int object = random.nextInt(OBJECT_COUNT);
       driver.orderBatch(object);
-      publishOwedBatches();
       assertThat(driver.getPurgatoryHosts()).allMatch(host -> host < 2 * HOSTILE_DOMAIN_COUNT);
     }
     assertThat(driver.getRemovalCauses()).contains(Cause.CAUSE_RESIGNED, Cause.CAUSE_DISPLACED);
@@ -56,26 +52,6 @@ class HostileDomainsTest {
         30_000);
   }
 
-  private void publishOwedBatches() {
-    for (int object = 0; object < OBJECT_COUNT; object++) {
-      for (Obligation obligation : driver.clusterState.getGroup(object).getObligationsList()) {
-        if (obligation.getKind() == ObligationKind.OBLIGATION_KIND_BATCH) {
-          Batch batch =
-              driver.batches.get(driver.findEntry(object, obligation.getHeight()).getBatchDigest());
-          driver.getMembers(object).stream()
-              .filter(member -> obligation.getReplicaIdsList().contains(member.getReplicaId()))
-              .forEach(
-                  member ->
-                      driver
-                          .getPayload(member.getDomain())
-                          .addOwedBatchesBuilder()
-                          .setHeight(obligation.getHeight())
-                          .setBatch(batch));
-        }
-      }
-    }
-  }
-
   private void submitHostileItems(int domain) {
     int object = random.nextInt(OBJECT_COUNT);
     Member own =
@@ -89,10 +65,10 @@ class HostileDomainsTest {
             : driver.clusterState.getHead(object).getHeight() + 1 - random.nextInt(6);
     Payload.Builder payload = driver.getPayload(domain);
     payload
-        .addChallengesBuilder()
-        .setChallengerReplicaId(own.getReplicaId())
-        .setHeight(height)
-        .setAccusedReplicaId(random.nextBoolean() ? 0 : pickReplica(object).getReplicaId());
+        .addComplaintReplicaIds(pickReplica(object).getReplicaId())
+        .addMissingBatchesBuilder()
+        .setReplicaId(own.getReplicaId())
+        .setHeight(height);
     switch (random.nextInt(150)) {
       case 0, 1, 2, 3 -> payload.addResignedReplicaIds(pickReplica(object).getReplicaId());
       case 4 ->
@@ -116,7 +92,8 @@ class HostileDomainsTest {
       case 12 -> toggleDomain(driver.lyingDomains, domain);
       case 13, 14 ->
           payload.addJoins(driver.createJoin(object, pickReplica(object)).setHeight(height));
-      case 15, 16, 17, 18, 19 -> payload.addInlineBatches(driver.createBatch(object, own));
+      case 15, 16, 17, 18, 19 ->
+          payload.addVotes(LogDriver.createVote(driver.createBatch(object, own), own));
       default -> addCorruptedBlock(domain, payload.build());
     }
   }

@@ -32,8 +32,8 @@ class HostileMembersTest {
     for (Member member : members.subList(5, 5 + claimCount)) {
       driver
           .getPayload(member.getDomain())
-          .addChallengesBuilder()
-          .setChallengerReplicaId(member.getReplicaId())
+          .addMissingBatchesBuilder()
+          .setReplicaId(member.getReplicaId())
           .setHeight(height);
     }
     driver.applyCommit();
@@ -110,8 +110,8 @@ class HostileMembersTest {
         .forEach(
             replica ->
                 log.getPayload(replica.getDomain())
-                    .addChallengesBuilder()
-                    .setChallengerReplicaId(replica.getReplicaId())
+                    .addMissingBatchesBuilder()
+                    .setReplicaId(replica.getReplicaId())
                     .setHeight(height));
     log.applyCommit();
   }

@@ -8,6 +8,7 @@ import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.MessageDigests;
+import io.cordon.protocol.PayloadSection;
 import io.cordon.protocol.ResultHeaders;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.crypto.Digests;
@@ -20,8 +21,6 @@ import io.cordon.protocol.proto.GroupUpdate;
 import io.cordon.protocol.proto.Join;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.Member;
-import io.cordon.protocol.proto.Obligation;
-import io.cordon.protocol.proto.ObligationKind;
 import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.Parameters;
 import io.cordon.protocol.proto.Payload;
@@ -37,10 +36,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 
 /**
- * Feeds a state machine one block per domain and commit. Hosts answer their obligations and
+ * Feeds a state machine one block per domain and commit. Members report their checkpoints and
  * candidates join unless a test says otherwise. Every commit is also applied to a copy that was
  * restored from a recent snapshot, and both must have the same effects.
  */
@@ -61,7 +61,7 @@ final class LogDriver {
   /** Domains that send no block. */
   final Set<Integer> silentDomains = new HashSet<>();
 
-  /** Domains that send blocks but answer no obligation and never join. */
+  /** Domains that send blocks but report no checkpoint and never join. */
   final Set<Integer> stallingDomains = new HashSet<>();
 
   /** Domains whose headers have the wrong root. */
@@ -77,6 +77,7 @@ final class LogDriver {
 
   private final Map<Integer, Payload.Builder> payloads = new HashMap<>();
   private final Map<Long, Long> placedTimes = new HashMap<>();
+  private final Map<Integer, TreeSet<Long>> checkpointHeights = new HashMap<>();
   private ClusterStateMachine restored;
   private long commitIndex;
 
@@ -193,6 +194,14 @@ final class LogDriver {
                 .setEvidenceDigest(createDigest(accusedHost)));
   }
 
+  /** Makes the first {@code domainCount} domains that send blocks complain about {@code member}. */
+  void addComplaints(Member member, int domainCount) {
+    clusterState.getRoster().getActiveDomains().stream()
+        .filter(domain -> !silentDomains.contains(domain))
+        .limit(domainCount)
+        .forEach(domain -> getPayload(domain).addComplaintReplicaIds(member.getReplicaId()));
+  }
+
   OrderEntry findEntry(int object, long height) {
     return entries.reversed().stream()
         .filter(item -> item.getObject() == object && item.getHeight() == height)
@@ -243,7 +252,7 @@ final class LogDriver {
     commitIndex++;
     logTimeMs += commitIntervalMs;
     for (int object = 0; object < cluster.getIdentity().getObjectCount(); object++) {
-      answerObligations(clusterState.getGroup(object));
+      reportCheckpoints(clusterState.getGroup(object));
       requestJoins(object);
     }
     List<DomainBlock> blocks = new ArrayList<>(extraBlocks);
@@ -260,7 +269,10 @@ final class LogDriver {
     effects = machine.applyCommit(commitIndex, logTimeMs, blocks);
     clusterState.applyUpdate(effects.update());
     records.addAll(effects.records());
-    effects.update().getGroupsList().forEach(group -> entries.addAll(group.getEntriesList()));
+    effects
+        .update()
+        .getGroupsList()
+        .forEach(group -> group.getEntriesList().forEach(this::recordEntry));
     if (checksRestore) {
       checkRestoredCopy(blocks);
       checkPlacement();
@@ -302,24 +314,40 @@ final class LogDriver {
     }
   }
 
-  private void answerObligations(Group group) {
-    for (Obligation obligation : group.getObligationsList()) {
-      for (long replicaId : obligation.getReplicaIdsList()) {
-        Member member = Views.findByReplicaId(group.getView().getMembersList(), replicaId);
-        if (!stallingDomains.contains(member.getDomain())
-            && obligation.getKind() != ObligationKind.OBLIGATION_KIND_BATCH) {
-          ByteString root = lyingDomains.contains(member.getDomain()) ? WRONG_ROOT : CORRECT_ROOT;
-          getPayload(member.getDomain())
-              .addHeaders(signHeader(member, obligation.getHeight(), root));
+  private void reportCheckpoints(Group group) {
+    for (Member member : group.getView().getMembersList()) {
+      if (!stallingDomains.contains(member.getDomain())) {
+        ByteString root = lyingDomains.contains(member.getDomain()) ? WRONG_ROOT : CORRECT_ROOT;
+        Payload.Builder payload = getPayload(member.getDomain());
+        for (long height :
+            getCheckpointHeights(group.getView().getObject())
+                .tailSet(Views.getReportedHeight(group, member.getReplicaId()), false)) {
+          if (payload.getHeadersCount() < machine.getQuota(PayloadSection.HEADERS)) {
+            payload.addHeaders(signHeader(member, height, root));
+          }
         }
       }
+    }
+  }
+
+  private TreeSet<Long> getCheckpointHeights(int object) {
+    return checkpointHeights.computeIfAbsent(object, _ -> new TreeSet<>());
+  }
+
+  private void recordEntry(OrderEntry entry) {
+    entries.add(entry);
+    if (entry.getCheckpoint()) {
+      getCheckpointHeights(entry.getObject()).add(entry.getHeight());
     }
   }
 
   private void requestJoins(int object) {
     for (Member candidate : clusterState.getGroup(object).getCandidatesList()) {
       long placedMs = placedTimes.computeIfAbsent(candidate.getReplicaId(), _ -> logTimeMs);
-      if (!stallingDomains.contains(candidate.getDomain()) && logTimeMs >= placedMs + transferMs) {
+      if (!stallingDomains.contains(candidate.getDomain())
+          && logTimeMs >= placedMs + transferMs
+          && getPayload(candidate.getDomain()).getJoinsCount()
+              < machine.getQuota(PayloadSection.JOINS)) {
         getPayload(candidate.getDomain()).addJoins(createJoin(object, candidate));
       }
     }

@@ -86,19 +86,6 @@ class OrderingTest {
   }
 
   @Test
-  void anInlineBatchIsNotAuthenticated() {
-    driver.runFor(11_000);
-    Batch inline = driver.createBatch(0, members.getFirst());
-    driver.addVotes(inline, members.subList(0, 4));
-    driver.getPayload(members.getFirst().getDomain()).addInlineBatches(inline);
-    driver.applyCommit();
-
-    assertThat(driver.entries.getLast().getBatchDigest())
-        .isEqualTo(MessageDigests.hashBatch(inline));
-    assertThat(driver.entries.getLast().getAuthenticated()).isFalse();
-  }
-
-  @Test
   void ignoresVotesInAnotherDomainsBlock() {
     members.forEach(
         member ->
@@ -126,7 +113,7 @@ class OrderingTest {
     driver.addVotes(batch, members.subList(0, 4));
     for (int i = 0; i < 10_000; i++) {
       driver.addVotes(driver.createBatch(0, members.getLast()), members.subList(6, 7));
-      if (i % 500 == 0) {
+      if (i % 150 == 0) {
         driver.applyCommit();
       }
     }
@@ -137,7 +124,7 @@ class OrderingTest {
   }
 
   @Test
-  void aDomainThatVotesForInventedBatchesInEveryGroupKeepsFewOpenVotes() {
+  void aDomainThatVotesForInventedBatchesInEveryGroupKeepsBoundedOpenVotes() {
     LogDriver wide = new LogDriver(TestCluster.newBuilder().setDomains(7, 1).setObjects(50, 7));
     for (int step = 0; step < 12; step++) {
       for (int object = 0; object < 50; object++) {
@@ -154,11 +141,11 @@ class OrderingTest {
             Messages.parseTrusted(StateRecord.parser(), wide.machine.createSnapshot().state())
                 .getGroupsList())
         .allSatisfy(
-            group -> assertThat(group.getTalliesCount()).isEqualTo(Budgets.REDUCED_OPEN_VOTES));
+            group -> assertThat(group.getTalliesCount()).isEqualTo(VoteTallies.MAX_OPEN_VOTES));
   }
 
   @Test
-  void aGroupBelowItsQuorumOrdersNoInlineBatch() {
+  void aGroupBelowItsQuorumOrdersNoBatch() {
     driver.transferMs = 100_000;
     members
         .subList(4, 7)
@@ -166,7 +153,7 @@ class OrderingTest {
             member ->
                 driver.getPayload(member.getDomain()).addResignedReplicaIds(member.getReplicaId()));
     driver.applyCommit();
-    driver.getPayload(members.getFirst().getDomain()).addInlineBatches(batch);
+    driver.addVotes(batch, members);
     driver.runFor(3_000);
     assertThat(driver.entries).hasSize(1);
   }
@@ -213,11 +200,10 @@ class OrderingTest {
 
   @Test
   void aFullUpdateCarriesWhatNoCheckpointCovers() {
-    driver.getPayload(members.getFirst().getDomain()).addInlineBatches(batch);
+    driver.addVotes(batch, members);
     driver.applyCommit();
     GroupUpdate group = driver.machine.createFullUpdate().getGroups(0);
     assertThat(group.getEntriesList()).containsExactly(driver.entries.getLast());
-    assertThat(group.getBatchesList()).containsExactly(batch);
   }
 
   @Test

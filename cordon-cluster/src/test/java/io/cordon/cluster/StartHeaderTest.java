@@ -11,7 +11,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class StartHeaderTest {
   private final LogDriver driver =
@@ -72,36 +71,6 @@ class StartHeaderTest {
     orderCheckpoints(1);
     assertThat(driver.clusterState.getGroup(0).getStartHeadersList()).isEmpty();
     assertThat(driver.clusterState.getGroup(0).getCheckpointsList()).doesNotContain(start);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aChallengeConvictsAtOnceIfTheStartHeaderIsForged(boolean forged) {
-    Member candidate = createVacancies(1).getFirst();
-    submitJoin(candidate, forged ? createForgedJoin(candidate) : driver.createJoin(0, candidate));
-    Member challenger = driver.getMembers(0).getFirst();
-
-    driver
-        .getPayload(challenger.getDomain())
-        .addChallengesBuilder()
-        .setChallengerReplicaId(challenger.getReplicaId())
-        .setAccusedReplicaId(candidate.getReplicaId());
-    driver.applyCommit();
-
-    assertThat(driver.getPurgatoryHosts().contains(candidate.getHost())).isEqualTo(forged);
-  }
-
-  @Test
-  void noMoreThanNMinusQMembersJoinWithForgedStartHeaders() {
-    List<Member> candidates = createVacancies(3);
-
-    candidates.forEach(
-        candidate ->
-            driver.getPayload(candidate.getDomain()).addJoins(createForgedJoin(candidate)));
-    driver.applyCommit();
-
-    assertThat(driver.clusterState.getGroup(0).getStartHeadersList()).hasSize(2);
-    assertThat(driver.getMembers(0)).hasSize(6);
   }
 
   private List<Member> createVacancies(int vacancyCount) {

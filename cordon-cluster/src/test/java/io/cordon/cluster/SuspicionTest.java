@@ -100,8 +100,6 @@ class SuspicionTest {
     driver.silentDomains.add(domain);
     reportHost(members.get(1), true);
     driver.runFor(12_000);
-    assertThat(driver.clusterState.getGroup(0).getObligations(0).getDeadlineActiveMs())
-        .isGreaterThan(driver.clusterState.getActiveTimeMs() + 4_000);
     driver.silentDomains.clear();
     reportHost(members.get(1), false);
     driver.runFor(2_000);
@@ -141,7 +139,7 @@ class SuspicionTest {
   }
 
   @Test
-  void aDeadHostThatAlsoMissedAnObligationIsBlamedOnce() {
+  void aDeadHostThatAlsoMissedACheckpointIsBlamedOnce() {
     driver.stallingDomains.add(domain);
     driver.orderBatch(0);
     driver.runFor(4_200);

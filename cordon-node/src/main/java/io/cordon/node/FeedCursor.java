@@ -58,8 +58,7 @@ final class FeedCursor {
       if (objects.get(object)) {
         filtered.addGroups(group);
       } else if (broadcast) {
-        // Batches hold request data, which stays on the group's hosts and the standbys.
-        filtered.addGroups(group.toBuilder().clearEntries().clearBatches().clearHeaders());
+        filtered.addGroups(group.toBuilder().clearEntries().clearHeaders());
       }
     }
     return filtered.build();

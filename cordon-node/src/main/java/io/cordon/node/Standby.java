@@ -179,9 +179,7 @@ final class Standby implements LogApplication {
 
   @Override
   public ByteString takePayload(int regularBytes, int extensionBytes) {
-    payloads.removeStaleItems(stateMachine);
-    return payloads.takePayload(
-        regularBytes, extensionBytes, stateMachine.computeInlineAllowance(context.domain()));
+    return payloads.takePayload(stateMachine);
   }
 
   @Override

@@ -17,8 +17,8 @@ public final class Batches {
   }
 
   /**
-   * Returns whether {@code batch} may be voted for or ordered inline. Correct hosts forward ordered
-   * batches, so requests shorter than a signature could push their messages over {@link
+   * Returns whether {@code batch} may be voted for. Correct hosts forward ordered batches, so
+   * requests shorter than a signature could push their messages over {@link
    * Messages#getObjectLimit}.
    */
   public static boolean isWithinLimits(Batch batch) {

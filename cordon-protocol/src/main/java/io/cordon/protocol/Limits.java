@@ -22,6 +22,9 @@ public final class Limits {
   public static final int MAX_BATCH_BYTES = 64 << 10;
   public static final int MAX_CLIENT_MESSAGE_BYTES = 256 << 10;
 
+  public static final int MAX_OPERATOR_CHANGE_BYTES = 64 << 10;
+  public static final int CHANGE_FRAGMENT_BYTES = 2 << 10;
+
   public static final Parameters DEFAULT_PARAMETERS =
       Parameters.newBuilder()
           .setRoundIntervalMs(20)

@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One host's copy of the replicated cluster state, built from the updates that its own domain
- * sends. Views and candidates are current for every object. Heads, checkpoints and obligations are
- * current for the objects that the host has a replica of. The commit index never decreases in one
- * process, but a restarted host can see an older state than it saw before.
+ * sends. Views and candidates are current for every object. Heads, checkpoints and reported heights
+ * are current for the objects that the host has a replica of. The commit index never decreases in
+ * one process, but a restarted host can see an older state than it saw before.
  */
 public final class LocalClusterState {
   private final ClusterIdentity cluster;

@@ -1,15 +1,15 @@
 package io.cordon.protocol;
 
+import com.google.protobuf.ByteString;
 import io.cordon.protocol.proto.Genesis;
 import io.cordon.protocol.proto.ObjectSpec;
+import io.cordon.protocol.proto.Payload;
+import java.util.List;
 
 /**
- * The payload that a block may carry. It depends only on the genesis, the membership, the round and
- * the domain, so all validators reject the same blocks, and no hostile block can oblige anyone to
- * fetch a larger one.
- *
- * <p>Every block has the <em>regular</em> size. One in {@link #EXTENSION_PERIOD_ROUNDS} also has an
- * <em>extension</em>, which holds the largest item.
+ * The records that a block may carry. The quotas follow from the genesis and the number of domains,
+ * and never from the load or the duration of a round, so hostile domains cannot raise a round's
+ * cost.
  */
 public final class PayloadLimits {
   public static final int EXTENSION_BYTES = Limits.MAX_BATCH_BYTES + (2 << 10);
@@ -17,29 +17,75 @@ public final class PayloadLimits {
   public static final int MIN_REGULAR_BYTES = 8 << 10;
   public static final int MAX_REGULAR_BYTES = (512 << 10) - EXTENSION_BYTES;
 
-  /** The votes of one member in each of about 900 batches, for each round. */
-  private static final long VOTE_BYTES_PER_MEMBER = 42 << 10;
+  private static final int MAX_VOTE_QUOTA = 2048;
+  private static final int MAX_REPORT_QUOTA = 128;
 
-  /** A checkpoint header every 25 rounds. */
-  private static final long HEADER_BYTES_PER_REPLICA = 16;
+  /** All replicas of a domain can report a checkpoint, or join, in this many rounds. */
+  private static final int REPORT_ROUNDS = 8;
 
-  private final int configuredBytes;
-  private final long roundBytes;
+  /** A record's field tag and length. */
+  private static final int FRAMING_BYTES = 4;
+
+  private final int configuredVoteQuota;
+  private final long replicaCount;
+  private final long meanGroupSize;
 
   public PayloadLimits(Genesis genesis) {
-    long replicaCount =
-        genesis.getObjectsList().stream().mapToLong(ObjectSpec::getReplicaCount).sum();
-    configuredBytes = genesis.getParameters().getBlockPayloadBytes();
-    roundBytes =
-        VOTE_BYTES_PER_MEMBER * replicaCount / Math.max(1, genesis.getObjectsCount())
-            + HEADER_BYTES_PER_REPLICA * replicaCount;
+    replicaCount = genesis.getObjectsList().stream().mapToLong(ObjectSpec::getReplicaCount).sum();
+    meanGroupSize = replicaCount / Math.max(1, genesis.getObjectsCount());
+    configuredVoteQuota =
+        genesis.getParameters().getBlockPayloadBytes() / PayloadSection.VOTES.getMaxRecordBytes();
   }
 
+  /**
+   * Returns the most records of {@code section} in one block. The votes suffice for a batch of
+   * every proposer in every second round, which is the highest rate that probes can demand.
+   */
+  public int getQuota(PayloadSection section, Roster roster) {
+    long domainReplicaCount = replicaCount / roster.getActiveDomains().size();
+    return switch (section) {
+      case VOTES ->
+          Math.clamp(
+              Math.max(configuredVoteQuota, domainReplicaCount * meanGroupSize / 2),
+              section.getMinQuota(),
+              MAX_VOTE_QUOTA);
+      case HEADERS, JOINS ->
+          Math.clamp(domainReplicaCount / REPORT_ROUNDS, section.getMinQuota(), MAX_REPORT_QUOTA);
+      default -> section.getMinQuota();
+    };
+  }
+
+  /** Returns the size of a payload that fills every quota with the largest records. */
   public int getRegularBytes(Roster roster) {
-    return Math.clamp(
-        configuredBytes != 0 ? configuredBytes : roundBytes / roster.getActiveDomains().size(),
-        MIN_REGULAR_BYTES,
-        MAX_REGULAR_BYTES);
+    int byteCount = 0;
+    for (PayloadSection section : PayloadSection.values()) {
+      byteCount += getQuota(section, roster) * (section.getMaxRecordBytes() + FRAMING_BYTES);
+    }
+    return byteCount;
+  }
+
+  /** Decodes the untrusted payload of a block, and checks the count and size of its records. */
+  public Payload parsePayload(ByteString bytes, Roster roster) throws InvalidMessageException {
+    Payload payload = Messages.parseMessage(Payload.parser(), bytes);
+    for (PayloadSection section : PayloadSection.values()) {
+      List<?> records = (List<?>) payload.getField(section.getField());
+      int recordCount =
+          records.size()
+              + (section == PayloadSection.VOTES
+                  ? payload.getVoteColumns().getReplicaIdsCount()
+                  : 0);
+      if (recordCount > getQuota(section, roster)) {
+        throw new InvalidMessageException(
+            "section %s exceeds its quota of %d records", section, getQuota(section, roster));
+      }
+      for (Object record : records) {
+        if (!section.isWithinSizeLimit(record)) {
+          throw new InvalidMessageException(
+              "a record of section %s exceeds %d bytes", section, section.getMaxRecordBytes());
+        }
+      }
+    }
+    return payload;
   }
 
   /** Domains take turns, so that the extensions are spread over the rounds. */

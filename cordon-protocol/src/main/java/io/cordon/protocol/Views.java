@@ -42,4 +42,13 @@ public final class Views {
     }
     return null;
   }
+
+  /**
+   * Returns the last checkpoint height that the member {@code replicaId} of {@code group} has
+   * reported.
+   */
+  public static long getReportedHeight(Group group, long replicaId) {
+    List<Member> members = group.getView().getMembersList();
+    return group.getReportedHeights(members.indexOf(findByReplicaId(members, replicaId)));
+  }
 }

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.proto.SignedRequest;
+import io.cordon.protocol.proto.WrongExecution;
 import java.util.Collections;
 import org.junit.jupiter.api.Test;
 
@@ -21,10 +22,11 @@ class MessagesTest {
 
   @Test
   void nestedObjectsAreAcceptedAtTheLimitAndRejectedAboveIt() throws InvalidMessageException {
-    Payload payload = Payload.newBuilder().addInlineBatches(createBatch(50, 1)).build();
-    assertThat(Messages.parseMessage(Payload.parser(), payload.toByteString(), 101))
+    WrongExecution payload = WrongExecution.newBuilder().addBatches(createBatch(50, 1)).build();
+    assertThat(Messages.parseMessage(WrongExecution.parser(), payload.toByteString(), 101))
         .isEqualTo(payload);
-    assertThatThrownBy(() -> Messages.parseMessage(Payload.parser(), payload.toByteString(), 100))
+    assertThatThrownBy(
+            () -> Messages.parseMessage(WrongExecution.parser(), payload.toByteString(), 100))
         .hasMessageContaining("more than 100 objects");
   }
 
@@ -50,9 +52,10 @@ class MessagesTest {
     assertThat(Batches.isWithinLimits(createBatch(1, 61))).isFalse();
     Batch batch = createBatch(Limits.MAX_BATCH_REQUESTS, 62);
     assertThat(Batches.isWithinLimits(batch)).isTrue();
-    Payload payload =
-        Payload.newBuilder().addAllInlineBatches(Collections.nCopies(256, batch)).build();
-    assertThat(Messages.parseMessage(Payload.parser(), payload.toByteString())).isEqualTo(payload);
+    WrongExecution evidence =
+        WrongExecution.newBuilder().addAllBatches(Collections.nCopies(256, batch)).build();
+    assertThat(Messages.parseMessage(WrongExecution.parser(), evidence.toByteString()))
+        .isEqualTo(evidence);
   }
 
   @Test

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.proto.Checkpoint;
 import io.cordon.protocol.proto.Evidence;
-import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.SignedHeader;
 import io.cordon.protocol.runtime.Storage;
 import io.cordon.protocol.runtime.StorageKey;
@@ -89,19 +88,6 @@ final class CheckpointDispute {
         prover.proveHeader(start, wrong, this::handleOutcome);
         return;
       }
-    }
-    for (Member member : role.getGroup().getView().getMembersList()) {
-      if (member.getHost() != context.localHost) {
-        challengeIfAbsent(member, agreed);
-        challengeIfAbsent(member, disputed);
-      }
-    }
-  }
-
-  private void challengeIfAbsent(Member member, Checkpoint checkpoint) {
-    if (checkpoint.getHeight() > member.getJoinHeight()
-        && archive.findHeader(member.getReplicaId(), checkpoint.getHeight()) == null) {
-      context.submitChallenge(role, checkpoint.getHeight(), member.getReplicaId());
     }
   }
 

@@ -63,17 +63,17 @@ final class Compactor {
     countedHeight = baseHeight;
   }
 
-  void compactCopy(long lowestOwedHeight) {
+  void compactCopy() {
     checkpoints.expirePins(context.getNowMs());
     if (order.isComplete()) {
       long marginMs = role.isRetired() ? RETIRED_EXPIRY_MARGIN_MS : 0;
       batches.deleteExpired(context.clusterState.getLogTimeMs() - marginMs);
     }
     Checkpoint oldest = role.getGroup().getCheckpoints(0);
-    if (oldest.getHeight() <= lowestOwedHeight && checkpoints.isAgreed(oldest)) {
+    if (checkpoints.isAgreed(oldest)) {
       startSnapshotIfDue(oldest);
     }
-    pruneHistory(Math.min(lowestOwedHeight, oldest.getHeight()));
+    pruneHistory(oldest.getHeight());
   }
 
   private void startSnapshotIfDue(Checkpoint checkpoint) {
@@ -116,7 +116,7 @@ final class Compactor {
     return first == null || currentVersion - first.getConfig().getVersion() >= MAX_CONFIG_AGE;
   }
 
-  /** Keeps the snapshot's own entry, whose header can be challenged. */
+  /** Keeps the snapshot's own entry, whose header a witness can demand. */
   private void pruneHistory(long firstNeededHeight) {
     long limit =
         Math.min(

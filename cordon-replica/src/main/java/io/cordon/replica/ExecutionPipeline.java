@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * certified.
  */
 final class ExecutionPipeline {
-  /** A replica that lags more than this stops voting, well before it can miss an obligation. */
+  /** A replica that lags more than this stops voting. */
   static final long MAX_LAG_MS = 1_000;
 
   static final int FAULT_TICKS = (int) (2_500 / ReplicaContext.TICK_MS);

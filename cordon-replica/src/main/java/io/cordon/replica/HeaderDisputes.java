@@ -2,7 +2,6 @@ package io.cordon.replica;
 
 import io.cordon.evidence.EvidenceBuilders;
 import io.cordon.execution.ObjectState;
-import io.cordon.protocol.ResultHeaders;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.CertifiedState;
@@ -217,13 +216,10 @@ final class HeaderDisputes {
     } else if (contradictsOrder(header, own)) {
       context.outputs.fetchCertifiedState(state -> proveContradiction(disputed, state));
     } else if (startsFromOwnState(header, own)) {
-      prover.proveHeader(null, disputed, outcome -> handleOutcome(null, disputed, outcome));
+      prover.proveHeader(null, disputed, outcome -> handleOutcome(disputed, outcome));
     } else if (findStart(disputed) instanceof SignedHeader start) {
       SignedHeader first = findFirstDiffering(start, disputed);
-      prover.proveHeader(start, first, outcome -> handleOutcome(start, first, outcome));
-    } else {
-      challengeHeader(disputed, header.getHeight());
-      challengeHeader(disputed, findStartHeight(disputed).orElse(0));
+      prover.proveHeader(start, first, outcome -> handleOutcome(first, outcome));
     }
   }
 
@@ -265,25 +261,16 @@ final class HeaderDisputes {
         : disputed;
   }
 
-  private void handleOutcome(@Nullable SignedHeader start, SignedHeader disputed, Outcome outcome) {
+  private void handleOutcome(SignedHeader disputed, Outcome outcome) {
     switch (outcome) {
       case Proven(Evidence evidence) -> accuseSigner(disputed, evidence);
-      case Forged(SignedHeader forged) when ResultHeaders.isStartHeader(forged.getHeader()) ->
-          // Any challenge makes the log verify the start header, and convict its signer.
-          context.submitChallenge(
-              role, disputed.getHeader().getHeight(), forged.getSignature().getReplicaId());
       case Forged(SignedHeader forged) -> {
         archive.removeHeader(forged);
         if (disputesByHost.get(forged.getSignature().getHost()) instanceof Dispute dispute) {
           dispute.retryAtMs = context.getNowMs();
         }
       }
-      case Unproven _ -> {
-        long lastHeight = disputed.getHeader().getHeight();
-        challengeHeader(
-            disputed,
-            start == null ? lastHeight : (start.getHeader().getHeight() + lastHeight) / 2);
-      }
+      case Unproven _ -> {}
     }
   }
 
@@ -321,19 +308,6 @@ final class HeaderDisputes {
     }
   }
 
-  /** Challenges the signer at {@code height}, or at the lowest height that the log accepts. */
-  private void challengeHeader(SignedHeader disputed, long height) {
-    long replicaId = disputed.getSignature().getReplicaId();
-    if (findAccused(disputed) instanceof Member accused) {
-      long lowestHeight =
-          Math.max(role.getGroup().getCheckpoints(0).getHeight(), accused.getJoinHeight() + 1);
-      long challengedHeight = Math.max(height, lowestHeight);
-      if (archive.findHeader(replicaId, challengedHeight) == null) {
-        context.submitChallenge(role, challengedHeight, replicaId);
-      }
-    }
-  }
-
   private void accuseSigner(SignedHeader disputed, Evidence evidence) {
     int host = disputed.getSignature().getHost();
     disputesByHost.remove(host);
@@ -363,10 +337,6 @@ final class HeaderDisputes {
     public void acceptResult(Boolean valid) {
       if (!valid) {
         context.metrics.rejectedItems.accept(1);
-        if (source == HeaderInbox.LOG_SOURCE) {
-          context.submitChallenge(
-              role, header.getHeader().getHeight(), header.getSignature().getReplicaId());
-        }
       } else if (isWorthDisputing(header)) {
         Dispute dispute =
             disputesByHost.computeIfAbsent(

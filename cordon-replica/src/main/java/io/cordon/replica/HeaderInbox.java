@@ -111,7 +111,7 @@ final class HeaderInbox {
     } else if (source != CLIENT_SOURCE
         && proposer.findCollector(order.getPosition(height).entry)
             instanceof SignatureCollector collector) {
-      collector.addUnverified(header, source == LOG_SOURCE);
+      collector.addUnverified(header, source);
     }
   }
 }

@@ -21,7 +21,6 @@ final class HistoryFetcher {
   private static final long RETRY_MS = 100;
   private static final long MAX_RETRY_MS = 1_000;
   private static final long CLAIM_DELAY_MS = 700;
-  private static final int MAX_CLAIMS = 64;
 
   /** Requests that a source cannot serve get no credit, so they must stay within its budget. */
   private static final long STALLED_REQUEST_INTERVAL_MS = 250;
@@ -133,9 +132,14 @@ final class HistoryFetcher {
       }
       attempt.retryAtMs = getRetryTimeMs(attempt.count++);
       request.addBatchDigests(missing.getKey());
-      if (nowMs >= attempt.claimAtMs && index <= MAX_CLAIMS) {
+      if (nowMs >= attempt.claimAtMs && index == 1 && (role.isMember() || role.isCandidate())) {
         attempt.claimAtMs = nowMs + context.feed.getRepeatIntervalMs(CLAIM_DELAY_MS);
-        context.submitChallenge(role, missing.getValue(), /* accusedReplicaId= */ 0);
+        context
+            .outbox
+            .getPayload()
+            .addMissingBatchesBuilder()
+            .setReplicaId(role.getReplicaId())
+            .setHeight(missing.getValue());
       }
     }
   }

@@ -23,15 +23,12 @@ final class Outbox {
   /** A frame is sent early once it reaches this size, which is far below each channel's limit. */
   private static final int FRAME_BYTES = 512 << 10;
 
-  private static final int MAX_SUBMITTED_BATCH_BYTES = 1 << 20;
-
   private record Destination(int host, Channel channel) {}
 
   private final Environment environment;
   private final ReplicaOutputs outputs;
   private final Map<Destination, ByteString> frames = new LinkedHashMap<>();
   private Payload.@Nullable Builder payload;
-  private int submittedBatchBytes;
   private boolean flushScheduled;
 
   Outbox(Environment environment, ReplicaOutputs outputs) {
@@ -65,16 +62,6 @@ final class Outbox {
     return payload;
   }
 
-  /** Returns false if this iteration's submission has no room for {@code batch}. */
-  boolean tryReserveSubmission(Batch batch) {
-    if (submittedBatchBytes + batch.getSerializedSize() > MAX_SUBMITTED_BATCH_BYTES) {
-      return false;
-    }
-    submittedBatchBytes += batch.getSerializedSize();
-    scheduleFlush();
-    return true;
-  }
-
   private void appendItem(Destination destination, ByteString item) {
     ByteString frame = frames.merge(destination, item, ByteString::concat);
     if (frame.size() >= FRAME_BYTES) {
@@ -93,7 +80,6 @@ final class Outbox {
 
   private void flushItems() {
     flushScheduled = false;
-    submittedBatchBytes = 0;
     Map<Destination, ByteString> readyFrames = new LinkedHashMap<>(frames);
     frames.clear();
     if (payload != null) {

@@ -40,11 +40,6 @@ final class PendingBatch {
   @Nullable Outcome outcome;
   @Nullable SignatureCollector collector;
 
-  /** The batch is published in the log, so members owe their headers. */
-  boolean inline;
-
-  long nextPublicationMs;
-
   private int waitTicks;
   private long waitStartRound;
   private long waitStartActiveMs;

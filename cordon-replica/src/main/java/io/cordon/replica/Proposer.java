@@ -9,7 +9,6 @@ import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.HeaderSignature;
 import io.cordon.protocol.proto.Member;
-import io.cordon.protocol.proto.ObligationKind;
 import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.RefusalReason;
 import io.cordon.replica.BatchStore.StoredBatch;
@@ -24,14 +23,11 @@ import org.jspecify.annotations.Nullable;
  * Batches one object's requests and returns their receipts.
  *
  * <p>A lone request leaves at once, and a busy object sends one batch a round, at the time that
- * {@link RoundSchedule} gives. A batch that stalls is published inline, and so are its successors
- * for a while.
+ * {@link RoundSchedule} gives.
  */
 final class Proposer {
   static final int MAX_UNORDERED_BATCHES = 32;
   static final int MAX_UNANSWERED_CALLS = 16_384;
-  static final long MIN_INLINE_MODE_MS = 2_000;
-  static final long MAX_INLINE_MODE_MS = 16_000;
 
   static final Rejection NOT_MEMBER =
       new Rejection(RefusalReason.REFUSAL_REASON_NOT_MEMBER, "this host has no member replica");
@@ -40,23 +36,16 @@ final class Proposer {
   static final Rejection OVERLOADED =
       new Rejection(RefusalReason.REFUSAL_REASON_OVERLOADED, "the request queue is full");
 
-  private static final int MAX_UNORDERED_INLINE_BATCHES = 3;
-  private static final int MAX_PROMPT_INLINE_ROUNDS = 7;
   private static final long INTERVAL_PER_UNORDERED_BATCH_MS = 6;
-  private static final long INTERVAL_PER_INLINE_BATCH_MS = 25;
 
   /** With this many unordered batches, the next one may wait for a whole round. */
   private static final int UNORDERED_BATCHES_PER_ROUND = 2;
-
-  /** An owed header needs at least this many rounds to pass through the log. */
-  private static final int MIN_ANSWER_ROUNDS = 3;
 
   private static final long MAX_WAITING_BYTES = 4 << 20;
 
   /** Above this delay only clients below their fair share are admitted; above twice it, none. */
   private static final long PRESSURE_DELAY_MS = 300;
 
-  private static final long INLINE_REPEAT_MS = 300;
   private static final long MAX_PENDING_MS = 15_000;
 
   private final ReplicaContext context;
@@ -70,9 +59,6 @@ final class Proposer {
   private final Map<ByteString, PendingBatch> unorderedBatches = new LinkedHashMap<>();
   private long lastProposalMs;
   private long lastExpiryMs;
-  private long inlineUntilMs = Long.MIN_VALUE;
-  private long inlineModeMs;
-  private boolean inlineBudgetScarce;
   private boolean proposalScheduled;
 
   Proposer(
@@ -116,20 +102,12 @@ final class Proposer {
 
   void recordOrdered(OrderEntry entry) {
     if (unorderedBatches.remove(entry.getBatchDigest()) instanceof PendingBatch pending) {
-      long latencyMs = context.getNowMs() - pending.proposedAtMs;
-      inlineBudgetScarce =
-          pending.inline
-              && latencyMs > MAX_PROMPT_INLINE_ROUNDS * context.feed.getRoundIntervalMs();
-      if (!pending.inline) {
-        context.feed.recordOrderLatency(latencyMs);
-      }
-      pending.nextPublicationMs =
-          context.getNowMs() + context.feed.getRepeatIntervalMs(INLINE_REPEAT_MS);
+      context.feed.recordOrderLatency(context.getNowMs() - pending.proposedAtMs);
       scheduleProposal();
     }
   }
 
-  /** A batch that is published after a checkpoint has covered it executes a second time. */
+  /** A batch that is ordered again after a checkpoint has covered it executes a second time. */
   void recordExecuted(OrderEntry entry, ExecutedBatch executed) {
     recordOrdered(entry);
     voteWaits.recordExecuted(
@@ -161,26 +139,16 @@ final class Proposer {
         abandonBatch(pending, /* retry= */ false);
       } else if (unordered && pending.stored.expiryMs < context.clusterState.getLogTimeMs()) {
         abandonBatch(pending, /* retry= */ true);
-      } else if (pending.inline && needsNewHeight(pending)) {
+      } else if (needsNewHeight(pending)) {
         abandonBatch(pending, /* retry= */ true);
-      } else if (pending.inline) {
-        publishInline(pending);
-      } else if (isStalled(pending)) {
-        enterInlineMode();
-        markInline(pending);
-        publishInline(pending);
       }
     }
     scheduleProposal();
   }
 
-  /** Publishes the inline batches again, and restarts the waits: the log may have lost items. */
-  void repeatInlineBatches() {
-    for (PendingBatch pending : pendingBatches.values()) {
-      pending.restartWait(context);
-      pending.nextPublicationMs = context.getNowMs();
-      publishInline(pending);
-    }
+  /** Restarts the stall timers, because the log may have lost votes. */
+  void restartWaits() {
+    pendingBatches.values().forEach(pending -> pending.restartWait(context));
   }
 
   /** Replies to every unanswered call, because the copy is being closed. */
@@ -195,8 +163,8 @@ final class Proposer {
   }
 
   /**
-   * Returns how much longer the oldest unordered batch has waited than its stall and its inline
-   * publication would explain. That is a backlog of the members or of the validator.
+   * Returns how much longer the oldest unordered batch has waited than its stall and a probe would
+   * explain. That is a backlog of the members or of the validator.
    */
   private long getOrderDelayMs() {
     if (unorderedBatches.isEmpty()) {
@@ -247,26 +215,18 @@ final class Proposer {
       return 0;
     }
     long intervalMs =
-        isInlineMode()
-            ? INTERVAL_PER_INLINE_BATCH_MS
-            : Math.max(
-                INTERVAL_PER_UNORDERED_BATCH_MS,
-                context.feed.getRoundIntervalMs() / UNORDERED_BATCHES_PER_ROUND);
+        Math.max(
+            INTERVAL_PER_UNORDERED_BATCH_MS,
+            context.feed.getRoundIntervalMs() / UNORDERED_BATCHES_PER_ROUND);
     long limitMs = lastProposalMs + intervalMs * unorderedBatches.size() - context.getNowMs();
-    return isInlineMode()
-        ? limitMs
-        : Math.min(limitMs, context.schedule.getProposalDelayMs(lastProposalMs));
+    return Math.min(limitMs, context.schedule.getProposalDelayMs(lastProposalMs));
   }
 
   private void proposeDueBatches() {
     if (findRejection() instanceof Rejection rejection) {
       refuseWaitingCalls(rejection);
     }
-    // Each inline batch costs the same budget, so a domain that is short of it needs larger ones.
-    int inlineLimit =
-        inlineBudgetScarce && !calls.hasFullBatch() ? 1 : MAX_UNORDERED_INLINE_BATCHES;
-    int limit = isInlineMode() ? inlineLimit : MAX_UNORDERED_BATCHES;
-    while (calls.hasWaitingCalls() && unorderedBatches.size() < limit) {
+    while (calls.hasWaitingCalls() && unorderedBatches.size() < MAX_UNORDERED_BATCHES) {
       proposeBatch(calls.takeBatch());
     }
   }
@@ -301,8 +261,6 @@ final class Proposer {
     unorderedBatches.put(stored.digest, pending);
     lastProposalMs = context.getNowMs();
     context.metrics.proposedBatches.accept(1);
-    // Members vote in inline mode too, so a false stall cannot limit the object to the inline
-    // budget.
     Group group = role.getGroup();
     List<Member> recipients = new ArrayList<>(group.getView().getMembersList());
     recipients.addAll(group.getCandidatesList());
@@ -310,19 +268,7 @@ final class Proposer {
         ReplicaRole.listOtherHosts(recipients, context.localHost),
         batch,
         host -> ClientCall.collectTags(batchCalls, host));
-    if (isInlineMode()) {
-      markInline(pending);
-    }
-    context.schedule.syncBeforeSubmission(
-        batches,
-        () -> {
-          voter.startVoting(stored);
-          publishInline(pending);
-        });
-  }
-
-  private boolean isInlineMode() {
-    return context.getNowMs() < inlineUntilMs;
+    context.schedule.syncBeforeSubmission(batches, () -> voter.startVoting(stored));
   }
 
   private boolean isStalled(PendingBatch pending) {
@@ -332,73 +278,15 @@ final class Proposer {
 
   /**
    * Returns whether the calls would get their receipts sooner in a new batch. A member that has
-   * joined since signs only later heights, and the log verifies later answers after an invalid one.
+   * joined since signs only later heights.
    */
   private boolean needsNewHeight(PendingBatch pending) {
     if (pending.outcome == null || pending.collector == null || !isStalled(pending)) {
       return false;
     }
     long height = pending.outcome.header().getHeight();
-    return pending.collector.hasInvalidAnswer()
-        || role.getGroup().getView().getMembersList().stream()
-            .anyMatch(member -> member.getJoinHeight() >= height);
-  }
-
-  /** The mode lasts twice as long if a batch stalls again soon after it has ended. */
-  private void enterInlineMode() {
-    if (!isInlineMode()) {
-      boolean repeated = context.getNowMs() < inlineUntilMs + MAX_INLINE_MODE_MS;
-      inlineModeMs = repeated ? Math.min(2 * inlineModeMs, MAX_INLINE_MODE_MS) : MIN_INLINE_MODE_MS;
-      inlineUntilMs = context.getNowMs() + inlineModeMs;
-    }
-  }
-
-  /** Returns whether the log has yet to order the batch, or to demand its headers. */
-  private boolean needsPublication(PendingBatch pending) {
-    if (pending.outcome == null) {
-      return !pending.stored.isOrdered();
-    }
-    return pending.stored.expiryMs > context.clusterState.getLogTimeMs()
-        && !isHeaderOwed(pending.outcome);
-  }
-
-  private boolean isHeaderOwed(PendingBatch.Outcome outcome) {
-    return role.getGroup().getObligationsList().stream()
-        .anyMatch(
-            obligation ->
-                obligation.getKind() == ObligationKind.OBLIGATION_KIND_INLINE_HEADER
-                    && obligation.getHeight() == outcome.header().getHeight());
-  }
-
-  /**
-   * Ends the mode if votes and messages alone have completed an inline batch. The stall then came
-   * from a congested log, which further inline batches would keep congested.
-   */
-  private void leaveNeedlessInlineMode(PendingBatch pending, PendingBatch.Outcome outcome) {
-    if (pending.inline
-        && pending.countWaitedRounds(context) < MIN_ANSWER_ROUNDS
-        && !isHeaderOwed(outcome)) {
-      inlineUntilMs = Long.MIN_VALUE;
-    }
-  }
-
-  private void markInline(PendingBatch pending) {
-    pending.inline = true;
-    pending.nextPublicationMs = context.getNowMs();
-    context.metrics.inlineBatches.accept(1);
-  }
-
-  private void publishInline(PendingBatch pending) {
-    if (pending.inline
-        && context.getNowMs() >= pending.nextPublicationMs
-        && role.isMember()
-        && batches.isDurable(pending.stored)
-        && needsPublication(pending)
-        && context.outbox.tryReserveSubmission(pending.batch)) {
-      context.outbox.getPayload().addInlineBatches(pending.batch);
-      pending.nextPublicationMs =
-          context.getNowMs() + context.feed.getRepeatIntervalMs(INLINE_REPEAT_MS);
-    }
+    return role.getGroup().getView().getMembersList().stream()
+        .anyMatch(member -> member.getJoinHeight() >= height);
   }
 
   private void sendReceipts(
@@ -406,7 +294,6 @@ final class Proposer {
     if (!pendingBatches.remove(pending.getDigest(), pending)) {
       return;
     }
-    leaveNeedlessInlineMode(pending, outcome);
     for (int index = 0; index < pending.calls.size(); index++) {
       ClientCall call = pending.calls.get(index);
       calls.finishCall(call);

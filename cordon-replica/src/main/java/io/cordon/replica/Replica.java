@@ -38,7 +38,7 @@ final class Replica implements ExecutionPipeline.Listener {
   final Proposer proposer;
   final HeaderInbox headers;
   final HistoryFetcher fetcher;
-  final ObligationResponder obligations;
+  private final CheckpointReporter reporter;
 
   private final ReplicaContext context;
   private final Voter voter;
@@ -72,7 +72,7 @@ final class Replica implements ExecutionPipeline.Listener {
     voter = new Voter(context, role, batches, execution);
     proposer = new Proposer(context, role, batches, execution, voter);
     fetcher = new HistoryFetcher(context, role, order, batches);
-    obligations = new ObligationResponder(context, role, order, batches, execution);
+    reporter = new CheckpointReporter(context, role);
     joiner = new JoinRequester(context, role, execution, checkpoints, loader);
     ExecutionProver prover = new ExecutionProver(context, execution, checkpoints);
     HeaderArchive archive = new HeaderArchive();
@@ -87,13 +87,6 @@ final class Replica implements ExecutionPipeline.Listener {
     role.updateGroup(group);
     order.acceptTrusted(update.getHead(), update.getEntriesList());
     update.getEntriesList().forEach(proposer::recordOrdered);
-    for (Batch batch : update.getBatchesList()) {
-      ByteString digest = MessageDigests.hashBatch(batch);
-      // Beyond a gap the batch's entry is not in the chain yet.
-      if (batches.isMissing(digest) || !order.isComplete()) {
-        storeBatch(digest, batch);
-      }
-    }
     for (SignedHeader header : update.getHeadersList()) {
       headers.acceptHeader(HeaderInbox.LOG_SOURCE, header);
     }
@@ -152,20 +145,20 @@ final class Replica implements ExecutionPipeline.Listener {
     voter.repeatVotes(/* all= */ false);
     proposer.handleTick();
     headers.compareWaitingHeaders();
-    obligations.answerObligations();
+    reporter.handleTick();
     joiner.requestJoin();
     headerDisputes.handleTick();
     checkpointDispute.handleTick();
     if (++tickCount % COMPACTION_TICKS == 0) {
       headers.expireHeaders();
-      compactor.compactCopy(obligations.getLowestOwedHeight());
+      compactor.compactCopy();
     }
   }
 
   void repeatSubmissions() {
     voter.repeatVotes(/* all= */ true);
-    proposer.repeatInlineBatches();
-    obligations.repeatAnswers();
+    proposer.restartWaits();
+    reporter.repeatReports();
     joiner.repeatJoin();
   }
 
@@ -177,6 +170,9 @@ final class Replica implements ExecutionPipeline.Listener {
 
   @Override
   public void handleReleased(OrderEntry entry, ResultHeader header) {
+    if (entry.getCheckpoint() && order.getPosition(entry.getHeight()).signable) {
+      reporter.addHeader(header);
+    }
     if (role.canSign(entry)
         && order.getPosition(entry.getHeight()).signable
         && context.clusterState.getLogTimeMs() - entry.getLogTimeMs() <= MAX_REPLY_AGE_MS
@@ -191,7 +187,6 @@ final class Replica implements ExecutionPipeline.Listener {
   public void handleProgress() {
     checkpoints.compareCheckpoints();
     headers.compareWaitingHeaders();
-    obligations.answerObligations();
     joiner.requestJoin();
   }
 

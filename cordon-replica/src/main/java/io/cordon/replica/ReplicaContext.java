@@ -8,7 +8,6 @@ import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.ResultHeaders;
 import io.cordon.protocol.Roster;
-import io.cordon.protocol.proto.Challenge;
 import io.cordon.protocol.proto.SignedHeader;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.DomainLimiter;
@@ -148,20 +147,6 @@ final class ReplicaContext {
   /** As {@link #isValidHeader}, but counts toward the cost of sanctions. */
   boolean isValidDisputedHeader(Roster roster, SignedHeader header) {
     return disputedHeaders.isValidHeader(roster, header);
-  }
-
-  /** Demands a header from {@code accusedReplicaId}, or with 0, the batch from its voters. */
-  void submitChallenge(ReplicaRole challenger, long height, long accusedReplicaId) {
-    if (challenger.isMember() || challenger.isCandidate()) {
-      metrics.challenges.accept(1);
-      outbox
-          .getPayload()
-          .addChallenges(
-              Challenge.newBuilder()
-                  .setChallengerReplicaId(challenger.getReplicaId())
-                  .setHeight(height)
-                  .setAccusedReplicaId(accusedReplicaId));
-    }
   }
 
   private ComputeQueue createQueue(String name, int capacity, int maxTasks, int taskCost) {

@@ -8,12 +8,11 @@ final class ReplicaMetrics {
   final LongConsumer receipts;
   final LongConsumer refusals;
   final LongConsumer proposedBatches;
-  final LongConsumer inlineBatches;
+  final LongConsumer probeRequests;
   final LongConsumer executedBatches;
   final LongConsumer fetchedBatches;
   final LongConsumer transferredBytes;
   final LongConsumer snapshots;
-  final LongConsumer challenges;
   final LongConsumer accusations;
   final LongConsumer rejectedItems;
 
@@ -21,14 +20,14 @@ final class ReplicaMetrics {
     receipts = metrics.registerCounter("replica_receipts", "Receipts sent to clients");
     refusals = metrics.registerCounter("replica_refusals", "Requests refused");
     proposedBatches = metrics.registerCounter("replica_proposed_batches", "Batches proposed");
-    inlineBatches = metrics.registerCounter("replica_inline_batches", "Batches published inline");
+    probeRequests =
+        metrics.registerCounter("replica_probe_requests", "Probe requests sent to witnesses");
     executedBatches = metrics.registerCounter("replica_executed_batches", "Batches executed");
     fetchedBatches =
         metrics.registerCounter("replica_fetched_batches", "Ordered batches fetched from peers");
     transferredBytes =
         metrics.registerCounter("replica_transferred_bytes", "Verified state chunk bytes received");
     snapshots = metrics.registerCounter("replica_snapshots", "State snapshots made durable");
-    challenges = metrics.registerCounter("replica_challenges", "Challenges submitted");
     accusations = metrics.registerCounter("replica_accusations", "Items of evidence built");
     rejectedItems =
         metrics.registerCounter("replica_rejected_items", "Invalid messages and items from peers");

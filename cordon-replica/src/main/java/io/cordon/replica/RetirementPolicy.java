@@ -37,9 +37,6 @@ final class RetirementPolicy {
     if (isStuck(copy, copy.role.isMember() ? MEMBER_STALL_MS : CANDIDATE_STALL_MS)) {
       return "no peer supplies the history up to the certified checkpoint";
     }
-    if (copy.obligations.isAboutToMissDeadline()) {
-      return "it cannot produce an owed item in time";
-    }
     return null;
   }
 

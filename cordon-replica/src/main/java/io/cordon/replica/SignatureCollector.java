@@ -15,10 +15,8 @@ import java.util.function.Consumer;
 
 /** Collects q valid signatures of one header, and verifies no more than it needs. */
 final class SignatureCollector {
-  /** Each signer has one attempt by message and one through the log. */
-  private record Attempt(long replicaId, boolean fromLog) {}
-
-  private record UnverifiedHeader(SignedHeader header, boolean fromLog) {}
+  /** Each host that delivers headers has one attempt for each signer. */
+  private record Attempt(long replicaId, int source) {}
 
   private final ReplicaContext context;
   private final ReplicaRole role;
@@ -26,10 +24,9 @@ final class SignatureCollector {
   private final int quorum;
   private final Consumer<List<HeaderSignature>> onComplete;
   private final Set<Attempt> attempts = new HashSet<>();
-  private final ArrayDeque<UnverifiedHeader> unverifiedHeaders = new ArrayDeque<>();
+  private final ArrayDeque<SignedHeader> unverifiedHeaders = new ArrayDeque<>();
   private final List<HeaderSignature> signatures = new ArrayList<>();
   private int verifyingCount;
-  private boolean invalidAnswerSeen;
 
   SignatureCollector(
       ReplicaContext context,
@@ -44,13 +41,13 @@ final class SignatureCollector {
   }
 
   /** Takes a header that equals this host's, with a signature that is not verified yet. */
-  void addUnverified(SignedHeader header, boolean fromLog) {
+  void addUnverified(SignedHeader header, int source) {
     HeaderSignature signature = header.getSignature();
     Member signer = role.findSigner(entry, signature.getReplicaId());
     if (signer != null
         && signer.getHost() == signature.getHost()
-        && attempts.add(new Attempt(signer.getReplicaId(), fromLog))) {
-      unverifiedHeaders.addLast(new UnverifiedHeader(header, fromLog));
+        && attempts.add(new Attempt(signer.getReplicaId(), source))) {
+      unverifiedHeaders.addLast(header);
       verifyNeeded();
     }
   }
@@ -64,21 +61,10 @@ final class SignatureCollector {
     }
   }
 
-  /** Returns whether a member has used its answer in the log for an invalid signature. */
-  boolean hasInvalidAnswer() {
-    return invalidAnswerSeen;
-  }
-
-  private void challengeSigner(long replicaId) {
-    invalidAnswerSeen = true;
-    context.submitChallenge(role, entry.getHeight(), replicaId);
-  }
-
   private void verifyNeeded() {
     Roster roster = context.clusterState.getRoster();
     while (signatures.size() + verifyingCount < quorum
-        && unverifiedHeaders.pollFirst()
-            instanceof UnverifiedHeader(SignedHeader header, boolean fromLog)) {
+        && unverifiedHeaders.pollFirst() instanceof SignedHeader header) {
       if (hasSigner(header.getSignature())) {
         continue;
       }
@@ -92,9 +78,6 @@ final class SignatureCollector {
               addVerified(header.getSignature());
             } else {
               context.metrics.rejectedItems.accept(1);
-              if (fromLog) {
-                challengeSigner(header.getSignature().getReplicaId());
-              }
             }
             verifyNeeded();
           },

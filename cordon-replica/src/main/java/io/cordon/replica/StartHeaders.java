@@ -59,10 +59,6 @@ final class StartHeaders {
         valid -> {
           if (valid) {
             storeStart(header);
-          } else {
-            // By the time of the challenge, the log may no longer list the header's own height.
-            context.submitChallenge(
-                role, order.getOrderedHeight(), header.getSignature().getReplicaId());
           }
         });
   }

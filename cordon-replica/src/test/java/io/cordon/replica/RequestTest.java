@@ -5,11 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.cordon.fixtures.Latency;
 import io.cordon.protocol.Limits;
-import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.proto.RefusalReason;
 import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.SignedRequest;
-import io.cordon.protocol.runtime.Channel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -52,12 +50,12 @@ class RequestTest {
   }
 
   @Test
-  void steadyLoadCertifiesCheckpointsAndNeverGoesInline() {
+  void steadyLoadCertifiesCheckpointsAndStartsNoProbe() {
     harness.runLoad(0, 3_500);
     harness.cluster.runForMs(300);
     assertThat(harness.group.checkpoints).hasSize(5);
-    assertThat(harness.group.obligations).isEmpty();
-    assertThat(harness.getMetric(0, "replica_inline_batches")).isZero();
+    assertThat(harness.group.hasAllReports()).isTrue();
+    assertThat(harness.getMetric(0, "replica_probe_requests")).isZero();
   }
 
   @Test
@@ -219,56 +217,19 @@ class RequestTest {
       harness.getReplicas(host).onValidatorChanged();
     }
     harness.waitForReceipt(callId);
-    assertThat(harness.getMetric(0, "replica_inline_batches")).isZero();
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {3, 4})
-  void requestsFinishInlineWhenMembersWithholdVotesAndHeaders(int silentCount) {
-    for (int host = 1; host <= silentCount; host++) {
-      harness.blockChannel(host, Channel.REPLICA);
-    }
-    harness.log.filter =
-        (host, payload) -> host == 0 || host > silentCount || payload.getVotesCount() == 0;
-    assertThat(measureLatencyMs()).isBetween(FeedMonitor.MIN_STALL_DELAY_MS, 900L);
-    assertThat(measureLatencyMs()).isLessThan(FeedMonitor.MIN_STALL_DELAY_MS);
+    assertThat(harness.getMetric(0, "replica_probe_requests")).isZero();
   }
 
   @Test
-  void withheldHeadersOfAnOrderedBatchAreDemandedThroughTheLog() {
-    harness.runLoad(0, 300);
-    for (int host = 1; host <= 3; host++) {
-      harness.blockChannel(host, Channel.REPLICA);
-    }
-    assertThat(measureLatencyMs()).isLessThan(800);
-    assertThat(harness.getMetric(0, "replica_inline_batches")).isEqualTo(1);
-  }
-
-  @Test
-  void inlineModeEndsWhenVotesOvertakeTheInlineBatchInACongestedLog() {
-    harness.log.filter = (_, _) -> false;
-    long callId = harness.sendIncrement(0);
-    harness.cluster.runForMs(600);
-    assertThat(harness.getMetric(0, "replica_inline_batches")).isEqualTo(1);
-    harness.log.filter = (_, payload) -> payload.getInlineBatchesCount() == 0;
-    List.copyOf(harness.log.submissions)
-        .forEach(lost -> harness.log.submitPayload(lost.host(), lost.payload()));
-    harness.waitForReceipt(callId);
-    harness.runLoad(0, 500);
-    assertThat(harness.getMetric(0, "replica_inline_batches")).isEqualTo(1);
-  }
-
-  @Test
-  void twoSilentMembersOfSevenCauseNoInlineBatch() {
+  void twoSilentMembersOfSevenCauseNoProbe() {
     harness.getHost(5).crash();
     harness.getHost(6).crash();
     harness.runLoad(0, 1_000);
-    assertThat(harness.listPayloads(0).stream().mapToInt(Payload::getInlineBatchesCount).sum())
-        .isZero();
+    assertThat(harness.getMetric(0, "replica_probe_requests")).isZero();
   }
 
   @Test
-  void slowLogAndPausedProposerCauseNoInlineBatch() {
+  void slowLogAndPausedProposerCauseNoProbe() {
     harness.log.roundIntervalMs = 150;
     harness.runLoad(0, 3_000);
     harness.log.roundIntervalMs = 20;
@@ -279,7 +240,7 @@ class RequestTest {
     harness.cluster.runForMs(2_000);
     harness.getHost(0).resume();
     harness.waitForReceipt(callId);
-    assertThat(harness.getMetric(0, "replica_inline_batches")).isZero();
+    assertThat(harness.getMetric(0, "replica_probe_requests")).isZero();
     assertThat(harness.log.resignedIds).isEmpty();
   }
 
@@ -294,21 +255,6 @@ class RequestTest {
     assertRefused(0, harness.createRequest(0, 1, ""), RefusalReason.REFUSAL_REASON_UNAVAILABLE);
     harness.runLoad(1, 3_000);
     assertThat(harness.log.resignedIds).isEmpty();
-  }
-
-  @Test
-  void faultedMembersResignBeforeADeadlineThatAnotherMemberHasMet() {
-    harness.lyingHosts.add(6);
-    harness.sendRequest(0, harness.createRequest(0, 0, CounterService.HANG_PAYLOAD));
-    harness.cluster.runForMs(3_000);
-    assertThat(harness.log.resignedIds).isEmpty();
-    harness.waitUntil(() -> harness.log.resignedIds.size() == 6, 900);
-  }
-
-  private long measureLatencyMs() {
-    long startMs = harness.getTimeMs();
-    harness.incrementCounter(0);
-    return harness.getTimeMs() - startMs;
   }
 
   private void assertRefused(int host, SignedRequest request, RefusalReason reason) {

@@ -6,7 +6,6 @@ import com.google.protobuf.ByteString;
 import io.cordon.fixtures.Latency;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.fixtures.SimulatedStorage;
-import io.cordon.protocol.proto.Challenge;
 import io.cordon.protocol.proto.ClusterUpdate;
 import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.runtime.StorageKey;
@@ -154,35 +153,12 @@ class RestartTest {
   }
 
   @Test
-  void restartedMemberAnswersAChallengeAtItsSnapshotHeight() {
-    while (harness.getMetric(3, "replica_snapshots") == 0) {
-      harness.incrementCounter(0);
-    }
-    harness.cluster.runForMs(200);
-    harness.getHost(3).crash();
-    long height = harness.group.checkpoints.get(harness.group.checkpoints.size() - 3).getHeight();
-    harness.log.submitPayload(
-        0,
-        Payload.newBuilder()
-            .addChallenges(
-                Challenge.newBuilder()
-                    .setChallengerReplicaId(harness.group.findMember(0).getReplicaId())
-                    .setAccusedReplicaId(harness.group.findMember(3).getReplicaId())
-                    .setHeight(height))
-            .build());
-    harness.waitUntil(() -> !harness.group.obligations.isEmpty(), 200);
-    harness.getHost(3).restart();
-    harness.waitUntil(harness.group.obligations::isEmpty, 500);
-    assertThat(harness.log.resignedIds).isEmpty();
-  }
-
-  @Test
-  void lateStarterAnswersOverdueObligationsInsteadOfResigning() {
+  void lateStarterReportsOverdueCheckpointsInsteadOfResigning() {
     harness.getHost(3).crash();
     harness.runLoad(0, 6_000);
     harness.getHost(3).setComputeLatency(Latency.ofMs(100, 100));
     harness.getHost(3).restart();
-    harness.waitUntil(harness.group.obligations::isEmpty, 2_000);
+    harness.waitUntil(harness.group::hasAllReports, 2_000);
     assertThat(harness.log.resignedIds).isEmpty();
   }
 

@@ -4,41 +4,32 @@ import com.google.protobuf.ByteString;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Views;
-import io.cordon.protocol.proto.Batch;
-import io.cordon.protocol.proto.Challenge;
 import io.cordon.protocol.proto.Checkpoint;
 import io.cordon.protocol.proto.CopyBinding;
 import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.GroupUpdate;
 import io.cordon.protocol.proto.Join;
 import io.cordon.protocol.proto.Member;
-import io.cordon.protocol.proto.Obligation;
-import io.cordon.protocol.proto.ObligationKind;
 import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.OrderHead;
-import io.cordon.protocol.proto.OwedBatch;
 import io.cordon.protocol.proto.ResultHeader;
 import io.cordon.protocol.proto.SignedHeader;
 import io.cordon.protocol.proto.View;
 import io.cordon.protocol.proto.Vote;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 
 /** The log's rules for one object, without sanctions or placement: tests change the group. */
 final class ScriptedGroup {
-  private static final long OBLIGATION_TIMEOUT_MS = 4_000;
   private static final long CHECKPOINT_INTERVAL_MS = 1_000;
 
   final List<OrderEntry> entries = new ArrayList<>();
   final List<Checkpoint> checkpoints = new ArrayList<>();
   final List<SignedHeader> startHeaders = new ArrayList<>();
-  final List<Obligation> obligations = new ArrayList<>();
   int listedCheckpointCount = 3;
   boolean acceptsJoins = true;
 
@@ -51,7 +42,7 @@ final class ScriptedGroup {
   private final Map<ByteString, Set<Long>> voters = new HashMap<>();
   private final Map<ByteString, Long> orderedHeights = new HashMap<>();
   private final Map<ResultHeader, Set<Long>> reporters = new HashMap<>();
-  private final Map<Long, Batch> publishedBatches = new HashMap<>();
+  private final Map<Long, Long> reportedHeights = new HashMap<>();
   private GroupUpdate.Builder update = GroupUpdate.newBuilder();
   private long nextReplicaNumber = 1;
   private long logTimeMs;
@@ -100,6 +91,20 @@ final class ScriptedGroup {
         .build();
   }
 
+  long getReportedHeight(Member member) {
+    return reportedHeights.getOrDefault(member.getReplicaId(), member.getJoinHeight());
+  }
+
+  boolean hasAllReports() {
+    long height =
+        entries.stream()
+            .filter(OrderEntry::getCheckpoint)
+            .mapToLong(OrderEntry::getHeight)
+            .max()
+            .orElse(0);
+    return view.getMembersList().stream().allMatch(member -> getReportedHeight(member) >= height);
+  }
+
   void setLogTimeMs(long timeMs) {
     logTimeMs = timeMs;
   }
@@ -114,7 +119,6 @@ final class ScriptedGroup {
     if (Views.findByReplicaId(view.getMembersList(), replicaId) instanceof Member member) {
       view.removeMembers(view.getMembersList().indexOf(member)).setNumber(view.getNumber() + 1);
       formerMembers.add(member);
-      settleObligations(replicaId, obligation -> true);
     }
   }
 
@@ -127,19 +131,11 @@ final class ScriptedGroup {
     }
   }
 
-  void applyInlineBatch(Batch batch) {
-    long height = orderBatch(MessageDigests.hashBatch(batch));
-    if (publishedBatches.put(height, batch) == null) {
-      update.addBatches(batch);
-      addObligation(ObligationKind.OBLIGATION_KIND_INLINE_HEADER, height, listMemberIds(height));
-    }
-  }
-
   void applyHeader(SignedHeader signed) {
     ResultHeader header = signed.getHeader();
     long replicaId = signed.getSignature().getReplicaId();
     update.addHeaders(signed);
-    settleObligations(replicaId, o -> o.getHeight() == header.getHeight() && !isForBatch(o));
+    reportedHeights.merge(replicaId, header.getHeight(), Math::max);
     Set<Long> ids = reporters.computeIfAbsent(header, _ -> new TreeSet<>());
     if (ids.add(replicaId)
         && ids.size() == Views.getQuorum(getView())
@@ -152,26 +148,6 @@ final class ScriptedGroup {
               .setOrderHash(header.getOrderHash())
               .setStateRoot(header.getStateRoot())
               .build());
-    }
-  }
-
-  void applyOwedBatch(OwedBatch owed) {
-    publishedBatches.put(owed.getHeight(), owed.getBatch());
-    update.addBatches(owed.getBatch());
-    obligations.removeIf(o -> o.getHeight() == owed.getHeight() && isForBatch(o));
-  }
-
-  void applyChallenge(Challenge challenge) {
-    long height = challenge.getHeight();
-    if (challenge.getAccusedReplicaId() != 0) {
-      addObligation(
-          ObligationKind.OBLIGATION_KIND_CHALLENGED_HEADER,
-          height,
-          List.of(challenge.getAccusedReplicaId()));
-    } else {
-      ByteString digest = entries.get((int) height - 1).getBatchDigest();
-      addObligation(
-          ObligationKind.OBLIGATION_KIND_BATCH, height, voters.getOrDefault(digest, Set.of()));
     }
   }
 
@@ -212,9 +188,6 @@ final class ScriptedGroup {
     for (OrderEntry entry :
         entries.subList((int) checkpoints.getLast().getHeight(), entries.size())) {
       full.addEntries(entry);
-      if (publishedBatches.get(entry.getHeight()) instanceof Batch batch) {
-        full.addBatches(batch);
-      }
     }
     return full.build();
   }
@@ -230,7 +203,7 @@ final class ScriptedGroup {
         .addAllStartHeaders(startHeaders)
         .addAllFormerMembers(formerMembers)
         .addAllCheckpoints(checkpoints.subList(first, checkpoints.size()))
-        .addAllObligations(obligations)
+        .addAllReportedHeights(view.getMembersList().stream().map(this::getReportedHeight).toList())
         .build();
   }
 
@@ -254,44 +227,8 @@ final class ScriptedGroup {
     orderedHeights.put(digest, entry.getHeight());
     if (entry.getCheckpoint()) {
       nextCheckpointMs = logTimeMs + CHECKPOINT_INTERVAL_MS;
-      addObligation(
-          ObligationKind.OBLIGATION_KIND_CHECKPOINT_HEADER,
-          entry.getHeight(),
-          listMemberIds(entry.getHeight()));
     }
     return entry.getHeight();
-  }
-
-  private void addObligation(ObligationKind kind, long height, Collection<Long> replicaIds) {
-    obligations.add(
-        Obligation.newBuilder()
-            .setKind(kind)
-            .setHeight(height)
-            .addAllReplicaIds(replicaIds)
-            .setDeadlineActiveMs(logTimeMs + OBLIGATION_TIMEOUT_MS)
-            .build());
-  }
-
-  private void settleObligations(long replicaId, Predicate<Obligation> filter) {
-    obligations.replaceAll(
-        obligation ->
-            filter.test(obligation)
-                ? obligation.toBuilder()
-                    .clearReplicaIds()
-                    .addAllReplicaIds(
-                        obligation.getReplicaIdsList().stream()
-                            .filter(id -> id != replicaId)
-                            .toList())
-                    .build()
-                : obligation);
-    obligations.removeIf(obligation -> obligation.getReplicaIdsCount() == 0);
-  }
-
-  private List<Long> listMemberIds(long height) {
-    return view.getMembersList().stream()
-        .filter(member -> member.getJoinHeight() < height)
-        .map(Member::getReplicaId)
-        .toList();
   }
 
   private boolean isMember(long replicaId) {
@@ -304,9 +241,5 @@ final class ScriptedGroup {
         .setHost(host)
         .setDomain(host)
         .build();
-  }
-
-  private static boolean isForBatch(Obligation obligation) {
-    return obligation.getKind() == ObligationKind.OBLIGATION_KIND_BATCH;
   }
 }

@@ -132,14 +132,7 @@ final class ScriptedLog {
   private void applyPayload(Payload payload) {
     payload.getVotesList().forEach(vote -> getGroupOf(vote.getReplicaId()).applyVote(vote));
     payload.getHeadersList().forEach(h -> groups.get(h.getHeader().getObject()).applyHeader(h));
-    payload
-        .getOwedBatchesList()
-        .forEach(b -> groups.get(b.getBatch().getObject()).applyOwedBatch(b));
     payload.getJoinsList().forEach(join -> getGroupOf(join.getReplicaId()).applyJoin(join));
-    payload.getInlineBatchesList().forEach(b -> groups.get(b.getObject()).applyInlineBatch(b));
-    payload
-        .getChallengesList()
-        .forEach(c -> getGroupOf(c.getChallengerReplicaId()).applyChallenge(c));
     for (long replicaId : payload.getResignedReplicaIdsList()) {
       if (!resignedIds.contains(replicaId)) {
         resignedIds.add(replicaId);

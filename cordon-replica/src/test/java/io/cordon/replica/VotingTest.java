@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.cordon.fixtures.Latency;
 import io.cordon.protocol.proto.Batch;
-import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.proto.RefusalReason;
 import io.cordon.protocol.proto.SignedHeader;
 import io.cordon.protocol.runtime.Channel;
@@ -61,23 +60,26 @@ class VotingTest {
     harness.runLoad(0, 1_500);
     harness.cluster.runForMs(200);
     assertThat(harness.getStatus(6).getExecutedHeight()).isEqualTo(harness.group.entries.size());
-    assertThat(harness.getMetric(6, "replica_challenges")).isZero();
+    assertThat(harness.getMetric(6, "replica_probe_requests")).isZero();
   }
 
   @Test
-  void batchThatNoPeerSuppliesIsObtainedThroughTheLog() {
+  void batchThatNoPeerSuppliesIsObtainedThroughWitnesses() {
     harness.incrementCounter(0);
-    harness.cluster.getNetwork().addFilter((_, to, _, _) -> to != 6);
+    harness
+        .cluster
+        .getNetwork()
+        .addFilter(
+            (_, to, channel, _) ->
+                to != 6 || (channel != Channel.REPLICA && channel != Channel.TRANSFER));
     harness.incrementCounter(0);
     harness.waitUntil(() -> harness.getStatus(6).getExecutedHeight() == 2, 1_500);
-    assertThat(harness.listPayloads(1).stream().mapToInt(Payload::getOwedBatchesCount).sum())
-        .isPositive();
+    assertThat(harness.getMetric(6, "replica_probe_requests")).isPositive();
   }
 
   @Test
   void memberThatIsBehindStopsVotingAndResumesWhenItHasCaughtUp() {
     var filter = harness.blockChannel(6, Channel.TRANSFER);
-    harness.log.filter = (_, payload) -> payload.getChallengesCount() == 0;
     harness.cluster.getNetwork().setLinkBlocked(0, 6, true);
     harness.incrementCounter(0);
     harness.cluster.getNetwork().removePartitions();

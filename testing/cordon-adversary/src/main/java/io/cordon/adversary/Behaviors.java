@@ -16,7 +16,7 @@ public final class Behaviors {
   private static final Map<String, Definition> DEFINITIONS =
       Map.ofEntries(
           defineBehavior("silent", SilentBehavior::new, "messages_dropped"),
-          defineBehavior("slow", SlowBehavior::new, "messages_delayed", "owed_items_delayed"),
+          defineBehavior("slow", SlowBehavior::new, "messages_delayed"),
           defineBehavior("wrong-reply", WrongReplyBehavior::new, "headers_forged"),
           defineBehavior(
               "equivocate", EquivocateBehavior::new, "twin_blocks", "conflicting_headers"),
@@ -27,8 +27,7 @@ public final class Behaviors {
               "withhold-replies",
               WithholdRepliesBehavior::new,
               "votes_withheld",
-              "headers_withheld",
-              "owed_items_delayed"),
+              "headers_withheld"),
           defineBehavior(
               "withhold-data",
               WithholdDataBehavior::new,
@@ -39,7 +38,7 @@ public final class Behaviors {
           defineBehavior(
               "false-accuse",
               FalseAccuseBehavior::new,
-              "challenges",
+              "complaints",
               "corroborations",
               "evidence_rejected"),
           defineBehavior(
@@ -58,17 +57,15 @@ public final class Behaviors {
           defineBehavior(
               "valid-flood",
               ValidFloodBehavior::new,
-              "challenges",
-              "inline_batches",
+              "complaints",
               "block_bytes",
               "log_requests",
               "transfer_requests"),
           defineBehavior(
               "flood",
               FloodBehavior::new,
-              "challenges",
+              "complaints",
               "evidence_rejected",
-              "inline_batches",
               "block_bytes",
               "future_blocks"));
 

@@ -3,10 +3,7 @@ package io.cordon.adversary;
 import com.google.protobuf.ByteString;
 import io.cordon.execution.ServiceResolver;
 import io.cordon.protocol.Messages;
-import io.cordon.protocol.Views;
-import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.ManagerMessage;
-import io.cordon.protocol.proto.ObligationKind;
 import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.proto.ResultHeader;
@@ -37,7 +34,7 @@ record CovertForkBehavior(AttackContext attack) implements Behavior {
   public void sendToPeer(int host, Channel channel, ByteString message, PeerMessageSink next) {
     if (channel == Channel.SUBMISSION) {
       Payload original = Frames.parsePayload(message);
-      Payload.Builder altered = original.toBuilder().clearHeaders().clearChallenges();
+      Payload.Builder altered = original.toBuilder().clearHeaders();
       original.getHeadersList().forEach(header -> addHeader(altered, header));
       next.acceptMessage(host, channel, altered.build().toByteString());
     } else if (channel == Channel.REPLICA
@@ -64,34 +61,14 @@ record CovertForkBehavior(AttackContext attack) implements Behavior {
 
   private void addHeader(Payload.Builder payload, SignedHeader signed) {
     ResultHeader header = signed.getHeader();
-    if (isDiverged(getLogTimeMs(header)) || wouldBlockReceipt(header)) {
+    if (isDiverged(getLogTimeMs(header))) {
       payload.addHeaders(signed);
-    } else if (getLogTimeMs(header) < getForkTimeMs()
-        && attack.getView().getGroup(header.getObject()).getObligationsList().stream()
-            .noneMatch(
-                item ->
-                    item.getHeight() == header.getHeight()
-                        && item.getKind() != ObligationKind.OBLIGATION_KIND_CHECKPOINT_HEADER
-                        && item.getReplicaIdsList()
-                            .contains(signed.getSignature().getReplicaId()))) {
+    } else if (getLogTimeMs(header) < getForkTimeMs()) {
       attack.countAction("signatures_invalidated", 1);
       payload.addHeaders(Frames.invalidateSignature(signed));
     } else {
-      attack.countAction("challenges_ignored", 1);
+      attack.countAction("headers_withheld", 1);
     }
-  }
-
-  /** Without a quorum of its own, the coalition would be removed before it has lied. */
-  private boolean wouldBlockReceipt(ResultHeader header) {
-    Group group = attack.getView().getGroup(header.getObject());
-    return getLogTimeMs(header) < getForkTimeMs()
-        && attack.listCorrectMembers(header.getObject()).size()
-            > group.getView().getReplicaCount() - Views.getQuorum(group.getView())
-        && group.getObligationsList().stream()
-            .anyMatch(
-                item ->
-                    item.getHeight() == header.getHeight()
-                        && item.getKind() == ObligationKind.OBLIGATION_KIND_INLINE_HEADER);
   }
 
   private boolean isDiverged(long logTimeMs) {

@@ -19,7 +19,6 @@ import io.cordon.protocol.proto.Checkpoint;
 import io.cordon.protocol.proto.HeaderSignature;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.MerklePath;
-import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.ResultHeader;
 import io.cordon.protocol.proto.SignedHeader;
@@ -32,13 +31,12 @@ import io.cordon.replica.proto.TransferMessage;
 
 /**
  * Adds to the accusations of {@link FalseAccuseBehavior} every other message that costs a correct
- * host work: full blocks, large evidence, inline batches of forged requests, far-future blocks with
+ * host work: full blocks, large evidence, batches of forged requests, far-future blocks with
  * invented parents, fetches, and headers with invalid signatures. It stays a timely member
  * meanwhile.
  */
 final class FloodBehavior implements Behavior {
   private static final int RECEIVERS_PER_BURST = 4;
-  private static final int INLINE_BATCHES_PER_SUBMISSION = 6;
   private static final int PROOF_BYTES = 24 << 10;
   private static final int MAX_ROUNDS_AHEAD = 32;
 
@@ -60,7 +58,6 @@ final class FloodBehavior implements Behavior {
   public void start() {
     accusations.start();
     attack.repeatAction(attack.floodIntervalMs(), this::sendBurst);
-    attack.repeatAction(attack.getSubmissionIntervalMs(), this::submitInlineBatches);
   }
 
   @Override
@@ -136,16 +133,6 @@ final class FloodBehavior implements Behavior {
         .setBlocks(BlockList.newBuilder().addBlocks(attack.signBlock(header, content, parentIds)))
         .build()
         .toByteString();
-  }
-
-  private void submitInlineBatches() {
-    Payload.Builder payload = Payload.newBuilder();
-    for (Member self :
-        attack.drawElements(attack.listOwnMembers(), INLINE_BATCHES_PER_SUBMISSION)) {
-      payload.addInlineBatches(createForgedBatch(self, ReplicaIds.getObject(self.getReplicaId())));
-    }
-    attack.countAction("inline_batches", payload.getInlineBatchesCount());
-    attack.submitPayload(payload);
   }
 
   private void floodGroup(Member self) {

@@ -22,9 +22,9 @@ record MixedBehavior(Behavior delegate, BooleanSupplier enabled) implements Beha
   /** The actions that do not depend on which domain still has a replica when its turn comes. */
   static final List<String> REQUIRED_COUNTERS =
       List.of(
-          "false-accuse.challenges",
+          "false-accuse.complaints",
           "frame.evidence_offered",
-          "flood.inline_batches",
+          "flood.complaints",
           "corrupt-snapshot.drain_requests",
           "withhold-replies.votes_withheld",
           "withhold-data.blocks_withheld",

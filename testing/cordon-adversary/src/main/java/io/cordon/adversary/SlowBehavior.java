@@ -6,30 +6,21 @@ import java.util.function.Consumer;
 
 /**
  * Delays all that correct hosts and clients wait for: group messages by just less than a proposer's
- * stall delay, blocks by one round, and owed items until their deadlines.
+ * stall delay, and blocks by one round.
  */
 final class SlowBehavior implements Behavior {
   private static final long DELAY_MS = 120;
 
   private final AttackContext attack;
-  private final LateAnswers answers;
 
   SlowBehavior(AttackContext attack) {
     this.attack = attack;
-    answers = new LateAnswers(attack);
-  }
-
-  @Override
-  public void start() {
-    answers.startReleasing();
   }
 
   @Override
   public void sendToPeer(int host, Channel channel, ByteString message, PeerMessageSink next) {
     if (channel == Channel.SUBMISSION) {
-      ByteString remainder =
-          answers.holdOwedItems(Frames.parsePayload(message)).build().toByteString();
-      delayAction(DELAY_MS, () -> next.acceptMessage(host, channel, remainder));
+      delayAction(DELAY_MS, () -> next.acceptMessage(host, channel, message));
     } else if (attack.isCorrectHost(host) && !channel.isDomainLocal()) {
       long delayMs =
           channel == Channel.CONSENSUS

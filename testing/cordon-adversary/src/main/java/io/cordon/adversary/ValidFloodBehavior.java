@@ -1,7 +1,6 @@
 package io.cordon.adversary;
 
 import com.google.protobuf.ByteString;
-import io.cordon.cluster.ReplicaIds;
 import io.cordon.consensus.LogApplication;
 import io.cordon.consensus.proto.BlockReference;
 import io.cordon.consensus.proto.ColdStartQuery;
@@ -14,8 +13,6 @@ import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.BlockHeader;
 import io.cordon.protocol.proto.Member;
-import io.cordon.protocol.proto.Payload;
-import io.cordon.protocol.proto.SignedRequest;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.TrafficBudget;
 import io.cordon.replica.proto.HistoryRequest;
@@ -25,13 +22,12 @@ import java.util.List;
 
 /**
  * The costliest traffic that a correct host could also send, at the rates that the budgets admit:
- * full blocks, challenges, inline batches of authentic requests, requests for blocks and ranges to
- * each domain's first standby, and a request for every batch to every member.
+ * full blocks, complaints, requests for blocks and ranges to each domain's first standby, and a
+ * request for every batch to every member.
  */
 final class ValidFloodBehavior implements Behavior {
   private static final int CONTROL_MESSAGES_PER_SECOND = 36;
   private static final int CONTROL_MESSAGES_PER_RANGE_REQUEST = 4;
-  private static final int INLINE_BATCHES_PER_SUBMISSION = 6;
   private static final int REQUESTED_ROUNDS = 32;
   private static final int MS_PER_SECOND = 1000;
 
@@ -50,7 +46,6 @@ final class ValidFloodBehavior implements Behavior {
   @Override
   public void start() {
     accusations.start();
-    attack.repeatAction(attack.getSubmissionIntervalMs(), this::submitInlineBatches);
     Roster roster = attack.host().cluster().getGenesisRoster();
     int senderCount = Math.max(1, roster.getStandbys(attack.host().domain()).size() - 1);
     long rate = TrafficBudget.scaleLimit(CONTROL_MESSAGES_PER_SECOND, roster.getDomainCount());
@@ -98,27 +93,6 @@ final class ValidFloodBehavior implements Behavior {
     for (Member member : attack.listCorrectMembers(batch.getObject())) {
       attack.countAction("transfer_requests", 1);
       attack.sendMessage(member.getHost(), Channel.TRANSFER, request);
-    }
-  }
-
-  private void submitInlineBatches() {
-    for (Member self :
-        attack.drawElements(attack.listOwnMembers(), INLINE_BATCHES_PER_SUBMISSION)) {
-      int object = ReplicaIds.getObject(self.getReplicaId());
-      long lifetimeMs = attack.host().cluster().getParameters().getBatchLifetimeMs();
-      for (SignedRequest request : attack.observations().listRequests()) {
-        if (request.getRequest().getObject() == object) {
-          attack.countAction("inline_batches", 1);
-          attack.submitPayload(
-              Payload.newBuilder()
-                  .addInlineBatches(
-                      Batch.newBuilder()
-                          .setObject(object)
-                          .setProposerReplicaId(self.getReplicaId())
-                          .setExpiryMs(attack.getView().getLogTimeMs() + 2 * lifetimeMs)
-                          .addRequests(request)));
-        }
-      }
     }
   }
 

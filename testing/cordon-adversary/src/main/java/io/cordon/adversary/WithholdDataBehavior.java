@@ -12,33 +12,24 @@ import io.cordon.replica.proto.TransferMessage;
 import java.util.List;
 
 /**
- * Has its batches ordered with as few correct holders as possible, supplies no history or state,
- * and publishes owed batches at their deadlines. Only a third of the correct domains get its
- * blocks.
+ * Has its batches ordered with as few correct holders as possible, supplies no history or state.
+ * Only a third of the correct domains get its blocks.
  */
 final class WithholdDataBehavior implements Behavior {
   private final AttackContext attack;
-  private final LateAnswers answers;
 
   WithholdDataBehavior(AttackContext attack) {
     this.attack = attack;
-    answers = new LateAnswers(attack);
   }
 
   @Override
   public void start() {
-    answers.startReleasing();
     RequestReplayer.startReplaying(attack);
   }
 
   @Override
   public void sendToPeer(int host, Channel channel, ByteString message, PeerMessageSink next) {
-    if (channel == Channel.SUBMISSION) {
-      next.acceptMessage(
-          host,
-          channel,
-          answers.holdOwedItems(Frames.parsePayload(message)).build().toByteString());
-    } else if (!attack.isCorrectHost(host) || channel.isDomainLocal()) {
+    if (!attack.isCorrectHost(host) || channel.isDomainLocal()) {
       next.acceptMessage(host, channel, message);
     } else if (channel == Channel.REPLICA) {
       ReplicaMessage original = Frames.parseReplicaMessage(message);

@@ -10,22 +10,12 @@ import io.cordon.replica.proto.ReplicaMessage;
 import java.util.List;
 import java.util.function.Consumer;
 
-/**
- * Gives correct proposers no votes and no headers, and clients no receipts. It posts each owed item
- * just before its deadline, so it is never convicted.
- */
+/** Gives correct proposers no votes and no headers, and clients no receipts. */
 final class WithholdRepliesBehavior implements Behavior {
   private final AttackContext attack;
-  private final LateAnswers answers;
 
   WithholdRepliesBehavior(AttackContext attack) {
     this.attack = attack;
-    answers = new LateAnswers(attack);
-  }
-
-  @Override
-  public void start() {
-    answers.startReleasing();
   }
 
   @Override
@@ -42,8 +32,7 @@ final class WithholdRepliesBehavior implements Behavior {
               .filter(vote -> attack.observations().findBatch(vote.getBatchDigest()) == null)
               .toList();
       attack.countAction("votes_withheld", original.getVotesCount() - votes.size());
-      remainder =
-          answers.holdOwedItems(original).clearVotes().addAllVotes(votes).build().toByteString();
+      remainder = original.toBuilder().clearVotes().addAllVotes(votes).build().toByteString();
     }
     next.acceptMessage(host, channel, remainder);
   }

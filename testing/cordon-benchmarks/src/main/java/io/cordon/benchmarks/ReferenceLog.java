@@ -7,7 +7,6 @@ import io.cordon.cluster.DomainBlock;
 import io.cordon.cluster.PayloadQueue;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.MessageDigests;
-import io.cordon.protocol.PayloadLimits;
 import io.cordon.protocol.ResultHeaders;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Ed25519;
@@ -87,8 +86,7 @@ public final class ReferenceLog {
     }
     List<DomainBlock> blocks = new ArrayList<>();
     for (int domain = 0; domain < DOMAIN_COUNT; domain++) {
-      ByteString payload =
-          queues.get(domain).takePayload(PayloadLimits.MAX_REGULAR_BYTES, 0, Integer.MAX_VALUE);
+      ByteString payload = queues.get(domain).takePayload(stateMachine);
       blocks.add(new DomainBlock(domain, commitIndex, logTimeMs, /* twin= */ false, payload));
     }
     lastEffects = stateMachine.applyCommit(commitIndex, logTimeMs, blocks);

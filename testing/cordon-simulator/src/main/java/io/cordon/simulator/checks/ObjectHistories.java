@@ -68,7 +68,7 @@ final class ObjectHistories implements ReferenceLog.Listener {
     addViews(effects.records());
     blocks.forEach(this::addVotes);
     for (GroupUpdate update : effects.update().getGroupsList()) {
-      update.getBatchesList().forEach(batch -> publishedDigests.add(addBatch(batch)));
+      addBatch(Batch.newBuilder().setObject(update.getHead().getObject()).build());
       for (OrderEntry entry : update.getEntriesList()) {
         appendEntry(entry, effects.update().getActiveTimeMs());
       }

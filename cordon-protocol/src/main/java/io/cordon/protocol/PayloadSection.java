@@ -1,0 +1,48 @@
+package io.cordon.protocol;
+
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.MessageLite;
+import io.cordon.protocol.proto.Payload;
+
+/** The kinds of record in a block's {@link Payload}, each with its quota and its largest size. */
+public enum PayloadSection {
+  VOTES(Payload.VOTES_FIELD_NUMBER, 192, 56),
+  HEADERS(Payload.HEADERS_FIELD_NUMBER, 16, 640),
+  JOINS(Payload.JOINS_FIELD_NUMBER, 16, 720),
+  RESIGNATIONS(Payload.RESIGNED_REPLICA_IDS_FIELD_NUMBER, 32, 10),
+  COMPLAINTS(Payload.COMPLAINT_REPLICA_IDS_FIELD_NUMBER, 128, 10),
+  MISSING_BATCHES(Payload.MISSING_BATCHES_FIELD_NUMBER, 8, 22),
+  CORROBORATIONS(Payload.CORROBORATIONS_FIELD_NUMBER, 8, 192),
+  HOST_REPORTS(Payload.HOST_REPORTS_FIELD_NUMBER, 16, 8),
+  DRAIN_REQUESTS(Payload.DRAIN_REQUESTS_FIELD_NUMBER, 8, 10),
+  MEMORY_REPORTS(Payload.MEMORY_REPORTS_FIELD_NUMBER, 8, 12),
+  CHANGE_FRAGMENTS(Payload.CHANGE_FRAGMENTS_FIELD_NUMBER, 1, Limits.CHANGE_FRAGMENT_BYTES + 16);
+
+  private final int fieldNumber;
+  private final int minQuota;
+  private final int maxRecordBytes;
+
+  PayloadSection(int fieldNumber, int minQuota, int maxRecordBytes) {
+    this.fieldNumber = fieldNumber;
+    this.minQuota = minQuota;
+    this.maxRecordBytes = maxRecordBytes;
+  }
+
+  public FieldDescriptor getField() {
+    return Payload.getDescriptor().findFieldByNumber(fieldNumber);
+  }
+
+  /** Returns whether {@code record}, a message or a number, is small enough for this section. */
+  public boolean isWithinSizeLimit(Object record) {
+    return !(record instanceof MessageLite message)
+        || message.getSerializedSize() <= maxRecordBytes;
+  }
+
+  int getMinQuota() {
+    return minQuota;
+  }
+
+  int getMaxRecordBytes() {
+    return maxRecordBytes;
+  }
+}
