@@ -19,7 +19,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Creates, reuses, resigns and deletes the host's copies so that they match the placement. */
+/**
+ * Creates, reuses, resigns and deletes the host's copies so that they match the placement. Every
+ * tick compares the two, because a group that waits for this host gets no further update.
+ */
 final class ReplicaSet {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaSet.class);
   private static final long RESIGNATION_REPEAT_MS = 300;
@@ -76,7 +79,7 @@ final class ReplicaSet {
     for (GroupUpdate groupUpdate : update.getGroupsList()) {
       int object = groupUpdate.getHead().getObject();
       for (Replica copy : getCopies(object)) {
-        if (isCurrent(copy) && !RetirementPolicy.isAbandoned(copy)) {
+        if (isFollowing(copy)) {
           copy.applyUpdate(context.clusterState.getGroup(object), groupUpdate);
         }
       }
@@ -87,6 +90,9 @@ final class ReplicaSet {
 
   void handleTick() {
     context.transferPacer.handleTick();
+    if (placementSeen) {
+      reconcileObjects();
+    }
     for (Replica copy : listCopies()) {
       if (!RetirementPolicy.isAbandoned(copy)) {
         copy.handleTick();
@@ -157,6 +163,24 @@ final class ReplicaSet {
   /** After a restart the feed can begin before the commit at which the copy took its id. */
   private boolean isCurrent(Replica copy) {
     return context.clusterState.getCommitIndex() >= copy.role.getRecord().getCommitIndex();
+  }
+
+  private void reconcileObjects() {
+    for (int object = 0; object < context.cluster.getObjectCount(); object++) {
+      Group group = context.clusterState.getGroup(object);
+      for (Replica copy : getCopies(object)) {
+        if (isFollowing(copy) && !copy.role.getGroup().equals(group)) {
+          copy.applyUpdate(group, createHeadUpdate(object));
+        }
+      }
+      if (Views.isPlacedOn(group, context.localHost)) {
+        reconcileObject(createHeadUpdate(object));
+      }
+    }
+  }
+
+  private boolean isFollowing(Replica copy) {
+    return isCurrent(copy) && !RetirementPolicy.isAbandoned(copy);
   }
 
   /** Gives the id that the group has on this host a copy, or resigns it. */

@@ -34,7 +34,8 @@ final class RetirementPolicy {
     if (copy.loader.hasFailed()) {
       return "its base state is damaged or unavailable";
     }
-    if (isStuck(copy, copy.role.isMember() ? MEMBER_STALL_MS : CANDIDATE_STALL_MS)) {
+    if (isStuck(copy, copy.role.isMember() ? MEMBER_STALL_MS : CANDIDATE_STALL_MS)
+        && (!copy.role.getRecord().getMaySign() || lacksPrunedHistory(copy))) {
       return "no peer supplies the history up to the certified checkpoint";
     }
     return null;
@@ -125,6 +126,15 @@ final class RetirementPolicy {
     return !copy.loader.isDownloading()
         && copy.fetcher.getStalledMs() >= stallMs
         && copy.fetcher.getFirstMissingHeight() <= copy.role.getLatestCheckpoint().getHeight();
+  }
+
+  /**
+   * Members keep the history after the oldest listed checkpoint, so a gap there means that they
+   * withhold it. An id that may sign would have to resign, which would give them its position.
+   */
+  private static boolean lacksPrunedHistory(Replica copy) {
+    return copy.fetcher.getFirstMissingHeight()
+        <= copy.role.getGroup().getCheckpoints(0).getHeight();
   }
 
   /** No batch leads to a restored state, so such a copy can never catch up. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.cordon.fixtures.Latency;
 import io.cordon.fixtures.SimulatedHost;
+import io.cordon.fixtures.SimulatedNetwork;
 import io.cordon.fixtures.SimulatedStorage;
 import io.cordon.protocol.proto.ClusterUpdate;
 import io.cordon.protocol.proto.Payload;
@@ -228,6 +229,57 @@ class RestartTest {
     harness.cluster.runForMs(1_000);
     assertThat(harness.group.checkpoints).hasSizeGreaterThan(checkpointCount);
     assertThat(harness.getMetric(1, "replica_executed_batches")).isEqualTo(executedCount);
+  }
+
+  @Test
+  void erasedSpareResignsWithoutAFurtherUpdateOfItsGroup() {
+    harness.runLoad(0, 1_500);
+    ClusterUpdate beforePlacement = createOldUpdate(1);
+    long replicaId = harness.group.addCandidate(7);
+    harness.group.spareReplicaId = replicaId;
+    harness.group.acceptsJoins = false;
+    harness.cluster.runForMs(1_500);
+    harness.getHost(7).crash();
+    harness.getHost(7).eraseDisk();
+
+    harness.log.omitsGroups = true;
+    harness.getHost(7).restart();
+    TestHost host = harness.getHost(7).getHandler(TestHost.class);
+    harness.getHost(7).getEnvironment().runEvent(() -> host.applyUpdate(beforePlacement));
+
+    harness.waitUntil(() -> harness.log.resignedIds.contains(replicaId), 500);
+  }
+
+  @Test
+  void memberServesOnceAnOldFeedPassesItsDiskWithoutAnUpdateOfItsGroup() {
+    harness.runLoad(0, 500);
+    harness.removeMember(3);
+    harness.group.addCandidate(3);
+    harness.waitForJoin(3, 1_000);
+    harness.getHost(3).crash();
+
+    harness.log.omitsGroups = true;
+    harness.getHost(3).restart();
+    TestHost host = harness.getHost(3).getHandler(TestHost.class);
+    host.needsFullUpdate = false;
+    harness.getHost(3).getEnvironment().runEvent(() -> host.applyUpdate(createOldUpdate(1)));
+
+    harness.waitForJoin(3, 500);
+  }
+
+  @Test
+  void memberFromWhichAQuorumWithholdsBatchesDoesNotResign() {
+    harness.group.listedCheckpointCount = Integer.MAX_VALUE;
+    harness.runLoad(0, 500);
+    SimulatedNetwork.Filter filter = (_, receiver, _, _) -> receiver != 3;
+    harness.cluster.getNetwork().addFilter(filter);
+
+    long count = harness.runLoad(0, 3 * RetirementPolicy.MEMBER_STALL_MS);
+
+    assertThat(harness.log.resignedIds).isEmpty();
+    harness.cluster.getNetwork().removeFilter(filter);
+    harness.cluster.runForMs(3_000);
+    assertThat(harness.incrementCounter(3)).isEqualTo(count + 1);
   }
 
   @Test

@@ -38,6 +38,9 @@ final class ScriptedLog {
   long roundIntervalMs = 20;
   boolean halted;
 
+  /** Partial updates name no group, as those of an idle object do not. */
+  boolean omitsGroups;
+
   /** If set, the next commit announces it. Order entries keep the initial configuration. */
   ExecutionConfig changedConfig;
 
@@ -110,7 +113,9 @@ final class ScriptedLog {
       changedConfig = null;
     }
     for (ScriptedGroup group : groups) {
-      update.addGroups(group.takeUpdate());
+      if (!omitsGroups) {
+        update.addGroups(group.takeUpdate());
+      }
       full.addGroups(group.createFullUpdate());
     }
     for (SimulatedHost host : cluster.getHosts()) {
