@@ -44,6 +44,9 @@ final class AuditCommand implements Callable<Integer> {
           new ArrayList<>(
               HistoryAuditor.auditHistory(
                   client.getCluster().getGenesis(), history.records(), logTimeMs));
+      List<Finding> warnings =
+          findings.stream().filter(finding -> !finding.unreadyDomains().isEmpty()).toList();
+      findings.removeAll(warnings);
       List<DomainExclusion> exclusions = DomainExclusion.listExclusions(history.state().getChain());
       int verifiedCount = key == null ? 0 : verifyEvidence(client, key, exclusions, findings);
       ObjectNode report =
@@ -54,6 +57,7 @@ final class AuditCommand implements Callable<Integer> {
               .put("exclusion_count", exclusions.size())
               .put("verified_exclusion_count", verifiedCount)
               .set("violations", Json.convertToTree(findings));
+      report.set("warnings", Json.convertToTree(warnings));
       List<String> lines = new ArrayList<>();
       lines.add(
           "Audited %d certified records, up to %s."
@@ -64,6 +68,8 @@ final class AuditCommand implements Callable<Integer> {
                   exclusions.size(),
                   verifiedCount,
                   key == null && !exclusions.isEmpty() ? " (evidence needs --key)" : ""));
+      warnings.forEach(
+          warning -> lines.add("warning: object " + warning.object() + ": " + warning.detail()));
       for (Finding finding : findings) {
         String subject = finding.object() == null ? "" : " of object " + finding.object();
         lines.add("VIOLATION " + finding.promise() + subject + ": " + finding.detail());

@@ -32,8 +32,13 @@ public final class HistoryAuditor {
   /** P4's bound, in active time during which a spare domain existed. */
   public static final long REPLACEMENT_LIMIT_MS = 30_000;
 
+  /** A candidate that is placed later has too little of REPLACEMENT_LIMIT_MS for its transfer. */
+  private static final long PLACEMENT_LIMIT_MS = 20_000;
+
   private static final class Vacancy {
     final long logTimeMs;
+    final BitSet attemptedDomains = new BitSet();
+    final BitSet unreadyDomains = new BitSet();
     long spareTimeMs;
 
     Vacancy(long logTimeMs) {
@@ -203,20 +208,50 @@ public final class HistoryAuditor {
 
   /** Each spare domain can fill one vacancy, the oldest first. */
   private void advanceVacancyTimes(int object, Deque<Vacancy> open, int[] loads, long durationMs) {
-    for (Vacancy vacancy : open.stream().limit(countSpareDomains(object, loads)).toList()) {
-      boolean reported = vacancy.spareTimeMs > REPLACEMENT_LIMIT_MS;
+    int olderCount = 0;
+    for (Vacancy vacancy : open) {
+      BitSet spareDomains = findSpareDomains(object, loads);
+      spareDomains.andNot(vacancy.unreadyDomains);
+      if (spareDomains.cardinality() <= olderCount++
+          || vacancy.spareTimeMs > REPLACEMENT_LIMIT_MS) {
+        continue;
+      }
+      for (Candidate candidate : candidates.values()) {
+        if (candidate.object() == object && vacancy.spareTimeMs <= PLACEMENT_LIMIT_MS) {
+          vacancy.attemptedDomains.set(roster.getDomainOf(candidate.host()));
+        }
+      }
       vacancy.spareTimeMs += Math.max(0, durationMs);
-      if (!reported && vacancy.spareTimeMs > REPLACEMENT_LIMIT_MS) {
-        addFinding(
-            "P4",
-            object,
-            "a replica convicted at log time %d was not replaced within %d ms despite a spare domain"
-                .formatted(vacancy.logTimeMs, REPLACEMENT_LIMIT_MS));
+      if (vacancy.spareTimeMs > REPLACEMENT_LIMIT_MS) {
+        reportVacancy(object, vacancy, spareDomains);
       }
     }
   }
 
-  private int countSpareDomains(int object, int[] loads) {
+  /** If the log has tried every spare domain, and all can be compromised, P4 does not apply. */
+  private void reportVacancy(int object, Vacancy vacancy, BitSet spareDomains) {
+    String detail =
+        "a replica convicted at log time %d was not replaced within %d ms"
+            .formatted(vacancy.logTimeMs, REPLACEMENT_LIMIT_MS);
+    if (vacancy.unreadyDomains.cardinality() + spareDomains.cardinality() > roster.getMaxFaulty()
+        || !spareDomains.stream().allMatch(vacancy.attemptedDomains::get)) {
+      addFinding("P4", object, detail + " despite a spare domain");
+      return;
+    }
+    List<String> names = spareDomains.stream().mapToObj(this::getDomainName).toList();
+    findings.add(
+        new Finding(
+            "P4",
+            object,
+            "%s: the spare in %s never became ready, and there was no other spare domain"
+                .formatted(detail, String.join(", ", names)),
+            names));
+    // The limit starts again if another domain becomes available.
+    vacancy.unreadyDomains.or(spareDomains);
+    vacancy.spareTimeMs = 0;
+  }
+
+  private BitSet findSpareDomains(int object, int[] loads) {
     BitSet spareDomains = new BitSet();
     for (int host = 0; host < loads.length; host++) {
       boolean hasCapacity = loads[host] < roster.getHost(host).getCapacity();
@@ -232,7 +267,7 @@ public final class HistoryAuditor {
     for (Member member : Objects.requireNonNull(views.get(object)).getMembersList()) {
       spareDomains.clear(roster.getDomainOf(member.getHost()));
     }
-    return spareDomains.cardinality();
+    return spareDomains;
   }
 
   private String getDomainName(int domain) {

@@ -53,6 +53,32 @@ class HistoryAuditorTest {
   }
 
   @Test
+  void anOnlySpareThatNeverBecomesReadyIsNamedAndExcusesNoLaterSpareDomain() {
+    addPurgatory(1_000, true, 6, 7);
+    addView(1_000, 0, 2, 4);
+    addRecord(1_000, record -> record.getCandidateChangeBuilder().setCandidate(createMember(8)));
+    addPurgatory(70_000, false, 6, 7);
+
+    assertThat(HistoryAuditor.auditHistory(genesis, records, 100_000))
+        .extracting(Finding::unreadyDomains)
+        .containsExactly(List.of("d04"));
+    assertThat(HistoryAuditor.auditHistory(genesis, records, 100_001))
+        .extracting(Finding::unreadyDomains)
+        .containsExactly(List.of("d04"), List.of());
+  }
+
+  @Test
+  void unreadySparesInMoreThanFDomainsViolateP4() {
+    addView(1_000, 0, 2, 4);
+    addRecord(1_000, record -> record.getCandidateChangeBuilder().setCandidate(createMember(7)));
+    addRecord(1_000, record -> record.getCandidateChangeBuilder().setCandidate(createMember(8)));
+
+    assertThat(HistoryAuditor.auditHistory(genesis, records, 31_001))
+        .extracting(Finding::unreadyDomains)
+        .containsExactly(List.of());
+  }
+
+  @Test
   void twoMembersInOneDomainViolateP2() {
     addView(1_000, 0, 1, 4, 6);
     assertThat(listPromises(2_000)).containsExactly("P2");
