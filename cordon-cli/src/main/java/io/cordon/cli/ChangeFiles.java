@@ -63,6 +63,9 @@ final class ChangeFiles {
                 + Digests.formatHex(action.getSetService().getJarDigest()));
       }
     }
+    if (change.getAllowStall()) {
+      lines.add("  allow_stall: the cluster may stop until the added or moved hosts have started");
+    }
     return lines;
   }
 }

@@ -4,6 +4,7 @@ import io.cordon.cli.setup.ChangeReader;
 import io.cordon.client.CordonClient;
 import io.cordon.client.History;
 import io.cordon.protocol.ClusterIdentity;
+import io.cordon.protocol.proto.OperatorChange;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -27,6 +28,13 @@ final class ChangePrepareCommand implements Callable<Integer> {
       description = "The new change file, in JSON.")
   Path changeFile;
 
+  @Option(
+      names = "--allow-stall",
+      description = "Accept that the cluster stops until the added or moved hosts have started.")
+  boolean allowsStall;
+
+  @Mixin ChangeChecks checks;
+
   @CommandLine.Parameters(
       paramLabel = "FILE",
       description = "The actions in YAML; see docs/operator-changes.md.")
@@ -45,8 +53,12 @@ final class ChangePrepareCommand implements Callable<Integer> {
               history.state().getRoster(),
               history.state().getStanding(),
               history.listClients(cluster.getGenesis()));
-      ChangeFiles.writeUnsignedChange(
-          changeFile, ChangeReader.readChange(actionsFile, current), output);
+      OperatorChange change =
+          ChangeReader.readChange(actionsFile, current).toBuilder()
+              .setAllowStall(allowsStall)
+              .build();
+      checks.checkChange(client, history, change);
+      ChangeFiles.writeUnsignedChange(changeFile, change, output);
       return CordonCommand.EXIT_SUCCESS;
     }
   }

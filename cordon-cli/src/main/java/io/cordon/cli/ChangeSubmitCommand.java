@@ -2,18 +2,15 @@ package io.cordon.cli;
 
 import com.google.protobuf.ByteString;
 import io.cordon.client.CordonClient;
+import io.cordon.client.History;
 import io.cordon.client.VerifiedState;
 import io.cordon.gateway.Json;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.EpochChain;
 import io.cordon.protocol.MessageDigests;
-import io.cordon.protocol.Roster;
-import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.files.EpochFile;
-import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.ManagementRecord;
-import io.cordon.protocol.proto.OperatorAction;
 import io.cordon.protocol.proto.OperatorChange;
 import io.cordon.protocol.proto.OperatorChangeOutcome;
 import io.cordon.protocol.proto.OperatorPolicy;
@@ -23,9 +20,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.stream.IntStream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -45,10 +40,7 @@ final class ChangeSubmitCommand implements Callable<Integer> {
       description = "Default: 30.")
   long timeoutMs;
 
-  @Option(
-      names = "--force",
-      description = "Activate a service version although some hosts do not report its jar.")
-  boolean force;
+  @Mixin ChangeChecks checks;
 
   @CommandLine.Parameters(paramLabel = "FILE", description = "The signed change.")
   Path changeFile;
@@ -60,10 +52,11 @@ final class ChangeSubmitCommand implements Callable<Integer> {
     SignedOperatorChange change = ChangeFiles.readChange(changeFile);
     long sequence = change.getChange().getSequence();
     try (CordonClient client = genesis.connectClient()) {
-      VerifiedState state = client.fetchStatus(timeoutMs);
+      History history = client.fetchHistory(timeoutMs);
+      VerifiedState state = history.state();
       long nextSequence = state.getStanding().getOperatorSequence();
       if (sequence < nextSequence) {
-        throw new IOException(describeReplay(client, change.getChange()));
+        throw new IOException(describeReplay(history, change.getChange()));
       }
       if (sequence > nextSequence) {
         throw new IOException(
@@ -71,9 +64,7 @@ final class ChangeSubmitCommand implements Callable<Integer> {
       }
       SignedOperatorChange indexed =
           indexSignatures(client.getCluster(), state.getStanding().getOperators(), change);
-      if (!force) {
-        checkServiceJars(client, state.getRoster(), change.getChange());
-      }
+      checks.checkChange(client, history, change.getChange());
       String error = client.submitOperatorChange(indexed, timeoutMs).getError();
       saveNewEpochs(client);
       output.printReport(
@@ -106,8 +97,8 @@ final class ChangeSubmitCommand implements Callable<Integer> {
     }
   }
 
-  private String describeReplay(CordonClient client, OperatorChange change) throws IOException {
-    for (ManagementRecord record : client.fetchHistory(timeoutMs).records()) {
+  private static String describeReplay(History history, OperatorChange change) {
+    for (ManagementRecord record : history.records()) {
       OperatorChangeOutcome outcome = record.getOperatorChange();
       if (outcome.getChange().getChange().equals(change)) {
         return "change %d was already %s at %s; nothing was changed now"
@@ -146,32 +137,5 @@ final class ChangeSubmitCommand implements Callable<Integer> {
               .formatted(indexed.getSignaturesCount(), policy.getThreshold()));
     }
     return indexed.build();
-  }
-
-  private void checkServiceJars(CordonClient client, Roster roster, OperatorChange change)
-      throws IOException {
-    for (OperatorAction action : change.getActionsList()) {
-      ByteString digest = action.getSetService().getJarDigest();
-      if (digest.isEmpty()) {
-        continue;
-      }
-      Map<Integer, HostStatus> statuses = client.queryHosts(timeoutMs);
-      List<String> names =
-          IntStream.range(0, roster.getHostCount())
-              .filter(roster::isActiveHost)
-              .filter(
-                  host ->
-                      !statuses
-                          .getOrDefault(host, HostStatus.getDefaultInstance())
-                          .getServiceJarDigestsList()
-                          .contains(digest))
-              .mapToObj(host -> roster.getHost(host).getName())
-              .toList();
-      if (!names.isEmpty()) {
-        throw new IOException(
-            "these hosts are unreachable or lack jar %s in their services directory: %s; copy it there, or use --force"
-                .formatted(Digests.formatHex(digest), String.join(" ", names)));
-      }
-    }
   }
 }

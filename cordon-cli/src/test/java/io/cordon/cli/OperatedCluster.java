@@ -74,10 +74,11 @@ final class OperatedCluster implements AutoCloseable {
         .assertExitCode(0);
   }
 
-  Path prepareChange(String yaml) throws IOException {
+  Path prepareChange(String yaml, String... options) throws IOException {
     Path actions = Files.writeString(root.resolve("change-" + fileCount + ".yaml"), yaml);
     Path change = root.resolve("change-" + fileCount++ + ".json");
-    runCommand("change prepare --genesis %s --output %s %s", genesis, change, actions)
+    String command = ("change prepare " + String.join(" ", options)).strip();
+    runCommand(command + " --genesis %s --output %s %s", genesis, change, actions)
         .assertExitCode(0);
     return change;
   }

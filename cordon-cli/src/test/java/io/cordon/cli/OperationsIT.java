@@ -184,7 +184,7 @@ class OperationsIT {
         Files.copy(jar, cluster.getHostDirectory(host).resolve("services/v2.jar"));
       }
       Files.copy(jar, cluster.root.resolve("services/v2.jar"));
-      Path upgrade = cluster.prepareChange("set_service: {jar: " + jar + "}");
+      Path upgrade = cluster.prepareChange("set_service: {jar: " + jar + "}", "--force");
       waitUntil(
           "the upgrade is applied",
           () ->
@@ -225,7 +225,17 @@ class OperationsIT {
   /** Activates a version whose results differ, while a host with a replica lacks its jar. */
   private void upgradeService() throws Exception {
     Path jar = CounterJars.buildJar(directory.resolve("v2.jar"), "10", "");
-    Path upgrade = cluster.prepareChange("set_service: {jar: " + jar + "}");
+    String yaml = "set_service: {jar: " + jar + "}";
+    assertThat(
+            runCommand(
+                    "change prepare --genesis %s --output %s %s",
+                    cluster.genesis,
+                    directory.resolve("refused.json"),
+                    Files.writeString(directory.resolve("refused.yaml"), yaml))
+                .assertExitCode(1)
+                .error())
+        .contains("lack jar");
+    Path upgrade = cluster.prepareChange(yaml, "--force");
     assertThat(
             cluster
                 .submitChange(upgrade, cluster.getOperatorKey(0), cluster.getOperatorKey(1))

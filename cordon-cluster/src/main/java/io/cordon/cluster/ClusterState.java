@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class ClusterState {
   private static final int FORMAT_VERSION = 2;
 
+  /** The same in all builds, or two of them would derive different states from one genesis. */
+  private static final int INITIAL_PROTOCOL_VERSION = 2;
+
   final ClusterIdentity cluster;
   final Timeouts timeouts;
   final ProgressRecord.Builder progress;
@@ -53,6 +56,7 @@ final class ClusterState {
     timeouts = new Timeouts(cluster.getParameters());
     progress = record.getProgress().toBuilder();
     operators = record.getOperators().toBuilder();
+    checkProtocolVersion(operators.getProtocolVersion());
     configs = new ConfigHistory(record.getConfigsList());
     record.getDomainsList().forEach(domain -> domains.add(domain.toBuilder()));
     record.getHostsList().forEach(host -> hosts.add(host.toBuilder()));
@@ -74,7 +78,10 @@ final class ClusterState {
             .setFormatVersion(FORMAT_VERSION)
             .setProgress(ProgressRecord.newBuilder().setHistoryDigest(cluster.getClusterId()))
             .setMembership(genesis.getMembership())
-            .setOperators(OperatorRecord.newBuilder().setPolicy(genesis.getOperators()))
+            .setOperators(
+                OperatorRecord.newBuilder()
+                    .setPolicy(genesis.getOperators())
+                    .setProtocolVersion(INITIAL_PROTOCOL_VERSION))
             .addConfigs(cluster.getInitialConfig());
     for (View view : placement.getInitialViews()) {
       ByteString orderHash = cluster.computeInitialOrderHash(view.getObject());
@@ -95,6 +102,13 @@ final class ClusterState {
       }
     }
     return state.build();
+  }
+
+  /** A build that lacks the active rules stops, because it would attest a different state. */
+  static void checkProtocolVersion(int version) {
+    if (version < Limits.MIN_PROTOCOL_VERSION || version > Limits.MAX_PROTOCOL_VERSION) {
+      throw new IllegalStateException(Limits.describeUnsupportedVersion(version));
+    }
   }
 
   StateRecord toRecord() {
@@ -168,6 +182,7 @@ final class ClusterState {
         Standing.newBuilder()
             .setOperatorSequence(operators.getSequence())
             .setOperators(operators.getPolicy())
+            .setProtocolVersion(operators.getProtocolVersion())
             .setService(configs.getCurrent().getService())
             .setExclusionAlarm(operators.getExclusionAlarm());
     for (int host = 0; host < hosts.size(); host++) {

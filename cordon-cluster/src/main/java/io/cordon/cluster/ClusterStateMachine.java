@@ -123,6 +123,7 @@ public final class ClusterStateMachine {
         logTimeMs,
         progress.getCommitIndex(),
         progress.getLogTimeMs());
+    ClusterState.checkProtocolVersion(state.operators.getProtocolVersion());
     CommitChanges changes = new CommitChanges();
     state.changes = changes;
     progress.setCommitIndex(index);

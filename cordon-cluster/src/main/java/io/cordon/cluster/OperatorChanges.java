@@ -119,7 +119,7 @@ final class OperatorChanges {
     OperatorChangeOutcome.Builder outcome = OperatorChangeOutcome.newBuilder().setChange(change);
     OperatorPlan plan = null;
     try {
-      plan = OperatorPlan.createPlan(state, change.getChange());
+      plan = OperatorPlan.createPlan(ChangeContext.createContext(state), change.getChange());
     } catch (InvalidMessageException e) {
       outcome.setError(String.valueOf(e.getMessage()));
     }
@@ -130,7 +130,7 @@ final class OperatorChanges {
   }
 
   private void applyPlan(OperatorPlan plan) {
-    state.operators.setPolicy(plan.policy);
+    state.operators.setPolicy(plan.policy).setProtocolVersion(plan.protocolVersion);
     plan.restoredRoots.forEach(
         (object, root) -> restoration.restoreObject(state.groups.get(object), root));
     plan.replicaCounts.forEach(
@@ -141,7 +141,7 @@ final class OperatorChanges {
             state.changes.markViewChanged(group);
           }
         });
-    ExecutionConfig config = plan.buildConfig();
+    ExecutionConfig config = plan.buildConfig(state.configs.getCurrent());
     if (!config.equals(state.configs.getCurrent())) {
       state.configs.addConfig(config.toBuilder().setVersion(config.getVersion() + 1).build());
       state.changes.update.addConfigs(state.configs.getCurrent());

@@ -1,15 +1,19 @@
 package io.cordon.cluster;
 
 import com.google.protobuf.ByteString;
+import io.cordon.cluster.ChangeContext.ObjectStatus;
 import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.Quorums;
 import io.cordon.protocol.Roster;
+import io.cordon.protocol.Views;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.Domain;
 import io.cordon.protocol.proto.ExecutionConfig;
 import io.cordon.protocol.proto.Host;
 import io.cordon.protocol.proto.Membership;
+import io.cordon.protocol.proto.MoveHost;
 import io.cordon.protocol.proto.OperatorAction;
 import io.cordon.protocol.proto.OperatorChange;
 import io.cordon.protocol.proto.OperatorPolicy;
@@ -17,6 +21,7 @@ import io.cordon.protocol.proto.RestoreObject;
 import io.cordon.protocol.proto.ServiceVersion;
 import io.cordon.protocol.proto.SetReplicaCount;
 import io.cordon.protocol.proto.SetStandbys;
+import io.cordon.protocol.proto.View;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
@@ -25,30 +30,37 @@ import java.util.TreeMap;
 final class OperatorPlan {
   private static final int MAX_CLIENT_OVERRIDES = 1 << 16;
 
+  /** Bounds the encoding of one operator's signature in a signed change. */
+  private static final int SIGNATURE_BYTES = 76;
+
   final Membership.Builder membership;
   final TreeMap<Integer, Integer> replicaCounts = new TreeMap<>();
   final TreeMap<Integer, ByteString> restoredRoots = new TreeMap<>();
   OperatorPolicy policy;
+  int protocolVersion;
 
-  private final ClusterState state;
+  private final ChangeContext context;
   private final TreeMap<Integer, Client> clientOverrides = new TreeMap<>();
   private ServiceVersion service;
 
-  private OperatorPlan(ClusterState state) {
-    this.state = state;
-    membership = state.roster.getMembership().toBuilder();
-    policy = state.operators.getPolicy();
-    service = state.configs.getCurrent().getService();
-    state
-        .configs
-        .getCurrent()
-        .getClientOverridesList()
-        .forEach(client -> clientOverrides.put(client.getId(), client));
+  private OperatorPlan(ChangeContext context) {
+    this.context = context;
+    membership = context.roster().getMembership().toBuilder();
+    policy = context.standing().getOperators();
+    protocolVersion = context.standing().getProtocolVersion();
+    service = context.standing().getService();
+    context.clientOverrides().forEach(client -> clientOverrides.put(client.getId(), client));
   }
 
-  static OperatorPlan createPlan(ClusterState state, OperatorChange change)
+  static OperatorPlan createPlan(ChangeContext context, OperatorChange change)
       throws InvalidMessageException {
-    OperatorPlan plan = new OperatorPlan(state);
+    OperatorPlan plan = new OperatorPlan(context);
+    int maxBytes =
+        Limits.MAX_OPERATOR_CHANGE_BYTES - SIGNATURE_BYTES * plan.policy.getPublicKeysCount();
+    if (change.getSerializedSize() > maxBytes) {
+      throw new InvalidMessageException(
+          "the change has %d bytes, limit %d; split it", change.getSerializedSize(), maxBytes);
+    }
     for (int i = 0; i < change.getActionsCount(); i++) {
       try {
         plan.applyAction(change.getActions(i));
@@ -57,13 +69,18 @@ final class OperatorPlan {
       }
     }
     GenesisValidator.validateMembership(plan.membership.build());
-    plan.validateGroups();
+    Roster roster = new Roster(plan.membership.build());
+    plan.validateGroups(roster);
+    if (!change.getAllowStall()
+        && !roster.getMembership().equals(context.roster().getMembership())) {
+      plan.validateLogQuorum(roster);
+    }
     return plan;
   }
 
   /** Returns the planned configuration, with the version of the one in force. */
-  ExecutionConfig buildConfig() {
-    return state.configs.getCurrent().toBuilder()
+  ExecutionConfig buildConfig(ExecutionConfig current) {
+    return current.toBuilder()
         .setService(service)
         .clearClientOverrides()
         .addAllClientOverrides(clientOverrides.values())
@@ -82,6 +99,8 @@ final class OperatorPlan {
                   .clearRemoved());
       case REMOVE_HOST ->
           membership.getHostsBuilder(findHost(action.getRemoveHost())).setRemoved(true);
+      case MOVE_HOST -> moveHost(action.getMoveHost());
+      case SET_PROTOCOL_VERSION -> setProtocolVersion(action.getSetProtocolVersion());
       case SET_STANDBYS -> setStandbys(action.getSetStandbys());
       case SET_REPLICA_COUNT -> setReplicaCount(action.getSetReplicaCount());
       case RESTORE_OBJECT -> restoreObject(action.getRestoreObject());
@@ -96,6 +115,24 @@ final class OperatorPlan {
       }
       case ACTION_NOT_SET -> throw new InvalidMessageException("the action is empty or unknown");
     }
+  }
+
+  private void moveHost(MoveHost action) throws InvalidMessageException {
+    membership
+        .getHostsBuilder(findHost(action.getHost()))
+        .setAddress(action.getAddress())
+        .setPort(action.getPort())
+        .setHttpPort(action.getHttpPort());
+  }
+
+  /** The outcome must not depend on the versions that this build supports. */
+  private void setProtocolVersion(int version) throws InvalidMessageException {
+    int expectedVersion = context.standing().getProtocolVersion() + 1;
+    if (version != expectedVersion) {
+      throw new InvalidMessageException(
+          "protocol version is %d, expected the next one, %d", version, expectedVersion);
+    }
+    protocolVersion = version;
   }
 
   private void readmitDomain(String name) throws InvalidMessageException {
@@ -127,32 +164,28 @@ final class OperatorPlan {
   }
 
   private void setReplicaCount(SetReplicaCount action) throws InvalidMessageException {
-    if (!state.cluster.isKnownObject(action.getObject())) {
-      throw new InvalidMessageException("object %d does not exist", action.getObject());
-    }
+    findObject(action.getObject());
     replicaCounts.put(action.getObject(), action.getReplicaCount());
   }
 
   private void restoreObject(RestoreObject action) throws InvalidMessageException {
-    GroupState group = state.findGroup(action.getObject());
-    if (group == null) {
-      throw new InvalidMessageException("object %d does not exist", action.getObject());
-    }
-    if (group.hasQuorum()) {
+    ObjectStatus status = findObject(action.getObject());
+    if (Views.hasQuorum(status.view())) {
       throw new InvalidMessageException(
-          "object %d has a quorum, so a restore would discard confirmed writes", group.object);
+          "object %d has a quorum, so a restore would discard confirmed writes",
+          action.getObject());
     }
-    if (action.getExpectedHeight() != group.chain.getHeight()) {
+    if (action.getExpectedHeight() != status.height()) {
       throw new InvalidMessageException(
           "object %d is at height %d, expected %d",
-          group.object, group.chain.getHeight(), action.getExpectedHeight());
+          action.getObject(), status.height(), action.getExpectedHeight());
     }
     if (action.getStateRoot().size() != Digests.DIGEST_BYTES) {
       throw new InvalidMessageException(
           "state_root has %d bytes, expected %d",
           action.getStateRoot().size(), Digests.DIGEST_BYTES);
     }
-    restoredRoots.put(group.object, action.getStateRoot());
+    restoredRoots.put(action.getObject(), action.getStateRoot());
   }
 
   private void putClient(Client client) throws InvalidMessageException {
@@ -176,24 +209,60 @@ final class OperatorPlan {
         .orElseThrow(() -> new InvalidMessageException("host %s does not exist", name));
   }
 
-  private void validateGroups() throws InvalidMessageException {
-    Roster roster = new Roster(membership.build());
+  private ObjectStatus findObject(int object) throws InvalidMessageException {
+    if (object < 0 || object >= context.objects().size()) {
+      throw new InvalidMessageException("object %d does not exist", object);
+    }
+    return context.objects().get(object);
+  }
+
+  private void validateGroups(Roster roster) throws InvalidMessageException {
     boolean fewerDomains =
-        roster.getActiveDomains().size() < state.roster.getActiveDomains().size();
-    for (GroupState group : state.groups) {
-      int replicaCount = replicaCounts.getOrDefault(group.object, group.placement.getTargetCount());
-      if (fewerDomains || replicaCounts.containsKey(group.object)) {
-        GenesisValidator.validateReplicaCount(roster, group.object, replicaCount);
+        roster.getActiveDomains().size() < context.roster().getActiveDomains().size();
+    for (ObjectStatus status : context.objects()) {
+      View view = status.view();
+      int replicaCount = replicaCounts.getOrDefault(view.getObject(), status.targetCount());
+      if (fewerDomains || replicaCounts.containsKey(view.getObject())) {
+        GenesisValidator.validateReplicaCount(roster, view.getObject(), replicaCount);
       }
       long remainingCount =
-          group.members.stream().filter(member -> roster.isActiveHost(member.host)).count();
-      int quorum =
-          Quorums.getGroupQuorum(Math.min(replicaCount, group.getView().getReplicaCount()));
-      if (remainingCount < group.members.size() && remainingCount < quorum) {
+          view.getMembersList().stream()
+              .filter(member -> roster.isActiveHost(member.getHost()))
+              .count();
+      int quorum = Quorums.getGroupQuorum(Math.min(replicaCount, view.getReplicaCount()));
+      if (remainingCount < view.getMembersCount() && remainingCount < quorum) {
         throw new InvalidMessageException(
             "object %d would keep %d members and needs %d; drain the hosts first, or remove fewer at a time",
-            group.object, remainingCount, quorum);
+            view.getObject(), remainingCount, quorum);
       }
     }
+  }
+
+  /** A stalled log cannot commit the change that would repair it. */
+  private void validateLogQuorum(Roster roster) throws InvalidMessageException {
+    List<String> stoppedNames =
+        roster.getActiveDomains().stream()
+            .filter(domain -> !keepsRunning(roster, domain))
+            .map(domain -> roster.getDomain(domain).getName())
+            .toList();
+    int domainCount = roster.getActiveDomains().size();
+    if (domainCount - stoppedNames.size() < roster.getQuorum()) {
+      throw new InvalidMessageException(
+          "the log would need %d of %d domains, but these would not be running: %s; start or remove the stopped domains, change fewer at a time, or prepare with --allow-stall",
+          roster.getQuorum(), domainCount, String.join(" ", stoppedNames));
+    }
+  }
+
+  /** A host that the change adds or moves can start only after the change. */
+  private boolean keepsRunning(Roster roster, int domain) {
+    List<Integer> standbys = roster.getStandbys(domain);
+    long runningCount =
+        standbys.stream()
+            .filter(context.roster()::isActiveHost)
+            .filter(host -> roster.getHost(host).equals(context.roster().getHost(host)))
+            .filter(host -> !context.standing().getDownHostsList().contains(host))
+            .count();
+    return context.runningDomains().contains(domain)
+        && runningCount >= Quorums.getMajority(standbys.size());
   }
 }

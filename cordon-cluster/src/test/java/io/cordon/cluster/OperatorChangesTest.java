@@ -1,10 +1,12 @@
 package io.cordon.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.crypto.Purpose;
@@ -35,6 +37,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class OperatorChangesTest {
   private LogDriver driver = LogDriver.startGroup(10, 1, 4);
+  private boolean allowsStall;
   private final OperatorAction.Builder revokeClient =
       OperatorAction.newBuilder().setPutClient(Client.newBuilder().setId(1).setRevoked(true));
 
@@ -88,6 +91,86 @@ class OperatorChangesTest {
     driver.addCorroborations(List.of(11), 0);
     driver.applyCommit();
     assertThat(driver.clusterState.getRoster().isActiveDomain(0)).isFalse();
+  }
+
+  @Test
+  void addingADomainWhileOneOfFourIsSilentIsRefusedUnlessThatOneIsRemoved() {
+    driver = LogDriver.startGroup(4, 1, 4);
+    driver.silentDomains.add(1);
+    driver.runFor(1_500);
+    OperatorAction.Builder addDomain = OperatorAction.newBuilder().setAddDomain("new");
+
+    assertThat(applyChange(addDomain, addHost("new", 4), setStandby("new", 4)))
+        .startsWith("the log would need 4 of 5 domains, but these would not be running: d01 new;");
+
+    OperatorAction.Builder removeDomain = OperatorAction.newBuilder().setRemoveDomain("d01");
+    assertThat(applyChange(removeDomain, addDomain, addHost("new", 4), setStandby("new", 4)))
+        .isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, true"})
+  void noChangeStopsADomainThatTheLogNeeds(int silentCount, boolean refused) {
+    OperatorAction.Builder useDownHost = OperatorAction.newBuilder();
+    useDownHost.getSetStandbysBuilder().setDomain("d06").addHosts("d06-h01");
+    OperatorAction.Builder moveHost = OperatorAction.newBuilder();
+    moveHost.getMoveHostBuilder().setHost("d06-h00").setAddress("127.0.9.9").setPort(7400);
+
+    for (OperatorAction.Builder action : List.of(setStandby("d06", 14), useDownHost, moveHost)) {
+      driver = LogDriver.startGroup(7, 2, 4);
+      IntStream.rangeClosed(1, silentCount).forEach(driver.silentDomains::add);
+      driver.getPayload(6).addHostReportsBuilder().setHost(13).setDown(true);
+      driver.runFor(5_000);
+
+      assertThat(applyChange(addHost("d06", 14), action))
+          .matches(refused ? "the log would need 5 of 7 domains.*" : "");
+    }
+  }
+
+  @Test
+  void aClusterThatToleratesNoStoppedDomainGrowsOnlyWithAllowStall() {
+    driver = LogDriver.startGroup(1, 1, 1);
+    OperatorAction.Builder addDomain = OperatorAction.newBuilder().setAddDomain("new");
+    assertThat(applyChange(addDomain, addHost("new", 1), setStandby("new", 1)))
+        .endsWith("--allow-stall");
+
+    allowsStall = true;
+
+    assertThat(applyChange(addDomain, addHost("new", 1), setStandby("new", 1))).isEmpty();
+  }
+
+  @Test
+  void aMovedHostKeepsItsKeyAndItsReplicas() {
+    List<Member> members = driver.getMembers(0);
+    Host old = driver.clusterState.getRoster().getHost(members.getFirst().getHost());
+    OperatorAction.Builder action = OperatorAction.newBuilder();
+    action
+        .getMoveHostBuilder()
+        .setHost(old.getName())
+        .setAddress("127.0.9.9")
+        .setPort(1)
+        .setHttpPort(2);
+
+    assertThat(applyChange(action)).isEmpty();
+
+    assertThat(driver.clusterState.getRoster().getHost(members.getFirst().getHost()))
+        .isEqualTo(old.toBuilder().setAddress("127.0.9.9").setPort(1).setHttpPort(2).build());
+    assertThat(driver.getMembers(0)).isEqualTo(members);
+  }
+
+  @Test
+  void onlyTheNextProtocolVersionIsActivatedAndABuildWithoutItStops() {
+    int version = Limits.MAX_PROTOCOL_VERSION + 1;
+    for (int other : List.of(version - 1, version + 1)) {
+      assertThat(applyChange(OperatorAction.newBuilder().setSetProtocolVersion(other)))
+          .endsWith("expected the next one, " + version);
+    }
+
+    assertThatThrownBy(
+            () -> applyChange(OperatorAction.newBuilder().setSetProtocolVersion(version)))
+        .hasMessageStartingWith("protocol version " + version + " is outside this build's range");
+
+    assertThat(driver.clusterState.getStanding().getProtocolVersion()).isEqualTo(version);
   }
 
   @Test
@@ -293,6 +376,7 @@ class OperatorChangesTest {
       List<Integer> operators, OperatorAction.Builder... actions) {
     OperatorChange.Builder change =
         OperatorChange.newBuilder()
+            .setAllowStall(allowsStall)
             .setSequence(driver.clusterState.getStanding().getOperatorSequence());
     Arrays.stream(actions).forEach(change::addActions);
     ByteString digest = MessageDigests.hashOperatorChange(change.build());

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.cordon.node.proto.FeedMessage;
 import io.cordon.node.proto.FeedPage;
 import io.cordon.node.proto.Heartbeat;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.CertifiedState;
@@ -52,6 +53,7 @@ final class FeedSubscriber {
   private final Deque<Consumer<CertifiedState>> stateCallbacks = new ArrayDeque<>();
   private OptionalInt validatorHost = OptionalInt.empty();
   private long validatorTerm;
+  private int protocolVersion;
   private long lastUpdateMs;
   private long nextResendMs = Long.MIN_VALUE;
 
@@ -78,6 +80,11 @@ final class FeedSubscriber {
     sendHeartbeat(true);
     environment.scheduleRepeating(
         HEARTBEAT_INTERVAL_MS, () -> sendHeartbeat(!clusterState.isInitialized()));
+  }
+
+  /** Returns the highest version that an update has named. An unsupported one ends the feed. */
+  int getProtocolVersion() {
+    return protocolVersion;
   }
 
   OptionalInt getValidatorHost() {
@@ -136,6 +143,11 @@ final class FeedSubscriber {
       return;
     }
     for (ClusterUpdate update : page.getUpdatesList()) {
+      protocolVersion = Math.max(protocolVersion, update.getStanding().getProtocolVersion());
+      // Results that follow older rules could be evidence against this host.
+      if (protocolVersion > Limits.MAX_PROTOCOL_VERSION) {
+        return;
+      }
       if (update.getCommitIndex() > clusterState.getCommitIndex()) {
         lastUpdateMs = environment.getMonotonicTimeMs();
         clusterState.applyUpdate(update);
@@ -153,6 +165,9 @@ final class FeedSubscriber {
   }
 
   private void sendHeartbeat(boolean resend) {
+    if (protocolVersion > Limits.MAX_PROTOCOL_VERSION) {
+      return;
+    }
     Heartbeat.Builder heartbeat =
         Heartbeat.newBuilder()
             .setCommitIndex(clusterState.getCommitIndex())

@@ -7,6 +7,7 @@ import io.cordon.execution.ServiceResolver;
 import io.cordon.node.proto.FeedMessage;
 import io.cordon.node.proto.HistoryMessage;
 import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.Roster;
@@ -158,6 +159,7 @@ public final class Node implements EventHandler {
             .setCommitIndex(Math.max(0, clusterState.getCommitIndex()))
             .setLogTimeMs(clusterState.getLogTimeMs())
             .setDrainNonce(drain.getNonce())
+            .setMaxProtocolVersion(Limits.MAX_PROTOCOL_VERSION)
             .addAllServiceJarDigests(services.listJarDigests())
             .addAllReplicas(replicaStatuses);
     standby.addStatus(status);
@@ -198,6 +200,9 @@ public final class Node implements EventHandler {
   private String findNotReadyReason(List<ReplicaStatus> replicaStatuses) {
     if (!standby.getRoster().isActiveHost(context.host())) {
       return "the host is removed or its domain is excluded";
+    }
+    if (feed.getProtocolVersion() > Limits.MAX_PROTOCOL_VERSION) {
+      return Limits.describeUnsupportedVersion(feed.getProtocolVersion());
     }
     if (!context.environment().getLogStorage().isWritable()) {
       return "the log storage is not writable";

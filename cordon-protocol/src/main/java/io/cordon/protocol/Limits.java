@@ -7,6 +7,8 @@ public final class Limits {
   public static final int GENESIS_FORMAT_VERSION = 1;
   public static final int RECORD_FORMAT_VERSION = 1;
   public static final int STATE_PROOF_FORMAT_VERSION = 1;
+  public static final int MIN_PROTOCOL_VERSION = 2;
+  public static final int MAX_PROTOCOL_VERSION = 2;
 
   /** A set of domains fits in two machine words. */
   public static final int MAX_DOMAINS = 128;
@@ -46,6 +48,11 @@ public final class Limits {
   private static final int MAX_DEFAULT_CHECKPOINT_INTERVAL_MS = 3_000;
 
   private Limits() {}
+
+  public static String describeUnsupportedVersion(int protocolVersion) {
+    return "protocol version %d is outside this build's range of %d to %d; install a release that supports it"
+        .formatted(protocolVersion, MIN_PROTOCOL_VERSION, MAX_PROTOCOL_VERSION);
+  }
 
   /** Returns the defaults for a new cluster of {@code objectCount} objects. */
   public static Parameters createDefaultParameters(int objectCount) {

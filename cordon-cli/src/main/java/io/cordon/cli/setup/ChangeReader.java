@@ -55,6 +55,7 @@ public final class ChangeReader {
     readersByName.put("readmit_domain", membership::readmitDomain);
     readersByName.put("add_host", membership::addHost);
     readersByName.put("remove_host", membership::removeHost);
+    readersByName.put("move_host", membership::moveHost);
     readersByName.put("rotate_host_key", membership::rotateHostKey);
     readersByName.put("set_standbys", membership::setStandbys);
     readersByName.put("set_replicas", this::setReplicas);
@@ -64,6 +65,7 @@ public final class ChangeReader {
     readersByName.put("set_operators", this::setOperators);
     readersByName.put("rotate_operator_key", this::rotateOperatorKey);
     readersByName.put("set_service", this::setService);
+    readersByName.put("set_protocol_version", this::setProtocolVersion);
   }
 
   /** Reads a list of actions, each a mapping from the action's name to its arguments. */
@@ -84,6 +86,10 @@ public final class ChangeReader {
     }
     reader.membership.checkStandbys(root);
     return reader.change.setSequence(current.standing().getOperatorSequence()).build();
+  }
+
+  private void setProtocolVersion(SpecValue entry) throws InvalidFileException {
+    change.addActionsBuilder().setSetProtocolVersion(entry.getInteger(1, Integer.MAX_VALUE));
   }
 
   private void setReplicas(SpecValue entry) throws InvalidFileException {

@@ -100,6 +100,30 @@ final class MembershipActions {
     }
   }
 
+  void moveHost(SpecValue entry) throws InvalidFileException {
+    entry.checkKeys(List.of("host", "address", "port", "http_port"));
+    String name = entry.getField("host").getIdentifier();
+    if (!(hostsByName.remove(name) instanceof AddHost old)) {
+      throw entry.createError("host " + name + " does not exist");
+    }
+    Host.Builder host = old.getHost().toBuilder();
+    Endpoint endpoint =
+        SpecReader.readHost(old.getDomain(), entry, host.getPort(), host.getCapacity()).endpoint();
+    if (entry.findField("port") == null && entry.findField("http_port") == null) {
+      endpoint = new Endpoint(endpoint.address(), host.getPort(), host.getHttpPort());
+    }
+    checkUnusedEndpoint(entry, endpoint);
+    host.setAddress(endpoint.address()).setPort(endpoint.port()).setHttpPort(endpoint.httpPort());
+    hostsByName.put(name, old.toBuilder().setHost(host).build());
+    change
+        .addActionsBuilder()
+        .getMoveHostBuilder()
+        .setHost(name)
+        .setAddress(endpoint.address())
+        .setPort(endpoint.port())
+        .setHttpPort(endpoint.httpPort());
+  }
+
   void setStandbys(SpecValue entry) throws InvalidFileException {
     entry.checkKeys(List.of("domain", "hosts"));
     String domain = readDomainName(entry.getField("domain"));
@@ -160,15 +184,7 @@ final class MembershipActions {
         SpecReader.readHost(domain, entry, ClusterSpec.DEFAULT_PORT, defaultCapacity);
     readUnusedName(SpecValue.createScalar(entry.file(), entry.line(), "name", host.name()));
     Endpoint endpoint = host.endpoint();
-    for (AddHost other : hostsByName.values()) {
-      if (other.getHost().getAddress().equals(endpoint.address())
-          && !Collections.disjoint(
-              List.of(other.getHost().getPort(), other.getHost().getHttpPort()),
-              List.of(endpoint.port(), endpoint.httpPort()))) {
-        throw entry.createError(
-            "host " + other.getHost().getName() + " already uses this address and port");
-      }
-    }
+    checkUnusedEndpoint(entry, endpoint);
     appendHost(
         domain,
         Host.newBuilder()
@@ -179,6 +195,18 @@ final class MembershipActions {
             .setCapacity(host.capacity()),
         entry);
     return host.name();
+  }
+
+  private void checkUnusedEndpoint(SpecValue entry, Endpoint endpoint) throws InvalidFileException {
+    for (AddHost other : hostsByName.values()) {
+      if (other.getHost().getAddress().equals(endpoint.address())
+          && !Collections.disjoint(
+              List.of(other.getHost().getPort(), other.getHost().getHttpPort()),
+              List.of(endpoint.port(), endpoint.httpPort()))) {
+        throw entry.createError(
+            "host " + other.getHost().getName() + " already uses this address and port");
+      }
+    }
   }
 
   private void appendHost(String domain, Host.Builder host, SpecValue entry)

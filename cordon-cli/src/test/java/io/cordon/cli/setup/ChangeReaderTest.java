@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.Genesis;
+import io.cordon.protocol.proto.MoveHost;
 import io.cordon.protocol.proto.OperatorChange;
 import io.cordon.protocol.proto.Standing;
 import java.io.IOException;
@@ -50,6 +51,18 @@ class ChangeReaderTest {
         .isEqualTo(genesis.getMembership().getHosts(1).getPort());
     assertThat(change.getActions(2).getSetStandbys().getHostsList())
         .containsExactly("d00-h00", "d00-h01", "d00-h02");
+  }
+
+  @Test
+  void aMovedHostKeepsThePortsThatTheChangeOmits() throws IOException {
+    OperatorChange change = readChange("move_host: {host: d00-h01, address: 127.0.9.9}");
+
+    assertThat(change.getActions(0).getMoveHost())
+        .extracting(MoveHost::getAddress, MoveHost::getPort, MoveHost::getHttpPort)
+        .containsExactly(
+            "127.0.9.9",
+            genesis.getMembership().getHosts(1).getPort(),
+            genesis.getMembership().getHosts(1).getHttpPort());
   }
 
   @Test

@@ -1,0 +1,123 @@
+package io.cordon.cli;
+
+import com.google.protobuf.ByteString;
+import io.cordon.client.CordonClient;
+import io.cordon.client.History;
+import io.cordon.client.VerifiedState;
+import io.cordon.cluster.ChangeContext;
+import io.cordon.cluster.ChangeContext.ObjectStatus;
+import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.Limits;
+import io.cordon.protocol.Roster;
+import io.cordon.protocol.crypto.Digests;
+import io.cordon.protocol.proto.Genesis;
+import io.cordon.protocol.proto.HostStatus;
+import io.cordon.protocol.proto.OperatorAction;
+import io.cordon.protocol.proto.OperatorChange;
+import io.cordon.protocol.proto.View;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import picocli.CommandLine.Option;
+
+/** The checks of a change against the running cluster, which both prepare and submit make. */
+final class ChangeChecks {
+  private static final long HOST_TIMEOUT_MS = 10_000;
+
+  @Option(
+      names = "--force",
+      description =
+          "Activate a service or protocol version although some hosts do not report that they have it.")
+  boolean force;
+
+  void checkChange(CordonClient client, History history, OperatorChange change) throws IOException {
+    Map<Integer, HostStatus> statuses = client.queryHosts(HOST_TIMEOUT_MS);
+    try {
+      createContext(history, statuses).validateChange(change);
+    } catch (InvalidMessageException e) {
+      throw new IOException("the change would be rejected: " + e.getMessage(), e);
+    }
+    Roster roster = history.state().getRoster();
+    for (OperatorAction action : change.getActionsList()) {
+      ByteString digest = action.getSetService().getJarDigest();
+      if (!digest.isEmpty()) {
+        checkHosts(
+            roster,
+            statuses,
+            status -> status.getServiceJarDigestsList().contains(digest),
+            "jar " + Digests.formatHex(digest) + " in their services directory");
+      }
+      if (action.hasSetProtocolVersion()) {
+        int version = action.getSetProtocolVersion();
+        if (version > Limits.MAX_PROTOCOL_VERSION) {
+          throw new IOException(Limits.describeUnsupportedVersion(version));
+        }
+        checkHosts(
+            roster,
+            statuses,
+            status -> status.getMaxProtocolVersion() >= version,
+            "a release with protocol version " + version);
+      }
+    }
+  }
+
+  private void checkHosts(
+      Roster roster,
+      Map<Integer, HostStatus> statuses,
+      Predicate<HostStatus> isPrepared,
+      String requirement)
+      throws IOException {
+    List<String> names =
+        IntStream.range(0, roster.getHostCount())
+            .filter(roster::isActiveHost)
+            .filter(
+                host ->
+                    !(statuses.get(host) instanceof HostStatus status && isPrepared.test(status)))
+            .mapToObj(host -> roster.getHost(host).getName())
+            .toList();
+    if (!force && !names.isEmpty()) {
+      throw new IOException(
+          "these hosts are unreachable or lack %s: %s; install it there, or use --force"
+              .formatted(requirement, String.join(" ", names)));
+    }
+  }
+
+  private static ChangeContext createContext(History history, Map<Integer, HostStatus> statuses) {
+    VerifiedState state = history.state();
+    Roster roster = state.getRoster();
+    List<ObjectStatus> objects = new ArrayList<>();
+    for (int object = 0; object < state.getObjectCount(); object++) {
+      View view = state.getView(object);
+      objects.add(
+          new ObjectStatus(view, state.getHead(object).getHeight(), view.getReplicaCount()));
+    }
+    // The operator may reach only some domains, and a hostile validator can report anything.
+    List<HostStatus> validators =
+        roster.getActiveDomains().stream()
+            .flatMap(
+                domain ->
+                    roster.getStandbys(domain).stream()
+                        .map(host -> statuses.getOrDefault(host, HostStatus.getDefaultInstance()))
+                        .filter(HostStatus::getValidator)
+                        .limit(1))
+            .toList();
+    List<Integer> runningDomains =
+        roster.getActiveDomains().stream()
+            .filter(
+                domain ->
+                    validators.stream()
+                            .filter(status -> status.getSilentDomainsList().contains(domain))
+                            .count()
+                        <= roster.getMaxFaulty())
+            .toList();
+    return new ChangeContext(
+        roster,
+        state.getStanding(),
+        List.copyOf(history.listClients(Genesis.getDefaultInstance()).values()),
+        objects,
+        runningDomains);
+  }
+}
