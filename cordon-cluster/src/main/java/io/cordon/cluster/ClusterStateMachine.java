@@ -18,6 +18,8 @@ import io.cordon.protocol.proto.GroupUpdate;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.ObjectViews;
 import io.cordon.protocol.proto.OrderHead;
+import io.cordon.protocol.proto.OrderQuery;
+import io.cordon.protocol.proto.OrderStatus;
 import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.proto.SignedOperatorChange;
 import io.cordon.protocol.proto.Standing;
@@ -174,6 +176,11 @@ public final class ClusterStateMachine {
       update.addGroups(groupUpdate);
     }
     return update.build();
+  }
+
+  /** Answers a witness of {@code domain}. */
+  public OrderStatus answerQuery(int domain, OrderQuery query) {
+    return OrderQueries.answerQuery(state, domain, query);
   }
 
   StaleItems getStaleItems() {

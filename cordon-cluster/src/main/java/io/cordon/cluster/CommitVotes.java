@@ -1,9 +1,11 @@
 package io.cordon.cluster;
 
 import com.google.protobuf.ByteString;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.proto.Payload;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * The votes of the commit that is being applied, as one linked list for each object. A block has
@@ -23,6 +25,8 @@ final class CommitVotes {
   private int[] nextVotes = {};
   private long[] replicaIds = {};
   private long[] expiriesMs = {};
+  private int[] batchKibs = {};
+  private final BitSet proposerVotes = new BitSet();
   private byte[] digests = {};
   private DomainBlock[] blocks = {};
   private int voteCount;
@@ -33,19 +37,25 @@ final class CommitVotes {
     setCapacity(INITIAL_CAPACITY);
   }
 
-  /** Appends the votes of {@code payload} for known objects. */
+  /** Appends the votes of {@code payload} for known objects and legal sizes. */
   void addVotes(DomainBlock block, Payload payload) {
     PackedVotes.visitVotes(
         payload,
-        (replicaId, expiryMs, source, offset) ->
-            addVote(block, replicaId, expiryMs, source, offset));
+        (replicaId, expiryMs, batchKib, byProposer, source, offset) ->
+            addVote(block, replicaId, expiryMs, batchKib, byProposer, source, offset));
   }
 
   @SuppressWarnings("deprecation") // The replacement allocates a substring.
   private void addVote(
-      DomainBlock block, long replicaId, long expiryMs, ByteString source, int offset) {
+      DomainBlock block,
+      long replicaId,
+      long expiryMs,
+      int batchKib,
+      boolean byProposer,
+      ByteString source,
+      int offset) {
     int object = ReplicaIds.getObject(replicaId);
-    if (object >= firstVotes.length) {
+    if (object >= firstVotes.length || batchKib < 1 || batchKib > Limits.MAX_BATCH_BYTES >> 10) {
       return;
     }
     int vote = ++voteCount;
@@ -55,6 +65,8 @@ final class CommitVotes {
     nextVotes[vote] = NO_VOTE;
     replicaIds[vote] = replicaId;
     expiriesMs[vote] = expiryMs;
+    batchKibs[vote] = batchKib;
+    proposerVotes.set(vote, byProposer);
     blocks[vote] = block;
     source.copyTo(digests, offset, vote * Digests.DIGEST_BYTES, Digests.DIGEST_BYTES);
     if (firstVotes[object] == NO_VOTE) {
@@ -85,16 +97,22 @@ final class CommitVotes {
     return expiriesMs[vote];
   }
 
+  boolean isByProposer(int vote) {
+    return proposerVotes.get(vote);
+  }
+
   VoteTallies.Key createKey(int vote) {
     return new VoteTallies.Key(
         ByteString.copyFrom(digests, vote * Digests.DIGEST_BYTES, Digests.DIGEST_BYTES),
-        expiriesMs[vote]);
+        expiriesMs[vote],
+        batchKibs[vote]);
   }
 
   boolean haveSameKey(int first, int second) {
     int firstOffset = first * Digests.DIGEST_BYTES;
     int secondOffset = second * Digests.DIGEST_BYTES;
     return expiriesMs[first] == expiriesMs[second]
+        && batchKibs[first] == batchKibs[second]
         && Arrays.equals(
             digests,
             firstOffset,
@@ -118,6 +136,7 @@ final class CommitVotes {
     replicaIds = Arrays.copyOf(replicaIds, capacity);
     expiriesMs = Arrays.copyOf(expiriesMs, capacity);
     digests = Arrays.copyOf(digests, capacity * Digests.DIGEST_BYTES);
+    batchKibs = Arrays.copyOf(batchKibs, capacity);
     blocks = Arrays.copyOf(blocks, capacity);
   }
 }

@@ -52,7 +52,7 @@ final class GroupState {
     formerMembers = new ArrayList<>(record.getFormerMembersList());
     record.getPenaltiesList().forEach(penalty -> penalties.put(penalty.getDomain(), penalty));
     chain = new OrderChain(object, record.getChain(), configs);
-    tallies = new VoteTallies(members, record.getTalliesList());
+    tallies = new VoteTallies(record.getTalliesList());
     checkpoints = new CheckpointSet(record);
   }
 
@@ -209,6 +209,7 @@ final class GroupState {
     Group.Builder group =
         Group.newBuilder()
             .setView(getView())
+            .setSettledHeight(checkpoints.getSettled().getHeight())
             .setUrgent(isUrgent())
             .addAllCheckpoints(getListedCheckpoints());
     candidates.stream()

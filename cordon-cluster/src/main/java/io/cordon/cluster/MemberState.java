@@ -32,9 +32,6 @@ final class MemberState {
   long graceEndMs;
   @Nullable SignedHeader startHeader;
 
-  /** Votes in tallies that are short of a quorum. */
-  int openVoteCount;
-
   MemberState(ReplicaRecord record) {
     member = record.getMember();
     id = member.getReplicaId();

@@ -19,6 +19,7 @@ final class OrderChain {
 
   long lastCheckpointHeight;
   long lastCheckpointLogTimeMs;
+  int kibSinceCheckpoint;
 
   /** The view has changed, or a checkpoint was voided, since the last checkpoint entry. */
   boolean checkpointRequired;
@@ -42,6 +43,7 @@ final class OrderChain {
       int flags = record.getFlags(i);
       OrderEntry.Builder entry =
           OrderEntry.newBuilder()
+              .setBatchKib(record.getBatchKibs(i))
               .setView(record.getViews(i))
               .setBatchDigest(record.getBatchDigests(i))
               .setAbandonedHeight(record.getAbandonedHeights(i))
@@ -53,6 +55,7 @@ final class OrderChain {
     }
     lastCheckpointHeight = record.getLastCheckpointHeight();
     lastCheckpointLogTimeMs = record.getLastCheckpointLogTimeMs();
+    kibSinceCheckpoint = record.getKibSinceCheckpoint();
     checkpointRequired = record.getCheckpointRequired();
     record
         .getConfigUsesList()
@@ -70,11 +73,13 @@ final class OrderChain {
                     : recentBatches.getFirst().getPreviousOrderHash())
             .setLastCheckpointHeight(lastCheckpointHeight)
             .setLastCheckpointLogTimeMs(lastCheckpointLogTimeMs)
+            .setKibSinceCheckpoint(kibSinceCheckpoint)
             .setCheckpointRequired(checkpointRequired);
     long logTimeMs = 0;
     for (OrderedBatch batch : recentBatches) {
 
       record
+          .addBatchKibs(batch.batchKib)
           .addBatchDigests(batch.getBatchDigest())
           .addLogTimeIncrementsMs(batch.logTimeMs - logTimeMs)
           .addViews(batch.view)

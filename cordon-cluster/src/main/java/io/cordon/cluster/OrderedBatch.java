@@ -14,6 +14,7 @@ final class OrderedBatch {
   final long view;
   final long logTimeMs;
   final long abandonedHeight;
+  final int batchKib;
   final boolean checkpoint;
   final boolean authenticated;
   final long configVersion;
@@ -33,6 +34,7 @@ final class OrderedBatch {
     this.view = entry.getView();
     this.logTimeMs = entry.getLogTimeMs();
     this.abandonedHeight = entry.getAbandonedHeight();
+    this.batchKib = entry.getBatchKib();
     this.checkpoint = entry.getCheckpoint();
     this.authenticated = entry.getAuthenticated();
     this.configDigest = entry.getConfigDigest();
@@ -48,6 +50,7 @@ final class OrderedBatch {
         .setHeight(height)
         .setPreviousOrderHash(getPreviousOrderHash())
         .setView(view)
+        .setBatchKib(batchKib)
         .setBatchDigest(getBatchDigest())
         .setLogTimeMs(logTimeMs)
         .setConfigDigest(configDigest)

@@ -16,6 +16,9 @@ final class Ordering {
   /** Bounds the batches that one piece of wrong-execution evidence must hold. */
   static final int MAX_CHECKPOINT_DISTANCE = 128;
 
+  /** The state proof for this many KiB of requests still fits in one piece of evidence. */
+  static final int MAX_CHECKPOINT_KIB = 512;
+
   /** How long a batch that asks for it waits, after its quorum, for the remaining votes. */
   static final int MAX_WAIT_COMMITS = 3;
 
@@ -26,6 +29,15 @@ final class Ordering {
 
   /** A height that stays pending pins every later certified checkpoint. */
   private static final int MAX_CERTIFIED_CHECKPOINTS = 512;
+
+  /** The voters of one batch in one commit, and those of them that say that they proposed it. */
+  private record Voters(long voterMask, long proposerMask) {
+    static final Voters NONE = new Voters(0, 0);
+
+    Voters addVoters(Voters other) {
+      return new Voters(voterMask | other.voterMask, proposerMask | other.proposerMask);
+    }
+  }
 
   private final CommitVotes votes;
   private final ClusterState state;
@@ -49,74 +61,88 @@ final class Ordering {
 
   /** Follows the last block of a commit, so that the votes beyond a batch's quorum count too. */
   void orderVotedBatches() {
-    LinkedHashMap<VoteTallies.Key, Long> voterMasks = new LinkedHashMap<>();
+    LinkedHashMap<VoteTallies.Key, Voters> votersByBatch = new LinkedHashMap<>();
     for (int object = 0; object < state.groups.size(); object++) {
       GroupState group = state.groups.get(object);
       if (votes.getFirstVote(object) != CommitVotes.NO_VOTE) {
-        mergeVotes(group, voterMasks);
-        while (!voterMasks.isEmpty()) {
-          Map.Entry<VoteTallies.Key, Long> batch = voterMasks.pollFirstEntry();
+        mergeVotes(group, votersByBatch);
+        while (!votersByBatch.isEmpty()) {
+          Map.Entry<VoteTallies.Key, Voters> batch = votersByBatch.pollFirstEntry();
           applyVotes(group, batch.getKey(), batch.getValue());
         }
       }
       for (VoteTallies.Key key : group.tallies.listDueTallies(state.progress.getCommitIndex())) {
         if (isValidExpiry(key.expiryMs())) {
-          applyVotes(group, key, /* voterMask= */ 0);
+          applyVotes(group, key, Voters.NONE);
         }
       }
     }
     votes.clear();
   }
 
-  /** Adds the group's valid votes to {@code voterMasks}. A run of equal keys needs one lookup. */
-  private void mergeVotes(GroupState group, Map<VoteTallies.Key, Long> voterMasks) {
+  /**
+   * Adds the group's valid votes to {@code votersByBatch}. A run of equal keys needs one lookup.
+   */
+  private void mergeVotes(GroupState group, Map<VoteTallies.Key, Voters> votersByBatch) {
     long runMask = 0;
+    long proposerMask = 0;
     for (int vote = votes.getFirstVote(group.object); vote != CommitVotes.NO_VOTE; ) {
       DomainBlock block = votes.getBlock(vote);
       MemberState voter = group.findMember(votes.getReplicaId(vote), block.domain());
       if (voter != null && isValidExpiry(votes.getExpiryMs(vote))) {
         suspicion.recordReplicaHeard(block, voter);
         runMask |= voter.voterMask;
+        proposerMask |= votes.isByProposer(vote) ? voter.voterMask : 0;
       }
       int next = votes.getNextVote(vote);
       if (runMask != 0 && (next == CommitVotes.NO_VOTE || !votes.haveSameKey(vote, next))) {
-        voterMasks.merge(votes.createKey(vote), runMask, (first, second) -> first | second);
+        votersByBatch.merge(
+            votes.createKey(vote), new Voters(runMask, proposerMask), Voters::addVoters);
+        proposerMask = 0;
         runMask = 0;
       }
       vote = next;
     }
   }
 
-  private void applyVotes(GroupState group, VoteTallies.Key key, long voterMask) {
-    OrderedBatch ordered = group.chain.findByDigest(key.batchDigest());
-    if (ordered != null) {
+  private void applyVotes(GroupState group, VoteTallies.Key key, Voters voters) {
+    if (group.chain.findByDigest(key.batchDigest()) instanceof OrderedBatch ordered) {
       for (MemberState member : group.members) {
         if (member.isAccountable(ordered.height)) {
-          ordered.voterMask |= voterMask & member.voterMask;
+          ordered.voterMask |= voters.voterMask() & member.voterMask;
         }
       }
-    } else if (isReady(group, key, voterMask | group.tallies.getVoterMask(key))) {
-      long allVoters = voterMask | group.tallies.removeTally(key);
+      return;
+    }
+    long commitIndex = state.progress.getCommitIndex();
+    long voterMask = voters.voterMask() | group.tallies.getVoterMask(key);
+    int voterCount = Long.bitCount(voterMask);
+    boolean hasQuorum = voterCount >= group.getQuorum() && canOrder(group);
+    if (hasQuorum && !awaitsVotes(group, key, voterCount)) {
+      group.tallies.removeTally(key);
       appendEntry(
           group,
           OrderEntry.newBuilder()
               .setBatchDigest(key.batchDigest())
-              .setAuthenticated(isAuthenticated(group, Long.bitCount(allVoters), key.expiryMs())),
-          allVoters);
-    } else if (voterMask != 0) {
-      group.tallies.addVotes(key, voterMask);
+              .setBatchKib(key.batchKib())
+              .setAuthenticated(isAuthenticated(group, voterCount, key.expiryMs())),
+          voterMask);
+      return;
+    }
+    group.tallies.addVotes(key, voters.voterMask(), voters.proposerMask(), commitIndex);
+    if (hasQuorum) {
+      group.tallies.startWait(key, commitIndex + MAX_WAIT_COMMITS);
     }
   }
 
-  /** Starts the batch's wait for further votes, if it asks for one and they can authenticate it. */
-  private boolean isReady(GroupState group, VoteTallies.Key key, long voterMask) {
-    if (Long.bitCount(voterMask) < group.getQuorum() || !canOrder(group)) {
-      return false;
-    }
-    return !Batches.awaitsAllVotes(key.expiryMs())
-        || isAuthenticated(group, Long.bitCount(voterMask), key.expiryMs())
-        || !isAuthenticated(group, group.members.size(), key.expiryMs())
-        || !group.tallies.continueWait(key, state.progress.getCommitIndex(), MAX_WAIT_COMMITS);
+  /**
+   * Returns whether the batch asks to wait for further votes, and they can still authenticate it.
+   */
+  private boolean awaitsVotes(GroupState group, VoteTallies.Key key, int voterCount) {
+    return Batches.awaitsAllVotes(key.expiryMs())
+        && !isAuthenticated(group, voterCount, key.expiryMs())
+        && isAuthenticated(group, group.members.size(), key.expiryMs())
+        && !group.tallies.isWaitOver(key, state.progress.getCommitIndex());
   }
 
   /**
@@ -171,8 +197,10 @@ final class Ordering {
 
   private OrderedBatch appendEntry(GroupState group, OrderEntry.Builder entry, long voterMask) {
     OrderChain chain = group.chain;
+    chain.kibSinceCheckpoint += entry.getBatchKib();
     boolean checkpoint =
         entry.getCheckpoint()
+            || chain.kibSinceCheckpoint >= MAX_CHECKPOINT_KIB
             || chain.getHeight() == 0
             || chain.getHeight() + 1 - chain.lastCheckpointHeight >= MAX_CHECKPOINT_DISTANCE
             || state.getLogTimeMs() - chain.lastCheckpointLogTimeMs >= checkpointIntervalMs;
@@ -195,6 +223,7 @@ final class Ordering {
     group.chain.lastCheckpointHeight = head.getHeight();
     group.chain.lastCheckpointLogTimeMs = state.getLogTimeMs();
     group.chain.checkpointRequired = false;
+    group.chain.kibSinceCheckpoint = 0;
     group.checkpoints.pending.put(
         head.getHeight(),
         PendingCheckpoint.newBuilder()

@@ -13,7 +13,13 @@ import java.util.List;
 public final class PackedVotes {
   /** Receives a vote whose digest is at {@code digestOffset} of {@code digests}. */
   interface Visitor {
-    void visitVote(long replicaId, long expiryMs, ByteString digests, int digestOffset);
+    void visitVote(
+        long replicaId,
+        long expiryMs,
+        int batchKib,
+        boolean byProposer,
+        ByteString digests,
+        int digestOffset);
   }
 
   private PackedVotes() {}
@@ -23,11 +29,13 @@ public final class PackedVotes {
     List<Vote> votes = new ArrayList<>();
     visitVotes(
         payload,
-        (replicaId, expiryMs, digests, offset) ->
+        (replicaId, expiryMs, batchKib, byProposer, digests, offset) ->
             votes.add(
                 Vote.newBuilder()
                     .setReplicaId(replicaId)
                     .setExpiryMs(expiryMs)
+                    .setBatchKib(batchKib)
+                    .setByProposer(byProposer)
                     .setBatchDigest(digests.substring(offset, offset + Digests.DIGEST_BYTES))
                     .build()));
     return votes;
@@ -37,12 +45,20 @@ public final class PackedVotes {
   static void visitVotes(Payload payload, Visitor visitor) {
     for (Vote vote : payload.getVotesList()) {
       if (vote.getBatchDigest().size() == Digests.DIGEST_BYTES) {
-        visitor.visitVote(vote.getReplicaId(), vote.getExpiryMs(), vote.getBatchDigest(), 0);
+        visitor.visitVote(
+            vote.getReplicaId(),
+            vote.getExpiryMs(),
+            vote.getBatchKib(),
+            vote.getByProposer(),
+            vote.getBatchDigest(),
+            0);
       }
     }
     VoteColumns columns = payload.getVoteColumns();
     int voteCount = columns.getReplicaIdsCount();
     if (columns.getExpiryIncrementsMsCount() == voteCount
+        && columns.getBatchKibsCount() == voteCount
+        && columns.getByProposerCount() == voteCount
         && columns.getBatchDigests().size() == (long) voteCount * Digests.DIGEST_BYTES) {
       long expiryMs = 0;
       for (int i = 0; i < voteCount; i++) {
@@ -50,6 +66,8 @@ public final class PackedVotes {
         visitor.visitVote(
             columns.getReplicaIds(i),
             expiryMs,
+            columns.getBatchKibs(i),
+            columns.getByProposer(i),
             columns.getBatchDigests(),
             i * Digests.DIGEST_BYTES);
       }
@@ -66,6 +84,8 @@ public final class PackedVotes {
       if (vote.getBatchDigest().size() == Digests.DIGEST_BYTES) {
         columns
             .addReplicaIds(vote.getReplicaId())
+            .addBatchKibs(vote.getBatchKib())
+            .addByProposer(vote.getByProposer())
             .addExpiryIncrementsMs(vote.getExpiryMs() - previousExpiryMs);
         previousExpiryMs = vote.getExpiryMs();
         vote.getBatchDigest().copyTo(digests, digestBytes);

@@ -29,7 +29,7 @@ final class StaleItems {
     if (group == null || !(group.findMember(vote.getReplicaId()) instanceof MemberState voter)) {
       return true;
     }
-    VoteTallies.Key key = new VoteTallies.Key(vote.getBatchDigest(), vote.getExpiryMs());
+    VoteTallies.Key key = new VoteTallies.Key(vote);
     return vote.getExpiryMs() < state.getLogTimeMs()
         || (group.tallies.getVoterMask(key) & voter.voterMask) != 0
         || (vote.getBatchDigest().size() == Digests.DIGEST_BYTES

@@ -1,5 +1,6 @@
 package io.cordon.cluster;
 
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.Parameters;
 
 /** Durations derived from the genesis parameters. The comments give the default values. */
@@ -55,7 +56,7 @@ final class Timeouts {
     stallMs = suspicionMs / 2;
     sweepMs = suspicionMs / 40;
     maxLagMs = suspicionMs / 4;
-    maxRoundMs = Math.max(suspicionMs / 32, parameters.getIdleRoundIntervalMs() * 5L / 4);
+    maxRoundMs = Limits.getMaxCountedRoundMs(parameters);
     complaintPeriodMs = suspicionMs * 4;
     blockedMs = suspicionMs / 2;
     attemptMs = suspicionMs * 5 / 4;

@@ -43,7 +43,7 @@ final class ViewChanges {
   }
 
   void removeMember(GroupState group, MemberState member, Cause cause) {
-    group.tallies.removeVotes(member, member.openVoteCount);
+    group.tallies.removeVoter(member.voterMask);
     group.chain.removeVoter(member.voterMask);
     group.members.remove(member);
     state.hostLoads[member.host]--;

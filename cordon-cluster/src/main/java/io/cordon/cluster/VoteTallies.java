@@ -2,136 +2,187 @@ package io.cordon.cluster;
 
 import com.google.protobuf.ByteString;
 import io.cordon.cluster.proto.TallyRecord;
-import java.util.ArrayList;
-import java.util.HashMap;
+import io.cordon.cluster.proto.TallyRecordOrBuilder;
+import io.cordon.protocol.proto.Vote;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ObjLongConsumer;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
-/** One object's batches that have votes and are not ordered. */
+/**
+ * One object's batches that have votes and are not ordered.
+ *
+ * <p>A tally stays while one of its voters <em>holds</em> it, and keeps all its votes until then. A
+ * member holds its latest tallies only, which bounds the state. Those of its own batches have a
+ * separate limit, so other proposers cannot evict them, and no voter can withdraw a vote from them.
+ */
 final class VoteTallies {
-  /** A member's next vote displaces its oldest, so it can evict only its own votes. */
-  static final int MAX_OPEN_VOTES = 64;
+  /** For each member, once for its own batches and once for those of others. */
+  static final int MAX_HELD_TALLIES = 32;
 
-  /** The expiry is part of the key, so a member that misstates it cannot invalidate a tally. */
-  record Key(ByteString batchDigest, long expiryMs) {}
+  /** Expiry and size are part of the key, so a member that misstates one cannot spoil a tally. */
+  record Key(ByteString batchDigest, long expiryMs, int batchKib) {
+    Key(Vote vote) {
+      this(vote.getBatchDigest(), vote.getExpiryMs(), vote.getBatchKib());
+    }
+  }
 
-  private final LinkedHashMap<Key, Long> voterMasks = new LinkedHashMap<>();
+  private final LinkedHashMap<Key, TallyRecord.Builder> tallies = new LinkedHashMap<>();
+  private final Holds voterHolds =
+      new Holds(TallyRecord.Builder::getHolderMask, TallyRecord.Builder::setHolderMask);
+  private final Holds proposerHolds =
+      new Holds(TallyRecord.Builder::getProposerMask, TallyRecord.Builder::setProposerMask);
 
-  /** For each tally that has had its quorum and waits for further votes, the wait's last commit. */
-  private final Map<Key, Long> dueCommits = new HashMap<>();
+  private long lastDueCommitIndex;
 
-  private final List<MemberState> members;
-
-  /** {@code members} is the group's live list. */
-  VoteTallies(List<MemberState> members, List<TallyRecord> records) {
-    this.members = members;
+  VoteTallies(List<TallyRecord> records) {
     for (TallyRecord record : records) {
-      Key key = new Key(record.getBatchDigest(), record.getExpiryLogTimeMs());
-      voterMasks.put(key, record.getVoterMask());
-      if (record.getDueCommitIndex() != 0) {
-        dueCommits.put(key, record.getDueCommitIndex());
-      }
-      adjustOpenVotes(record.getVoterMask(), 1);
+      tallies.put(
+          new Key(record.getBatchDigest(), record.getExpiryLogTimeMs(), record.getBatchKib()),
+          record.toBuilder());
+      lastDueCommitIndex = Math.max(lastDueCommitIndex, record.getDueCommitIndex());
+      voterHolds.adjustCounts(record.getHolderMask(), 1);
+      proposerHolds.adjustCounts(record.getProposerMask(), 1);
     }
   }
 
   List<TallyRecord> toRecords() {
-    List<TallyRecord> records = new ArrayList<>();
-    voterMasks.forEach(
-        (key, voterMask) ->
-            records.add(
-                TallyRecord.newBuilder()
-                    .setBatchDigest(key.batchDigest())
-                    .setExpiryLogTimeMs(key.expiryMs())
-                    .setVoterMask(voterMask)
-                    .setDueCommitIndex(dueCommits.getOrDefault(key, 0L))
-                    .build()));
-    return records;
+    return tallies.values().stream().map(TallyRecord.Builder::build).toList();
   }
 
   int getTallyCount() {
-    return voterMasks.size();
+    return tallies.size();
+  }
+
+  @Nullable TallyRecordOrBuilder findTally(Key key) {
+    return tallies.get(key);
   }
 
   long getVoterMask(Key key) {
-    return voterMasks.getOrDefault(key, 0L);
+    return tallies.get(key) instanceof TallyRecord.Builder tally ? tally.getVoterMask() : 0;
   }
 
-  void addVotes(Key key, long voterMask) {
-    long earlierMask = getVoterMask(key);
-    for (MemberState member : members) {
-      if ((voterMask & ~earlierMask & member.voterMask) != 0) {
-        if (member.openVoteCount == MAX_OPEN_VOTES) {
-          removeVotes(member, 1);
-        }
-        member.openVoteCount++;
-      }
+  /** {@code proposerMask} has those of the voters that say that they proposed the batch. */
+  void addVotes(Key key, long voterMask, long proposerMask, long commitIndex) {
+    TallyRecord.Builder tally =
+        tallies.computeIfAbsent(
+            key,
+            _ ->
+                TallyRecord.newBuilder()
+                    .setBatchDigest(key.batchDigest())
+                    .setExpiryLogTimeMs(key.expiryMs())
+                    .setBatchKib(key.batchKib())
+                    .setFirstCommitIndex(commitIndex));
+    long newVoterMask = voterMask & ~tally.getVoterMask();
+    tally.setVoterMask(tally.getVoterMask() | voterMask);
+    voterHolds.addHolders(tally, newVoterMask & ~proposerMask);
+    proposerHolds.addHolders(tally, newVoterMask & proposerMask);
+  }
+
+  /** Returns whether the tally's wait for further votes has begun and is over. */
+  boolean isWaitOver(Key key, long commitIndex) {
+    return tallies.get(key) instanceof TallyRecord.Builder tally
+        && tally.getDueCommitIndex() != 0
+        && commitIndex >= tally.getDueCommitIndex();
+  }
+
+  /** Makes an existing tally wait until {@code dueCommitIndex}, unless its wait has begun. */
+  void startWait(Key key, long dueCommitIndex) {
+    if (tallies.get(key) instanceof TallyRecord.Builder tally && tally.getDueCommitIndex() == 0) {
+      tally.setDueCommitIndex(dueCommitIndex);
+      lastDueCommitIndex = dueCommitIndex;
     }
-    voterMasks.put(key, earlierMask | voterMask);
-  }
-
-  /** Starts the tally's wait unless it has begun, and returns whether the wait continues. */
-  boolean continueWait(Key key, long commitIndex, int waitCommitCount) {
-    return commitIndex < dueCommits.computeIfAbsent(key, _ -> commitIndex + waitCommitCount);
   }
 
   /** Returns the tallies whose wait ends at {@code commitIndex}, oldest first. */
   List<Key> listDueTallies(long commitIndex) {
-    return dueCommits.isEmpty()
+    return commitIndex > lastDueCommitIndex
         ? List.of()
-        : voterMasks.keySet().stream()
-            .filter(key -> dueCommits.getOrDefault(key, 0L) == commitIndex)
+        : tallies.entrySet().stream()
+            .filter(entry -> entry.getValue().getDueCommitIndex() == commitIndex)
+            .map(Map.Entry::getKey)
             .toList();
   }
 
   /** Returns the voter mask of the removed tally, or 0 if there was none. */
   long removeTally(Key key) {
-    dueCommits.remove(key);
-    Long voterMask = voterMasks.remove(key);
-    if (voterMask == null) {
+    if (!(tallies.remove(key) instanceof TallyRecord.Builder tally)) {
       return 0;
     }
-    adjustOpenVotes(voterMask, -1);
-    return voterMask;
+    removeHolders(tally, ~0L);
+    return tally.getVoterMask();
   }
 
-  /** Removes the oldest {@code voteCount} votes of {@code voter}. */
-  void removeVotes(MemberState voter, int voteCount) {
-    int remainingCount = voter.openVoteCount - voteCount;
-    Iterator<Map.Entry<Key, Long>> tallies = voterMasks.entrySet().iterator();
-    while (voter.openVoteCount > remainingCount) {
-      Map.Entry<Key, Long> tally = tallies.next();
-      long voterMask = tally.getValue();
-      if ((voterMask & voter.voterMask) != 0) {
-        voter.openVoteCount--;
-        if (voterMask == voter.voterMask) {
-          dueCommits.remove(tally.getKey());
-          tallies.remove();
-        } else {
-          tally.setValue(voterMask & ~voter.voterMask);
-        }
-      }
+  /** Removes the votes of a member that leaves. */
+  void removeVoter(long voterMask) {
+    for (TallyRecord.Builder tally : tallies.values()) {
+      tally.setVoterMask(tally.getVoterMask() & ~voterMask);
+      removeHolders(tally, voterMask);
     }
+    tallies.values().removeIf(VoteTallies::hasNoHolder);
   }
 
   void removeExpired(long logTimeMs) {
-    Iterator<Map.Entry<Key, Long>> tallies = voterMasks.entrySet().iterator();
-    while (tallies.hasNext()) {
-      Map.Entry<Key, Long> tally = tallies.next();
-      if (tally.getKey().expiryMs() < logTimeMs) {
-        adjustOpenVotes(tally.getValue(), -1);
-        dueCommits.remove(tally.getKey());
-        tallies.remove();
-      }
-    }
+    tallies.keySet().stream()
+        .filter(key -> key.expiryMs() < logTimeMs)
+        .toList()
+        .forEach(this::removeTally);
   }
 
-  private void adjustOpenVotes(long voterMask, int increment) {
-    for (MemberState member : members) {
-      if ((voterMask & member.voterMask) != 0) {
-        member.openVoteCount += increment;
+  private void removeHolders(TallyRecord.Builder tally, long voterMask) {
+    voterHolds.removeHolders(tally, voterMask);
+    proposerHolds.removeHolders(tally, voterMask);
+  }
+
+  private static boolean hasNoHolder(TallyRecord.Builder tally) {
+    return (tally.getHolderMask() | tally.getProposerMask()) == 0;
+  }
+
+  /** One of the two masks of holders, with the number of tallies that each voter bit is set in. */
+  private final class Holds {
+    private final ToLongFunction<TallyRecord.Builder> getMask;
+    private final ObjLongConsumer<TallyRecord.Builder> setMask;
+    private final int[] tallyCounts = new int[Long.SIZE];
+
+    Holds(
+        ToLongFunction<TallyRecord.Builder> getMask, ObjLongConsumer<TallyRecord.Builder> setMask) {
+      this.getMask = getMask;
+      this.setMask = setMask;
+    }
+
+    void addHolders(TallyRecord.Builder tally, long voterMask) {
+      for (long mask = voterMask; mask != 0; mask &= mask - 1) {
+        if (tallyCounts[Long.numberOfTrailingZeros(mask)] == MAX_HELD_TALLIES) {
+          releaseOldest(Long.lowestOneBit(mask));
+        }
+      }
+      setMask.accept(tally, getMask.applyAsLong(tally) | voterMask);
+      adjustCounts(voterMask, 1);
+    }
+
+    void removeHolders(TallyRecord.Builder tally, long voterMask) {
+      adjustCounts(getMask.applyAsLong(tally) & voterMask, -1);
+      setMask.accept(tally, getMask.applyAsLong(tally) & ~voterMask);
+    }
+
+    void adjustCounts(long voterMask, int increment) {
+      for (long mask = voterMask; mask != 0; mask &= mask - 1) {
+        tallyCounts[Long.numberOfTrailingZeros(mask)] += increment;
+      }
+    }
+
+    private void releaseOldest(long voterMask) {
+      Iterator<TallyRecord.Builder> iterator = tallies.values().iterator();
+      TallyRecord.Builder tally = iterator.next();
+      while ((getMask.applyAsLong(tally) & voterMask) == 0) {
+        tally = iterator.next();
+      }
+      removeHolders(tally, voterMask);
+      if (hasNoHolder(tally)) {
+        iterator.remove();
       }
     }
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.cordon.fixtures.TestCluster;
+import io.cordon.protocol.Batches;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.LocalClusterState;
@@ -173,10 +174,9 @@ final class LogDriver {
   }
 
   static Vote createVote(Batch batch, Member voter) {
-    return Vote.newBuilder()
+    return Batches.createVote(batch, MessageDigests.hashBatch(batch))
         .setReplicaId(voter.getReplicaId())
-        .setBatchDigest(MessageDigests.hashBatch(batch))
-        .setExpiryMs(batch.getExpiryMs())
+        .setByProposer(batch.getProposerReplicaId() == voter.getReplicaId())
         .build();
   }
 

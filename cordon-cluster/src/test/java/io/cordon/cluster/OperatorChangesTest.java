@@ -8,6 +8,7 @@ import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.MessageDigests;
+import io.cordon.protocol.Messages;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.AddHost;
@@ -21,13 +22,13 @@ import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.OperatorAction;
 import io.cordon.protocol.proto.OperatorChange;
+import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.proto.RestoreObject;
 import io.cordon.protocol.proto.SetReplicaCount;
 import io.cordon.protocol.proto.SetStandbys;
 import io.cordon.protocol.proto.SignedOperatorChange;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -57,10 +58,17 @@ class OperatorChangesTest {
   }
 
   @Test
+  void aChangeThatIsLargerThanABlockArrivesInFragments() {
+    String name = "x".repeat(5 * Limits.CHANGE_FRAGMENT_BYTES);
+    assertThat(applyChange(OperatorAction.newBuilder().setRemoveHost(name)))
+        .startsWith("action 1:");
+  }
+
+  @Test
   void aFloodOfForgedChangesCostsOneCheckPerSecond() {
     SignedOperatorChange forged = signChange(List.of(0), revokeClient);
     for (int i = 0; i < 10; i++) {
-      driver.getPayload(0).addAllOperatorChanges(Collections.nCopies(100, forged));
+      driver.getPayload(0).addChangeFragmentsBuilder().setData(forged.toByteString()).setLast(true);
       driver.applyCommit();
     }
     // The driver's restored copy verifies as well.
@@ -395,9 +403,16 @@ class OperatorChangesTest {
   }
 
   private void submitChange(SignedOperatorChange change) {
-    driver
-        .getPayload(driver.clusterState.getRoster().getActiveDomains().getFirst())
-        .addOperatorChanges(change);
+    PayloadQueue queue = new PayloadQueue();
+    queue.addPayload(0, Payload.newBuilder().addOperatorChanges(change).build());
+    while (!queue.isEmpty()) {
+      driver
+          .getPayload(driver.clusterState.getRoster().getActiveDomains().getFirst())
+          .mergeFrom(Messages.parseTrusted(Payload.parser(), queue.takePayload(driver.machine)));
+      if (!queue.isEmpty()) {
+        driver.applyCommit();
+      }
+    }
     driver.runFor(1_100);
   }
 }

@@ -111,9 +111,9 @@ class OrderingTest {
   @Test
   void aVoteFloodDisplacesOnlyTheFloodersVotesAndLeavesTheStateSmall() {
     driver.addVotes(batch, members.subList(0, 4));
-    for (int i = 0; i < 10_000; i++) {
+    for (int i = 0; i < 8_000; i++) {
       driver.addVotes(driver.createBatch(0, members.getLast()), members.subList(6, 7));
-      if (i % 150 == 0) {
+      if (i % 190 == 0) {
         driver.applyCommit();
       }
     }
@@ -126,10 +126,10 @@ class OrderingTest {
   @Test
   void aDomainThatVotesForInventedBatchesInEveryGroupKeepsBoundedOpenVotes() {
     LogDriver wide = new LogDriver(TestCluster.newBuilder().setDomains(7, 1).setObjects(50, 7));
-    for (int step = 0; step < 12; step++) {
+    for (int step = 0; step < 24; step++) {
       for (int object = 0; object < 50; object++) {
         for (Member member : wide.getMembers(object)) {
-          for (int i = 0; member.getDomain() == 0 && i < 6; i++) {
+          for (int i = 0; member.getDomain() == 0 && i < 3; i++) {
             wide.addVotes(wide.createBatch(object, member), List.of(member));
           }
         }
@@ -141,7 +141,7 @@ class OrderingTest {
             Messages.parseTrusted(StateRecord.parser(), wide.machine.createSnapshot().state())
                 .getGroupsList())
         .allSatisfy(
-            group -> assertThat(group.getTalliesCount()).isEqualTo(VoteTallies.MAX_OPEN_VOTES));
+            group -> assertThat(group.getTalliesCount()).isEqualTo(VoteTallies.MAX_HELD_TALLIES));
   }
 
   @Test
@@ -217,5 +217,34 @@ class OrderingTest {
     StateSummary summary = driver.machine.createSnapshot().summary();
     assertThat(summary.getHistoryDigest()).isEqualTo(digest);
     assertThat(summary.getHistoryLength()).isEqualTo(driver.records.size()).isGreaterThan(1);
+  }
+
+  @Test
+  void aFloodRemovesNoVoteFromTheTallyOfAProposer() {
+    driver.addVotes(batch, members.subList(0, 4));
+    driver.applyCommit();
+    for (int i = 0; i < 2 * VoteTallies.MAX_HELD_TALLIES; i++) {
+      driver.addVotes(driver.createBatch(0, members.getLast()), members.subList(0, 4));
+    }
+    driver.applyCommit();
+
+    driver.addVotes(batch, members.subList(4, 5));
+    driver.applyCommit();
+
+    assertThat(driver.entries.getLast().getBatchDigest())
+        .isEqualTo(MessageDigests.hashBatch(batch));
+  }
+
+  @Test
+  void largeBatchesForceACheckpoint() {
+    for (int i = 0; i < 20; i++) {
+      Batch.Builder large = driver.createBatch(0, members.getFirst()).toBuilder();
+      large.addRequestsBuilder().setSignature(ByteString.copyFrom(new byte[63 << 10]));
+      driver.addVotes(large.build(), members);
+    }
+    driver.applyCommit();
+
+    assertThat(driver.entries.stream().filter(OrderEntry::getCheckpoint).map(OrderEntry::getHeight))
+        .containsExactly(1L, 2L, 10L, 18L);
   }
 }

@@ -19,12 +19,12 @@ class PackedVotesTest {
   }
 
   @Test
-  void columnsHoldTheSameVotesInUnder38BytesEach() {
+  void columnsHoldTheSameVotesInUnder40BytesEach() {
     Payload payload = createVotes(50);
     Payload packed = PackedVotes.packVotes(payload);
     assertThat(PackedVotes.listVotes(packed)).isEqualTo(payload.getVotesList());
     assertThat(packed.getResignedReplicaIdsList()).containsExactly(9L);
-    assertThat(packed.getSerializedSize()).isLessThan(50 * 38);
+    assertThat(packed.getSerializedSize()).isLessThan(50 * 40);
   }
 
   @Test

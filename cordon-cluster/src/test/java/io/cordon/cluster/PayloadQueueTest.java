@@ -46,12 +46,12 @@ class PayloadQueueTest {
       throws InvalidMessageException {
     queue.addPayload(
         0, createVotes(1, 100_000).addJoins(Join.newBuilder().setReplicaId(1)).build());
-    queue.addPayload(1, createVotes(2, 100).build());
+    queue.addPayload(1, createVotes(2, 90).build());
     assertThat(queue.getItemCount()).isLessThan(6_000);
     Payload payload = takePayload();
     assertThat(PackedVotes.listVotes(payload))
         .filteredOn(vote -> vote.getReplicaId() == 2)
-        .hasSize(100);
+        .hasSize(90);
     assertThat(payload.getJoinsList()).hasSize(1);
   }
 

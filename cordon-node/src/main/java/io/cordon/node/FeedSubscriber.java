@@ -9,6 +9,7 @@ import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.CertifiedState;
 import io.cordon.protocol.proto.ClusterUpdate;
+import io.cordon.protocol.proto.OrderQuery;
 import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.Environment;
@@ -116,6 +117,11 @@ final class FeedSubscriber {
     stateCallbacks.addLast(callback);
     sendToValidator(
         Channel.FEED, FeedMessage.newBuilder().setStateRequest(true).build().toByteString());
+  }
+
+  void sendOrderQuery(OrderQuery query) {
+    sendToValidator(
+        Channel.FEED, FeedMessage.newBuilder().setOrderQuery(query).build().toByteString());
   }
 
   void onCertifiedState(CertifiedState state) {

@@ -17,6 +17,7 @@ import io.cordon.protocol.proto.ClientMessage;
 import io.cordon.protocol.proto.ClusterUpdate;
 import io.cordon.protocol.proto.Evidence;
 import io.cordon.protocol.proto.HostStatus;
+import io.cordon.protocol.proto.OrderQuery;
 import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.proto.ReplicaStatus;
 import io.cordon.protocol.proto.StateQuery;
@@ -119,7 +120,7 @@ public final class Node implements EventHandler {
     }
     try {
       switch (channel) {
-        case REPLICA, TRANSFER -> replicas.onMessage(host, channel, message);
+        case REPLICA, TRANSFER, PROBE -> replicas.onMessage(host, channel, message);
         case EVIDENCE -> relay.onMessage(host, message);
         case FEED -> onFeedMessage(host, FeedMessages.parseMessage(context.cluster(), message));
         case CLIENT -> throw new InvalidMessageException("host %d used the CLIENT channel", host);
@@ -246,6 +247,14 @@ public final class Node implements EventHandler {
       feed.onCertifiedState(message.getState());
     } else if (message.hasHeartbeat()) {
       standby.onHeartbeat(host, message.getHeartbeat());
+    } else if (message.hasOrderStatus()) {
+      replicas.onOrderStatus(message.getOrderStatus());
+    } else if (message.hasOrderQuery()) {
+      FeedMessage reply =
+          FeedMessage.newBuilder()
+              .setOrderStatus(standby.answerQuery(message.getOrderQuery()))
+              .build();
+      context.environment().getNetwork().send(host, Channel.FEED, reply.toByteString());
     } else if (message.hasStateRequest()) {
       CertifiedState state =
           standby.findCertifiedState(StateQuery.newBuilder().setDetailed(true).build());
@@ -291,6 +300,11 @@ public final class Node implements EventHandler {
     @Override
     public void submitPayload(Payload payload) {
       feed.submitPayload(payload);
+    }
+
+    @Override
+    public void sendOrderQuery(OrderQuery query) {
+      feed.sendOrderQuery(query);
     }
 
     @Override

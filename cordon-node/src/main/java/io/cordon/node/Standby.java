@@ -28,6 +28,8 @@ import io.cordon.protocol.proto.Evidence;
 import io.cordon.protocol.proto.HostReport;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.ManagementRecord;
+import io.cordon.protocol.proto.OrderQuery;
+import io.cordon.protocol.proto.OrderStatus;
 import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.proto.SignedBlockHeader;
 import io.cordon.protocol.proto.SignedOperatorChange;
@@ -129,6 +131,10 @@ final class Standby implements LogApplication {
   void onHeartbeat(int host, Heartbeat heartbeat) {
     monitor.onHeartbeat(host, heartbeat.getSilentHostsList());
     feed.onHeartbeat(host, heartbeat);
+  }
+
+  OrderStatus answerQuery(OrderQuery query) {
+    return stateMachine.answerQuery(context.domain(), query);
   }
 
   void verifyOperatorChange(SignedOperatorChange change) throws InvalidMessageException {

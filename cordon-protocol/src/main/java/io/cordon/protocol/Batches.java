@@ -1,8 +1,10 @@
 package io.cordon.protocol;
 
+import com.google.protobuf.ByteString;
 import io.cordon.protocol.crypto.SignatureScheme;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.SignedRequest;
+import io.cordon.protocol.proto.Vote;
 
 /** The limits on a batch that may be ordered. */
 public final class Batches {
@@ -32,5 +34,18 @@ public final class Batches {
       }
     }
     return true;
+  }
+
+  /** Returns the size of {@code batch} as votes name it. */
+  public static int getSizeKib(Batch batch) {
+    return Math.ceilDiv(batch.getSerializedSize(), 1 << 10);
+  }
+
+  /** Returns a vote for {@code batch}, whose digest is {@code digest}, without a voter. */
+  public static Vote.Builder createVote(Batch batch, ByteString digest) {
+    return Vote.newBuilder()
+        .setBatchDigest(digest)
+        .setExpiryMs(batch.getExpiryMs())
+        .setBatchKib(getSizeKib(batch));
   }
 }

@@ -22,7 +22,14 @@ public final class Limits {
   public static final int MAX_RETENTION_MS = 3_600_000;
   public static final int MAX_BATCH_REQUESTS = 512;
   public static final int MAX_BATCH_BYTES = 64 << 10;
+
+  /** A well-formed signed header, with the longest Merkle path, has about half this size. */
+  public static final int MAX_SIGNED_HEADER_BYTES = 1024;
+
   public static final int MAX_CLIENT_MESSAGE_BYTES = 256 << 10;
+
+  /** The heights that a witness hands to a replica for one statement that it lacks a batch. */
+  public static final int MAX_HANDOVER_HEIGHTS = 256;
 
   public static final int MAX_OPERATOR_CHANGE_BYTES = 64 << 10;
   public static final int CHANGE_FRAGMENT_BYTES = 2 << 10;
@@ -63,5 +70,11 @@ public final class Limits {
                 DEFAULT_PARAMETERS.getCheckpointIntervalMs(),
                 MAX_DEFAULT_CHECKPOINT_INTERVAL_MS))
         .build();
+  }
+
+  /** Returns the most time for which one round counts against a domain or member. */
+  public static long getMaxCountedRoundMs(Parameters parameters) {
+    return Math.max(
+        parameters.getSuspicionTimeoutMs() / 32, parameters.getIdleRoundIntervalMs() * 5L / 4);
   }
 }

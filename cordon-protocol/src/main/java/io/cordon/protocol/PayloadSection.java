@@ -6,7 +6,7 @@ import io.cordon.protocol.proto.Payload;
 
 /** The kinds of record in a block's {@link Payload}, each with its quota and its largest size. */
 public enum PayloadSection {
-  VOTES(Payload.VOTES_FIELD_NUMBER, 192, 56),
+  VOTES(Payload.VOTES_FIELD_NUMBER, 192, 60),
   HEADERS(Payload.HEADERS_FIELD_NUMBER, 16, 640),
   JOINS(Payload.JOINS_FIELD_NUMBER, 16, 720),
   RESIGNATIONS(Payload.RESIGNED_REPLICA_IDS_FIELD_NUMBER, 32, 10),

@@ -1,6 +1,7 @@
 package io.cordon.replica;
 
 import com.google.protobuf.ByteString;
+import io.cordon.protocol.Batches;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.proto.Batch;
@@ -23,6 +24,7 @@ final class BatchStore {
     final long proposerReplicaId;
     final long expiryMs;
     final int sizeBytes;
+    final int sizeKib;
     private final long sequence;
     private @Nullable Batch cachedBatch;
 
@@ -43,6 +45,7 @@ final class BatchStore {
       this.proposerReplicaId = batch.getProposerReplicaId();
       this.expiryMs = batch.getExpiryMs();
       this.sizeBytes = batch.getSerializedSize();
+      this.sizeKib = Batches.getSizeKib(batch);
       this.sequence = sequence;
     }
 

@@ -13,7 +13,7 @@ import java.util.Set;
 /**
  * Fetches the entries and ordered batches that one copy lacks. Each request goes to the peer that
  * last helped and to the next in rotation, or to all peers while there is no progress. A batch that
- * no peer supplies is claimed in the log.
+ * no peer supplies is named in the log, which abandons it if its voters are excluded.
  */
 final class HistoryFetcher {
   static final int MAX_DIGESTS_PER_REQUEST = 256;
@@ -45,6 +45,7 @@ final class HistoryFetcher {
   private int gapAttemptCount;
   private long gapRetryAtMs = Long.MIN_VALUE;
   private int stalledTicks;
+  private int missingTicks;
   private long requestTimeMs;
   private long firstMissingHeight = Long.MAX_VALUE;
 
@@ -75,6 +76,7 @@ final class HistoryFetcher {
   void handleTick() {
     long height = findFirstMissingHeight();
     stalledTicks = height != Long.MAX_VALUE && height == firstMissingHeight ? stalledTicks + 1 : 0;
+    missingTicks = height == Long.MAX_VALUE ? 0 : missingTicks + 1;
     firstMissingHeight = height;
     requestMissing();
   }
@@ -87,6 +89,11 @@ final class HistoryFetcher {
   /** Returns for how long the first missing item has been the same. */
   long getStalledMs() {
     return stalledTicks * ReplicaContext.TICK_MS;
+  }
+
+  /** Returns for how long some item has been missing at every tick. */
+  long getMissingMs() {
+    return missingTicks * ReplicaContext.TICK_MS;
   }
 
   void requestMissing() {

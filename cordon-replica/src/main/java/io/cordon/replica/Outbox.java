@@ -7,6 +7,7 @@ import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.proto.SignedHeader;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.Environment;
+import io.cordon.replica.proto.ProbeMessage;
 import io.cordon.replica.proto.ReplicaMessage;
 import io.cordon.replica.proto.TransferMessage;
 import java.util.LinkedHashMap;
@@ -47,6 +48,10 @@ final class Outbox {
   void sendHeader(int host, SignedHeader header) {
     MessageLite item = ReplicaMessage.newBuilder().addHeaders(header).build();
     appendItem(new Destination(host, Channel.REPLICA), item.toByteString());
+  }
+
+  void sendProbe(int host, ProbeMessage.Builder items) {
+    appendItem(new Destination(host, Channel.PROBE), items.build().toByteString());
   }
 
   void sendTransfer(int host, TransferMessage.Builder items) {

@@ -40,6 +40,9 @@ final class PendingBatch {
   @Nullable Outcome outcome;
   @Nullable SignatureCollector collector;
 
+  /** Other members have delayed its order or its receipts for the stall delay. */
+  boolean stalled;
+
   private int waitTicks;
   private long waitStartRound;
   private long waitStartActiveMs;
@@ -59,6 +62,7 @@ final class PendingBatch {
 
   /** Starts the wait for the order, or for the headers. */
   void restartWait(ReplicaContext context) {
+    stalled = false;
     waitTicks = 0;
     waitStartRound = context.clusterState.getCommitIndex();
     waitStartActiveMs = context.clusterState.getActiveTimeMs();

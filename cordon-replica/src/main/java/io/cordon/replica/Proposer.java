@@ -17,16 +17,23 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Batches one object's requests and returns their receipts.
  *
  * <p>A lone request leaves at once, and a busy object sends one batch a round, at the time that
- * {@link RoundSchedule} gives.
+ * {@link RoundSchedule} gives. A backlog makes batches larger, not more frequent. Stalled batches
+ * are the subject of probes.
  */
 final class Proposer {
-  static final int MAX_UNORDERED_BATCHES = 32;
+  /** Below the number of own batches whose votes the log keeps for a member. */
+  static final int MAX_UNORDERED_BATCHES = 24;
+
+  /** The batches that can leave at once after idle rounds. */
+  static final int BURST_BATCHES = 6;
+
   static final int MAX_UNANSWERED_CALLS = 16_384;
 
   static final Rejection NOT_MEMBER =
@@ -46,6 +53,9 @@ final class Proposer {
   /** Above this delay only clients below their fair share are admitted; above twice it, none. */
   private static final long PRESSURE_DELAY_MS = 300;
 
+  /** Longer than a reservation, so that probes work off the backlog of stalled batches. */
+  private static final int ROUNDS_PER_STALLED_BATCH = 4;
+
   private static final long MAX_PENDING_MS = 15_000;
 
   private final ReplicaContext context;
@@ -57,6 +67,7 @@ final class Proposer {
   private final CallQueue calls = new CallQueue();
   private final Map<ByteString, PendingBatch> pendingBatches = new LinkedHashMap<>();
   private final Map<ByteString, PendingBatch> unorderedBatches = new LinkedHashMap<>();
+  private final RoundBucket proposalTokens = new RoundBucket(BURST_BATCHES);
   private long lastProposalMs;
   private long lastExpiryMs;
   private boolean proposalScheduled;
@@ -134,6 +145,7 @@ final class Proposer {
 
   void handleTick() {
     for (PendingBatch pending : List.copyOf(pendingBatches.values())) {
+      pending.stalled = isStalled(pending);
       boolean unordered = unorderedBatches.containsKey(pending.getDigest());
       if (context.getNowMs() - pending.proposedAtMs > MAX_PENDING_MS) {
         abandonBatch(pending, /* retry= */ false);
@@ -149,6 +161,32 @@ final class Proposer {
   /** Restarts the stall timers, because the log may have lost votes. */
   void restartWaits() {
     pendingBatches.values().forEach(pending -> pending.restartWait(context));
+  }
+
+  /** Returns the stalled batches that are not ordered, by digest and oldest first. */
+  Map<ByteString, Batch> listStalledBatches() {
+    Map<ByteString, Batch> stalledBatches = new LinkedHashMap<>();
+    for (PendingBatch pending : unorderedBatches.values()) {
+      if (pending.stalled) {
+        stalledBatches.put(pending.getDigest(), pending.batch);
+      }
+    }
+    return stalledBatches;
+  }
+
+  /** Returns, by member, the heights of the stalled batches that lack its header. */
+  Map<Long, List<Long>> listMissingHeaders() {
+    Map<Long, List<Long>> heightsByReplica = new TreeMap<>();
+    for (PendingBatch pending : pendingBatches.values()) {
+      if (pending.stalled && pending.outcome != null && pending.collector != null) {
+        for (long replicaId : pending.collector.listMissingSigners()) {
+          heightsByReplica
+              .computeIfAbsent(replicaId, _ -> new ArrayList<>())
+              .add(pending.outcome.header().getHeight());
+        }
+      }
+    }
+    return heightsByReplica;
   }
 
   /** Replies to every unanswered call, because the copy is being closed. */
@@ -192,7 +230,8 @@ final class Proposer {
     return execution.isCaughtUp() ? null : createUnavailable("the replica is catching up");
   }
 
-  private void scheduleProposal() {
+  /** Call it at each update of the group too, because a new round allows another batch. */
+  void scheduleProposal() {
     if (proposalScheduled || !calls.hasWaitingCalls()) {
       return;
     }
@@ -226,7 +265,12 @@ final class Proposer {
     if (findRejection() instanceof Rejection rejection) {
       refuseWaitingCalls(rejection);
     }
-    while (calls.hasWaitingCalls() && unorderedBatches.size() < MAX_UNORDERED_BATCHES) {
+    while (calls.hasWaitingCalls()
+        && unorderedBatches.size() < MAX_UNORDERED_BATCHES
+        && proposalTokens.getTokenCount(context.clusterState.getCommitIndex()) > 0) {
+      proposalTokens.takeTokens(
+          listStalledBatches().isEmpty() ? 1 : ROUNDS_PER_STALLED_BATCH,
+          context.clusterState.getCommitIndex());
       proposeBatch(calls.takeBatch());
     }
   }
@@ -281,7 +325,7 @@ final class Proposer {
    * joined since signs only later heights.
    */
   private boolean needsNewHeight(PendingBatch pending) {
-    if (pending.outcome == null || pending.collector == null || !isStalled(pending)) {
+    if (pending.outcome == null || !pending.stalled) {
       return false;
     }
     long height = pending.outcome.header().getHeight();

@@ -17,6 +17,8 @@ import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.StorageKey;
 import io.cordon.protocol.runtime.TrafficBudget;
 import io.cordon.replica.BatchStore.StoredBatch;
+import io.cordon.replica.probe.Asker;
+import io.cordon.replica.probe.Responder;
 import io.cordon.replica.proto.SnapshotManifest;
 import java.util.List;
 
@@ -38,10 +40,13 @@ final class Replica implements ExecutionPipeline.Listener {
   final Proposer proposer;
   final HeaderInbox headers;
   final HistoryFetcher fetcher;
+  final Responder responder;
   private final CheckpointReporter reporter;
 
   private final ReplicaContext context;
   private final Voter voter;
+  private final Asker asker;
+  private final OverdueReports overdueReports;
   private final JoinRequester joiner;
   private final HeaderDisputes headerDisputes;
   private final CheckpointDispute checkpointDispute;
@@ -73,6 +78,10 @@ final class Replica implements ExecutionPipeline.Listener {
     proposer = new Proposer(context, role, batches, execution, voter);
     fetcher = new HistoryFetcher(context, role, order, batches);
     reporter = new CheckpointReporter(context, role);
+    ProbeAdapter adapter = new ProbeAdapter(context, this, voter);
+    responder = new Responder(context.probes, adapter);
+    asker = new Asker(context.probes, adapter, context.metrics.probeRequests);
+    overdueReports = new OverdueReports(context.cluster.getParameters());
     joiner = new JoinRequester(context, role, execution, checkpoints, loader);
     ExecutionProver prover = new ExecutionProver(context, execution, checkpoints);
     HeaderArchive archive = new HeaderArchive();
@@ -87,6 +96,7 @@ final class Replica implements ExecutionPipeline.Listener {
     role.updateGroup(group);
     order.acceptTrusted(update.getHead(), update.getEntriesList());
     update.getEntriesList().forEach(proposer::recordOrdered);
+    proposer.scheduleProposal();
     for (SignedHeader header : update.getHeadersList()) {
       headers.acceptHeader(HeaderInbox.LOG_SOURCE, header);
     }
@@ -144,6 +154,14 @@ final class Replica implements ExecutionPipeline.Listener {
     fetcher.handleTick();
     voter.repeatVotes(/* all= */ false);
     proposer.handleTick();
+    responder.answerDemands();
+    if (role.isMember() || role.isCandidate()) {
+      asker.askWitnesses(
+          new Asker.Overdue(
+              proposer.listStalledBatches(),
+              proposer.listMissingHeaders(),
+              overdueReports.findOverdueMembers(role, context.clusterState.getActiveTimeMs())));
+    }
     headers.compareWaitingHeaders();
     reporter.handleTick();
     joiner.requestJoin();
@@ -186,6 +204,7 @@ final class Replica implements ExecutionPipeline.Listener {
   @Override
   public void handleProgress() {
     checkpoints.compareCheckpoints();
+    responder.answerDemands();
     headers.compareWaitingHeaders();
     joiner.requestJoin();
   }

@@ -13,6 +13,7 @@ import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.DomainLimiter;
 import io.cordon.protocol.runtime.Environment;
 import io.cordon.protocol.runtime.HostContext;
+import io.cordon.replica.probe.ProbeContext;
 
 /** What all replicas of one host share. */
 final class ReplicaContext {
@@ -31,6 +32,7 @@ final class ReplicaContext {
   final ServiceResolver services;
   final InitialStateSource initialStates;
   final Outbox outbox;
+  final ProbeContext probes;
   final FeedMonitor feed;
   final AdmissionWindow admissionWindow;
   final RoundSchedule schedule = new RoundSchedule(this);
@@ -72,7 +74,6 @@ final class ReplicaContext {
 
   private final ResultHeaders resultHeaders;
   private final ResultHeaders disputedHeaders;
-  private long graceEndMs;
 
   ReplicaContext(
       HostContext host,
@@ -83,12 +84,12 @@ final class ReplicaContext {
     this.cluster = host.cluster();
     this.environment = host.environment();
     this.localHost = host.host();
-    this.graceEndMs = getNowMs() + cluster.getParameters().getGracePeriodMs();
     this.clusterState = clusterState;
     this.outputs = outputs;
     this.services = services;
     this.initialStates = initialStates;
     outbox = new Outbox(environment, outputs);
+    probes = new ProbeContext(host, clusterState, outbox::sendProbe);
     feed =
         new FeedMonitor(
             environment, clusterState, cluster.getParameters().getIdleRoundIntervalMs());
@@ -127,16 +128,6 @@ final class ReplicaContext {
 
   long getNowMs() {
     return environment.getMonotonicTimeMs();
-  }
-
-  /** Returns whether the log may still allow for this host's start. */
-  boolean isInGracePeriod() {
-    return getNowMs() <= graceEndMs;
-  }
-
-  /** The log ends a host's grace period one suspicion timeout after its first vote. */
-  void recordVote() {
-    graceEndMs = Math.min(graceEndMs, getNowMs() + cluster.getParameters().getSuspicionTimeoutMs());
   }
 
   /** Verifies the signature of {@code header}. It may run off the event loop. */

@@ -13,6 +13,7 @@ import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.ClusterUpdate;
 import io.cordon.protocol.proto.HeaderSignature;
 import io.cordon.protocol.proto.OrderEntry;
+import io.cordon.protocol.proto.OrderStatus;
 import io.cordon.protocol.proto.Receipt;
 import io.cordon.protocol.proto.ReplicaStatus;
 import io.cordon.protocol.proto.RequestTags;
@@ -22,7 +23,10 @@ import io.cordon.protocol.proto.SignedRequest;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.ClientConnection;
 import io.cordon.protocol.runtime.HostContext;
+import io.cordon.replica.probe.Witness;
 import io.cordon.replica.proto.ChunkReply;
+import io.cordon.replica.proto.Demand;
+import io.cordon.replica.proto.ProbeMessage;
 import io.cordon.replica.proto.ReplicaMessage;
 import io.cordon.replica.proto.TransferMessage;
 import java.util.LinkedHashSet;
@@ -33,13 +37,12 @@ import java.util.function.ToLongFunction;
 
 /** The deterministic core that runs all replicas of one host. All calls are on the event loop. */
 public final class ReplicaHost {
-  /** A well-formed signed header, with the longest Merkle path, has about half this size. */
-  private static final int MAX_HEADER_BYTES = 1024;
 
   private final ReplicaContext context;
   private final ReplicaSet replicas;
   private final RequestIntake intake;
   private final TransferServer transferServer;
+  private final Witness witness;
   private final SourceLimiter sampleLimiter = new SourceLimiter(/* tokensPerSecond= */ 1024);
 
   public ReplicaHost(
@@ -52,11 +55,17 @@ public final class ReplicaHost {
     replicas = new ReplicaSet(context);
     intake = new RequestIntake(context, replicas);
     transferServer = new TransferServer(context, replicas);
+    witness =
+        new Witness(
+            context.probes,
+            outputs::sendOrderQuery,
+            replicaId -> context.outbox.getPayload().addComplaintReplicaIds(replicaId));
   }
 
   /** Recovers the stored copies and starts the timer. It precedes all other calls. */
   public void start() {
     replicas.recoverCopies();
+    witness.start();
     context.environment.scheduleRepeating(ReplicaContext.TICK_MS, replicas::handleTick);
     registerGauge("copies", "Local copies, retired ones included", _ -> 1);
     registerGauge("state_bytes", "Size of the copies' states", c -> c.execution.getStateBytes());
@@ -82,7 +91,7 @@ public final class ReplicaHost {
     replicas.submitResignations();
   }
 
-  /** Handles untrusted bytes on the REPLICA or TRANSFER channel. */
+  /** Handles untrusted bytes on the REPLICA, TRANSFER or PROBE channel. */
   public void onMessage(int host, Channel channel, ByteString message) {
     try {
       switch (channel) {
@@ -90,12 +99,19 @@ public final class ReplicaHost {
             handleReplicaMessage(host, Messages.parseMessage(ReplicaMessage.parser(), message));
         case TRANSFER ->
             handleTransferMessage(host, Messages.parseMessage(TransferMessage.parser(), message));
+        case PROBE ->
+            handleProbeMessage(host, Messages.parseMessage(ProbeMessage.parser(), message));
         default ->
             throw new IllegalArgumentException("channel " + channel + " is not for replicas");
       }
     } catch (InvalidMessageException e) {
       context.metrics.rejectedItems.accept(1);
     }
+  }
+
+  /** Takes the answer to {@link ReplicaOutputs#sendOrderQuery}. */
+  public void onOrderStatus(OrderStatus status) {
+    witness.applyStatus(status);
   }
 
   /** Answers with a receipt or a refusal, or not at all if the outcome is unknown. */
@@ -164,13 +180,29 @@ public final class ReplicaHost {
   }
 
   private void routeHeader(int source, SignedHeader header) {
-    if (header.getSerializedSize() > MAX_HEADER_BYTES) {
+    if (header.getSerializedSize() > Limits.MAX_SIGNED_HEADER_BYTES) {
       context.metrics.rejectedItems.accept(1);
       return;
     }
     for (Replica copy : replicas.getCopies(header.getHeader().getObject())) {
       if (copy.role.isRecentPeer(header.getSignature().getHost())) {
         copy.headers.acceptHeader(source, header);
+      }
+    }
+  }
+
+  private void handleProbeMessage(int host, ProbeMessage message) {
+    if (!context.clusterState.getRoster().isActiveHost(host)) {
+      return;
+    }
+    message.getRequestsList().forEach(request -> witness.acceptRequest(host, request));
+    message.getAnswersList().forEach(answer -> witness.acceptAnswer(host, answer));
+    message.getRelayedHeadersList().forEach(header -> routeHeader(host, header));
+    handleTransferMessage(
+        host, TransferMessage.newBuilder().addAllBatches(message.getRelayedBatchesList()).build());
+    for (Demand demand : message.getDemandsList()) {
+      if (replicas.findMember(demand.getObject()) instanceof Replica member) {
+        member.responder.acceptDemand(host, demand);
       }
     }
   }

@@ -2,6 +2,7 @@ package io.cordon.replica;
 
 import io.cordon.protocol.proto.CertifiedState;
 import io.cordon.protocol.proto.Evidence;
+import io.cordon.protocol.proto.OrderQuery;
 import io.cordon.protocol.proto.Payload;
 import java.util.function.Consumer;
 
@@ -18,6 +19,11 @@ public interface ReplicaOutputs {
    * just before the validator's block.
    */
   long getSubmissionDelayMs();
+
+  /**
+   * Asks the domain's validator, whose answer may be lost. See {@link ReplicaHost#onOrderStatus}.
+   */
+  void sendOrderQuery(OrderQuery query);
 
   /** Distributes evidence that this host has built. */
   void submitAccusation(Evidence evidence);

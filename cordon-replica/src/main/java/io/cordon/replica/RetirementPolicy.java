@@ -119,13 +119,17 @@ final class RetirementPolicy {
   }
 
   /**
-   * Below a certified checkpoint a transfer can replace missing history; above it nothing can.
-   * During a download, replies wait behind chunks, so their delay means nothing.
+   * Below a certified checkpoint a transfer can replace missing history; above it nothing can. A
+   * member waits for unsettled batches, or voters could make it resign by withholding them. During
+   * a download, replies wait behind chunks, so their delay means nothing.
    */
   private static boolean isStuck(Replica copy, long stallMs) {
     return !copy.loader.isDownloading()
         && copy.fetcher.getStalledMs() >= stallMs
-        && copy.fetcher.getFirstMissingHeight() <= copy.role.getLatestCheckpoint().getHeight();
+        && copy.fetcher.getFirstMissingHeight()
+            <= (copy.role.isMember()
+                ? copy.role.getGroup().getSettledHeight()
+                : copy.role.getLatestCheckpoint().getHeight());
   }
 
   /**

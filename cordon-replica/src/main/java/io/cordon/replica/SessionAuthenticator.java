@@ -80,6 +80,20 @@ final class SessionAuthenticator {
     }
   }
 
+  /**
+   * Returns the index of the first request of {@code batch} whose signature is not valid, or -1.
+   */
+  int findInvalidRequest(Batch batch, ClientDirectory clients) {
+    for (int i = 0; i < batch.getRequestsCount(); i++) {
+      try {
+        signatures.verifyRequest(batch.getRequests(i), batch.getObject(), clients);
+      } catch (InvalidMessageException e) {
+        return i;
+      }
+    }
+    return -1;
+  }
+
   /** Returns whether the tag sufficed. */
   private boolean authenticateRequest(
       SignedRequest signedRequest, ByteString tag, int object, ClientDirectory clients)

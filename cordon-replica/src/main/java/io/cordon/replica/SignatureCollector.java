@@ -53,7 +53,7 @@ final class SignatureCollector {
   }
 
   void addVerified(HeaderSignature signature) {
-    if (signatures.size() < quorum && !hasSigner(signature)) {
+    if (signatures.size() < quorum && !hasSigner(signature.getReplicaId())) {
       signatures.add(signature);
       if (signatures.size() == quorum) {
         onComplete.accept(signatures);
@@ -61,11 +61,19 @@ final class SignatureCollector {
     }
   }
 
+  /** Returns the current members that may sign the entry and have no verified signature here. */
+  List<Long> listMissingSigners() {
+    return role.getGroup().getView().getMembersList().stream()
+        .map(Member::getReplicaId)
+        .filter(id -> role.findSigner(entry, id) != null && !hasSigner(id))
+        .toList();
+  }
+
   private void verifyNeeded() {
     Roster roster = context.clusterState.getRoster();
     while (signatures.size() + verifyingCount < quorum
         && unverifiedHeaders.pollFirst() instanceof SignedHeader header) {
-      if (hasSigner(header.getSignature())) {
+      if (hasSigner(header.getSignature().getReplicaId())) {
         continue;
       }
       verifyingCount++;
@@ -85,9 +93,9 @@ final class SignatureCollector {
     }
   }
 
-  private boolean hasSigner(HeaderSignature signature) {
+  private boolean hasSigner(long replicaId) {
     for (HeaderSignature collected : signatures) {
-      if (collected.getReplicaId() == signature.getReplicaId()) {
+      if (collected.getReplicaId() == replicaId) {
         return true;
       }
     }

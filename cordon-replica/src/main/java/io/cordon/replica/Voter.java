@@ -13,17 +13,29 @@ import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.TrafficBudget;
 import io.cordon.replica.BatchStore.StoredBatch;
 import io.cordon.replica.SessionAuthenticator.Verdict;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Stores proposed batches, and votes for those that are authentic and durable. */
+/**
+ * Stores proposed batches, and votes for those that are authentic and durable. Each proposer gets
+ * one vote a round, so that none can fill the domain's vote quota.
+ */
 final class Voter {
   /** Twice what a correct proposer has in flight, because this host's feed can lag its feed. */
   static final int MAX_UNORDERED_PER_PROPOSER = 2 * Proposer.MAX_UNORDERED_BATCHES;
 
+  /** Above a proposer's burst, because this host's feed can lag the proposer's. */
+  static final int BURST_VOTES = 3 * Proposer.BURST_BATCHES;
+
   private static final long REPEAT_INTERVAL_MS = 500;
+  private static final long NOT_SUBMITTED = Long.MIN_VALUE;
   private static final int MAX_TAG_BYTES = Limits.MAX_BATCH_REQUESTS * SessionKeys.TAG_BYTES;
 
   private final ReplicaContext context;
@@ -33,6 +45,12 @@ final class Voter {
 
   /** For each batch that is authentic, durable and not ordered, when the vote is next submitted. */
   private final Map<StoredBatch, Long> dueTimesMs = new LinkedHashMap<>();
+
+  /** The unexpired batches for which a witness has demanded a vote. */
+  private final Set<StoredBatch> demandedBatches = new LinkedHashSet<>();
+
+  private final Map<Integer, RoundBucket> tokensByDomain = new HashMap<>();
+  private boolean voted;
 
   Voter(ReplicaContext context, ReplicaRole role, BatchStore batches, ExecutionPipeline execution) {
     this.context = context;
@@ -63,41 +81,108 @@ final class Voter {
         && batches.isDurable(stored)
         && !dueTimesMs.containsKey(stored)
         && !isSettled(stored)) {
-      dueTimesMs.put(stored, submitVote(stored));
+      dueTimesMs.put(
+          stored,
+          trySubmitVote(stored, /* reservedTokenCount= */ 0) ? getRepeatTimeMs() : NOT_SUBMITTED);
     }
+  }
+
+  /** See {@link io.cordon.replica.probe.ProbedCopy#voteForBatch}. Reservations limit the rate. */
+  void voteOnDemand(ByteString digest, Batch batch, IntConsumer onRejected) {
+    if (!hasValidExpiry(batch)) {
+      return;
+    }
+    ClientDirectory clients = context.clusterState.getClients();
+    context.batchQueue.addJob(
+        batch.getProposerReplicaId(),
+        () -> context.sessions.findInvalidRequest(batch, clients),
+        index -> {
+          if (index >= 0) {
+            onRejected.accept(index);
+          } else if (role.isMember() && context.environment.getLogStorage().isWritable()) {
+            StoredBatch stored = batches.addBatch(digest, batch);
+            stored.authenticConfigDigest = clients.getConfigDigest();
+            batches.syncWrites(() -> submitDemandedVote(stored));
+          }
+        });
+  }
+
+  boolean hasVoted() {
+    return voted;
   }
 
   /** Submits the votes that are due, or with {@code all} every vote that has had no effect yet. */
   void repeatVotes(boolean all) {
     dueTimesMs.keySet().removeIf(this::isSettled);
-    long nowMs = context.getNowMs();
-    dueTimesMs.replaceAll((stored, dueMs) -> all || dueMs <= nowMs ? submitVote(stored) : dueMs);
+    demandedBatches.removeIf(this::isExpired);
+    if (all) {
+      tokensByDomain.clear();
+      dueTimesMs.replaceAll((_, _) -> NOT_SUBMITTED);
+      List.copyOf(demandedBatches).forEach(this::submitDemandedVote);
+    }
+    // Repeats leave half of the tokens to new batches.
+    dueTimesMs.replaceAll(
+        (stored, dueMs) ->
+            dueMs <= context.getNowMs()
+                    && trySubmitVote(stored, dueMs == NOT_SUBMITTED ? 0 : BURST_VOTES / 2)
+                ? getRepeatTimeMs()
+                : dueMs);
   }
 
   private boolean isValidProposal(int host, Batch batch) {
     Member proposer = Views.findByHost(role.getGroup().getView().getMembersList(), host);
-    long logTimeMs = context.clusterState.getLogTimeMs();
-    long lifetimeMs = context.cluster.getParameters().getBatchLifetimeMs();
     return proposer != null
         && proposer.getReplicaId() == batch.getProposerReplicaId()
         && batch.getRequestsCount() > 0
         && Batches.isWithinLimits(batch)
-        && batch.getExpiryMs() >= logTimeMs
-        && batch.getExpiryMs() <= logTimeMs + 2 * lifetimeMs
+        && hasValidExpiry(batch)
         && batches.getUnorderedCount(proposer.getReplicaId()) < MAX_UNORDERED_PER_PROPOSER;
   }
 
   private boolean isSettled(StoredBatch stored) {
-    return stored.isOrdered()
-        || stored.expiryMs < context.clusterState.getLogTimeMs()
-        || !role.isMember();
+    return stored.isOrdered() || isExpired(stored) || !role.isMember();
   }
 
-  /** Returns when to try again. A replica that is behind withholds the vote until it catches up. */
-  private long submitVote(StoredBatch stored) {
-    if (!execution.isCaughtUp()) {
-      return context.getNowMs();
+  private boolean hasValidExpiry(Batch batch) {
+    long logTimeMs = context.clusterState.getLogTimeMs();
+    long lifetimeMs = context.cluster.getParameters().getBatchLifetimeMs();
+    return batch.getExpiryMs() >= logTimeMs && batch.getExpiryMs() <= logTimeMs + 2 * lifetimeMs;
+  }
+
+  private boolean isExpired(StoredBatch stored) {
+    return stored.expiryMs < context.clusterState.getLogTimeMs();
+  }
+
+  private long getRepeatTimeMs() {
+    return context.getNowMs() + context.feed.getRepeatIntervalMs(REPEAT_INTERVAL_MS);
+  }
+
+  /** A replica that is behind withholds the vote until it catches up. */
+  private boolean trySubmitVote(StoredBatch stored, int reservedTokenCount) {
+    int domain =
+        role.findRecentMember(stored.proposerReplicaId) instanceof Member proposer
+            ? proposer.getDomain()
+            : 0;
+    RoundBucket tokens = tokensByDomain.computeIfAbsent(domain, _ -> new RoundBucket(BURST_VOTES));
+    long round = context.clusterState.getCommitIndex();
+    if (!execution.isCaughtUp() || tokens.getTokenCount(round) <= reservedTokenCount) {
+      return false;
     }
+    tokens.takeTokens(1, round);
+    submitVote(stored, /* queueKey= */ domain);
+    return true;
+  }
+
+  /** Replica ids are above all domain indexes, so these votes wait behind no others. */
+  private void submitDemandedVote(StoredBatch stored) {
+    if (role.isMember() && !isExpired(stored)) {
+      demandedBatches.add(stored);
+      submitVote(stored, /* queueKey= */ stored.proposerReplicaId);
+    }
+  }
+
+  private void submitVote(StoredBatch stored, long queueKey) {
+    voted = true;
     context
         .outbox
         .getPayload()
@@ -105,9 +190,10 @@ final class Voter {
             Vote.newBuilder()
                 .setReplicaId(role.getReplicaId())
                 .setBatchDigest(stored.digest)
-                .setExpiryMs(stored.expiryMs));
-    context.recordVote();
-    return context.getNowMs() + context.feed.getRepeatIntervalMs(REPEAT_INTERVAL_MS);
+                .setExpiryMs(stored.expiryMs)
+                .setBatchKib(stored.sizeKib)
+                .setByProposer(stored.proposerReplicaId == role.getReplicaId())
+                .setQueueKey(queueKey));
   }
 
   private final class AuthenticationJob implements ComputeQueue.Job<Verdict> {

@@ -23,6 +23,8 @@ import io.cordon.protocol.proto.CertifiedState;
 import io.cordon.protocol.proto.Evidence;
 import io.cordon.protocol.proto.HeaderSignature;
 import io.cordon.protocol.proto.ManagerMessage;
+import io.cordon.protocol.proto.OrderQuery;
+import io.cordon.protocol.proto.OrderStatus;
 import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.proto.Receipt;
 import io.cordon.protocol.proto.ReplicaStatus;
@@ -271,6 +273,12 @@ final class ReplicaHarness {
     @Override
     public void submitPayload(Payload payload) {
       log.submitPayload(host, payload);
+    }
+
+    @Override
+    public void sendOrderQuery(OrderQuery query) {
+      OrderStatus status = log.answerQuery(query);
+      getHost(host).getEnvironment().schedule(1, () -> getReplicas(host).onOrderStatus(status));
     }
 
     @Override

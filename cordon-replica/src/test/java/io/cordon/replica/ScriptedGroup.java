@@ -2,6 +2,7 @@ package io.cordon.replica;
 
 import com.google.protobuf.ByteString;
 import io.cordon.protocol.ClusterIdentity;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Checkpoint;
@@ -10,6 +11,8 @@ import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.GroupUpdate;
 import io.cordon.protocol.proto.Join;
 import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.ObjectQuery;
+import io.cordon.protocol.proto.ObjectStatus;
 import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.OrderHead;
 import io.cordon.protocol.proto.ResultHeader;
@@ -96,12 +99,7 @@ final class ScriptedGroup {
   }
 
   boolean hasAllReports() {
-    long height =
-        entries.stream()
-            .filter(OrderEntry::getCheckpoint)
-            .mapToLong(OrderEntry::getHeight)
-            .max()
-            .orElse(0);
+    long height = getLastCheckpointHeight();
     return view.getMembersList().stream().allMatch(member -> getReportedHeight(member) >= height);
   }
 
@@ -176,6 +174,62 @@ final class ScriptedGroup {
     }
   }
 
+  ObjectStatus answerQuery(ObjectQuery query) {
+    ObjectStatus.Builder status =
+        ObjectStatus.newBuilder()
+            .setObject(object)
+            .setHeadHeight(entries.size())
+            .setLastCheckpointHeight(getLastCheckpointHeight())
+            .setSettledHeight(getSettledHeight())
+            .setOldestListedHeight(
+                Math.min(getSettledHeight(), createGroup().getCheckpoints(0).getHeight()));
+    for (Member member : view.getMembersList()) {
+      status
+          .addMembersBuilder()
+          .setMember(member)
+          .setVoterMask(1L << member.getReplicaId())
+          .setReportedHeight(getReportedHeight(member));
+    }
+    for (Vote vote : query.getBatchesList()) {
+      ByteString digest = vote.getBatchDigest();
+      if (voters.containsKey(digest)
+          && !orderedHeights.containsKey(digest)
+          && vote.getExpiryMs() >= logTimeMs) {
+        status.addTalliesBuilder().setBatch(vote).setVoterMask(getVoterMask(digest));
+      }
+    }
+    for (long start : query.getRangeStartsList()) {
+      entries.stream()
+          .skip(start - 1)
+          .limit(Limits.MAX_HANDOVER_HEIGHTS)
+          .forEach(
+              entry ->
+                  status
+                      .addHeightsBuilder()
+                      .setHeight(entry.getHeight())
+                      .setBatchDigest(entry.getBatchDigest())
+                      .setVoterMask(getVoterMask(entry.getBatchDigest()))
+                      .setBatchKib(1));
+    }
+    return status.build();
+  }
+
+  private long getSettledHeight() {
+    return view.getMembersList().stream().mapToLong(this::getReportedHeight).min().orElse(0);
+  }
+
+  private long getVoterMask(ByteString digest) {
+    return voters.getOrDefault(digest, Set.of()).stream().mapToLong(id -> 1L << id).sum();
+  }
+
+  private long getLastCheckpointHeight() {
+    return entries.stream()
+        .filter(OrderEntry::getCheckpoint)
+        .mapToLong(OrderEntry::getHeight)
+        .max()
+        .orElse(0);
+  }
+
   /** Returns what has changed since the last call. */
   GroupUpdate takeUpdate() {
     GroupUpdate taken = update.setHead(getHead()).setGroup(createGroup()).build();
@@ -198,6 +252,7 @@ final class ScriptedGroup {
         .addAllSpareReplicaIds(spareReplicaId == 0 ? List.of() : List.of(spareReplicaId))
         .setUrgent(spareReplicaId == 0 && !movesReplica)
         .setView(view)
+        .setSettledHeight(getSettledHeight())
         .addAllCandidates(candidates)
         .addAllCopyBindings(copyBindings)
         .addAllStartHeaders(startHeaders)

@@ -11,7 +11,10 @@ import io.cordon.protocol.proto.ClusterUpdate;
 import io.cordon.protocol.proto.CommitCertificate;
 import io.cordon.protocol.proto.CommitStatement;
 import io.cordon.protocol.proto.ExecutionConfig;
+import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.OrderHead;
+import io.cordon.protocol.proto.OrderQuery;
+import io.cordon.protocol.proto.OrderStatus;
 import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.proto.StateSummary;
 import java.util.ArrayDeque;
@@ -64,6 +67,27 @@ final class ScriptedLog {
     if (filter.test(host, payload)) {
       uncommitted.add(submission);
     }
+  }
+
+  OrderStatus answerQuery(OrderQuery query) {
+    OrderStatus.Builder status =
+        OrderStatus.newBuilder()
+            .setSequence(query.getSequence())
+            .setCommitIndex(round)
+            .setActiveTimeMs(cluster.getScheduler().getWallTimeMs());
+    query
+        .getObjectsList()
+        .forEach(item -> status.addObjects(groups.get(item.getObject()).answerQuery(item)));
+    return status.build();
+  }
+
+  /** Returns the number of hosts that have complained about {@code member}. */
+  long countComplainers(Member member) {
+    return submissions.stream()
+        .filter(item -> item.payload().getComplaintReplicaIdsList().contains(member.getReplicaId()))
+        .map(Submission::host)
+        .distinct()
+        .count();
   }
 
   CertifiedState createCertifiedState() {

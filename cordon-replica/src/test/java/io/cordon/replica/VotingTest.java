@@ -47,8 +47,15 @@ class VotingTest {
       sendBatch(0, createBatch().addRequests(harness.createRequest(0, 0, "batch " + i)));
     }
     harness.cluster.runForMs(200);
-    assertThat(harness.countVotes(1)).isEqualTo(Voter.MAX_UNORDERED_PER_PROPOSER);
+    assertThat(harness.countVotes(1))
+        .as("one vote a round")
+        .isBetween((long) Voter.BURST_VOTES, Voter.BURST_VOTES + 10L);
     harness.cluster.runForMs(2_700);
+    assertThat(
+            harness.listPayloads(1).stream()
+                .flatMap(payload -> payload.getVotesList().stream())
+                .distinct())
+        .hasSize(Voter.MAX_UNORDERED_PER_PROPOSER);
     assertThat(countStoredBatches()).isEqualTo(Voter.MAX_UNORDERED_PER_PROPOSER);
     harness.cluster.runForMs(500);
     assertThat(harness.getHost(1).getLogStorage().listKeys(Table.REPLICA_BATCHES)).isEmpty();
@@ -80,6 +87,7 @@ class VotingTest {
   @Test
   void memberThatIsBehindStopsVotingAndResumesWhenItHasCaughtUp() {
     var filter = harness.blockChannel(6, Channel.TRANSFER);
+    harness.blockChannel(6, Channel.PROBE);
     harness.cluster.getNetwork().setLinkBlocked(0, 6, true);
     harness.incrementCounter(0);
     harness.cluster.getNetwork().removePartitions();

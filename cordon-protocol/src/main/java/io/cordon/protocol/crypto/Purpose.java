@@ -37,6 +37,8 @@ public enum Purpose {
   RESTORED_STATE,
   TLS_KEY,
   SESSION_KEY,
+  PROBE_RESERVATION,
+  PROBE_GAP,
   REQUEST_TAG;
 
   @SuppressWarnings("ImmutableEnumChecker") // Never written and never leaves the package.

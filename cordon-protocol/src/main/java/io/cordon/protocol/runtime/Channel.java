@@ -20,6 +20,8 @@ public enum Channel {
   EVIDENCE(8, 16 << 20, true, false),
   /** Management records and the evidence of past exclusions, for standbys that lack them. */
   HISTORY(9, 16 << 20, true, false),
+  /** Probe requests, demands and answers between members and witnesses. */
+  PROBE(11, 4 << 20, false, false),
   /** {@code ClientMessage} and {@code ManagerMessage}. The limit applies to the latter. */
   CLIENT(10, 32 << 20, false, false);
 

@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 /** Fills the vote quota of each block with votes for invented batches. */
 final class BlockFiller extends ForwardingLogApplication {
 
-  /** More would displace the real votes of the domain's members, which have 64 open ones each. */
+  /** More would displace the real votes of the domain's members. */
   private static final int MAX_VOTES_PER_MEMBER = 8;
 
   private final AttackContext attack;
@@ -65,6 +65,8 @@ final class BlockFiller extends ForwardingLogApplication {
     for (int i = 0; i < voteCount; i++) {
       columns
           .addReplicaIds(members.get(i % members.size()).getReplicaId())
+          .addBatchKibs(1)
+          .addByProposer(false)
           .addExpiryIncrementsMs(i == 0 ? expiryMs - previousExpiryMs : 0);
     }
     columns.setBatchDigests(

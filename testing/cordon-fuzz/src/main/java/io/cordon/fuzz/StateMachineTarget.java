@@ -113,8 +113,10 @@ final class StateMachineTarget implements FuzzTarget {
           counters.accept("payload");
           Payload.Builder original = Messages.parseTrusted(Payload.parser(), payload).toBuilder();
           if (random.nextInt(8) == 0) {
-            original.addOperatorChanges(
-                (SignedOperatorChange) mutator.mutateMessage(drawChange(random)));
+            original
+                .addChangeFragmentsBuilder()
+                .setLast(true)
+                .setData(mutator.mutateMessage(drawChange(random)).toByteString());
           }
           payload = mutator.encodeMutant(original.build());
         }

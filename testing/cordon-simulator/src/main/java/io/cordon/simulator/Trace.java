@@ -17,6 +17,7 @@ import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.EventHandler;
+import io.cordon.replica.proto.ProbeMessage;
 import io.cordon.replica.proto.ReplicaMessage;
 import io.cordon.replica.proto.TransferMessage;
 import java.util.regex.Pattern;
@@ -128,6 +129,7 @@ final class Trace {
           case SUBMISSION -> Payload.parser();
           case REPLICA -> ReplicaMessage.parser();
           case TRANSFER -> TransferMessage.parser();
+          case PROBE -> ProbeMessage.parser();
           case EVIDENCE, HISTORY, CLIENT -> null;
         };
     try {

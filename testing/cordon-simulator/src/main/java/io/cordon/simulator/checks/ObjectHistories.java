@@ -45,7 +45,7 @@ final class ObjectHistories implements ReferenceLog.Listener {
   private final Map<ViewKey, View> views = new HashMap<>();
   private final Map<Long, JoinedReplica> joinedReplicas = new HashMap<>();
   private final Map<ByteString, Batch> batches = new HashMap<>();
-  private final Set<ByteString> publishedDigests = new HashSet<>();
+  private final Set<ByteString> emptyBatchDigests = new HashSet<>();
   private final Map<ByteString, Set<Long>> votersByDigest = new HashMap<>();
 
   ObjectHistories(ClusterIdentity cluster, Service service, List<ManagementRecord> initialRecords) {
@@ -68,7 +68,8 @@ final class ObjectHistories implements ReferenceLog.Listener {
     addViews(effects.records());
     blocks.forEach(this::addVotes);
     for (GroupUpdate update : effects.update().getGroupsList()) {
-      addBatch(Batch.newBuilder().setObject(update.getHead().getObject()).build());
+      emptyBatchDigests.add(
+          addBatch(Batch.newBuilder().setObject(update.getHead().getObject()).build()));
       for (OrderEntry entry : update.getEntriesList()) {
         appendEntry(entry, effects.update().getActiveTimeMs());
       }
@@ -188,7 +189,7 @@ final class ObjectHistories implements ReferenceLog.Listener {
     long voteCount =
         view.getMembersList().stream().filter(m -> voters.contains(m.getReplicaId())).count();
     Invariant.ORDER_QUORUM.checkCondition(
-        voteCount >= computeQuorum(view) || publishedDigests.contains(entry.getBatchDigest()),
+        voteCount >= computeQuorum(view) || emptyBatchDigests.contains(entry.getBatchDigest()),
         "height %d of object %d is ordered with %d votes of view %d, expected %d",
         entry.getHeight(),
         object,

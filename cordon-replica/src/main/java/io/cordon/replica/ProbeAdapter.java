@@ -1,0 +1,74 @@
+package io.cordon.replica;
+
+import com.google.protobuf.ByteString;
+import io.cordon.protocol.proto.Batch;
+import io.cordon.protocol.proto.ResultHeader;
+import io.cordon.protocol.proto.SignedHeader;
+import io.cordon.replica.probe.ProbedCopy;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Gives probes access to one copy. */
+record ProbeAdapter(ReplicaContext context, Replica copy, Voter voter) implements ProbedCopy {
+  @Override
+  public int getObject() {
+    return copy.role.getObject();
+  }
+
+  @Override
+  public long getReplicaId() {
+    return copy.role.getReplicaId();
+  }
+
+  @Override
+  public long getFirstMissingHeight() {
+    return copy.fetcher.getFirstMissingHeight();
+  }
+
+  @Override
+  public long getMissingMs() {
+    if (!copy.execution.hasState()) {
+      return 0;
+    }
+    // A candidate lacks batches throughout its replay, and nothing is demanded of it.
+    return copy.role.isMember() ? copy.fetcher.getMissingMs() : copy.fetcher.getStalledMs();
+  }
+
+  @Override
+  public @Nullable Batch findBatch(long height) {
+    return copy.order.findPosition(height) instanceof OrderLog.Position position
+            && copy.batches.findBatch(position.entry.getBatchDigest())
+                instanceof BatchStore.StoredBatch stored
+        ? copy.batches.loadBatch(stored)
+        : null;
+  }
+
+  @Override
+  public boolean trySignHeader(long height, Consumer<SignedHeader> callback) {
+    if (height > copy.execution.getReleasedHeight()
+        || !(copy.order.findHeader(height) instanceof ResultHeader header)
+        || !copy.order.getPosition(height).signable
+        || !copy.role.canSign(copy.order.getPosition(height).entry)) {
+      return false;
+    }
+    context.signer.signHeader(getReplicaId(), header, callback);
+    return true;
+  }
+
+  @Override
+  public void voteForBatch(ByteString digest, Batch batch, IntConsumer onRejected) {
+    voter.voteOnDemand(digest, batch, onRejected);
+  }
+
+  /** A member that has just started votes once it has executed all that it can. */
+  @Override
+  public boolean canVote() {
+    return copy.role.isMember()
+        && context.environment.getLogStorage().isWritable()
+        && (voter.hasVoted()
+            || copy.execution.isCaughtUp()
+            || (copy.execution.hasState()
+                && copy.fetcher.getStalledMs() >= ExecutionPipeline.MAX_LAG_MS));
+  }
+}

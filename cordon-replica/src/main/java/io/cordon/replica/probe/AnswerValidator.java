@@ -1,0 +1,54 @@
+package io.cordon.replica.probe;
+
+import io.cordon.execution.RequestAuthenticator;
+import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.Limits;
+import io.cordon.protocol.ResultHeaders;
+import io.cordon.protocol.proto.Batch;
+import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.SignedHeader;
+import io.cordon.replica.proto.ProbedBatch;
+import io.cordon.replica.proto.VoteExcuse;
+
+/** Checks the headers and excuses with which an accused member answers. */
+final class AnswerValidator {
+  private final ProbeContext context;
+  private final ResultHeaders resultHeaders;
+  private final RequestAuthenticator authenticator;
+
+  AnswerValidator(ProbeContext context) {
+    this.context = context;
+    resultHeaders = new ResultHeaders(context.host().cluster());
+    authenticator = new RequestAuthenticator(context.host().cluster());
+  }
+
+  /** A witness cannot check the result. A wrong one is evidence once the asker has it. */
+  boolean isValidHeader(int object, Member accused, SignedHeader header) {
+    return header.getHeader().getObject() == object
+        && header.getSignature().getReplicaId() == accused.getReplicaId()
+        && header.getSignature().getHost() == accused.getHost()
+        && header.getSerializedSize() <= Limits.MAX_SIGNED_HEADER_BYTES
+        && !header.getHeader().getResultsRoot().isEmpty()
+        && resultHeaders.isValidHeader(context.getRoster(), header);
+  }
+
+  boolean isValidExcuse(ProbedBatch probed, VoteExcuse excuse) {
+    Batch batch = probed.getBatch();
+    if (excuse.hasOverlapping()) {
+      return Reservations.areConflicting(
+              probed.getReservation().getReservation(), excuse.getOverlapping().getReservation())
+          && context.isValidReservation(batch.getObject(), excuse.getOverlapping());
+    }
+    int index = excuse.getRequestIndex();
+    if (index < 0 || index >= batch.getRequestsCount()) {
+      return false;
+    }
+    try {
+      authenticator.verifyRequest(
+          batch.getRequests(index), batch.getObject(), context.clusterState().getClients());
+      return false;
+    } catch (InvalidMessageException e) {
+      return true;
+    }
+  }
+}

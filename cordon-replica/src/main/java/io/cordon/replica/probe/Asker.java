@@ -1,0 +1,129 @@
+package io.cordon.replica.probe;
+
+import com.google.protobuf.ByteString;
+import io.cordon.protocol.proto.Batch;
+import io.cordon.replica.proto.ProbeMessage;
+import io.cordon.replica.proto.ProbeRequest;
+import io.cordon.replica.proto.ProbedBatch;
+import io.cordon.replica.proto.Reservation;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongConsumer;
+
+/**
+ * Asks the witnesses, in rotation, for what one replica waits for. Every witness is thus a relay in
+ * turn, and an accused member cannot tell one that carries requests from one that only checks it.
+ */
+public final class Asker {
+  /**
+   * What a replica waits for.
+   *
+   * @param batches its own unordered batches by digest, oldest first
+   */
+  public record Overdue(
+      Map<ByteString, Batch> batches,
+      Map<Long, List<Long>> heightsByReplica,
+      List<Long> unreportedReplicaIds) {}
+
+  /** At one tick in 50 ms, each witness is asked once a second. */
+  private static final int TICKS_PER_ROTATION = 20;
+
+  /** A reservation may start this early, and still follows the vote for a stalled batch. */
+  private static final int BACKDATED_ROUNDS = 3;
+
+  /** A batch is reserved again after this, so that witnesses have time to find a vote late. */
+  private static final int RENEWAL_ROUNDS = Reservations.LIFETIME_ROUNDS / 3;
+
+  /** A request takes no further batch above this size. */
+  private static final int MAX_REQUEST_BYTES = 8 << 10;
+
+  private static final long MIN_GAP_MS = 700;
+
+  private record Reserved(ProbedBatch batch, long expiryRound) {}
+
+  private final ProbeContext context;
+  private final ProbedCopy copy;
+  private final LongConsumer requestCounter;
+
+  /** The batch that was sent least recently comes first. */
+  private final LinkedHashMap<ByteString, Reserved> reservedBatches = new LinkedHashMap<>();
+
+  private long nextFreeRound;
+  private int rotation;
+
+  public Asker(ProbeContext context, ProbedCopy copy, LongConsumer requestCounter) {
+    this.context = context;
+    this.copy = copy;
+    this.requestCounter = requestCounter;
+    rotation = context.host().domain() + copy.getObject();
+  }
+
+  /** Call it once a tick. */
+  public void askWitnesses(Overdue overdue) {
+    reserveRounds(overdue.batches());
+    ProbeRequest.Builder request =
+        ProbeRequest.newBuilder().addAllUnreportedReplicaIds(overdue.unreportedReplicaIds());
+    overdue
+        .heightsByReplica()
+        .forEach(
+            (replicaId, heights) ->
+                request
+                    .addMissingHeadersBuilder()
+                    .setReplicaId(replicaId)
+                    .addAllHeights(
+                        heights.subList(0, Math.min(heights.size(), Probe.MAX_HEADERS))));
+    if (copy.getMissingMs() >= MIN_GAP_MS) {
+      request.setGap(context.signGap(copy.getReplicaId(), copy.getFirstMissingHeight()));
+    }
+    if (reservedBatches.isEmpty() && request.build().getSerializedSize() == 0) {
+      return;
+    }
+    request.setObject(copy.getObject());
+    List<Integer> domains = context.getRoster().getActiveDomains();
+    for (int i = 0; i < Math.ceilDiv(domains.size(), TICKS_PER_ROTATION); i++) {
+      int domain = domains.get(Math.floorMod(++rotation, domains.size()));
+      requestCounter.accept(1);
+      context.sendMessage(
+          WitnessSelection.selectWitness(context.clusterState(), domain, copy.getObject()),
+          ProbeMessage.newBuilder().addRequests(request.clone().addAllBatches(takeBatches())));
+    }
+  }
+
+  private void reserveRounds(Map<ByteString, Batch> batches) {
+    long round = context.clusterState().getCommitIndex();
+    reservedBatches
+        .entrySet()
+        .removeIf(
+            entry ->
+                !batches.containsKey(entry.getKey()) || round > entry.getValue().expiryRound());
+    nextFreeRound = Math.max(nextFreeRound, round - BACKDATED_ROUNDS);
+    for (Map.Entry<ByteString, Batch> entry : batches.entrySet()) {
+      if (nextFreeRound <= round && !reservedBatches.containsKey(entry.getKey())) {
+        Reservation reservation =
+            Reservations.createReservation(entry.getValue(), entry.getKey(), nextFreeRound);
+        nextFreeRound += reservation.getRoundCount();
+        ProbedBatch batch =
+            ProbedBatch.newBuilder()
+                .setBatch(entry.getValue())
+                .setReservation(context.signReservation(reservation))
+                .build();
+        reservedBatches.putFirst(entry.getKey(), new Reserved(batch, round + RENEWAL_ROUNDS));
+      }
+    }
+  }
+
+  private List<ProbedBatch> takeBatches() {
+    List<ProbedBatch> batches = new ArrayList<>();
+    int byteCount = 0;
+    while (batches.size() < Math.min(Probe.MAX_NEW_VOTES, reservedBatches.size())
+        && byteCount < MAX_REQUEST_BYTES) {
+      Map.Entry<ByteString, Reserved> first = reservedBatches.firstEntry();
+      reservedBatches.putLast(first.getKey(), first.getValue());
+      batches.add(first.getValue().batch());
+      byteCount += batches.getLast().getSerializedSize();
+    }
+    return batches;
+  }
+}

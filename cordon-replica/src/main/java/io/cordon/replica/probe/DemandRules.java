@@ -1,0 +1,64 @@
+package io.cordon.replica.probe;
+
+import io.cordon.protocol.proto.MemberStatus;
+import io.cordon.protocol.proto.ObjectStatus;
+import io.cordon.protocol.proto.Vote;
+import io.cordon.replica.proto.Demand;
+import io.cordon.replica.proto.ProbeRequest;
+import io.cordon.replica.proto.ProbedBatch;
+import io.cordon.replica.proto.Reservation;
+
+/** Reduces an untrusted request to what the log shows that a member must be able to supply. */
+final class DemandRules {
+  private DemandRules() {}
+
+  /** Returns the items of {@code request} that {@code probe} can add for {@code member}. */
+  static Demand selectItems(
+      ProbeRequest request, ObjectStatus status, MemberStatus member, Probe probe, long round) {
+    Demand.Builder demand = Demand.newBuilder();
+    long replicaId = member.getMember().getReplicaId();
+    for (ProbedBatch batch : request.getBatchesList()) {
+      if (probe.canAddVote(batch) && isVoteRequired(batch, status, member, round)) {
+        demand.addBatches(batch);
+      }
+    }
+    request.getMissingHeadersList().stream()
+        .filter(missing -> missing.getReplicaId() == replicaId)
+        .flatMap(missing -> missing.getHeightsList().stream())
+        .limit(Probe.MAX_HEADERS)
+        .filter(
+            height ->
+                height > member.getMember().getJoinHeight()
+                    && height >= status.getOldestListedHeight()
+                    && height <= status.getHeadHeight()
+                    && probe.canAddHeader(height))
+        .forEach(demand::addHeaderHeights);
+    if (probe.canAddReport()
+        && request.getUnreportedReplicaIdsList().contains(replicaId)
+        && Math.max(member.getReportedHeight(), status.getSettledHeight())
+            < status.getLastCheckpointHeight()) {
+      demand.setReportHeight(status.getLastCheckpointHeight());
+    }
+    return demand.build();
+  }
+
+  /**
+   * A member votes once for a reservation, from its first round on. A tally that is older than that
+   * round therefore has the vote, whatever the proposer has made the log evict.
+   */
+  static boolean isVoteRequired(
+      ProbedBatch batch, ObjectStatus status, MemberStatus member, long round) {
+    Reservation reservation = batch.getReservation().getReservation();
+    Vote key = Probe.createTallyKey(batch);
+    return reservation.getFirstRound() <= round
+        && reservation.getFirstRound() > round - Reservations.LIFETIME_ROUNDS
+        && status.getMembersList().stream()
+            .anyMatch(other -> other.getMember().getReplicaId() == reservation.getReplicaId())
+        && status.getTalliesList().stream()
+            .anyMatch(
+                tally ->
+                    tally.getBatch().equals(key)
+                        && tally.getFirstCommitIndex() <= reservation.getFirstRound()
+                        && (tally.getVoterMask() & member.getVoterMask()) == 0);
+  }
+}

@@ -1,0 +1,216 @@
+package io.cordon.replica.probe;
+
+import com.google.protobuf.ByteString;
+import io.cordon.protocol.Batches;
+import io.cordon.protocol.MessageDigests;
+import io.cordon.protocol.proto.Batch;
+import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.MemberStatus;
+import io.cordon.protocol.proto.ObjectQuery;
+import io.cordon.protocol.proto.ObjectStatus;
+import io.cordon.protocol.proto.SignedHeader;
+import io.cordon.replica.proto.Answer;
+import io.cordon.replica.proto.Demand;
+import io.cordon.replica.proto.Gap;
+import io.cordon.replica.proto.ProbeMessage;
+import io.cordon.replica.proto.ProbeRequest;
+import io.cordon.replica.proto.ProbedBatch;
+import io.cordon.replica.proto.SignedGap;
+import io.cordon.replica.proto.VoteExcuse;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** A witness's probes and handovers for one object. */
+final class ObjectWitness {
+  private final int object;
+  private final ProbeContext context;
+  private final ProbeClock clock;
+  private final WitnessBudget budget;
+  private final AnswerValidator validator;
+
+  /** The latest request of each asker host, until the next query. */
+  private final Map<Integer, ProbeRequest> newRequests = new LinkedHashMap<>();
+
+  private final Map<Integer, ProbeRequest> queriedRequests = new LinkedHashMap<>();
+  private final List<Handover> queriedHandovers = new ArrayList<>();
+  private final Map<Long, Probe> probesByReplica = new TreeMap<>();
+  private final Map<Long, Handover> handoversByReplica = new TreeMap<>();
+
+  ObjectWitness(
+      int object,
+      ProbeContext context,
+      ProbeClock clock,
+      WitnessBudget budget,
+      AnswerValidator validator) {
+    this.object = object;
+    this.context = context;
+    this.clock = clock;
+    this.budget = budget;
+    this.validator = validator;
+  }
+
+  boolean isActive() {
+    return !newRequests.isEmpty()
+        || !probesByReplica.isEmpty()
+        || handoversByReplica.values().stream()
+            .anyMatch(handover -> !handover.isResolved() || handover.isFetching());
+  }
+
+  void acceptRequest(int askerHost, ProbeRequest request) {
+    newRequests.put(askerHost, request);
+    if (request.hasGap()) {
+      startHandover(request.getGap());
+    }
+  }
+
+  void acceptAnswer(Member accused, Answer answer) {
+    answer.getBatchesList().forEach(this::forwardBatch);
+    if (!(probesByReplica.get(accused.getReplicaId()) instanceof Probe probe)) {
+      return;
+    }
+    for (SignedHeader header : answer.getHeadersList()) {
+      if (probe.findAskerHost(header.getHeader().getHeight()) instanceof Integer askerHost) {
+        if (!validator.isValidHeader(object, accused, header)) {
+          return;
+        }
+        probe.removeHeader(header.getHeader().getHeight());
+        context.sendMessage(askerHost, ProbeMessage.newBuilder().addRelayedHeaders(header));
+      }
+    }
+    for (VoteExcuse excuse : answer.getVoteExcusesList()) {
+      if (probe.findBatch(excuse.getBatchDigest()) instanceof ProbedBatch batch) {
+        if (!validator.isValidExcuse(batch, excuse)) {
+          return;
+        }
+        probe.removeVotes(batch::equals);
+      }
+    }
+    if (answer.hasGap()) {
+      startHandover(answer.getGap());
+    }
+  }
+
+  /** Returns the query whose answer {@link #applyStatus} takes. */
+  ObjectQuery createQuery() {
+    queriedRequests.putAll(newRequests);
+    newRequests.clear();
+    ObjectQuery.Builder query = ObjectQuery.newBuilder().setObject(object);
+    Stream.concat(
+            queriedRequests.values().stream().flatMap(request -> request.getBatchesList().stream()),
+            probesByReplica.values().stream().flatMap(probe -> probe.listBatches().stream()))
+        .map(Probe::createTallyKey)
+        .distinct()
+        .forEach(query::addBatches);
+    queriedHandovers.clear();
+    for (Handover handover : handoversByReplica.values()) {
+      if (!handover.isResolved()) {
+        queriedHandovers.add(handover);
+        query.addRangeStarts(handover.getFirstHeight());
+      }
+    }
+    return query.build();
+  }
+
+  /** Sends the demands that are due, and returns the members that are late. */
+  List<MemberStatus> applyStatus(ObjectStatus status) {
+    queriedHandovers.forEach(handover -> handover.resolveRange(status));
+    handoversByReplica.keySet().removeIf(id -> context.findReplica(object, id) == null);
+    handoversByReplica.values().forEach(item -> item.discardSettled(status.getSettledHeight()));
+    handoversByReplica.forEach(this::demandBatches);
+    queriedRequests.forEach((host, request) -> applyRequest(host, request, status));
+    queriedRequests.clear();
+
+    List<MemberStatus> lateMembers = new ArrayList<>();
+    Map<Long, Probe> probes = new TreeMap<>(probesByReplica);
+    probesByReplica.clear();
+    for (MemberStatus member : status.getMembersList()) {
+      long replicaId = member.getMember().getReplicaId();
+      boolean late =
+          handoversByReplica.values().stream().anyMatch(item -> item.isVoterLate(replicaId));
+      if (probes.get(replicaId) instanceof Probe probe) {
+        probe.removeObsoleteItems(status, member);
+        probe.removeVotes(
+            batch -> !DemandRules.isVoteRequired(batch, status, member, clock.getNow().round()));
+        sendDemand(member.getMember(), probe.takeDemand());
+        late |= probe.isLate(getExcusedHeight(replicaId));
+        if (!probe.isEmpty()) {
+          probesByReplica.put(replicaId, probe);
+        }
+      }
+      if (late && !member.getInGracePeriod()) {
+        lateMembers.add(member);
+      }
+    }
+    return lateMembers;
+  }
+
+  private void applyRequest(int askerHost, ProbeRequest request, ObjectStatus status) {
+    Map<Probe, Demand> demands = new LinkedHashMap<>();
+    for (MemberStatus member : status.getMembersList()) {
+      Probe probe =
+          probesByReplica.computeIfAbsent(member.getMember().getReplicaId(), _ -> new Probe(clock));
+      Demand demand =
+          DemandRules.selectItems(request, status, member, probe, clock.getNow().round());
+      if (member.getMember().getHost() != askerHost && demand.getSerializedSize() > 0) {
+        demands.put(probe, demand);
+      }
+    }
+    if (!demands.isEmpty()
+        && budget.tryChargeDemands(askerHost, demands.values())
+        && request.getBatchesList().stream()
+            .allMatch(batch -> Reservations.isValidBatch(context, object, batch))) {
+      demands.forEach((probe, demand) -> probe.addItems(demand, askerHost));
+    }
+  }
+
+  private void startHandover(SignedGap signed) {
+    Gap gap = signed.getGap();
+    Handover previous = handoversByReplica.get(gap.getReplicaId());
+    long suppliedHeight = previous == null ? 0 : previous.getLastHeight();
+    if (gap.getHeight() > suppliedHeight
+        && (previous == null
+            || (previous.isResolved() && gap.getHeight() > previous.getFirstHeight()))
+        && context.isValidGap(object, signed)) {
+      handoversByReplica.put(gap.getReplicaId(), new Handover(clock, signed, suppliedHeight));
+    }
+  }
+
+  private long getExcusedHeight(long replicaId) {
+    return handoversByReplica.get(replicaId) instanceof Handover handover && handover.isExcusing()
+        ? handover.getFirstHeight()
+        : Long.MAX_VALUE;
+  }
+
+  private void demandBatches(long replicaId, Handover handover) {
+    if (context.findReplica(object, replicaId) instanceof Member recipient) {
+      handover.demandBatches(
+          sizeKib -> budget.tryChargeHandover(recipient.getHost(), sizeKib), this::sendDemand);
+    }
+  }
+
+  private void forwardBatch(Batch batch) {
+    ByteString digest = MessageDigests.hashBatch(batch);
+    handoversByReplica.forEach(
+        (replicaId, handover) -> {
+          if (batch.getObject() == object
+              && Batches.isWithinLimits(batch)
+              && handover.acceptBatch(digest)
+              && context.findReplica(object, replicaId) instanceof Member recipient) {
+            context.sendMessage(
+                recipient.getHost(), ProbeMessage.newBuilder().addRelayedBatches(batch));
+          }
+        });
+  }
+
+  private void sendDemand(Member accused, Demand demand) {
+    if (demand.getSerializedSize() > 0) {
+      context.sendMessage(
+          accused.getHost(),
+          ProbeMessage.newBuilder().addDemands(demand.toBuilder().setObject(object)));
+    }
+  }
+}

@@ -1,0 +1,145 @@
+package io.cordon.replica.probe;
+
+import com.google.protobuf.ByteString;
+import io.cordon.protocol.Batches;
+import io.cordon.protocol.proto.MemberStatus;
+import io.cordon.protocol.proto.ObjectStatus;
+import io.cordon.protocol.proto.Vote;
+import io.cordon.replica.proto.Demand;
+import io.cordon.replica.proto.ProbedBatch;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** What a witness has demanded of one member and not yet seen. */
+final class Probe {
+  /** One unanswered item runs the clock, so further ones would only add work. */
+  static final int MAX_HEADERS = 64;
+
+  static final int MAX_VOTES = 16;
+
+  /** Further votes are demanded once these are late, so that their lifetimes overlap. */
+  static final int MAX_NEW_VOTES = 4;
+
+  private static final long REPEAT_INTERVAL_MS = 1_000;
+
+  private record HeaderItem(ProbeClock.Instant start, int askerHost) {}
+
+  private record VoteItem(ProbeClock.Instant start, ProbedBatch batch) {}
+
+  private final ProbeClock clock;
+  private final TreeMap<Long, HeaderItem> headers = new TreeMap<>();
+  private final Map<ByteString, VoteItem> votes = new LinkedHashMap<>();
+  private final Demand.Builder unsent = Demand.newBuilder();
+  private ProbeClock.@Nullable Instant reportStart;
+  private long reportHeight;
+  private long repeatAtMs;
+
+  Probe(ProbeClock clock) {
+    this.clock = clock;
+    repeatAtMs = clock.getNow().timeMs() + REPEAT_INTERVAL_MS;
+  }
+
+  boolean canAddHeader(long height) {
+    return headers.size() < MAX_HEADERS && !headers.containsKey(height);
+  }
+
+  boolean canAddVote(ProbedBatch batch) {
+    return votes.size() < MAX_VOTES
+        && votes.values().stream().filter(item -> !clock.isRecordLate(item.start())).count()
+            < MAX_NEW_VOTES
+        && !votes.containsKey(getDigest(batch));
+  }
+
+  boolean canAddReport() {
+    return reportStart == null;
+  }
+
+  /** Starts the clock of each item of {@code demand} that is new and within the limits. */
+  void addItems(Demand demand, int askerHost) {
+    for (long height : demand.getHeaderHeightsList()) {
+      if (canAddHeader(height)) {
+        headers.put(height, new HeaderItem(clock.getNow(), askerHost));
+        unsent.addHeaderHeights(height);
+      }
+    }
+    for (ProbedBatch batch : demand.getBatchesList()) {
+      if (canAddVote(batch)) {
+        votes.put(getDigest(batch), new VoteItem(clock.getNow(), batch));
+        unsent.addBatches(batch);
+      }
+    }
+    if (demand.getReportHeight() != 0 && canAddReport()) {
+      reportStart = clock.getNow();
+      reportHeight = demand.getReportHeight();
+      unsent.setReportHeight(reportHeight);
+    }
+  }
+
+  List<ProbedBatch> listBatches() {
+    return votes.values().stream().map(VoteItem::batch).toList();
+  }
+
+  @Nullable ProbedBatch findBatch(ByteString digest) {
+    return votes.get(digest) instanceof VoteItem item ? item.batch() : null;
+  }
+
+  void removeVotes(Predicate<ProbedBatch> condition) {
+    votes.values().removeIf(item -> condition.test(item.batch()));
+  }
+
+  /** Returns the host that has asked for the header of {@code height}, or null if none has. */
+  @Nullable Integer findAskerHost(long height) {
+    return headers.get(height) instanceof HeaderItem item ? item.askerHost() : null;
+  }
+
+  void removeHeader(long height) {
+    headers.remove(height);
+  }
+
+  /** Removes the report that the log has, and the headers that the member need not keep. */
+  void removeObsoleteItems(ObjectStatus status, MemberStatus member) {
+    headers.headMap(status.getOldestListedHeight()).clear();
+    if (Math.max(member.getReportedHeight(), status.getSettledHeight()) >= reportHeight) {
+      reportStart = null;
+    }
+  }
+
+  /** {@code excusedHeight} is the first height that the member cannot be expected to execute. */
+  boolean isLate(long excusedHeight) {
+    return votes.values().stream().anyMatch(item -> clock.isRecordLate(item.start()))
+        || headers.headMap(excusedHeight).values().stream()
+            .anyMatch(item -> clock.isMessageLate(item.start()))
+        || (reportStart != null && reportHeight < excusedHeight && clock.isRecordLate(reportStart));
+  }
+
+  boolean isEmpty() {
+    return headers.isEmpty() && votes.isEmpty() && reportStart == null;
+  }
+
+  /** Returns the new items, and once a second all of them, because a message can be lost. */
+  Demand takeDemand() {
+    if (clock.getNow().timeMs() >= repeatAtMs) {
+      repeatAtMs = clock.getNow().timeMs() + REPEAT_INTERVAL_MS;
+      unsent
+          .clear()
+          .addAllHeaderHeights(headers.keySet())
+          .addAllBatches(listBatches())
+          .setReportHeight(reportStart == null ? 0 : reportHeight);
+    }
+    Demand demand = unsent.build();
+    unsent.clear();
+    return demand;
+  }
+
+  static ByteString getDigest(ProbedBatch batch) {
+    return batch.getReservation().getReservation().getBatchDigest();
+  }
+
+  static Vote createTallyKey(ProbedBatch batch) {
+    return Batches.createVote(batch.getBatch(), getDigest(batch)).build();
+  }
+}

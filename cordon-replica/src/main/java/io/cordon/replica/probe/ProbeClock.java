@@ -1,0 +1,63 @@
+package io.cordon.replica.probe;
+
+import io.cordon.protocol.Limits;
+import io.cordon.protocol.proto.OrderStatus;
+import io.cordon.protocol.proto.Parameters;
+
+/**
+ * A witness's clock. It advances with the commits that the witness's validator reports, so neither
+ * a slow log nor a pause of the witness counts against an accused member.
+ */
+final class ProbeClock {
+  /** A reading of the clock. */
+  record Instant(long timeMs, long round) {}
+
+  /** A vote or report that is submitted at once commits in about five rounds. */
+  private static final int LOG_ALLOWANCE_ROUNDS = 16;
+
+  private final long allowanceMs;
+  private final long maxRoundMs;
+  private OrderStatus lastStatus = OrderStatus.getDefaultInstance();
+  private Instant now = new Instant(0, 0);
+  private Instant epochStart = now;
+
+  ProbeClock(Parameters parameters) {
+    allowanceMs = parameters.getSuspicionTimeoutMs() / 8;
+    maxRoundMs = Limits.getMaxCountedRoundMs(parameters);
+  }
+
+  /** Returns the time that counts since the previous status. */
+  long advanceTo(OrderStatus status, boolean isWitnessLate) {
+    long roundCount = Math.max(0, status.getCommitIndex() - lastStatus.getCommitIndex());
+    long elapsedMs =
+        isWitnessLate
+            ? 0
+            : Math.clamp(
+                status.getActiveTimeMs() - lastStatus.getActiveTimeMs(),
+                0,
+                Math.min(allowanceMs, roundCount * maxRoundMs));
+    now = new Instant(now.timeMs() + elapsedMs, status.getCommitIndex());
+    if (status.getEpoch() != lastStatus.getEpoch()) {
+      epochStart = now;
+    }
+    lastStatus = status;
+    return elapsedMs;
+  }
+
+  Instant getNow() {
+    return now;
+  }
+
+  /** Returns whether an answer by message that was demanded at {@code start} is late. */
+  boolean isMessageLate(Instant start) {
+    return now.timeMs() - start.timeMs() > allowanceMs;
+  }
+
+  /**
+   * As {@link #isMessageLate}, for a record in the log. The end of an epoch loses submitted ones.
+   */
+  boolean isRecordLate(Instant start) {
+    return isMessageLate(start)
+        && now.round() - Math.max(start.round(), epochStart.round()) > LOG_ALLOWANCE_ROUNDS;
+  }
+}

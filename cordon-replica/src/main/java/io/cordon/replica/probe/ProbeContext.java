@@ -1,0 +1,98 @@
+package io.cordon.replica.probe;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import io.cordon.protocol.LocalClusterState;
+import io.cordon.protocol.Roster;
+import io.cordon.protocol.Views;
+import io.cordon.protocol.crypto.Digests;
+import io.cordon.protocol.crypto.Purpose;
+import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.runtime.HostContext;
+import io.cordon.replica.proto.Gap;
+import io.cordon.replica.proto.ProbeMessage;
+import io.cordon.replica.proto.Reservation;
+import io.cordon.replica.proto.SignedGap;
+import io.cordon.replica.proto.SignedReservation;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the probe classes of one host share.
+ *
+ * @param sender sends a message to a host on the PROBE channel, in one frame for each iteration
+ */
+public record ProbeContext(
+    HostContext host,
+    LocalClusterState clusterState,
+    BiConsumer<Integer, ProbeMessage.Builder> sender) {
+  Roster getRoster() {
+    return clusterState.getRoster();
+  }
+
+  long getNowMs() {
+    return host.environment().getMonotonicTimeMs();
+  }
+
+  void sendMessage(int peer, ProbeMessage.Builder message) {
+    sender.accept(peer, message);
+  }
+
+  @Nullable Member findMember(int object, long replicaId) {
+    return Views.findByReplicaId(
+        clusterState.getGroup(object).getView().getMembersList(), replicaId);
+  }
+
+  /** Returns the member or candidate of {@code object} with {@code replicaId}, or null. */
+  @Nullable Member findReplica(int object, long replicaId) {
+    return findMember(object, replicaId) instanceof Member member
+        ? member
+        : Views.findByReplicaId(clusterState.getGroup(object).getCandidatesList(), replicaId);
+  }
+
+  SignedGap signGap(long replicaId, long height) {
+    Gap gap = Gap.newBuilder().setReplicaId(replicaId).setHeight(height).build();
+    return SignedGap.newBuilder()
+        .setGap(gap)
+        .setSignature(signStatement(Purpose.PROBE_GAP, gap))
+        .build();
+  }
+
+  SignedReservation signReservation(Reservation reservation) {
+    return SignedReservation.newBuilder()
+        .setReservation(reservation)
+        .setSignature(signStatement(Purpose.PROBE_RESERVATION, reservation))
+        .build();
+  }
+
+  boolean isValidGap(int object, SignedGap signed) {
+    return isSignedBy(
+        findReplica(object, signed.getGap().getReplicaId()),
+        Purpose.PROBE_GAP,
+        signed.getGap(),
+        signed.getSignature());
+  }
+
+  boolean isValidReservation(int object, SignedReservation signed) {
+    return isSignedBy(
+        findMember(object, signed.getReservation().getReplicaId()),
+        Purpose.PROBE_RESERVATION,
+        signed.getReservation(),
+        signed.getSignature());
+  }
+
+  private ByteString signStatement(Purpose purpose, MessageLite statement) {
+    return host.signer().signDigest(purpose, Digests.computeDigest(purpose, statement));
+  }
+
+  private boolean isSignedBy(
+      @Nullable Member signer, Purpose purpose, MessageLite statement, ByteString signature) {
+    return signer != null
+        && host.cluster()
+            .isValidSignature(
+                getRoster().getHost(signer.getHost()).getPublicKey(),
+                purpose,
+                Digests.computeDigest(purpose, statement),
+                signature);
+  }
+}

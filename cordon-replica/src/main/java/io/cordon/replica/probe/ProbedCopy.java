@@ -1,0 +1,37 @@
+package io.cordon.replica.probe;
+
+import com.google.protobuf.ByteString;
+import io.cordon.protocol.proto.Batch;
+import io.cordon.protocol.proto.SignedHeader;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** What probes need from one local copy of an object. */
+public interface ProbedCopy {
+  int getObject();
+
+  long getReplicaId();
+
+  /** Returns the lowest ordered height whose batch the copy lacks, or {@link Long#MAX_VALUE}. */
+  long getFirstMissingHeight();
+
+  /** Returns for how long the copy has had its state and has lacked some batch without a break. */
+  long getMissingMs();
+
+  @Nullable Batch findBatch(long height);
+
+  /**
+   * Returns false, and never calls {@code callback}, if the copy cannot sign {@code height} now.
+   */
+  boolean trySignHeader(long height, Consumer<SignedHeader> callback);
+
+  /**
+   * Stores and authenticates {@code batch} and votes for it, also if the copy has voted before or
+   * is behind. {@code onRejected} gets the index of a request that is not authentic.
+   */
+  void voteForBatch(ByteString digest, Batch batch, IntConsumer onRejected);
+
+  /** Returns whether {@link #voteForBatch} may be called. */
+  boolean canVote();
+}

@@ -1,0 +1,189 @@
+package io.cordon.replica.probe;
+
+import io.cordon.protocol.Batches;
+import io.cordon.protocol.proto.Batch;
+import io.cordon.replica.proto.Answer;
+import io.cordon.replica.proto.Demand;
+import io.cordon.replica.proto.ProbeMessage;
+import io.cordon.replica.proto.ProbedBatch;
+import io.cordon.replica.proto.Reservation;
+import io.cordon.replica.proto.SignedReservation;
+import io.cordon.replica.proto.VoteExcuse;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Answers the demands of witnesses for one member. */
+public final class Responder {
+  /** A gap shows batches to witnesses, so it is not named while a normal fetch can close it. */
+  private static final long MIN_GAP_MS = 200;
+
+  /** A witness repeats an open demand once a second. */
+  private static final long DEMAND_LIFETIME_MS = 2_000;
+
+  /** How far the witness's log may be ahead of this host's, or behind it. */
+  private static final int MAX_SKEW_ROUNDS = 16;
+
+  /** The headers and the report that one domain's witness waits for. */
+  private static final class OpenDemand {
+    final TreeSet<Long> headerHeights = new TreeSet<>();
+    int witnessHost;
+    long reportHeight;
+    long namedGapHeight;
+    long expiryMs;
+  }
+
+  /** A reservation that this member has accepted. */
+  private static final class Accepted {
+    final SignedReservation reservation;
+
+    /** By domain, the witnesses that get the excuse if the batch is not authentic. */
+    final Map<Integer, Integer> witnessHosts = new TreeMap<>();
+
+    /** The batch, until the vote starts. */
+    @Nullable Batch batch;
+
+    int rejectedIndex = -1;
+
+    Accepted(ProbedBatch probed) {
+      reservation = probed.getReservation();
+      batch = probed.getBatch();
+    }
+  }
+
+  private final ProbeContext context;
+  private final ProbedCopy copy;
+  private final Map<Integer, OpenDemand> demandsByDomain = new TreeMap<>();
+  private final Map<Reservation, Accepted> reservations = new LinkedHashMap<>();
+
+  public Responder(ProbeContext context, ProbedCopy copy) {
+    this.context = context;
+    this.copy = copy;
+  }
+
+  /** Takes an untrusted demand of the known {@code host}. */
+  public void acceptDemand(int host, Demand demand) {
+    demand.getBatchesList().stream()
+        .limit(Probe.MAX_VOTES)
+        .forEach(batch -> acceptBatch(host, batch));
+    if (demand.hasGap() && context.isValidGap(copy.getObject(), demand.getGap())) {
+      serveBatches(host, demand);
+    }
+    OpenDemand open =
+        demandsByDomain.computeIfAbsent(
+            context.getRoster().getDomainOf(host), _ -> new OpenDemand());
+    open.witnessHost = host;
+    open.expiryMs = context.getNowMs() + DEMAND_LIFETIME_MS;
+    open.reportHeight = Math.max(open.reportHeight, demand.getReportHeight());
+    open.namedGapHeight = 0;
+    demand.getHeaderHeightsList().stream()
+        .limit(Probe.MAX_HEADERS)
+        .forEach(open.headerHeights::add);
+    while (open.headerHeights.size() > Probe.MAX_HEADERS) {
+      open.headerHeights.pollFirst();
+    }
+    answerDemands();
+  }
+
+  /** Sends what has become available since the last call. */
+  public void answerDemands() {
+    demandsByDomain.values().removeIf(open -> open.expiryMs < context.getNowMs());
+    demandsByDomain.values().forEach(this::answerDemand);
+    reservations.keySet().removeIf(reservation -> !isCurrent(reservation));
+    reservations.forEach(this::startVote);
+  }
+
+  private void answerDemand(OpenDemand open) {
+    int host = open.witnessHost;
+    open.headerHeights.removeIf(
+        height ->
+            copy.trySignHeader(
+                height, header -> sendAnswer(host, Answer.newBuilder().addHeaders(header))));
+    long gapHeight = copy.getFirstMissingHeight();
+    if (gapHeight != open.namedGapHeight
+        && copy.getMissingMs() >= MIN_GAP_MS
+        && (gapHeight <= open.reportHeight || open.headerHeights.ceiling(gapHeight) != null)) {
+      open.namedGapHeight = gapHeight;
+      sendAnswer(host, Answer.newBuilder().setGap(context.signGap(copy.getReplicaId(), gapHeight)));
+    }
+  }
+
+  private void acceptBatch(int host, ProbedBatch probed) {
+    Reservation reservation = probed.getReservation().getReservation();
+    Accepted accepted = reservations.get(reservation);
+    if (accepted == null) {
+      if (!isCurrent(reservation)
+          || !Reservations.isValidBatch(context, copy.getObject(), probed)) {
+        return;
+      }
+      for (Accepted other : reservations.values()) {
+        if (Reservations.areConflicting(reservation, other.reservation.getReservation())) {
+          sendExcuse(host, reservation, VoteExcuse.newBuilder().setOverlapping(other.reservation));
+          return;
+        }
+      }
+      accepted = new Accepted(probed);
+      reservations.put(reservation, accepted);
+    }
+    accepted.witnessHosts.put(context.getRoster().getDomainOf(host), host);
+    sendRejections(accepted);
+  }
+
+  private void startVote(Reservation reservation, Accepted accepted) {
+    if (accepted.batch instanceof Batch batch
+        && reservation.getFirstRound() <= context.clusterState().getCommitIndex()
+        && copy.canVote()) {
+      accepted.batch = null;
+      copy.voteForBatch(
+          reservation.getBatchDigest(),
+          batch,
+          index -> {
+            accepted.rejectedIndex = index;
+            sendRejections(accepted);
+          });
+    }
+  }
+
+  private void sendRejections(Accepted accepted) {
+    if (accepted.rejectedIndex >= 0) {
+      for (int host : accepted.witnessHosts.values()) {
+        sendExcuse(
+            host,
+            accepted.reservation.getReservation(),
+            VoteExcuse.newBuilder().setRequestIndex(accepted.rejectedIndex));
+      }
+      accepted.witnessHosts.clear();
+    }
+  }
+
+  private boolean isCurrent(Reservation reservation) {
+    long round = context.clusterState().getCommitIndex();
+    return reservation.getFirstRound() <= round + MAX_SKEW_ROUNDS
+        && reservation.getFirstRound() > round - Reservations.LIFETIME_ROUNDS - MAX_SKEW_ROUNDS;
+  }
+
+  private void serveBatches(int host, Demand demand) {
+    int totalKib = 0;
+    for (long height : demand.getBatchHeightsList()) {
+      if (totalKib < Handover.MAX_DEMAND_KIB
+          && Handover.isInRange(demand.getGap().getGap(), height)
+          && copy.findBatch(height) instanceof Batch batch) {
+        totalKib += Batches.getSizeKib(batch);
+        sendAnswer(host, Answer.newBuilder().addBatches(batch));
+      }
+    }
+  }
+
+  private void sendExcuse(int host, Reservation reservation, VoteExcuse.Builder excuse) {
+    sendAnswer(
+        host,
+        Answer.newBuilder().addVoteExcuses(excuse.setBatchDigest(reservation.getBatchDigest())));
+  }
+
+  private void sendAnswer(int host, Answer.Builder answer) {
+    context.sendMessage(
+        host, ProbeMessage.newBuilder().addAnswers(answer.setObject(copy.getObject())));
+  }
+}

@@ -1,0 +1,144 @@
+package io.cordon.replica.probe;
+
+import io.cordon.protocol.Limits;
+import io.cordon.protocol.Views;
+import io.cordon.protocol.crypto.Digests;
+import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.MemberStatus;
+import io.cordon.protocol.proto.ObjectStatus;
+import io.cordon.protocol.proto.OrderQuery;
+import io.cordon.protocol.proto.OrderStatus;
+import io.cordon.protocol.runtime.Metrics;
+import io.cordon.replica.proto.Answer;
+import io.cordon.replica.proto.ProbeRequest;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
+
+/**
+ * Checks accusations against members first hand, and complains in the log about those that stay
+ * late. While it has a probe, it polls its validator, and acts only on the answers.
+ */
+public final class Witness {
+  private static final long POLL_INTERVAL_MS = 100;
+  private static final long QUERY_TIMEOUT_MS = 500;
+
+  private final ProbeContext context;
+  private final Consumer<OrderQuery> querySender;
+  private final LongConsumer complaintSender;
+  private final ProbeClock clock;
+  private final LatenessBuckets buckets;
+  private final WitnessBudget budget;
+  private final AnswerValidator validator;
+  private final LongConsumer latenessCounter;
+  private final LongConsumer complaintCounter;
+  private final Map<Integer, ObjectWitness> objects = new TreeMap<>();
+
+  /** By replica id, when a complaint was submitted that the log does not show yet. */
+  private final Map<Long, ProbeClock.Instant> submittedComplaints = new HashMap<>();
+
+  private long querySequence;
+  private long nextQueryMs = Long.MIN_VALUE;
+
+  /** {@code complaintSender} submits a complaint about the replica id to the log. */
+  public Witness(
+      ProbeContext context, Consumer<OrderQuery> querySender, LongConsumer complaintSender) {
+    this.context = context;
+    this.querySender = querySender;
+    this.complaintSender = complaintSender;
+    clock = new ProbeClock(context.host().cluster().getParameters());
+    buckets = new LatenessBuckets(context.host().cluster().getParameters());
+    budget = new WitnessBudget(context);
+    validator = new AnswerValidator(context);
+    Metrics metrics = context.host().environment().getMetrics();
+    latenessCounter =
+        metrics.registerCounter("witness_late_polls", "Polls at which a probed member was late");
+    complaintCounter = metrics.registerCounter("witness_complaints", "Complaints submitted");
+  }
+
+  public void start() {
+    context.host().environment().scheduleRepeating(POLL_INTERVAL_MS, this::sendQuery);
+  }
+
+  /** Takes an untrusted request of {@code host}. */
+  public void acceptRequest(int host, ProbeRequest request) {
+    int object = request.getObject();
+    if (context.host().cluster().isKnownObject(object)
+        && request.getBatchesCount() <= Probe.MAX_NEW_VOTES
+        && request.getBatchesList().stream()
+            .allMatch(batch -> Probe.getDigest(batch).size() == Digests.DIGEST_BYTES)
+        && request.getMissingHeadersCount() <= Limits.MAX_REPLICA_COUNT
+        && request.getUnreportedReplicaIdsCount() <= Limits.MAX_REPLICA_COUNT
+        && Views.isPlacedOn(context.clusterState().getGroup(object), host)
+        && context.getRoster().isActiveHost(context.host().host())
+        && WitnessSelection.selectWitness(context.clusterState(), context.host().domain(), object)
+            == context.host().host()) {
+      objects
+          .computeIfAbsent(
+              object, _ -> new ObjectWitness(object, context, clock, budget, validator))
+          .acceptRequest(host, request);
+    }
+  }
+
+  /** Takes an untrusted answer of {@code host}. */
+  public void acceptAnswer(int host, Answer answer) {
+    if (objects.get(answer.getObject()) instanceof ObjectWitness witness
+        && Views.findByHost(
+                context.clusterState().getGroup(answer.getObject()).getView().getMembersList(),
+                host)
+            instanceof Member accused) {
+      witness.acceptAnswer(accused, answer);
+    }
+  }
+
+  /** Takes the validator's answer to a query. */
+  public void applyStatus(OrderStatus status) {
+    if (status.getSequence() != querySequence) {
+      return;
+    }
+    querySequence++;
+    nextQueryMs = Long.MIN_VALUE;
+    long elapsedMs = clock.advanceTo(status, /* isWitnessLate= */ false);
+    for (ObjectStatus objectStatus : status.getObjectsList()) {
+      if (objects.get(objectStatus.getObject()) instanceof ObjectWitness witness) {
+        witness
+            .applyStatus(objectStatus)
+            .forEach(member -> chargeLateness(objectStatus.getObject(), member, elapsedMs));
+      }
+    }
+    submittedComplaints.values().removeIf(clock::isRecordLate);
+  }
+
+  private void chargeLateness(int object, MemberStatus status, long lateMs) {
+    Member member = status.getMember();
+    latenessCounter.accept(1);
+    if (buckets.addLateness(object, member.getDomain(), lateMs, clock.getNow().timeMs())
+        && !status.getComplained()
+        && submittedComplaints.putIfAbsent(member.getReplicaId(), clock.getNow()) == null) {
+      complaintCounter.accept(1);
+      complaintSender.accept(member.getReplicaId());
+    }
+  }
+
+  private void sendQuery() {
+    List<ObjectWitness> active =
+        objects.values().stream()
+            .filter(ObjectWitness::isActive)
+            .collect(Collectors.toCollection(ArrayList::new));
+    if (active.isEmpty() || context.getNowMs() < nextQueryMs) {
+      return;
+    }
+    // The first objects of a status get the askers' budgets.
+    Collections.shuffle(active, context.host().environment().getRandom());
+    OrderQuery.Builder query = OrderQuery.newBuilder().setSequence(++querySequence);
+    active.forEach(witness -> query.addObjects(witness.createQuery()));
+    nextQueryMs = context.getNowMs() + QUERY_TIMEOUT_MS;
+    querySender.accept(query.build());
+  }
+}

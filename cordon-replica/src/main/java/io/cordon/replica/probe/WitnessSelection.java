@@ -1,0 +1,34 @@
+package io.cordon.replica.probe;
+
+import io.cordon.protocol.LocalClusterState;
+import io.cordon.protocol.Roster;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Selects the one host of each domain that witnesses an object. */
+public final class WitnessSelection {
+  private WitnessSelection() {}
+
+  /** Returns the witness of {@code object} in the active {@code domain}. */
+  public static int selectWitness(LocalClusterState clusterState, int domain, int object) {
+    List<Integer> hosts = listWitnessHosts(clusterState, domain);
+    return hosts.get(object % hosts.size());
+  }
+
+  /**
+   * Standbys run the log, so they are witnesses only if the domain has no other host that is up.
+   */
+  static List<Integer> listWitnessHosts(LocalClusterState clusterState, int domain) {
+    Roster roster = clusterState.getRoster();
+    List<Integer> upHosts =
+        removeUnlessAll(
+            roster.getActiveHosts(domain), clusterState.getStanding().getDownHostsList());
+    return removeUnlessAll(upHosts, roster.getStandbys(domain));
+  }
+
+  private static List<Integer> removeUnlessAll(List<Integer> hosts, List<Integer> removedHosts) {
+    List<Integer> remainingHosts = new ArrayList<>(hosts);
+    remainingHosts.removeAll(removedHosts);
+    return remainingHosts.isEmpty() ? hosts : remainingHosts;
+  }
+}

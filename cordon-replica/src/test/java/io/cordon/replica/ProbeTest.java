@@ -1,0 +1,239 @@
+package io.cordon.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.cordon.protocol.Batches;
+import io.cordon.protocol.MessageDigests;
+import io.cordon.protocol.Messages;
+import io.cordon.protocol.crypto.Digests;
+import io.cordon.protocol.crypto.Purpose;
+import io.cordon.protocol.proto.Batch;
+import io.cordon.protocol.proto.SignedRequest;
+import io.cordon.protocol.runtime.Channel;
+import io.cordon.replica.probe.Reservations;
+import io.cordon.replica.proto.Answer;
+import io.cordon.replica.proto.MissingHeaders;
+import io.cordon.replica.proto.ProbeMessage;
+import io.cordon.replica.proto.ProbeRequest;
+import io.cordon.replica.proto.ProbedBatch;
+import io.cordon.replica.proto.Reservation;
+import io.cordon.replica.proto.SignedReservation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Seven members on hosts 0 to 6, and a witness on each of the ten hosts. */
+class ProbeTest {
+  /** The witness on an accused member's own host always gets its answers. */
+  private static final int OTHER_WITNESS_COUNT = 9;
+
+  private final ReplicaHarness harness = new ReplicaHarness(7);
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void witnessesRelayForMembersThatIgnoreTheProposerAndDoNotComplain(int hostileCount) {
+    harness
+        .cluster
+        .getNetwork()
+        .addFilter(
+            (from, to, channel, _) ->
+                channel != Channel.REPLICA || Math.max(from, to) < 7 - hostileCount);
+
+    assertThat(harness.runLoad(0, 6_000)).isEqualTo(300);
+
+    assertThat(LongStream.range(0, 300).map(harness::getLatencyMs).max().orElseThrow())
+        .isLessThan(2_000);
+    assertNoComplaint(0, 7);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void membersThatWithholdVotesOrHeadersFromEveryoneGetComplaints(boolean withholdsVotes) {
+    for (int host = 4; host < 7; host++) {
+      harness.blockChannel(host, Channel.REPLICA);
+      harness.blockChannel(host, Channel.PROBE);
+    }
+    harness.log.filter =
+        (host, payload) -> !withholdsVotes || host < 4 || payload.getVotesCount() == 0;
+
+    sendLoad(4_500);
+
+    IntStream.range(4, 7)
+        .forEach(
+            host -> assertThat(countComplainers(host)).isGreaterThanOrEqualTo(OTHER_WITNESS_COUNT));
+    assertNoComplaint(0, 4);
+  }
+
+  @Test
+  void repeatedPausesThatBlockTheGroupCauseNoComplaint() {
+    for (int i = 0; i < 4; i++) {
+      IntStream.range(4, 7).forEach(host -> harness.getHost(host).pause());
+      sendLoad(2_000);
+      IntStream.range(4, 7).forEach(host -> harness.getHost(host).resume());
+      sendLoad(5_000);
+    }
+
+    assertThat(harness.getMetric(9, "witness_late_polls")).isPositive();
+    assertNoComplaint(0, 7);
+  }
+
+  @Test
+  void aMemberThatReportsNoCheckpointGetsComplaints() {
+    harness.log.filter = (host, _) -> host != 6;
+
+    harness.incrementCounter(0);
+
+    harness.waitUntil(() -> countComplainers(6) >= OTHER_WITNESS_COUNT, 11_000);
+    assertNoComplaint(0, 6);
+  }
+
+  @Test
+  void votersThatWithholdABatchGetComplaintsAndTheirVictimDoesNot() {
+    harness
+        .cluster
+        .getNetwork()
+        .addFilter(
+            (from, to, channel, frame) ->
+                from > 4
+                    || (channel == Channel.PROBE
+                        ? Messages.parseTrusted(ProbeMessage.parser(), frame).getAnswersCount() == 0
+                        : to < 5));
+
+    harness.incrementCounter(0);
+    harness.cluster.runForMs(15_000);
+
+    IntStream.range(0, 5)
+        .forEach(
+            host -> assertThat(countComplainers(host)).isGreaterThanOrEqualTo(OTHER_WITNESS_COUNT));
+    assertNoComplaint(5, 7);
+  }
+
+  @Test
+  void aRestartedMemberSignsItsSnapshotHeightForAWitness() {
+    while (harness.getMetric(3, "replica_snapshots") == 0) {
+      harness.incrementCounter(0);
+    }
+    harness.cluster.runForMs(200);
+    harness.getHost(3).crash();
+    harness.getHost(3).restart();
+    long height = harness.group.checkpoints.get(harness.group.checkpoints.size() - 3).getHeight();
+    List<Answer> answers = recordAnswers();
+
+    sendRequest(
+        9,
+        ProbeRequest.newBuilder()
+            .addMissingHeaders(
+                MissingHeaders.newBuilder()
+                    .setReplicaId(harness.group.findMember(3).getReplicaId())
+                    .addHeights(height)
+                    .addHeights(height + 10_000)));
+    harness.cluster.runForMs(5_000);
+
+    assertThat(answers)
+        .singleElement()
+        .matches(answer -> answer.getHeaders(0).getHeader().getHeight() == height);
+    assertNoComplaint(0, 7);
+  }
+
+  @Test
+  void aForgedRequestExcusesTheVote() {
+    SignedRequest forged =
+        harness.createRequest(0, 0, "").toBuilder()
+            .setSignature(ByteString.copyFrom(new byte[64]))
+            .build();
+    List<Answer> answers = recordAnswers();
+
+    probeBatch(9, forged);
+    harness.cluster.runForMs(2_000);
+
+    assertThat(answers).hasSize(6).allMatch(answer -> answer.getVoteExcuses(0).hasRequestIndex());
+    assertThat(harness.getMetric(9, "witness_late_polls")).isZero();
+  }
+
+  @Test
+  void overlappingReservationsGetOneVoteAndExcuseTheOther() {
+    List<Answer> answers = recordAnswers();
+
+    probeBatch(8, harness.createRequest(0, 0, "first"));
+    harness.cluster.runForMs(300);
+    probeBatch(9, harness.createRequest(0, 0, "second"));
+    harness.cluster.runForMs(2_000);
+
+    assertThat(harness.countVotes(1)).isOne();
+    assertThat(answers).hasSize(6).allMatch(answer -> answer.getVoteExcuses(0).hasOverlapping());
+    assertThat(harness.getMetric(9, "witness_late_polls")).isZero();
+  }
+
+  /** Member 0 votes for a batch of {@code request}, and shows it to {@code witness} alone. */
+  private void probeBatch(int witness, SignedRequest request) {
+    long replicaId = harness.group.findMember(0).getReplicaId();
+    Batch batch =
+        Batch.newBuilder()
+            .setProposerReplicaId(replicaId)
+            .setExpiryMs(harness.cluster.getScheduler().getWallTimeMs() + 5_000)
+            .addRequests(request)
+            .build();
+    ByteString digest = MessageDigests.hashBatch(batch);
+    harness.group.applyVote(Batches.createVote(batch, digest).setReplicaId(replicaId).build());
+    Reservation reservation = Reservations.createReservation(batch, digest, /* firstRound= */ 5);
+    ByteString signature =
+        harness
+            .testCluster
+            .createHostSigner(0)
+            .signDigest(
+                Purpose.PROBE_RESERVATION,
+                Digests.computeDigest(Purpose.PROBE_RESERVATION, reservation));
+    sendRequest(
+        witness,
+        ProbeRequest.newBuilder()
+            .addBatches(
+                ProbedBatch.newBuilder()
+                    .setBatch(batch)
+                    .setReservation(
+                        SignedReservation.newBuilder()
+                            .setReservation(reservation)
+                            .setSignature(signature))));
+  }
+
+  private void sendRequest(int witness, ProbeRequest.Builder request) {
+    harness.sendMessage(
+        0, witness, Channel.PROBE, ProbeMessage.newBuilder().addRequests(request).build());
+  }
+
+  private List<Answer> recordAnswers() {
+    List<Answer> answers = new ArrayList<>();
+    harness
+        .cluster
+        .getNetwork()
+        .addFilter(
+            (_, _, channel, frame) -> {
+              if (channel == Channel.PROBE) {
+                answers.addAll(
+                    Messages.parseTrusted(ProbeMessage.parser(), frame).getAnswersList());
+              }
+              return true;
+            });
+    return answers;
+  }
+
+  private void sendLoad(long durationMs) {
+    for (long elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 50) {
+      harness.sendIncrement(0);
+      harness.cluster.runForMs(50);
+    }
+  }
+
+  private long countComplainers(int host) {
+    return harness.log.countComplainers(harness.group.findMember(host));
+  }
+
+  private void assertNoComplaint(int firstHost, int endHost) {
+    IntStream.range(firstHost, endHost)
+        .forEach(host -> assertThat(countComplainers(host)).as("host %d", host).isZero());
+  }
+}
