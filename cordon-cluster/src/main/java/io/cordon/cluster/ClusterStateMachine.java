@@ -54,9 +54,9 @@ public final class ClusterStateMachine {
   private final Checkpoints checkpoints;
   private final LostBatches lostBatches;
   private final Complaints complaints;
-  private final Admission admission;
+  private final Joins joins;
   private final HostSelector hostSelector;
-  private final CandidatePlanner planner;
+  private final PlacementReconciler reconciler;
   private final Exclusions exclusions;
   private final OperatorChanges operatorChanges;
 
@@ -85,9 +85,9 @@ public final class ClusterStateMachine {
     checkpoints = new Checkpoints(state, viewChanges);
     lostBatches = new LostBatches(state, viewChanges, ordering, checkpoints);
     complaints = new Complaints(state);
-    admission = new Admission(state, viewChanges);
+    joins = new Joins(state);
     hostSelector = new HostSelector(state);
-    planner = new CandidatePlanner(state, viewChanges, admission, hostSelector);
+    reconciler = new PlacementReconciler(state, viewChanges, purgatory, hostSelector, joins);
     Epochs epochs = new Epochs(state, viewChanges, suspicion);
     exclusions = new Exclusions(state, epochs);
     operatorChanges = new OperatorChanges(state, epochs, viewChanges);
@@ -145,9 +145,7 @@ public final class ClusterStateMachine {
     }
     applySanctions(sweepDue);
     if (sweepDue || changes.placementRequired) {
-      state.groups.forEach(admission::admitCandidates);
-      viewChanges.publishViews();
-      planner.placeCandidates();
+      reconciler.reconcileGroups();
     }
     if (sweepDue) {
       state.groups.forEach(ordering::checkpointIdleObject);
@@ -196,6 +194,18 @@ public final class ClusterStateMachine {
     return state.groups.stream().mapToLong(GroupState::countItems).max().orElse(0);
   }
 
+  /** Returns a description of a group that is not on its first n eligible domains, or null. */
+  public @Nullable String findPlacementProblem() {
+    return reconciler.findProblem();
+  }
+
+  /** Returns the domains that rank last for {@code object} because of their offences. */
+  public List<Integer> listIneligibleDomains(int object) {
+    return state.roster.getActiveDomains().stream()
+        .filter(domain -> Penalties.isIneligible(state, state.groups.get(object), domain))
+        .toList();
+  }
+
   public ClusterSnapshot createSnapshot() {
     ByteString encodedState = state.toRecord().toByteString();
     List<ObjectViews> views = state.groups.stream().map(group -> group.views).toList();
@@ -226,10 +236,10 @@ public final class ClusterStateMachine {
     payload
         .getMissingBatchesList()
         .forEach(missing -> lostBatches.applyMissingBatch(domain, missing));
-    payload.getJoinsList().forEach(join -> admission.applyJoin(domain, join));
+    payload.getJoinsList().forEach(join -> joins.applyJoin(domain, join));
     payload
         .getResignedReplicaIdsList()
-        .forEach(replicaId -> admission.applyResignation(domain, replicaId));
+        .forEach(replicaId -> viewChanges.applyResignation(domain, replicaId));
     payload.getHostReportsList().forEach(report -> suspicion.applyHostReport(domain, report));
     payload.getDrainRequestsList().forEach(request -> suspicion.applyDrainRequest(domain, request));
     payload
@@ -267,7 +277,6 @@ public final class ClusterStateMachine {
     for (GroupState group : state.groups) {
       group.tallies.removeExpired(state.getLogTimeMs());
       checkpoints.settleCheckpoints(group);
-      admission.removeDecayedPenalties(group);
       viewChanges.removeExpiredViews(group);
     }
   }
@@ -278,7 +287,7 @@ public final class ClusterStateMachine {
       exclusions.excludeDomains();
     }
     suspicion.convictSuspects();
-    admission.removeResignedReplicas();
+    viewChanges.removeResignedReplicas();
     operatorChanges.applyPendingChange();
   }
 

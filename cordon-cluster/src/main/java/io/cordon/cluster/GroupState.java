@@ -15,7 +15,6 @@ import io.cordon.protocol.proto.ObjectViews;
 import io.cordon.protocol.proto.View;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -103,10 +102,6 @@ final class GroupState {
     return placement.getAttemptDeadlineMs() != 0;
   }
 
-  boolean isUrgent() {
-    return hasVacancy() || placement.getVacancyExpected();
-  }
-
   List<Integer> getRanking() {
     return ranking;
   }
@@ -163,11 +158,6 @@ final class GroupState {
     return null;
   }
 
-  /** Returns the member in the worst-ranked domain; the group must have a member. */
-  MemberState getWorstMember() {
-    return Collections.max(members, Comparator.comparingInt(member -> getRank(member.domain)));
-  }
-
   /** Returns the checkpoints that members must serve, oldest first. */
   List<Checkpoint> getListedCheckpoints() {
     TreeMap<Long, CertifiedCheckpoint.Builder> listed =
@@ -190,7 +180,7 @@ final class GroupState {
   List<Long> listPinnedHeights() {
     List<Long> heights = new ArrayList<>();
     for (CandidateRecord.Builder candidate : candidates) {
-      if (!candidate.getSpare()) {
+      if (Candidates.pinsCheckpoint(candidate)) {
         heights.add(candidate.getPinnedHeight());
       }
     }
@@ -210,10 +200,11 @@ final class GroupState {
         Group.newBuilder()
             .setView(getView())
             .setSettledHeight(checkpoints.getSettled().getHeight())
-            .setUrgent(isUrgent())
+            .setUrgent(placement.getUrgent())
+            .setLacksQuorum(placement.getLacksQuorum())
             .addAllCheckpoints(getListedCheckpoints());
     candidates.stream()
-        .filter(CandidateRecord.Builder::getSpare)
+        .filter(candidate -> !Candidates.pinsCheckpoint(candidate))
         .forEach(spare -> group.addSpareReplicaIds(spare.getMember().getReplicaId()));
     for (CandidateRecord.Builder candidate : candidates) {
       group.addCandidates(candidate.getMember());

@@ -12,11 +12,7 @@ import java.util.List;
 /** Chooses a candidate's host within a domain, by capacity, memory and running transfers. */
 final class HostSelector {
   static final int NO_HOST = -1;
-
   static final int MAX_TRANSFERS_PER_HOST = 4;
-
-  /** Moving back leaves transfer slots free for vacancies. */
-  private static final int MAX_MOVE_BACK_TRANSFERS_PER_HOST = 2;
 
   /** The budget of transfers for spares and moves is one for this many hosts. */
   private static final int HOSTS_PER_BACKGROUND_TRANSFER = 6;
@@ -31,8 +27,7 @@ final class HostSelector {
 
   // Recomputed for each plan.
   private final int[] transferCounts = new int[Limits.MAX_HOSTS];
-  private final int[] spareCounts = new int[Limits.MAX_HOSTS];
-  private final int[] urgentCountsByDomain = new int[Limits.MAX_DOMAINS];
+  private final int[] evictableCounts = new int[Limits.MAX_HOSTS];
   private int urgentCount;
   private int backgroundCount;
 
@@ -51,94 +46,73 @@ final class HostSelector {
     }
   }
 
-  /** Starts a plan. A stalled transfer releases its slot, or a few would block all others. */
   void countTransfers() {
     Arrays.fill(transferCounts, 0, state.hosts.size(), 0);
-    Arrays.fill(spareCounts, 0, state.hosts.size(), 0);
-    Arrays.fill(urgentCountsByDomain, 0);
+    Arrays.fill(evictableCounts, 0, state.hosts.size(), 0);
     urgentCount = 0;
     backgroundCount = 0;
     for (GroupState group : state.groups) {
       for (CandidateRecord.Builder candidate : group.candidates) {
-        int host = candidate.getMember().getHost();
-        spareCounts[host] += candidate.getSpare() ? 1 : 0;
-        long slotMs =
-            state.timeouts.attemptMs * (candidate.getSpare() ? SPARE_TRANSFER_ATTEMPTS : 1);
-        if (!candidate.hasJoin() && state.getActiveMs() < candidate.getPlacedMs() + slotMs) {
-          recordTransfer(host, group.isUrgent());
-        }
+        recordCandidate(candidate, group.placement.getUrgent());
       }
     }
   }
 
-  void recordTransfer(int host, boolean urgent) {
-    transferCounts[host]++;
-    if (urgent) {
-      urgentCount++;
-      urgentCountsByDomain[state.roster.getDomainOf(host)]++;
-    } else {
-      backgroundCount++;
+  /** A stalled transfer releases its slot, or a few would block all others. */
+  boolean isTransferring(CandidateRecord.Builder candidate) {
+    int attemptCount = Candidates.pinsCheckpoint(candidate) ? 1 : SPARE_TRANSFER_ATTEMPTS;
+    return !candidate.getLoaded()
+        && state.getActiveMs() < candidate.getPlacedMs() + attemptCount * state.timeouts.attemptMs;
+  }
+
+  void recordCandidate(CandidateRecord.Builder candidate, boolean urgent) {
+    int host = candidate.getMember().getHost();
+    evictableCounts[host] += Candidates.pinsCheckpoint(candidate) ? 0 : 1;
+    if (isTransferring(candidate)) {
+      transferCounts[host]++;
+      urgentCount += urgent ? 1 : 0;
+      backgroundCount += urgent ? 0 : 1;
     }
   }
 
-  void recordSpare(int host, boolean urgent) {
-    recordTransfer(host, urgent);
-    spareCounts[host]++;
+  void recordEviction(int host) {
+    evictableCounts[host]--;
   }
 
-  void recordCancelledSpare(int host) {
-    spareCounts[host]--;
+  boolean isAvailable(int host) {
+    HostRecord.Builder record = state.hosts.get(host);
+    return !record.hasPurgatory() && !record.getDown() && !record.getDraining();
   }
 
-  /**
-   * Each transfer loads the hosts of a whole group and the log, so urgent ones and a slow log
-   * displace the others. A part of the budget always stays, or hostile domains could prevent all
-   * spares.
-   */
-  boolean hasBackgroundSlot() {
-    int budget = getBudget();
-    boolean logSlow = state.progress.getMeanRoundMs() > state.timeouts.maxRoundMs;
-    int unusedBudget = logSlow ? 0 : budget - URGENT_TRANSFER_WEIGHT * urgentCount;
-    return backgroundCount < Math.max(budget / URGENT_TRANSFER_WEIGHT, unusedBudget);
-  }
-
-  /**
-   * Returns whether so many urgent transfers run that redundant ones would slow them all. The f
-   * busiest domains do not count: their candidates may be stalling in order to prevent others.
-   */
-  boolean isBusy() {
-    return urgentCount >= getBudget()
-        && Arrays.stream(urgentCountsByDomain)
-                .sorted()
-                .limit((long) Limits.MAX_DOMAINS - state.roster.getMaxFaulty())
-                .sum()
-            >= getBudget();
-  }
-
-  private int getBudget() {
-    return Math.max(
-        MIN_BACKGROUND_TRANSFERS, state.roster.getHostCount() / HOSTS_PER_BACKGROUND_TRANSFER);
-  }
-
-  /** Returns whether a further candidate needs the room of one of the host's spares. */
+  /** Returns whether a further candidate needs the eviction of a spare or an expired candidate. */
   boolean isFull(int host, boolean lastResort) {
     return state.hostLoads[host] >= getCopyLimit(host, lastResort);
   }
 
+  /** Returns whether the host can take a member, if need be by evictions. */
+  boolean hasMemberCapacity(int host, boolean lastResort) {
+    return state.hostLoads[host] - evictableCounts[host] < getCopyLimit(host, lastResort);
+  }
+
+  /** Returns whether the host can take a spare, and then still a member. */
+  boolean hasSpareCapacity(int host) {
+    return !isDedicatedStandby(host)
+        && state.hostLoads[host] + 1 < getCopyLimit(host, /* lastResort= */ false);
+  }
+
   /**
-   * Returns the hosts that have room for a member, if need be instead of a spare, in order of
-   * preference. The validator's host is eligible only alone.
+   * Returns the hosts that can take a member of {@code group}, in order of preference. The
+   * validator's host is eligible only alone.
    *
    * @param lastResort whether to ignore memory reports, which count copies of any size
    */
-  List<Integer> findEligibleHosts(int domain, boolean lastResort) {
+  List<Integer> findEligibleHosts(GroupState group, int domain, boolean lastResort) {
+    MemberState member = group.findMemberInDomain(domain);
     List<Integer> hosts = new ArrayList<>();
     for (int host : state.roster.getActiveHosts(domain)) {
-      HostRecord.Builder record = state.hosts.get(host);
-      if (!record.hasPurgatory()
-          && !record.getDown()
-          && !record.getDraining()
-          && state.hostLoads[host] - spareCounts[host] < getCopyLimit(host, lastResort)) {
+      if (isAvailable(host)
+          && hasMemberCapacity(host, lastResort)
+          && (member == null || member.host != host)) {
         hosts.add(host);
       }
     }
@@ -154,44 +128,52 @@ final class HostSelector {
   }
 
   /** A receiver's core limits a transfer, so an idle host is preferred to a less loaded one. */
-  int selectVacancyHost(List<Integer> hosts) {
+  int selectUrgentHost(List<Integer> hosts, int maxTransferCount) {
     return hosts.stream()
-        .filter(host -> transferCounts[host] < MAX_TRANSFERS_PER_HOST)
+        .filter(host -> transferCounts[host] < maxTransferCount)
         .min(
             Comparator.<Integer, Boolean>comparing(this::isDedicatedStandby)
-                .thenComparingInt(host -> transferCounts[host]))
+                .thenComparingInt(host -> transferCounts[host])
+                .thenComparingInt(host -> state.hostLoads[host]))
         .orElse(NO_HOST);
   }
 
-  int selectMoveBackHost(List<Integer> hosts) {
+  /**
+   * A spare or move waits for a least loaded host, which builds one at a time. The host of a former
+   * member still has the copy, so it needs no transfer slot.
+   */
+  int selectBackgroundHost(GroupState group, List<Integer> hosts) {
+    for (int host : hosts) {
+      if (isFormerHost(group, host)) {
+        return host;
+      }
+    }
+    if (!hasBackgroundSlot()) {
+      return NO_HOST;
+    }
+    int minLoad = hosts.stream().mapToInt(host -> state.hostLoads[host]).min().orElse(0);
     return hosts.stream()
-        .filter(host -> transferCounts[host] < MAX_MOVE_BACK_TRANSFERS_PER_HOST)
+        .filter(host -> state.hostLoads[host] == minLoad && transferCounts[host] == 0)
         .findFirst()
         .orElse(NO_HOST);
   }
 
-  /** Returns the hosts that can take a spare, and then still a member. */
-  List<Integer> findSpareHosts(int domain) {
-    return findEligibleHosts(domain, /* lastResort= */ false).stream()
-        .filter(host -> !isDedicatedStandby(host))
-        .filter(host -> state.hostLoads[host] + 1 < getCopyLimit(host, /* lastResort= */ false))
-        .toList();
+  static boolean isFormerHost(GroupState group, int host) {
+    return group.formerMembers.stream().anyMatch(former -> former.getMember().getHost() == host);
   }
 
   /**
-   * A spare stays for long, so it waits for a least loaded host, which builds one at a time. The
-   * host of a former member may still have the copy, and then needs no transfer.
+   * Each transfer loads the hosts of a whole group and the log, so urgent ones and a slow log
+   * displace the others. A part of the budget always stays, or hostile domains could prevent all
+   * spares.
    */
-  int selectSpareHost(GroupState group, List<Integer> hosts) {
-    int minLoad = state.hostLoads[hosts.getFirst()];
-    return hosts.stream()
-        .filter(host -> state.hostLoads[host] == minLoad && transferCounts[host] == 0)
-        .min(Comparator.comparing(host -> !isFormerHost(group, host)))
-        .orElse(NO_HOST);
-  }
-
-  private static boolean isFormerHost(GroupState group, int host) {
-    return group.formerMembers.stream().anyMatch(former -> former.getMember().getHost() == host);
+  private boolean hasBackgroundSlot() {
+    int budget =
+        Math.max(
+            MIN_BACKGROUND_TRANSFERS, state.roster.getHostCount() / HOSTS_PER_BACKGROUND_TRANSFER);
+    boolean logSlow = state.progress.getMeanRoundMs() > state.timeouts.maxRoundMs;
+    int unusedBudget = logSlow ? 0 : budget - URGENT_TRANSFER_WEIGHT * urgentCount;
+    return backgroundCount < Math.max(budget / URGENT_TRANSFER_WEIGHT, unusedBudget);
   }
 
   private int getCopyLimit(int host, boolean lastResort) {

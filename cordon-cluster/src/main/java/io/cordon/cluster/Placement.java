@@ -80,7 +80,7 @@ public final class Placement {
    * leading rank, other than a pinned one, with probability n / D (reservoir sampling). The draw
    * depends only on the seed, the object and the domain's index, none of which a domain chooses.
    */
-  List<Integer> computeRanking(int object, int domainCount) {
+  public List<Integer> computeRanking(int object, int domainCount) {
     List<Integer> leaders = new ArrayList<>(leadingDomains.get(object));
     int pinnedCount = genesis.getObjects(object).getPinnedDomainsCount();
     for (int domain = roster.getDomainCount(); domain < domainCount; domain++) {

@@ -105,6 +105,9 @@ final class Suspicion {
           .setDrainedByOperator(request.getByOperator())
           .setNextDrainChangeMs(state.getActiveMs() + timeouts.suspicionMs);
       state.changes.markStandingChanged();
+      if (request.getDraining()) {
+        Penalties.recordDrain(state, request.getHost());
+      }
     }
   }
 
@@ -163,7 +166,8 @@ final class Suspicion {
       progress.removeRoundSamples(0);
     }
     for (int host = 0; host < state.hosts.size(); host++) {
-      if (state.hosts.get(host).getDown() && !state.hosts.get(host).hasPurgatory()) {
+      if (state.hosts.get(host).getDown()
+          && (!state.hosts.get(host).hasPurgatory() || state.hostLoads[host] > 0)) {
         state.changes.downHosts.add(host);
       }
     }

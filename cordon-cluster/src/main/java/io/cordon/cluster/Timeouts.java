@@ -31,13 +31,10 @@ final class Timeouts {
   /** A complaint lapses after one to two of these: 16 s. */
   final long complaintPeriodMs;
 
-  /** A group counts as blocked, and its blocking members as vacancies, this much longer: 2 s. */
-  final long blockedMs;
-
   /** One attempt to fill a vacancy: 5 s. */
   final long attemptMs;
 
-  /** A candidate that has not joined is cancelled after this time: 60 s. */
+  /** An overdue candidate, or a spare that sends no join, expires after this time: 60 s. */
   final long candidateLifetimeMs;
 
   /** Time for evidence about a disputed checkpoint to be corroborated: 20 s. */
@@ -58,7 +55,6 @@ final class Timeouts {
     maxLagMs = suspicionMs / 4;
     maxRoundMs = Limits.getMaxCountedRoundMs(parameters);
     complaintPeriodMs = suspicionMs * 4;
-    blockedMs = suspicionMs / 2;
     attemptMs = suspicionMs * 5 / 4;
     candidateLifetimeMs = suspicionMs * 15;
     disputeMs = suspicionMs * 5;

@@ -36,6 +36,28 @@ final class ViewChanges {
     }
   }
 
+  void applyResignation(int domain, long replicaId) {
+    GroupState group = state.findGroupOfReplica(replicaId);
+    if (group != null
+        && (group.findMember(replicaId, domain) != null
+            || group.findCandidate(replicaId, domain) != null)) {
+      state.changes.resignedReplicaIds.add(replicaId);
+    }
+  }
+
+  void removeResignedReplicas() {
+    for (long replicaId : state.changes.resignedReplicaIds) {
+      GroupState group = state.groups.get(ReplicaIds.getObject(replicaId));
+      removeMembers(group, member -> member.id == replicaId, Cause.CAUSE_RESIGNED);
+      for (CandidateRecord.Builder candidate : group.candidates) {
+        if (candidate.getMember().getReplicaId() == replicaId) {
+          Penalties.addOffences(state, group, candidate.getMember().getDomain(), 1);
+        }
+      }
+      cancelCandidates(group, candidate -> candidate.getMember().getReplicaId() == replicaId);
+    }
+  }
+
   void removeMembers(GroupState group, Predicate<MemberState> filter, Cause cause) {
     for (MemberState member : group.members.stream().filter(filter).toList()) {
       removeMember(group, member, cause);
@@ -44,6 +66,7 @@ final class ViewChanges {
 
   void removeMember(GroupState group, MemberState member, Cause cause) {
     group.tallies.removeVoter(member.voterMask);
+    Penalties.recordRemoval(state, group, member, cause);
     group.chain.removeVoter(member.voterMask);
     group.members.remove(member);
     state.hostLoads[member.host]--;
@@ -62,7 +85,8 @@ final class ViewChanges {
         .add(Removal.newBuilder().setMember(member.member).setCause(cause).build());
   }
 
-  CandidateRecord.Builder addCandidate(GroupState group, int host, long deadlineMs) {
+  /** Returns the new candidate, which is a spare. */
+  CandidateRecord.Builder addCandidate(GroupState group, int host) {
     checkInvariant(
         state.hostLoads[host] < state.roster.getHost(host).getCapacity(),
         "host %d has no free capacity",
@@ -78,26 +102,14 @@ final class ViewChanges {
         CandidateRecord.newBuilder()
             .setMember(member)
             .setPlacedMs(state.getActiveMs())
-            .setDeadlineMs(deadlineMs)
-            .setPinnedHeight(group.checkpoints.getLatestHeight());
+            .setState(CandidateRecord.State.SPARE)
+            .setDeadlineMs(state.getActiveMs() + state.timeouts.candidateLifetimeMs);
     group.candidates.add(added);
     group.candidates.sort(
         Comparator.comparingInt(candidate -> group.getRank(candidate.getMember().getDomain())));
     state.hostLoads[host]++;
     recordCandidate(group, member, false);
     return added;
-  }
-
-  /** Makes a spare an ordinary candidate. It joins as soon as it shows that it is at the head. */
-  void activateSpare(GroupState group, CandidateRecord.Builder spare) {
-    spare
-        .clearSpare()
-        .setActivated(true)
-        .clearJoin()
-        .setPlacedMs(state.getActiveMs())
-        .setDeadlineMs(state.getActiveMs() + state.timeouts.attemptMs)
-        .setPinnedHeight(group.checkpoints.getLatestHeight());
-    state.changes.markPlacementChanged(group);
   }
 
   void cancelCandidates(GroupState group, Predicate<CandidateRecord.Builder> filter) {

@@ -15,8 +15,9 @@
  *       Budgets}, {@code LostBatches}, {@code HeaderVerifier}
  *   <li>Rules for convictions: {@code Suspicion}, {@code Deadlines}, {@code Overload}, {@code
  *       Purgatory}, {@code Exclusions}, {@code Epochs}, {@code Lateness}
- *   <li>Rules for replacements: {@code Placement}, {@code CandidatePlanner}, {@code Admission},
- *       {@code ViewChanges}, {@code HostSelector}, {@code SparePlanner}
+ *   <li>Rules for replacements: {@code Placement}, {@code PlacementReconciler}, {@code Demand},
+ *       {@code Candidates}, {@code Joins}, {@code Promotions}, {@code Penalties}, {@code
+ *       TransferQueue}, {@code HostSelector}, {@code ViewChanges}
  *   <li>Rules for operators: {@code GenesisValidator}, {@code OperatorChanges}, {@code
  *       OperatorPlan}, {@code Restoration}
  *   <li>The validator's queue, which is not replicated: {@code PayloadQueue}, {@code SectionQueue},

@@ -50,15 +50,13 @@ class HostSelectionTest {
   }
 
   @Test
-  void transfersThatAreLateInMoreThanFDomainsGetTwoExtensionsInsteadOfMoreCandidates() {
+  void attemptsThatWidenUnderLoadKeepTheRankOfEverySlowTransfer() {
     startReferenceCluster();
-    loseDomains(6, /* transferMs= */ 40_000);
-    driver.runFor(4_000);
-    long candidateCount = countCandidatesForVacancies();
-    driver.runFor(8_700);
-    assertThat(countCandidatesForVacancies()).isEqualTo(candidateCount);
-    driver.runFor(500);
-    assertThat(countCandidatesForVacancies()).isGreaterThan(2 * candidateCount);
+    loseDomains(6, /* transferMs= */ 12_000);
+
+    driver.runUntil(this::areGroupsFull, 12_500);
+
+    assertThat(driver.machine.findPlacementProblem()).isNull();
   }
 
   @ParameterizedTest
@@ -120,7 +118,7 @@ class HostSelectionTest {
             .customizeGenesis(HostSelectionTest::keepThreeStandbys));
   }
 
-  private static void keepThreeStandbys(Genesis.Builder genesis) {
+  static void keepThreeStandbys(Genesis.Builder genesis) {
     for (Domain.Builder domain : genesis.getMembershipBuilder().getDomainsBuilderList()) {
       List<Integer> standbys = List.copyOf(domain.getStandbysList().subList(0, 3));
       domain.clearStandbys().addAllStandbys(standbys);
@@ -175,28 +173,5 @@ class HostSelectionTest {
     return copies
         .map(Member::getHost)
         .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()));
-  }
-
-  @Test
-  void transfersInFDomainsAloneNeverMakeTheClusterBusy() throws InvalidMessageException {
-    TestCluster cluster = TestCluster.newBuilder().setDomains(13, 1).build();
-    Placement placement = Placement.createPlacement(cluster.getGenesis());
-    HostSelector selector =
-        new HostSelector(
-            new ClusterState(
-                cluster.getIdentity(),
-                placement,
-                ClusterState.createInitialRecord(cluster.getIdentity(), placement)));
-
-    for (int index = 0; index < 400; index++) {
-      selector.recordTransfer(index % 4, /* urgent= */ true);
-    }
-    for (int index = 0; index < 15; index++) {
-      selector.recordTransfer(4 + index % 9, /* urgent= */ true);
-    }
-    assertThat(selector.isBusy()).isFalse();
-
-    selector.recordTransfer(12, /* urgent= */ true);
-    assertThat(selector.isBusy()).isTrue();
   }
 }

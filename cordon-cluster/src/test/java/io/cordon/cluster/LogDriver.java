@@ -32,6 +32,7 @@ import io.cordon.protocol.proto.SignedHeader;
 import io.cordon.protocol.proto.SignedRequest;
 import io.cordon.protocol.proto.Vote;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -39,6 +40,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /**
  * Feeds a state machine one block per domain and commit. Members report their checkpoints and
@@ -70,6 +72,10 @@ final class LogDriver {
 
   final Map<Integer, Long> roundLags = new HashMap<>();
   final List<DomainBlock> extraBlocks = new ArrayList<>();
+
+  /** Returns false for a candidate that sends no join. */
+  Predicate<Member> joinFilter = _ -> true;
+
   long commitIntervalMs = 100;
   long logTimeMs = 1_000_000;
   long transferMs;
@@ -79,6 +85,7 @@ final class LogDriver {
   private final Map<Integer, Payload.Builder> payloads = new HashMap<>();
   private final Map<Long, Long> placedTimes = new HashMap<>();
   private final Map<Integer, TreeSet<Long>> checkpointHeights = new HashMap<>();
+  private final BitSet hostsThatKeepMembers = new BitSet();
   private ClusterStateMachine restored;
   private long commitIndex;
 
@@ -269,6 +276,13 @@ final class LogDriver {
     effects = machine.applyCommit(commitIndex, logTimeMs, blocks);
     clusterState.applyUpdate(effects.update());
     records.addAll(effects.records());
+    for (ManagementRecord record : effects.records()) {
+      boolean keepsMembers = record.getPurgatoryChange().getCause() == Cause.CAUSE_COMPLAINTS;
+      record
+          .getPurgatoryChange()
+          .getHostsList()
+          .forEach(host -> hostsThatKeepMembers.set(host, keepsMembers));
+    }
     effects
         .update()
         .getGroupsList()
@@ -301,6 +315,8 @@ final class LogDriver {
     for (int object = 0; object < cluster.getIdentity().getObjectCount(); object++) {
       assertThat(new HashSet<>(getMemberDomains(object))).hasSize(getMembers(object).size());
       getMembers(object).forEach(member -> loads[member.getHost()]++);
+      assertThat(clusterState.getGroup(object).getCandidatesList())
+          .noneMatch(candidate -> purgatoryHosts.contains(candidate.getHost()));
       clusterState
           .getGroup(object)
           .getCandidatesList()
@@ -308,7 +324,8 @@ final class LogDriver {
     }
     for (int host = 0; host < loads.length; host++) {
       boolean eligible =
-          clusterState.getRoster().isActiveHost(host) && !purgatoryHosts.contains(host);
+          clusterState.getRoster().isActiveHost(host)
+              && (!purgatoryHosts.contains(host) || hostsThatKeepMembers.get(host));
       assertThat(loads[host])
           .isLessThanOrEqualTo(eligible ? clusterState.getRoster().getHost(host).getCapacity() : 0);
     }
@@ -345,6 +362,7 @@ final class LogDriver {
     for (Member candidate : clusterState.getGroup(object).getCandidatesList()) {
       long placedMs = placedTimes.computeIfAbsent(candidate.getReplicaId(), _ -> logTimeMs);
       if (!stallingDomains.contains(candidate.getDomain())
+          && joinFilter.test(candidate)
           && logTimeMs >= placedMs + transferMs
           && getPayload(candidate.getDomain()).getJoinsCount()
               < machine.getQuota(PayloadSection.JOINS)) {

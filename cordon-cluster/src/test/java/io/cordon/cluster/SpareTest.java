@@ -61,30 +61,47 @@ class SpareTest {
   }
 
   @Test
-  void aSpareThatStopsReportingMovesToTheNextDomain() throws InvalidMessageException {
+  void aSpareThatStopsReportingGetsASuccessorUntilItReportsAgain() throws InvalidMessageException {
     driver.stallingDomains.add(getSpare().getDomain());
     driver.runFor(61_000);
-    assertThat(getSpare().getDomain()).isEqualTo(driver.getRanking(0).get(REPLICA_COUNT + 1));
+
+    assertThat(getGroup().getCandidatesList())
+        .extracting(Member::getDomain)
+        .isEqualTo(driver.getRanking(0).subList(REPLICA_COUNT, REPLICA_COUNT + 2));
+    driver.stallingDomains.clear();
+    driver.runFor(200);
+    assertThat(getSpare().getDomain()).isEqualTo(driver.getRanking(0).get(REPLICA_COUNT));
   }
 
   @Test
-  void aSpareStaysWhenMembersMoveBackAndDoesNotWaitForABetterRankedTransfer()
-      throws InvalidMessageException {
+  void theSpareMovesBackWithTheMembersAndTheGroupAlwaysHasOne() throws InvalidMessageException {
     int lostDomain = driver.getMemberDomains(0).getFirst();
     driver.silentDomains.add(lostDomain);
     driver.runFor(6_000);
     driver.silentDomains.clear();
-    driver.runFor(32_000);
-    assertThat(driver.getMemberDomains(0)).contains(lostDomain);
-    int spareDomain = driver.getRanking(0).get(REPLICA_COUNT + 1);
-    assertThat(getSpare().getDomain()).isEqualTo(spareDomain);
+    driver.transferMs = 1_000;
+    Member spare = getSpare();
+
+    driver.runUntil(() -> driver.getMemberDomains(0).contains(lostDomain), 32_000);
+    driver.runFor(900);
+    assertThat(getGroup().getCandidatesList()).hasSize(2).contains(spare);
+
+    driver.runFor(300);
+    assertThat(getSpare().getDomain()).isEqualTo(driver.getRanking(0).get(REPLICA_COUNT));
+  }
+
+  @Test
+  void aSpareDoesNotWaitForABetterRankedTransferWhichDisplacesItLater() {
+    int spareDomain = getSpare().getDomain();
+    Member member = driver.getMembers(0).getFirst();
     driver.transferMs = 3_000;
-    driver.silentDomains.add(lostDomain);
-    driver.runUntil(() -> driver.getMembers(0).size() < REPLICA_COUNT, 5_000);
-    driver.applyCommit();
+
+    driver.getPayload(member.getDomain()).addResignedReplicaIds(member.getReplicaId());
+    driver.runFor(200);
     assertThat(driver.getMemberDomains(0)).contains(spareDomain);
+
     driver.runFor(3_200);
-    assertThat(driver.getMemberDomains(0)).contains(driver.getRanking(0).get(REPLICA_COUNT));
+    assertThat(driver.getMemberDomains(0)).contains(member.getDomain()).doesNotContain(spareDomain);
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.cordon.replica;
 
-import io.cordon.protocol.Views;
 import io.cordon.protocol.runtime.Environment;
 import java.util.Arrays;
 
@@ -30,7 +29,7 @@ final class TransferPacer {
     BACKGROUND;
 
     static Priority getPriority(ReplicaRole role) {
-      if (role.hasGroup() && !Views.hasQuorum(role.getGroup().getView())) {
+      if (role.getGroup().getLacksQuorum()) {
         return QUORUM;
       }
       return role.isCandidate() && !role.getGroup().getUrgent() ? BACKGROUND : VACANCY;

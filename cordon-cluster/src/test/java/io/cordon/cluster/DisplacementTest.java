@@ -1,0 +1,151 @@
+package io.cordon.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cordon.fixtures.TestCluster;
+import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.Limits;
+import io.cordon.protocol.Views;
+import io.cordon.protocol.proto.Cause;
+import io.cordon.protocol.proto.ManagementRecord;
+import io.cordon.protocol.proto.Member;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What complaints do to members, candidates and hosts. With 22 domains f is 7. */
+class DisplacementTest {
+  private static final int MAJORITY = 12;
+
+  private LogDriver driver =
+      LogDriver.startGroup(
+          22, 1, 7, Limits.DEFAULT_PARAMETERS.toBuilder().setSpareCount(0).build());
+  private final Member member = driver.getMembers(0).getFirst();
+
+  @ParameterizedTest
+  @CsvSource({"7, 0, false", "8, 1, false", "11, 1, false", "12, 0, true"})
+  void moreThanFDomainsStartASubstituteAndAMajorityDisplacesWithoutAGap(
+      int complaintCount, int candidateCount, boolean displaced) {
+    driver.transferMs = 1_000;
+    driver.addComplaints(member, complaintCount);
+
+    driver.runFor(8_000);
+
+    assertThat(driver.clusterState.getGroup(0).getCandidatesList()).hasSize(candidateCount);
+    assertThat(driver.getRemovalCauses())
+        .isEqualTo(displaced ? List.of(Cause.CAUSE_COMPLAINTS) : List.of());
+    assertThat(driver.getPurgatoryHosts().contains(member.getHost())).isEqualTo(displaced);
+    assertThat(driver.records.stream().filter(ManagementRecord::hasViewChange))
+        .allMatch(record -> record.getViewChange().getView().getMembersCount() == 7);
+  }
+
+  @Test
+  void aMajorityOfOnlyTheHeardDomainsDisplacesWithoutPurgatory() throws InvalidMessageException {
+    driver.silentDomains.addAll(driver.getRanking(0).subList(16, 22));
+    driver.runFor(5_000);
+
+    driver.addComplaints(member, 9);
+    driver.runFor(500);
+
+    assertThat(driver.getMemberDomains(0)).hasSize(7).doesNotContain(member.getDomain());
+    assertThat(driver.getPurgatoryHosts()).doesNotContain(member.getHost());
+    assertThat(driver.machine.listIneligibleDomains(0)).containsExactly(member.getDomain());
+  }
+
+  @Test
+  void theSubstituteIsCancelledWhenTheComplaintsLapse() {
+    driver.addComplaints(member, 8);
+    driver.runUntil(() -> driver.clusterState.getGroup(0).getCandidatesCount() == 1, 500);
+
+    driver.runUntil(() -> driver.clusterState.getGroup(0).getCandidatesCount() == 0, 40_000);
+
+    assertThat(driver.getRemovalCauses()).isEmpty();
+  }
+
+  @Test
+  void withoutASubstituteTheMemberStaysAndItsHostEntersPurgatoryOnce() {
+    driver = LogDriver.startGroup(7, 1, 7);
+    for (int i = 0; i < 8; i++) {
+      driver.addComplaints(driver.getMembers(0).getFirst(), 7);
+      driver.runFor(5_000);
+    }
+
+    assertThat(driver.getRemovalCauses()).isEmpty();
+    assertThat(driver.records).filteredOn(ManagementRecord::hasPurgatoryChange).hasSize(1);
+  }
+
+  @Test
+  void purgatoryForComplaintsTakesAHostsSparesAndItsOtherMembersOnlyOnceItIsDown() {
+    driver = new LogDriver(TestCluster.newBuilder().setDomains(10, 1).setObjects(20, 4));
+    driver.runFor(25_000);
+    Member late = driver.getMembers(0).getFirst();
+    long memberCount = countMembers(late.getHost());
+    assertThat(countReplicas(late.getHost())).isGreaterThan(memberCount);
+
+    driver.addComplaints(late, 10);
+    driver.runFor(2_000);
+
+    assertThat(countReplicas(late.getHost()))
+        .isEqualTo(countMembers(late.getHost()))
+        .isEqualTo(memberCount - 1)
+        .isPositive();
+    driver
+        .getPayload(late.getDomain())
+        .addHostReportsBuilder()
+        .setHost(late.getHost())
+        .setDown(true);
+    driver.applyCommit();
+    assertThat(countReplicas(late.getHost())).isZero();
+  }
+
+  @Test
+  void substitutesThatWithholdTooAreDisplacedWithoutAnotherTransfer() {
+    driver.transferMs = 3_000;
+    driver.getMembers(0).subList(4, 7).forEach(late -> driver.addComplaints(late, MAJORITY));
+    driver.runUntil(() -> driver.getRemovalCauses().size() == 3, 3_500);
+    driver.runFor(4_000);
+
+    driver.getMembers(0).subList(4, 7).forEach(late -> driver.addComplaints(late, MAJORITY));
+
+    driver.runUntil(() -> driver.getRemovalCauses().size() > 3, 300);
+  }
+
+  @Test
+  void membersThatResignTogetherAndStallDoNotDelayTheQuorum() {
+    for (Member resigning : driver.getMembers(0).subList(4, 7)) {
+      driver.stallingDomains.add(resigning.getDomain());
+      driver.getPayload(resigning.getDomain()).addResignedReplicaIds(resigning.getReplicaId());
+    }
+    driver.applyCommit();
+    assertThat(driver.getMembers(0)).hasSize(4);
+
+    driver.runUntil(() -> driver.getMembers(0).size() >= 5, 300);
+  }
+
+  @Test
+  void aResignationDoesNotAvoidTheIneligibility() {
+    driver.transferMs = 3_000;
+    driver.addComplaints(member, MAJORITY);
+    driver.applyCommit();
+
+    driver.getPayload(member.getDomain()).addResignedReplicaIds(member.getReplicaId());
+    driver.runFor(20_000);
+
+    assertThat(driver.getRemovalCauses()).containsExactly(Cause.CAUSE_RESIGNED);
+    assertThat(driver.machine.listIneligibleDomains(0)).containsExactly(member.getDomain());
+  }
+
+  private long countMembers(int host) {
+    return IntStream.range(0, 20)
+        .filter(object -> Views.findByHost(driver.getMembers(object), host) != null)
+        .count();
+  }
+
+  private long countReplicas(int host) {
+    return IntStream.range(0, 20)
+        .filter(object -> Views.isPlacedOn(driver.clusterState.getGroup(object), host))
+        .count();
+  }
+}

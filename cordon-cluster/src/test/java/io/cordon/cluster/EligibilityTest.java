@@ -1,0 +1,163 @@
+package io.cordon.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.Views;
+import io.cordon.protocol.proto.Member;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Neither speed nor the number of a domain's hosts changes which domains a group ends up in. */
+class EligibilityTest {
+  private LogDriver driver = LogDriver.startGroup(13, 10, 7);
+  private final int domain = driver.getMemberDomains(0).getFirst();
+
+  @Test
+  void aTransferOfFiveMinutesKeepsItsRankButNotItsPin() throws InvalidMessageException {
+    List<Integer> ranking = driver.getRanking(0);
+    Member slow = driver.clusterState.getGroup(0).getCandidates(0);
+    driver.stallingDomains.add(slow.getDomain());
+    driver.silentDomains.add(domain);
+    for (int i = 0; i < 30; i++) {
+      driver.orderBatch(0);
+      driver.runFor(10_000);
+    }
+    assertThat(driver.getMemberDomains(0)).contains(ranking.get(8));
+    assertThat(driver.clusterState.getGroup(0).getCheckpointsList()).hasSize(2);
+    assertThat(driver.machine.findPlacementProblem()).contains("domain " + slow.getDomain());
+
+    driver.stallingDomains.clear();
+    driver.runFor(200);
+
+    assertThat(driver.getMembers(0)).extracting(Member::getReplicaId).contains(slow.getReplicaId());
+    assertThat(driver.machine.findPlacementProblem()).isNull();
+  }
+
+  @Test
+  void aReadyCandidateWaitsForABetterRankedOneWithinItsAttempt() throws InvalidMessageException {
+    List<Integer> ranking = driver.getRanking(0);
+    driver.stallingDomains.addAll(ranking.subList(7, 9));
+    driver.silentDomains.add(domain);
+
+    driver.runFor(13_800);
+    assertThat(driver.clusterState.getGroup(0).getCandidatesList()).hasSize(3);
+    assertThat(driver.getMembers(0)).hasSize(6);
+
+    driver.runFor(300);
+    assertThat(driver.getMemberDomains(0)).contains(ranking.get(9));
+  }
+
+  @Test
+  void thirteenDomainsThatRestartTheirStalledCandidatesDelayAReplacementByFourAttemptsAtMost()
+      throws InvalidMessageException {
+    driver = LogDriver.startGroup(40, 10, 7);
+    List<Integer> ranking = driver.getRanking(0);
+    driver.stallingDomains.addAll(ranking.subList(7, 20));
+    driver.silentDomains.add(ranking.getFirst());
+    driver.transferMs = 3_000;
+
+    for (int step = 0; step < 8; step++) {
+      for (Member candidate : driver.clusterState.getGroup(0).getCandidatesList()) {
+        if (driver.stallingDomains.contains(candidate.getDomain())) {
+          requestDrain(candidate.getHost(), true);
+        }
+      }
+      driver.runFor(3_000);
+    }
+
+    assertThat(driver.getMemberDomains(0)).contains(ranking.get(20));
+  }
+
+  @Test
+  void theIneligibilityForResignationsDoubles() {
+    for (long expectedMs : List.of(0L, 30_000L, 60_000L, 120_000L)) {
+      driver.getPayload(domain).addResignedReplicaIds(getMember().getReplicaId());
+      driver.applyCommit();
+
+      assertThat(driver.runUntil(() -> driver.getMemberDomains(0).contains(domain), 200_000))
+          .isBetween(expectedMs, expectedMs + 300);
+    }
+  }
+
+  @Test
+  void aDomainThatReportsItsHostsDownInTurnBecomesIneligible() {
+    for (boolean expected : List.of(true, false)) {
+      driver
+          .getPayload(domain)
+          .addHostReportsBuilder()
+          .setHost(getMember().getHost())
+          .setDown(true);
+      driver.runFor(20_000);
+
+      assertThat(driver.getMemberDomains(0).contains(domain)).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void eachHostHasOneFreeDrainEvenIfTheReplicaMovesEveryTime() {
+    driver.transferMs = 200;
+    int drainCount = 0;
+    while (driver.machine.listIneligibleDomains(0).isEmpty() && drainCount < 100) {
+      int host = getMember().getHost();
+      requestDrain(host, true);
+      drainCount++;
+      driver.runFor(4_100);
+      requestDrain(host, false);
+    }
+
+    // Ten for the hosts, one that 30 s have refilled, and two offences.
+    assertThat(drainCount).isEqualTo(13);
+    assertThat(driver.getMemberDomains(0)).hasSize(7).doesNotContain(domain);
+  }
+
+  @Test
+  void anIneligibleDomainIsTheLastResortAndYieldsToAnEligibleOne() throws InvalidMessageException {
+    driver = LogDriver.startGroup(8, 1, 7);
+    List<Integer> ranking = driver.getRanking(0);
+    driver.stallingDomains.add(ranking.get(7));
+    for (int i = 0; i < 2; i++) {
+      driver
+          .getPayload(ranking.get(6))
+          .addResignedReplicaIds(driver.getMembers(0).getLast().getReplicaId());
+      driver.applyCommit();
+      driver.runUntil(() -> driver.getMembers(0).size() == 7, 6_000);
+    }
+    assertThat(driver.getMemberDomains(0)).contains(ranking.get(6));
+
+    driver.stallingDomains.clear();
+    driver.runFor(200);
+
+    assertThat(driver.getMemberDomains(0)).hasSize(7).doesNotContain(ranking.get(6));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 1, 4", "7, 1, 5", "7, 3, 7"})
+  void repeatedShortPartitionsOfOneDomainEachLeaveAQuorum(
+      int domainCount, int hostsPerDomain, int replicaCount) {
+    driver = LogDriver.startGroup(domainCount, hostsPerDomain, replicaCount);
+    for (int step = 0; step < 3 * domainCount; step++) {
+      driver.silentDomains.add(step % domainCount);
+      driver.runFor(4_500);
+
+      assertThat(Views.hasQuorum(driver.clusterState.getGroup(0).getView())).isTrue();
+      driver.silentDomains.clear();
+      driver.runFor(500);
+      assertThat(driver.getPurgatoryHosts()).contains(step % domainCount * hostsPerDomain);
+    }
+  }
+
+  private Member getMember() {
+    return driver.getMembers(0).get(driver.getMemberDomains(0).indexOf(domain));
+  }
+
+  private void requestDrain(int host, boolean draining) {
+    driver
+        .getPayload(driver.clusterState.getRoster().getDomainOf(host))
+        .addDrainRequestsBuilder()
+        .setHost(host)
+        .setDraining(draining);
+  }
+}

@@ -1,0 +1,176 @@
+package io.cordon.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cordon.fixtures.TestCluster;
+import io.cordon.protocol.Limits;
+import io.cordon.protocol.PayloadSection;
+import io.cordon.protocol.proto.Group;
+import io.cordon.protocol.proto.Member;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BinaryOperator;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * Recovery times on the reference shape. A host downloads one state at a time, the most urgent
+ * first, and needs as long as one core does for 100 MB. The property {@code placement.seed} selects
+ * another ranking.
+ */
+class MassReplacementTest {
+  private static final int OBJECT_COUNT = 300;
+  private static final int QUORUM = 5;
+  private static final long TRANSFER_MS = 3_000;
+  private static final long COMPLAINT_DELAY_MS = 4_000;
+
+  /** What hostile candidates do. Unless their domains are silent, hostile members withhold. */
+  enum Attack {
+    SILENT,
+    STALL,
+    JOIN,
+    STALL_OR_JOIN
+  }
+
+  private final Map<Long, Long> downloadTimesMs = new HashMap<>();
+  private final Map<Member, Long> complaintTimesMs = new HashMap<>();
+  private LogDriver driver;
+  private int hostileCount;
+  private Attack attack = Attack.SILENT;
+
+  @ParameterizedTest
+  @EnumSource
+  void withThirteenHostileDomainsEveryGroupHasACorrectQuorumFromFifteenSecondsOn(Attack selected) {
+    startCluster(TestCluster.newBuilder().setCapacity(16));
+    attack = selected;
+    hostileCount = 13;
+    if (attack == Attack.SILENT) {
+      IntStream.range(0, hostileCount).forEach(driver.silentDomains::add);
+    }
+
+    // The longer run includes the return of the hostile hosts from purgatory.
+    long durationMs = attack == Attack.JOIN ? 60_000 : 25_000;
+    long recoveryMs =
+        measureLastFailureMs(
+            () ->
+                IntStream.range(0, OBJECT_COUNT)
+                    .allMatch(object -> countCorrectMembers(object) >= QUORUM),
+            durationMs);
+
+    assertThat(recoveryMs).isBetween(COMPLAINT_DELAY_MS, 15_000L);
+  }
+
+  @Test
+  void threeHundredReplicasAreReplacedWithinTenSecondsEvenWithoutTheirSpares() {
+    startCluster(
+        TestCluster.newBuilder()
+            .setCapacity(50)
+            .setParameters(Limits.DEFAULT_PARAMETERS.toBuilder().setSpareCount(0).build())
+            .customizeGenesis(
+                genesis ->
+                    genesis.getObjectsBuilderList().forEach(spec -> spec.addPinnedDomains(0))));
+
+    driver.addCorroborations(IntStream.range(1, 15).boxed().toList(), 0);
+
+    long recoveryMs =
+        measureLastFailureMs(
+            () ->
+                IntStream.range(0, OBJECT_COUNT)
+                    .allMatch(object -> countCorrectMembers(object) == 7),
+            /* durationMs= */ 12_000);
+    assertThat(recoveryMs).isBetween(TRANSFER_MS, 10_000L);
+  }
+
+  private void startCluster(TestCluster.Builder builder) {
+    driver =
+        new LogDriver(
+            builder
+                .setDomains(40, 10)
+                .setObjects(OBJECT_COUNT, 7)
+                .setPlacementSeed(Long.getLong("placement.seed", 1))
+                .customizeGenesis(HostSelectionTest::keepThreeStandbys));
+    driver.checksRestore = false;
+    driver.runFor(6_000);
+    streamCandidates().forEach(spare -> downloadTimesMs.put(spare.getReplicaId(), TRANSFER_MS));
+    driver.joinFilter = this::sendsJoin;
+  }
+
+  /** Returns the last time within {@code durationMs} at which {@code condition} did not hold. */
+  private long measureLastFailureMs(BooleanSupplier condition, long durationMs) {
+    long lastFailureMs = 0;
+    for (long elapsedMs = 0; elapsedMs < durationMs; elapsedMs += driver.commitIntervalMs) {
+      lastFailureMs = condition.getAsBoolean() ? lastFailureMs : elapsedMs;
+      advanceDownloads();
+      submitComplaints();
+      driver.applyCommit();
+    }
+    return lastFailureMs;
+  }
+
+  private boolean sendsJoin(Member candidate) {
+    if (!isHostile(candidate)) {
+      return downloadTimesMs.getOrDefault(candidate.getReplicaId(), 0L) >= TRANSFER_MS;
+    }
+    return attack == Attack.JOIN
+        || (attack == Attack.STALL_OR_JOIN
+            && LogDriver.createDigest(candidate.getReplicaId()).byteAt(0) < 0);
+  }
+
+  private void advanceDownloads() {
+    Comparator<Member> order =
+        Comparator.<Member, Boolean>comparing(candidate -> getGroup(candidate).getLacksQuorum())
+            .thenComparing(candidate -> getGroup(candidate).getUrgent())
+            .thenComparing(candidate -> downloadTimesMs.getOrDefault(candidate.getReplicaId(), 0L));
+    Map<Integer, Member> downloadsByHost = new HashMap<>();
+    streamCandidates()
+        .filter(candidate -> !sendsJoin(candidate))
+        .forEach(item -> downloadsByHost.merge(item.getHost(), item, BinaryOperator.maxBy(order)));
+    for (Member candidate : downloadsByHost.values()) {
+      long progressMs = driver.commitIntervalMs / (getGroup(candidate).getUrgent() ? 1 : 2);
+      downloadTimesMs.merge(candidate.getReplicaId(), progressMs, Long::sum);
+    }
+  }
+
+  private void submitComplaints() {
+    List<Member> lateMembers =
+        IntStream.range(0, OBJECT_COUNT)
+            .boxed()
+            .flatMap(object -> driver.getMembers(object).stream())
+            .filter(this::isHostile)
+            .filter(
+                member ->
+                    complaintTimesMs.computeIfAbsent(
+                            member, _ -> driver.logTimeMs + COMPLAINT_DELAY_MS)
+                        <= driver.logTimeMs)
+            .toList();
+    for (Member member :
+        lateMembers.stream().limit(driver.machine.getQuota(PayloadSection.COMPLAINTS)).toList()) {
+      driver.addComplaints(member, 27);
+      complaintTimesMs.put(member, driver.logTimeMs + 2 * COMPLAINT_DELAY_MS);
+    }
+  }
+
+  private Stream<Member> streamCandidates() {
+    return IntStream.range(0, OBJECT_COUNT)
+        .boxed()
+        .flatMap(object -> driver.clusterState.getGroup(object).getCandidatesList().stream());
+  }
+
+  private Group getGroup(Member candidate) {
+    return driver.clusterState.getGroup(ReplicaIds.getObject(candidate.getReplicaId()));
+  }
+
+  private long countCorrectMembers(int object) {
+    return driver.getMembers(object).stream().filter(member -> !isHostile(member)).count();
+  }
+
+  private boolean isHostile(Member member) {
+    return member.getDomain() < hostileCount;
+  }
+}
