@@ -56,6 +56,7 @@ final class Proposer {
   /** Longer than a reservation, so that probes work off the backlog of stalled batches. */
   private static final int ROUNDS_PER_STALLED_BATCH = 4;
 
+  private static final long RENEWAL_MS = 1_000;
   private static final long MAX_PENDING_MS = 15_000;
 
   private final ReplicaContext context;
@@ -151,7 +152,7 @@ final class Proposer {
         abandonBatch(pending, /* retry= */ false);
       } else if (unordered && pending.stored.expiryMs < context.clusterState.getLogTimeMs()) {
         abandonBatch(pending, /* retry= */ true);
-      } else if (needsNewHeight(pending)) {
+      } else if (needsNewHeight(pending) || needsLaterExpiry(pending)) {
         abandonBatch(pending, /* retry= */ true);
       }
     }
@@ -331,6 +332,17 @@ final class Proposer {
     long height = pending.outcome.header().getHeight();
     return role.getGroup().getView().getMembersList().stream()
         .anyMatch(member -> member.getJoinHeight() >= height);
+  }
+
+  /**
+   * A witness demands a vote only until its batch expires, so a blocked proposer keeps one fresh.
+   */
+  private boolean needsLaterExpiry(PendingBatch pending) {
+    return pending.stalled
+        && pending.outcome == null
+        && pending.stored.expiryMs == lastExpiryMs
+        && !calls.hasWaitingCalls()
+        && context.getNowMs() - lastProposalMs > context.feed.getStallDelayMs() + RENEWAL_MS;
   }
 
   private void sendReceipts(

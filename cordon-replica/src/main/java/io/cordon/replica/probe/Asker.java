@@ -41,7 +41,7 @@ public final class Asker {
 
   private static final long MIN_GAP_MS = 700;
 
-  private record Reserved(ProbedBatch batch, long expiryRound) {}
+  private record Reserved(ProbedBatch batch, long renewalRound) {}
 
   private final ProbeContext context;
   private final ProbedCopy copy;
@@ -91,26 +91,36 @@ public final class Asker {
     }
   }
 
+  /** Batches without a reservation come first, and then those whose reservation is old. */
   private void reserveRounds(Map<ByteString, Batch> batches) {
     long round = context.clusterState().getCommitIndex();
-    reservedBatches
-        .entrySet()
-        .removeIf(
-            entry ->
-                !batches.containsKey(entry.getKey()) || round > entry.getValue().expiryRound());
+    reservedBatches.keySet().retainAll(batches.keySet());
     nextFreeRound = Math.max(nextFreeRound, round - BACKDATED_ROUNDS);
-    for (Map.Entry<ByteString, Batch> entry : batches.entrySet()) {
-      if (nextFreeRound <= round && !reservedBatches.containsKey(entry.getKey())) {
-        Reservation reservation =
-            Reservations.createReservation(entry.getValue(), entry.getKey(), nextFreeRound);
-        nextFreeRound += reservation.getRoundCount();
-        ProbedBatch batch =
-            ProbedBatch.newBuilder()
-                .setBatch(entry.getValue())
-                .setReservation(context.signReservation(reservation))
-                .build();
-        reservedBatches.putFirst(entry.getKey(), new Reserved(batch, round + RENEWAL_ROUNDS));
-      }
+    batches.forEach(
+        (digest, batch) -> {
+          if (!reservedBatches.containsKey(digest)) {
+            reserveBatch(digest, batch, round);
+          }
+        });
+    batches.forEach(
+        (digest, batch) -> {
+          if (reservedBatches.get(digest) instanceof Reserved reserved
+              && round > reserved.renewalRound()) {
+            reserveBatch(digest, batch, round);
+          }
+        });
+  }
+
+  private void reserveBatch(ByteString digest, Batch batch, long round) {
+    if (nextFreeRound <= round) {
+      Reservation reservation = Reservations.createReservation(batch, digest, nextFreeRound);
+      nextFreeRound += reservation.getRoundCount();
+      ProbedBatch probed =
+          ProbedBatch.newBuilder()
+              .setBatch(batch)
+              .setReservation(context.signReservation(reservation))
+              .build();
+      reservedBatches.putFirst(digest, new Reserved(probed, round + RENEWAL_ROUNDS));
     }
   }
 
