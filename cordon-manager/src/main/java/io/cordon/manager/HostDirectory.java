@@ -72,8 +72,13 @@ public final class HostDirectory {
       throw new InvalidFileException(
           directory, "is not a directory; expected a host directory written by cordon init");
     }
-    ClusterIdentity cluster =
-        ClusterFiles.readIdentityWithEpochs(directory.resolve(GenesisFile.FILE_NAME));
+    return readDirectory(
+        directory, ClusterFiles.readIdentityWithEpochs(directory.resolve(GenesisFile.FILE_NAME)));
+  }
+
+  /** Reads a directory whose genesis file is known to describe {@code cluster}. */
+  public static HostDirectory readDirectory(Path directory, ClusterIdentity cluster)
+      throws IOException {
     Roster roster = cluster.getGenesisRoster();
     ManagerConfig config = ManagerConfig.readConfig(directory, roster);
     Path keyFile = directory.resolve(KEY_FILE_NAME);

@@ -111,6 +111,9 @@ public final class AdversaryMain implements Callable<Integer> {
             ? null
             : new CoalitionFile(coalitionFile, directory.getCluster(), coalition);
     if (attackOnStdin) {
+      if (colluders != null && coalitionFile != null && Files.exists(coalitionFile)) {
+        colluders.loadNewHosts();
+      }
       Thread.ofPlatform().daemon().start(() -> startAttackOnInput(coalition, colluders));
     } else {
       startAttack(coalition, colluders);

@@ -1,5 +1,7 @@
 package io.cordon.testkit;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.cordon.cli.setup.ClusterDirectory;
 import io.cordon.client.CordonClient;
 import io.cordon.protocol.proto.Genesis;
@@ -14,7 +16,9 @@ import io.cordon.testkit.load.RequestSender;
 import io.cordon.testkit.load.Shard;
 import io.cordon.testkit.report.Report;
 import io.cordon.testkit.report.ReportBuilder;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -32,7 +36,7 @@ import picocli.CommandLine.Option;
     sortOptions = false)
 final class LoadCommand implements Callable<Integer> {
   static final String RUN_FILE_NAME = "run.json";
-  private static final long CONNECT_TIMEOUT_MS = 30_000;
+  private static final String STANDARD_INPUT = "stdin";
 
   @Mixin ClusterOptions cluster;
 
@@ -60,7 +64,7 @@ final class LoadCommand implements Callable<Integer> {
       names = "--start-at",
       paramLabel = "TIME",
       description =
-          "Start of the timed phase: Unix milliseconds, or as in 2030-01-31T12:00:00Z. Default: after the preload.")
+          "Start of the timed phase: Unix milliseconds, or as in 2030-01-31T12:00:00Z. With 'stdin', prints a line when ready and then reads the time. Default: after the preload.")
   @Nullable String startAt;
 
   @Option(
@@ -68,6 +72,18 @@ final class LoadCommand implements Callable<Integer> {
       paramLabel = "N",
       description = "Read at most N written prescriptions at the end. Default: ${DEFAULT-VALUE}.")
   int readBackLimit = 100_000;
+
+  @Option(
+      names = "--read-back-rate",
+      paramLabel = "R",
+      description = "Reads a second. Default: 512 at a time.")
+  @Nullable Double readBackRate;
+
+  @Option(
+      names = "--connect-timeout-ms",
+      paramLabel = "MS",
+      description = "Time to wait for the cluster. Default: ${DEFAULT-VALUE}.")
+  int connectTimeoutMs = 30_000;
 
   @Option(
       names = "--max-outstanding",
@@ -82,7 +98,10 @@ final class LoadCommand implements Callable<Integer> {
     InputException.requireAtLeast("--read-back", readBackLimit, 0);
     InputException.requireAtLeast("--max-outstanding", maxOutstanding, 1);
     Shard ownShard = Shard.parseShard(shard);
-    Long startNs = startAt == null ? null : HistoryClock.toNanos(parseStartTime(startAt));
+    InputException.requireAtLeast("--read-back-rate", readBackRate == null ? 1 : readBackRate, 1);
+    InputException.requireAtLeast("--connect-timeout-ms", connectTimeoutMs, 1);
+    Instant fixedStart =
+        startAt == null || startAt.equals(STANDARD_INPUT) ? null : parseStartTime(startAt);
     Genesis genesis = cluster.readGenesis();
     List<TraceRequest> trace = TraceRequest.readTrace(traceFile);
     ClusterDirectory directory = cluster.getDirectory();
@@ -90,12 +109,11 @@ final class LoadCommand implements Callable<Integer> {
     Report.Run run;
     try (CordonClient client = CordonClient.connect(genesis)) {
       RequestSender sender = RequestSender.createSender(client, directory, trace);
-      client.fetchStatus(CONNECT_TIMEOUT_MS);
       try (HistoryWriter writer = new HistoryWriter(historyFile)) {
-        run =
-            runPhases(
-                new LoadRunner(sender, writer, trace, genesis.getObjectsCount(), ownShard),
-                startNs);
+        LoadRunner load =
+            new LoadRunner(sender, writer, trace, genesis.getObjectsCount(), ownShard);
+        client.fetchStatus(connectTimeoutMs);
+        run = runPhases(load, fixedStart);
       }
     }
     Files.writeString(outputDirectory.resolve(RUN_FILE_NAME), Json.formatIndented(run) + "\n");
@@ -107,20 +125,29 @@ final class LoadCommand implements Callable<Integer> {
     return run.readBack().unreadObjects().isEmpty() ? 0 : 1;
   }
 
-  private Report.Run runPhases(LoadRunner load, @Nullable Long startNs)
+  private Report.Run runPhases(LoadRunner load, @Nullable Instant fixedStart)
       throws IOException, InterruptedException {
     output.printProgress("preloading " + load.getPreloadCount() + " requests");
     load.runPreload();
+    Instant start = STANDARD_INPUT.equals(startAt) ? readStartTime() : fixedStart;
     long nowNs = HistoryClock.getTimeNs();
-    if (startNs != null && startNs < nowNs) {
+    long startNs = start == null ? nowNs : HistoryClock.toNanos(start);
+    if (fixedStart != null && startNs < nowNs) {
       throw new IOException(
           "the preload ended "
               + (nowNs - startNs) / HistoryClock.NANOS_PER_MILLI
               + " ms after --start-at");
     }
     output.printProgress("sending " + load.getTimedCount() + " timed requests");
-    double maxSendLagMs = load.runTimed(startNs == null ? nowNs : startNs, maxOutstanding);
-    return new Report.Run(maxSendLagMs, load.runReadBack(readBackLimit), List.of());
+    double maxSendLagMs = load.runTimed(startNs, maxOutstanding);
+    return new Report.Run(maxSendLagMs, load.runReadBack(readBackLimit, readBackRate), List.of());
+  }
+
+  /** A time that has passed counts as send lag, and toward the first requests' latency. */
+  private Instant readStartTime() throws IOException {
+    output.command.commandLine().getOut().println("ready");
+    String line = new BufferedReader(new InputStreamReader(System.in, UTF_8)).readLine();
+    return parseStartTime(line == null ? "" : line.strip());
   }
 
   private static Instant parseStartTime(String text) {

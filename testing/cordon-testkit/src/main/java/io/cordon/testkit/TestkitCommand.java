@@ -24,7 +24,7 @@ import picocli.CommandLine.Option;
       GeneratePreloadCommand.class,
       InitHostsCommand.class,
       PreloadCommand.class,
-      MonitorCommand.class,
+      ResolveFaultsCommand.class,
       SaveAuditCommand.class,
       ReportCommand.class,
       DemoCommand.class

@@ -5,11 +5,13 @@ import static java.util.Objects.requireNonNull;
 import io.cordon.testkit.files.Json;
 import io.cordon.testkit.files.JsonLine;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,11 +48,24 @@ public record HistoryEntry(
 
   /** Reads and concatenates histories. */
   public static List<HistoryEntry> readHistories(List<Path> files) throws IOException {
-    List<HistoryEntry> entries = new ArrayList<>();
     // Few signer lists are distinct, and unshared they would be most of the memory.
-    Map<List<String>, List<String>> signerLists = new HashMap<>();
-    for (Path file : files) {
+    Map<List<String>, List<String>> signerLists = new ConcurrentHashMap<>();
+    try {
+      return files.parallelStream()
+          .flatMap(file -> readHistory(file, signerLists).stream())
+          .collect(Collectors.toCollection(ArrayList::new));
+    } catch (UncheckedIOException e) {
+      throw requireNonNull(e.getCause());
+    }
+  }
+
+  private static List<HistoryEntry> readHistory(
+      Path file, Map<List<String>, List<String>> signerLists) {
+    List<HistoryEntry> entries = new ArrayList<>();
+    try {
       JsonLine.readLines(file, line -> entries.add(parseEntry(file, line, signerLists)));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
     return entries;
   }

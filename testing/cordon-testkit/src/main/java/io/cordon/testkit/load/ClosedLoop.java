@@ -8,14 +8,17 @@ import java.util.concurrent.Semaphore;
 
 /** Sends untimed requests with bounded concurrency, and repeats each until it is certified. */
 final class ClosedLoop {
-  private static final int MAX_OUTSTANDING = 512;
+  private static final int DEFAULT_MAX_OUTSTANDING = 512;
+  private static final int MAX_BURST_MS = 20;
   private static final long RETRY_DELAY_MS = 100;
 
   private final RequestSender sender;
   private final HistoryWriter history;
   private final HistoryWriter.Phase phase;
   private final long stallTimeoutMs;
-  private final Semaphore permits = new Semaphore(MAX_OUTSTANDING);
+  private int maxOutstanding = DEFAULT_MAX_OUTSTANDING;
+  private final Semaphore permits = new Semaphore(maxOutstanding);
+  private double sendIntervalMs;
   private final Queue<PreparedRequest> failed = new ConcurrentLinkedQueue<>();
   private volatile long progressNs = HistoryClock.getTimeNs();
   private volatile String lastFailure = "";
@@ -29,16 +32,32 @@ final class ClosedLoop {
     this.stallTimeoutMs = stallTimeoutMs;
   }
 
+  /** Sends at most {@code rate} requests a second, and keeps that rate up to a latency of 1 s. */
+  void setRate(double rate) {
+    sendIntervalMs = 1000 / rate;
+    int addedCount = Math.max(0, (int) rate - maxOutstanding);
+    permits.release(addedCount);
+    maxOutstanding += addedCount;
+  }
+
   /** Returns the requests that were not certified. */
   List<PreparedRequest> sendAll(List<PreparedRequest> requests) throws InterruptedException {
     List<PreparedRequest> remaining = requests;
+    long sendNs = HistoryClock.getTimeNs();
     while (!remaining.isEmpty() && !isStalled()) {
       for (PreparedRequest request : remaining) {
         permits.acquire();
+        if (!isStalled()) {
+          sendNs =
+              Math.max(
+                  HistoryClock.addMillis(sendNs, sendIntervalMs),
+                  HistoryClock.addMillis(HistoryClock.getTimeNs(), -MAX_BURST_MS));
+          HistoryClock.sleepUntil(sendNs);
+        }
         sendRequest(request);
       }
-      permits.acquire(MAX_OUTSTANDING);
-      permits.release(MAX_OUTSTANDING);
+      permits.acquire(maxOutstanding);
+      permits.release(maxOutstanding);
       remaining = List.copyOf(failed);
       failed.clear();
       if (!remaining.isEmpty()) {

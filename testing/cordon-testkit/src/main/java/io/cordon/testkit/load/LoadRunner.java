@@ -14,6 +14,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the phases of a trace: preload, timed requests, and a read-back of what was written. */
 public final class LoadRunner {
@@ -119,8 +120,12 @@ public final class LoadRunner {
     return (double) maxLagNs / HistoryClock.NANOS_PER_MILLI;
   }
 
-  /** Reads up to {@code limit} written prescriptions, those written last first. */
-  public ReadBack runReadBack(int limit) throws InterruptedException {
+  /**
+   * Reads up to {@code limit} written prescriptions, those written last first.
+   *
+   * @param rate reads a second; null for as many as a fixed concurrency gives
+   */
+  public ReadBack runReadBack(int limit, @Nullable Double rate) throws InterruptedException {
     Map<String, Integer> writers = new LinkedHashMap<>();
     for (List<PreparedRequest> requests : List.of(timed.reversed(), preload.reversed())) {
       for (PreparedRequest request : requests) {
@@ -136,9 +141,13 @@ public final class LoadRunner {
             .limit(limit)
             .map(entry -> createRead(entry.getKey(), entry.getValue()))
             .toList();
-    List<PreparedRequest> unread =
-        new ClosedLoop(sender, history, HistoryWriter.Phase.READ_BACK, READ_BACK_STALL_TIMEOUT_MS)
-            .sendAll(PreparedRequest.prepareAll(reads, objectCount));
+    List<PreparedRequest> prepared = PreparedRequest.prepareAll(reads, objectCount);
+    ClosedLoop loop =
+        new ClosedLoop(sender, history, HistoryWriter.Phase.READ_BACK, READ_BACK_STALL_TIMEOUT_MS);
+    if (rate != null) {
+      loop.setRate(rate);
+    }
+    List<PreparedRequest> unread = loop.sendAll(prepared);
     return new ReadBack(
         writers.size(),
         reads.size(),

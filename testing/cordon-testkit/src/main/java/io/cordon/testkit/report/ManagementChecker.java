@@ -40,6 +40,14 @@ final class ManagementChecker {
         .collect(Collectors.toCollection(TreeSet::new));
   }
 
+  /** Returns the largest number of compromised members that {@code object} had at one time. */
+  int getMaxCompromisedCount(int object) {
+    return history.getViewsByObject().getOrDefault(object, List.of()).stream()
+        .mapToInt(span -> (int) countCompromised(span))
+        .max()
+        .orElse(0);
+  }
+
   List<Violation> findExcludedCorrectDomains() {
     Set<String> compromised = history.getDomainsOf(compromiseTimesMs.keySet());
     return history.getExcludedDomains().stream()

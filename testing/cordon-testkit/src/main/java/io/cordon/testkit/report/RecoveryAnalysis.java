@@ -25,7 +25,7 @@ public final class RecoveryAnalysis {
   /**
    * Log time trails the wall clock by a few rounds, so a quick conviction can appear to be early.
    */
-  private static final long LOG_TIME_LAG_MS = 500;
+  static final long LOG_TIME_LAG_MS = 500;
 
   private static final Set<Cause> PLANNED_CAUSES =
       Set.of(Cause.CAUSE_DISPLACED, Cause.CAUSE_OPERATOR);

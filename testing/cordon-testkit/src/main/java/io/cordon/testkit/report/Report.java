@@ -32,7 +32,9 @@ public record Report(
       long unattributedConvictions,
       SortedSet<String> excludedDomains,
       SortedSet<String> purgatoryHosts,
-      SortedSet<Integer> capturedObjects) {}
+      SortedSet<Integer> capturedObjects,
+      List<Sanction> correctHostSanctions,
+      List<HostileMemberStatistics> requestsByHostileMembers) {}
 
   /** From the manager processes. */
   public record Managers(double cpuUsPerRequest, double maxRssMib, long signatureVerifications) {}

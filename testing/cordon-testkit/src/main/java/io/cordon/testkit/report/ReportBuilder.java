@@ -52,7 +52,10 @@ public final class ReportBuilder {
             recoveries.countUnattributedConvictions(),
             history.getExcludedDomains(),
             history.getPurgatoryHosts(),
-            checker.findCapturedObjects());
+            checker.findCapturedObjects(),
+            Sanction.listForCorrectHosts(
+                history, faults, getStartNs() / HistoryClock.NANOS_PER_MILLI),
+            HostileMemberStatistics.computeStatistics(timed, checker, faults));
   }
 
   public void setUsage(ProcessUsage usage) {

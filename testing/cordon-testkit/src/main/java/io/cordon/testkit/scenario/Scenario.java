@@ -160,7 +160,7 @@ public final class Scenario {
       liveness.waitForRecoveries(client);
       long endNs = HistoryClock.getTimeNs();
       progress.accept("reading back what was written");
-      LoadRunner.ReadBack readBack = load.runReadBack(options.readBackLimit);
+      LoadRunner.ReadBack readBack = load.runReadBack(options.readBackLimit, null);
       CheckResult findings = new CheckResult();
       ManagementHistory history =
           new ClusterAudit(client, genesis, directory, output).auditCluster(findings);

@@ -126,6 +126,42 @@ class ReportBuilderTest {
   }
 
   @Test
+  void listsSanctionsUntilAFaultOtherThanAPauseExplainsThem() {
+    addRequest(0, 10, SIGNERS);
+    addFault(1000, Fault.Action.PAUSE, 4);
+    addFault(1000, Fault.Action.KILL, 3);
+    addFault(9000, Fault.Action.COMPROMISE, 2);
+    addView(5000, List.of(0, 1, 2, 3), 4, Cause.CAUSE_HOST_SILENT);
+    addView(6000, List.of(0, 1, 2), 3, Cause.CAUSE_HOST_SILENT);
+    addView(6500, List.of(0, 2, 5), 1, Cause.CAUSE_DISPLACED);
+    ManagementRecord.Builder record = ManagementRecord.newBuilder().setLogTimeMs(7000);
+    record
+        .getPurgatoryChangeBuilder()
+        .addHosts(4)
+        .setEntered(true)
+        .setCause(Cause.CAUSE_DOMAIN_SILENT);
+    records.add(record.build());
+    assertThat(buildReport().management().correctHostSanctions())
+        .containsExactly(
+            new Sanction(5000, "d04-h00", 0, "host-silent"),
+            new Sanction(7000, "d02-h00", null, "domain-silent"));
+  }
+
+  @Test
+  void countsRequestsFromTheFirstCompromiseByTheLargestNumberOfHostileMembers() {
+    addRequest(0, 1, null);
+    addRequest(1500, 1, null);
+    addRequest(4000, 30, SIGNERS);
+    addFault(1000, Fault.Action.COMPROMISE, 3);
+    addFault(1000, Fault.Action.COMPROMISE, 4);
+    addView(2000, List.of(0, 1, 2, 3), 4, Cause.CAUSE_EXCLUDED);
+    addFault(3000, Fault.Action.COMPROMISE, 2);
+    assertThat(buildReport().management().requestsByHostileMembers())
+        .containsExactly(
+            new HostileMemberStatistics(2, 1, 2, 1, 500.0, new Latency(30, 5000, 5000, 5000)));
+  }
+
+  @Test
   void anUndecidedCheckFailsTheRun() {
     findings.undecided().add(new Violation("P1", 0, "out of budget"));
     assertThat(buildReport().getExitCode()).isEqualTo(1);

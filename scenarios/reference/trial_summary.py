@@ -1,0 +1,154 @@
+"""Formats a trial's report and samples as tables. Times count from the end of the warm-up."""
+
+import gzip
+import json
+import statistics
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+WINDOW_SECONDS = 5
+ROLES = ("validator", "follower", "other", "hostile")
+MIN_LISTED_THREAD_PERCENT = 0.5
+MAX_LISTED_SANCTIONS = 20
+
+
+@dataclass(frozen=True)
+class Interval:
+    """Two consecutive samples of one host. `second` is their midpoint."""
+
+    second: float
+    role: str
+    before: dict[str, Any]
+    after: dict[str, Any]
+
+    def compute_rate(self, section: str, name: str) -> float:
+        """Returns a counter's increase per second."""
+        increase = self.after[section].get(name, 0) - self.before[section].get(name, 0)
+        return float(1000 * max(0, increase) / (self.after["time_ms"] - self.before["time_ms"]))
+
+    def compute_busy_percent(self) -> float:
+        section = "machine_cpu_ms"
+        rates = {name: self.compute_rate(section, name) for name in self.after[section]}
+        return 100 - 100 * (rates["idle"] + rates["iowait"]) / sum(rates.values())
+
+
+def get_role(sample: dict[str, Any], compromise_times_ms: dict[str, float]) -> str:
+    if sample["time_ms"] > compromise_times_ms.get(sample["host"], float("inf")):
+        return "hostile"
+    if sample["metrics"].get("cordon_consensus_validator"):
+        return "validator"
+    return "follower" if sample["metrics"].get("cordon_consensus_round") else "other"
+
+
+def read_intervals(directory: Path) -> list[Interval]:
+    trial = json.loads((directory / "trial.json").read_bytes())
+    origin_ms = trial["start_ms"] + trial["warm_up_ms"]
+    compromise_times_ms = {
+        host: trial["start_ms"] + fault["at_ms"]
+        for fault in trial["faults"]
+        if fault["action"] == "compromise"
+        for host in fault["hosts"]
+    }
+    intervals = []
+    last_samples: dict[str, dict[str, Any]] = {}
+    with gzip.open(directory / "metrics.jsonl.gz") as file:
+        for sample in map(json.loads, file):
+            if before := last_samples.get(sample["host"]):
+                second = ((before["time_ms"] + sample["time_ms"]) / 2 - origin_ms) / 1000
+                role = get_role(sample, compromise_times_ms)
+                intervals.append(Interval(second, role, before, sample))
+            last_samples[sample["host"]] = sample
+    return intervals
+
+
+def select_intervals(intervals: list[Interval], role: str, seconds: range) -> list[Interval]:
+    return [
+        interval
+        for interval in intervals
+        if interval.role == role and seconds.start <= interval.second < seconds.stop
+    ]
+
+
+def format_median(values: Iterable[float]) -> str:
+    value_list = list(values)
+    return f"{statistics.median(value_list):.1f}" if value_list else "-"
+
+
+def format_row(*cells: object) -> str:
+    return " ".join(f"{cell!s:>9}" for cell in cells)
+
+
+def format_window(report: dict[str, Any], intervals: list[Interval], seconds: range) -> str:
+    """A latency percentile is the median of its values in the window's seconds."""
+    rows = [row for row in report["timeline"] if row["second"] in seconds and row["requests_sent"]]
+    return format_row(
+        f"{seconds.start}..{seconds.stop}",
+        sum(row["requests_sent"] - row["requests_certified"] for row in rows),
+        format_median(row["latency_ms"]["p50"] for row in rows),
+        format_median(row["latency_ms"]["p99"] for row in rows),
+        format_median(
+            interval.compute_rate("metrics", "cordon_consensus_round")
+            for interval in select_intervals(intervals, "validator", seconds)
+        ),
+        *(
+            format_median(
+                map(Interval.compute_busy_percent, select_intervals(intervals, role, seconds))
+            )
+            for role in ROLES
+        ),
+    )
+
+
+def format_threads(intervals: list[Interval]) -> str:
+    percents: dict[str, float] = defaultdict(float)
+    for interval in intervals:
+        for name in interval.after["thread_cpu_ms"]:
+            percents[name] += interval.compute_rate("thread_cpu_ms", name) / 10 / len(intervals)
+    return ", ".join(
+        f"{name} {percent:.1f}"
+        for name, percent in sorted(percents.items(), key=lambda item: -item[1])
+        if percent >= MIN_LISTED_THREAD_PERCENT
+    )
+
+
+def list_phases(directory: Path, second_count: int) -> list[range]:
+    """Splits the measured seconds at the first fault."""
+    trial = json.loads((directory / "trial.json").read_bytes())
+    fault_seconds = [int(fault["at_ms"] - trial["warm_up_ms"]) // 1000 for fault in trial["faults"]]
+    split_second = max(0, min([second_count, *fault_seconds]))
+    return [phase for phase in (range(split_second), range(split_second, second_count)) if phase]
+
+
+def generate_lines(directory: Path) -> Iterator[str]:
+    report = json.loads((directory / "report.json").read_bytes())
+    intervals = read_intervals(directory)
+    second_count = len(report["timeline"])
+    phases = list_phases(directory, second_count)
+    yield "\nBy time, then by phase. The last columns are the median machine's CPU use in percent."
+    yield format_row("seconds", "failed", "p50 ms", "p99 ms", "rounds/s", *ROLES)
+    for start in range(0, second_count, WINDOW_SECONDS):
+        yield format_window(report, intervals, range(second_count)[start : start + WINDOW_SECONDS])
+    yield from (format_window(report, intervals, phase) for phase in phases)
+    for phase in phases:
+        yield f"\nMean CPU use by thread in seconds {phase.start}..{phase.stop}, percent of a core"
+        for role in ROLES:
+            if selected := select_intervals(intervals, role, phase):
+                yield f"{role:>9}: {format_threads(selected)}"
+    if groups := report.get("requests_by_hostile_members"):
+        yield "\nFrom the first compromise, by the object's largest number of hostile members"
+        yield format_row("hostile", "objects", "sent", "failed", "last ms", "p50 ms", "p99 ms")
+        for group in groups:
+            latency = group["latency_ms"] or {}
+            counts = ("hostile_member_count", "object_count", "requests_sent", "requests_failed")
+            cells = [group[name] for name in (*counts, "last_failure_ms")]
+            yield format_row(*cells, latency.get("p50"), latency.get("p99"))
+    if (sanctions := report.get("correct_host_sanctions")) is not None:
+        yield f"\nSanctions of correct hosts: {len(sanctions)}"
+        yield from map(json.dumps, sanctions[:MAX_LISTED_SANCTIONS])
+
+
+def format_summary(directory: Path) -> str:
+    return "".join(f"{line}\n" for line in generate_lines(directory))
