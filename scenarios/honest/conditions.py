@@ -12,6 +12,8 @@ MIB = 1 << 20
 REPLACEMENT_LIMIT_MS = 30_000
 RESUMPTION_LIMIT_MS = 3_000
 FAILOVER_LIMIT_MS = 500
+# A pause resets no connection, so it adds the election timeout of 1,500 ms.
+PAUSE_FAILOVER_LIMIT_MS = 1_750
 OVERLOAD_RECEIPT_LIMIT_MS = 2_500
 OVERLOAD_REFUSAL_LIMIT_MS = 500
 
@@ -175,7 +177,10 @@ def check_failover(result: RunResult, limit_ms: int = FAILOVER_LIMIT_MS) -> Verd
         window = [end - start for start, end in gaps if 0 <= start - fault["at_ms"] + 100 < 1_500]
         longest_ms[fault["action"]].append(round(max(window)))
     return (
-        all(max(values) <= limit_ms for values in longest_ms.values()),
+        all(
+            max(values) <= (PAUSE_FAILOVER_LIMIT_MS if action == "pause" else limit_ms)
+            for action, values in longest_ms.items()
+        ),
         f"longest gap between receipts at each validator fault, in ms: {dict(longest_ms)}",
     )
 

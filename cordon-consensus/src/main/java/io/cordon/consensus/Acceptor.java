@@ -12,9 +12,7 @@ import io.cordon.protocol.runtime.Environment;
 import io.cordon.protocol.runtime.Storage;
 import io.cordon.protocol.runtime.StorageKey;
 import io.cordon.protocol.runtime.Table;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +36,8 @@ final class Acceptor {
   private final Runnable onDurable;
   private final long incarnation;
   private final long startMs;
-  private final Deque<Long> syncStartTimesMs = new ArrayDeque<>();
+  private int pendingSyncCount;
+  private int stuckTickCount;
   private AcceptorRecord state;
   private AcceptorRecord durable = AcceptorRecord.getDefaultInstance();
   private @Nullable Offer offer;
@@ -177,13 +176,16 @@ final class Acceptor {
   }
 
   boolean isSyncing() {
-    return !syncStartTimesMs.isEmpty();
+    return pendingSyncCount > 0;
   }
 
-  /** Returns how long the oldest unfinished sync has taken, or 0. */
-  long getSyncAgeMs() {
-    Long oldestMs = syncStartTimesMs.peekFirst();
-    return oldestMs == null ? 0 : environment.getMonotonicTimeMs() - oldestMs;
+  void onTick() {
+    stuckTickCount = isSyncing() || !storage.isWritable() ? stuckTickCount + 1 : 0;
+  }
+
+  /** Returns for how many ticks the disk has been unwritable, or has finished no pending sync. */
+  int getStuckTickCount() {
+    return stuckTickCount;
   }
 
   private boolean hasAncestors(Offer pending) {
@@ -205,10 +207,11 @@ final class Acceptor {
     AcceptorRecord record = builder.build();
     state = record;
     storage.put(RECORD_KEY, record.toByteString());
-    syncStartTimesMs.addLast(environment.getMonotonicTimeMs());
+    pendingSyncCount++;
     storage.sync(
         () -> {
-          syncStartTimesMs.removeFirst();
+          pendingSyncCount--;
+          stuckTickCount = 0;
           durable = record;
           tryRecover();
           onDurable.run();

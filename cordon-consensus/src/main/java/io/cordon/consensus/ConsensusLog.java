@@ -61,12 +61,17 @@ public final class ConsensusLog {
     log.recoverFromDisk();
     failover.updateStandbys();
     registerGauges(environment.getMetrics());
-    environment.scheduleRepeating(Failover.TICK_MS, this::onTick);
+    environment.scheduleRepeating(Peers.TICK_MS, this::onTick);
   }
 
   /** Handles untrusted bytes of the channel CONSENSUS, CATCH_UP or FAILOVER. */
   public void onMessage(int host, Channel channel, ByteString message) {
     handler.onMessage(host, channel, message);
+  }
+
+  /** Starts an election without the timeout if {@code host} is this domain's validator. */
+  public void onPeerDisconnected(int host) {
+    failover.onPeerDisconnected(host);
   }
 
   /** Reports that {@link LogApplication#hasPayload} has become true. It creates no block itself. */
@@ -156,6 +161,7 @@ public final class ConsensusLog {
   }
 
   private void onTick() {
+    peers.onTick();
     failover.onTick();
     failover.advanceFailover();
     handler.onTick();

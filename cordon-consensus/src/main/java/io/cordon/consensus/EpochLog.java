@@ -32,11 +32,11 @@ final class EpochLog {
     checkpointRound = state.getRound();
   }
 
-  /** Applies every commit that the DAG decides, up to the one that ends the epoch. */
-  void applyCommits(LogApplication application, CommitMetrics metrics) {
+  /** Applies the decided commits up to {@code lastIndex}, or to the one that ends the epoch. */
+  void applyCommits(LogApplication application, CommitMetrics metrics, long lastIndex) {
     do {
       long startIndex = committer.getCommitIndex();
-      while (finalCheckpoint == null) {
+      while (finalCheckpoint == null && committer.getCommitIndex() < lastIndex) {
         Commit commit = committer.tryCommit();
         if (commit == null) {
           break;

@@ -6,6 +6,7 @@ import io.cordon.consensus.proto.Prepare;
 import io.cordon.consensus.proto.Promise;
 import io.cordon.consensus.proto.Rejection;
 import io.cordon.consensus.proto.Replicate;
+import io.cordon.consensus.proto.Resignation;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.Environment;
@@ -26,17 +27,23 @@ import org.slf4j.LoggerFactory;
  * was paused does not mistake its own pause for a failure of the others.
  */
 final class Failover {
-  static final int TICK_MS = 25;
+  /**
+   * A busy validator can be silent for a second, and its successor inherits the load. A crash does
+   * not wait for this timeout, because it resets the connection. See journal/pause-recovery.md.
+   */
+  static final int ELECTION_TIMEOUT_MS = 1_500;
 
-  private static final int TICKS_PER_RANK = 2;
+  private static final int ELECTION_TIMEOUT_TICKS = ELECTION_TIMEOUT_MS / Peers.TICK_MS;
 
   /** A standby that heard its validator this recently ignores other candidates. */
-  private static final int VALIDATOR_ALIVE_TICKS = 5;
+  private static final int VALIDATOR_ALIVE_TICKS = ELECTION_TIMEOUT_TICKS / 2;
 
-  private static final int MAJORITY_LOST_TICKS = 20;
+  /** A validator waits this long for its followers, so that their pause causes no election. */
+  private static final int RESIGNATION_TICKS = 2 * ELECTION_TIMEOUT_TICKS;
+
+  private static final int TICKS_PER_RANK = 2;
   private static final int MAX_BACKOFF_DOUBLINGS = 4;
-  private static final int DISK_STUCK_MS = 250;
-  private static final int MAX_BLOCKED_MS = 3_000;
+  private static final int DISK_STUCK_TICKS = 10;
   private static final int BALLOT_RANDOM_BITS = 20;
   private static final long MAX_BALLOT_TIME_MS = 1L << 42;
 
@@ -59,7 +66,6 @@ final class Failover {
   private final Peers peers;
   private final Acceptor acceptor;
   private final LongConsumer takeoverCounter;
-  private final ElectionTimeout timeout = new ElectionTimeout();
   private List<Integer> standbys = List.of();
   private @Nullable Election election;
   private @Nullable Validator validator;
@@ -77,8 +83,6 @@ final class Failover {
   private int validatorSilentTicks;
   private int ticksUntilElection;
   private int failedElectionCount;
-  private int unwritableTicks;
-  private int lateMajorityTicks;
   private boolean draining;
   private boolean resumePermitted;
 
@@ -126,9 +130,8 @@ final class Failover {
 
   void onTick() {
     resumePermitted &= !isRecovered();
-    unwritableTicks = environment.getLogStorage().isWritable() ? 0 : unwritableTicks + 1;
-    validatorSilentTicks = Math.min(validatorSilentTicks + 1, ElectionTimeout.MAX_TICKS + 1);
-    timeout.onTick();
+    acceptor.onTick();
+    validatorSilentTicks = Math.min(validatorSilentTicks + 1, ELECTION_TIMEOUT_TICKS);
     if (validator != null) {
       validator.onTick();
       checkValidator(validator);
@@ -155,11 +158,10 @@ final class Failover {
         || prepare.getBallot() > MAX_BALLOT) {
       return;
     }
-    int aliveTicks = VALIDATOR_ALIVE_TICKS + timeout.getExtraTicks();
     boolean validatorAlive =
         validator != null
-            ? validator.replicator.hasMajority(aliveTicks)
-            : validatorHost != NO_HOST && validatorSilentTicks <= aliveTicks;
+            ? validator.replicator.hasMajority(VALIDATOR_ALIVE_TICKS)
+            : validatorHost != NO_HOST && validatorSilentTicks <= VALIDATOR_ALIVE_TICKS;
     // A candidate that has restarted is probably behind; a recovered standby starts its own
     // election.
     if ((validatorAlive && host != validatorHost) || (isRecovered() && !prepare.getRecovered())) {
@@ -193,7 +195,6 @@ final class Failover {
     }
     followBallot(host, message.getBallot());
     validatorHost = host;
-    timeout.recordGap(validatorSilentTicks);
     validatorSilentTicks = 0;
     failedElectionCount = 0;
     resetElectionTimer();
@@ -231,6 +232,19 @@ final class Failover {
       startElection();
     } else if (election != null && rejection.getPromisedBallot() > election.getBallot()) {
       abandonElection();
+    }
+  }
+
+  /** A reset that only this standby sees deposes nobody: the others still hear the validator. */
+  void onPeerDisconnected(int host) {
+    if (host == ballotHost) {
+      expireElectionTimeout();
+    }
+  }
+
+  void onResignation(int host, Resignation resignation) {
+    if (host == ballotHost && resignation.getBallot() == acceptor.getPromisedBallot()) {
+      expireElectionTimeout();
     }
   }
 
@@ -348,21 +362,31 @@ final class Failover {
   }
 
   private void checkValidator(Validator current) {
-    if (current.replicator.hasMajority(ElectionTimeout.NORMAL_GAP_TICKS)) {
-      timeout.recordGap(ElectionTimeout.NORMAL_GAP_TICKS + lateMajorityTicks);
-      lateMajorityTicks = 0;
-    } else {
-      lateMajorityTicks++;
+    if (findResignationReason(current) instanceof String reason) {
+      resignRole(reason);
+      expireElectionTimeout();
+      Resignation resignation =
+          Resignation.newBuilder().setBallot(acceptor.getPromisedBallot()).build();
+      for (int host : standbys) {
+        if (host != context.host()) {
+          peers.sendMessage(
+              host, Channel.FAILOVER, ConsensusMessage.newBuilder().setResignation(resignation));
+        }
+      }
     }
-    if (!current.replicator.hasMajority(MAJORITY_LOST_TICKS + timeout.getExtraTicks())) {
-      resignRole("no recovered majority of standbys answers");
+  }
+
+  private @Nullable String findResignationReason(Validator current) {
+    if (!current.replicator.hasMajority(RESIGNATION_TICKS)) {
+      return "no recovered majority of standbys answers";
     } else if (isDiskStuck() && current.replicator.canFollowersTakeOver()) {
-      resignRole("the disk is full or stuck");
+      return "the disk is full or stuck";
     } else if (draining && current.replicator.canFollowersTakeOver()) {
-      resignRole("the host is draining");
-    } else if (standbys.size() > 1 && current.getBlockedTimeMs() >= MAX_BLOCKED_MS) {
-      resignRole("it cannot create blocks with the standbys that elected it");
+      return "the host is draining";
+    } else if (standbys.size() > 1 && current.getBlockedTickCount() >= RESIGNATION_TICKS) {
+      return "it cannot create blocks with the standbys that elected it";
     }
+    return null;
   }
 
   private void resignRole(String reason) {
@@ -372,17 +396,25 @@ final class Failover {
       validator.stopValidator();
       validator = null;
       peers.setValidatorBallot(0);
-      validatorSilentTicks = ElectionTimeout.MAX_TICKS + 1;
+      validatorSilentTicks = ELECTION_TIMEOUT_TICKS;
       resetElectionTimer();
       application.onRoleChanged(false);
     }
   }
 
-  /** Standbys start elections one after another, in list order after the last validator. */
   private void resetElectionTimer() {
+    ticksUntilElection = ELECTION_TIMEOUT_TICKS + computeRankDelayTicks();
+  }
+
+  private void expireElectionTimeout() {
+    validatorSilentTicks = ELECTION_TIMEOUT_TICKS;
+    ticksUntilElection = Math.min(ticksUntilElection, computeRankDelayTicks());
+  }
+
+  /** Standbys start elections one after another, in list order after the last validator. */
+  private int computeRankDelayTicks() {
     int distance = standbys.indexOf(context.host()) - standbys.indexOf(validatorHost) - 1;
-    ticksUntilElection =
-        timeout.getTicks() + Math.floorMod(distance, standbys.size()) * TICKS_PER_RANK;
+    return Math.floorMod(distance, standbys.size()) * TICKS_PER_RANK;
   }
 
   private void sendRejection(int host, long ballot) {
@@ -404,7 +436,7 @@ final class Failover {
   }
 
   boolean isDiskStuck() {
-    return Math.max(acceptor.getSyncAgeMs(), (long) unwritableTicks * TICK_MS) >= DISK_STUCK_MS;
+    return acceptor.getStuckTickCount() >= DISK_STUCK_TICKS;
   }
 
   boolean isRecovered() {
@@ -420,7 +452,7 @@ final class Failover {
    */
   OptionalInt getValidatorHost() {
     return validator != null
-            || (validatorHost != NO_HOST && validatorSilentTicks <= timeout.getTicks())
+            || (validatorHost != NO_HOST && validatorSilentTicks < ELECTION_TIMEOUT_TICKS)
         ? OptionalInt.of(validatorHost)
         : OptionalInt.empty();
   }

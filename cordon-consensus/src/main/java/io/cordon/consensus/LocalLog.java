@@ -16,11 +16,8 @@ import io.cordon.protocol.proto.Membership;
 import io.cordon.protocol.runtime.HostContext;
 import io.cordon.protocol.runtime.StorageKey;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +34,8 @@ final class LocalLog implements BlockIntake.Listener {
   /** Above this size, only the blocks that the newest certified checkpoint needs are kept. */
   private static final long MAX_RETAINED_BYTES = 96 << 20;
 
-  private static final int MAX_EARLY_BLOCKS_PER_DOMAIN = 4;
+  /** A commit takes milliseconds, so heartbeats and blocks get a turn after this many. */
+  static final int MAX_COMMITS_PER_SLICE = 2;
 
   /** Receives the changes that the validator passes on to its followers. */
   interface Listener {
@@ -58,8 +56,6 @@ final class LocalLog implements BlockIntake.Listener {
   /** A follower waits this long for its validator to send the verified end of an epoch. */
   private static final long EPOCH_CHANGE_TIMEOUT_MS = 500;
 
-  private record EarlyBlock(Block block, BlockSource source) {}
-
   private final HostContext context;
   private final LogApplication application;
   private final Listener listener;
@@ -67,8 +63,7 @@ final class LocalLog implements BlockIntake.Listener {
   private final CommitMetrics metrics;
   private final Deque<StorageKey> recordsToReplay = new ArrayDeque<>();
 
-  /** Blocks of the next epoch from domains that reached it first. */
-  private final Map<Integer, List<EarlyBlock>> earlyBlocks = new TreeMap<>();
+  private final EarlyBlocks earlyBlocks = new EarlyBlocks();
 
   private EpochChain chain;
   private EpochLog current;
@@ -77,6 +72,7 @@ final class LocalLog implements BlockIntake.Listener {
   private Progress progress = Progress.getDefaultInstance();
   private long progressTimeMs;
   private boolean commitsScheduled;
+  private boolean sliceScheduled;
 
   LocalLog(HostContext context, LogApplication application, Listener listener) {
     this.context = context;
@@ -98,7 +94,11 @@ final class LocalLog implements BlockIntake.Listener {
     } else {
       openEpoch(ConsensusState.getDefaultInstance());
     }
-    advanceLog();
+    do {
+      current.applyCommits(application, metrics, Long.MAX_VALUE);
+      reportCertificate();
+    } while (tryEnterNextEpoch() || tryReplayRecord());
+    updateProgress();
     try {
       offerEpochChanges(context.cluster().getKnownChain().getChanges(), context.domain());
     } catch (InvalidMessageException e) {
@@ -144,13 +144,10 @@ final class LocalLog implements BlockIntake.Listener {
   }
 
   private void offerBlock(Block block, BlockSource source) throws InvalidMessageException {
-    if (block.getEpoch() == current.getEpoch()) {
+    if (EarlyBlocks.isEarly(block, current.dag)) {
+      earlyBlocks.addBlock(block, source, chain.getRoster().getDomainCount());
+    } else if (block.getEpoch() == current.getEpoch()) {
       current.compactBlocks.offerBlock(block, source);
-    } else if (block.getEpoch() == current.getEpoch() + 1) {
-      List<EarlyBlock> early = earlyBlocks.computeIfAbsent(source.domain(), _ -> new ArrayList<>());
-      if (early.size() < MAX_EARLY_BLOCKS_PER_DOMAIN) {
-        early.add(new EarlyBlock(block, source));
-      }
     }
   }
 
@@ -200,12 +197,31 @@ final class LocalLog implements BlockIntake.Listener {
     application.onEquivocation(first.getSignedHeader(), second.getSignedHeader());
   }
 
+  /** Applies one slice of the commits that the DAG decides, and defers the rest. */
   private void advanceLog() {
-    do {
-      current.applyCommits(application, metrics);
+    long lastIndex = current.committer.getCommitIndex() + MAX_COMMITS_PER_SLICE;
+    while (!sliceScheduled) {
+      current.applyCommits(application, metrics, lastIndex);
       reportCertificate();
-    } while (tryEnterNextEpoch() || tryReplayRecord() || tryOfferEarlyBlocks());
+      if (current.committer.getCommitIndex() == lastIndex) {
+        sliceScheduled = true;
+        context.environment().defer(this::applyNextSlice);
+      } else if (!tryEnterNextEpoch() && !tryReplayRecord() && !tryOfferEarlyBlocks()) {
+        break;
+      }
+    }
     updateProgress();
+  }
+
+  private void applyNextSlice() {
+    sliceScheduled = false;
+    advanceLog();
+    listener.onDelayedCommits();
+  }
+
+  /** Returns whether further commits may be decided and wait for their slice. */
+  boolean hasCommitBacklog() {
+    return sliceScheduled;
   }
 
   private void updateProgress() {
@@ -324,21 +340,15 @@ final class LocalLog implements BlockIntake.Listener {
   }
 
   private boolean tryOfferEarlyBlocks() {
-    if (earlyBlocks.isEmpty() || progress.getEpoch() == current.getEpoch()) {
-      return false;
-    }
-    List<EarlyBlock> blocks = earlyBlocks.values().stream().flatMap(List::stream).toList();
-    earlyBlocks.clear();
-    for (EarlyBlock early : blocks) {
+    List<EarlyBlocks.Entry> released = earlyBlocks.pollBlocks(current.dag);
+    for (EarlyBlocks.Entry entry : released) {
       try {
-        if (early.block().getEpoch() == current.getEpoch()) {
-          current.compactBlocks.offerBlock(early.block(), early.source());
-        }
+        offerBlock(entry.block(), entry.source());
       } catch (InvalidMessageException _) {
         // An invalid block must not affect the blocks of other domains.
       }
     }
-    return true;
+    return !released.isEmpty();
   }
 
   private void restoreSnapshot(Snapshot restored) {

@@ -19,6 +19,11 @@ public interface LogApplication {
    */
   ByteString takePayload(int regularBytes, int extensionBytes);
 
+  /** Returns whether the event loop also has load that does not fall when rounds get longer. */
+  default boolean isEventLoopShared() {
+    return true;
+  }
+
   /** Applies the commit that follows the last applied commit or restored snapshot. */
   CommitOutcome applyCommit(Commit commit);
 

@@ -198,6 +198,7 @@ final class MessageHandler {
       case PROMISE -> failover.onPromise(host, message.getPromise());
       case ACKNOWLEDGEMENT -> failover.onAcknowledgement(host, message.getAcknowledgement());
       case REJECTION -> failover.onRejection(message.getRejection());
+      case RESIGNATION -> failover.onResignation(host, message.getResignation());
       case REPLICATE -> {
         Replicate replicate = message.getReplicate();
         offerBlocks(host, domain, replicate.getBlocksList(), false);

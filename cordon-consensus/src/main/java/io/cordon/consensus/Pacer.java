@@ -72,14 +72,16 @@ final class Pacer {
     boolean loaded =
         hasContent
             || (payloadRound > 0 && payloadRound + PAYLOAD_ROUNDS > committer.getCommittedRound());
-    return loaded ? interval.getIntervalMs() : parameters.getIdleRoundIntervalMs();
+    return Math.max(interval.getIntervalMs(), loaded ? 0 : parameters.getIdleRoundIntervalMs());
   }
 
   BlockForecast forecastBlocks(Committer committer, long nowMs) {
     long intervalMs = getIntervalMs(committer, /* hasContent= */ false);
+    // A round lasts until Q blocks have arrived, however short the interval is.
+    long roundMs = Math.max(intervalMs, medianDelayMs);
     return intervalMs > interval.getIntervalMs()
         ? BlockForecast.IDLE
-        : new BlockForecast(Math.max(0, proposalTimeMs + intervalMs - nowMs), intervalMs);
+        : new BlockForecast(Math.max(0, proposalTimeMs + roundMs - nowMs), roundMs);
   }
 
   long getMedianDelayMs() {

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends messages, and tracks each domain's validator and each peer's claimed progress. */
 final class Peers {
+  /** The period of the log's timer. Timeouts count ticks, which stop while this host is paused. */
+  static final int TICK_MS = 25;
+
   /** A validator sends to every other validator more often than this. */
   static final int SILENCE_MS = 500;
 
@@ -25,7 +28,7 @@ final class Peers {
     final int host;
     final int domain;
     Progress progress = Progress.getDefaultInstance();
-    private long heardMs;
+    private long heardTick;
     private long ballot;
     private long requestedIntervalMs;
 
@@ -42,12 +45,17 @@ final class Peers {
   private long validatorBallot;
   private int requestedIntervalMs;
   private int preparedIndex;
+  private long tickCount;
 
   Peers(HostContext context, LocalLog log) {
     this.context = context;
     this.log = log;
     // Standbys start at different domains, so that no validator gets all handshakes at once.
     this.preparedIndex = context.host();
+  }
+
+  void onTick() {
+    tickCount++;
   }
 
   /** Sets the ballot that marks outgoing messages as a validator's, or 0. */
@@ -80,7 +88,7 @@ final class Peers {
     Peer peer = peersByHost.computeIfAbsent(host, _ -> new Peer(host, roster.getDomainOf(host)));
     Peer validator = validators[peer.domain];
     peer.progress = message.getProgress();
-    peer.heardMs = context.environment().getMonotonicTimeMs();
+    peer.heardTick = tickCount;
     peer.ballot = message.getValidatorBallot();
     peer.requestedIntervalMs = Integer.toUnsignedLong(message.getRequestedIntervalMs());
     if (peer.ballot == 0 || (validator != null && validator.host == host)) {
@@ -218,6 +226,6 @@ final class Peers {
   }
 
   private boolean isRecent(Peer peer) {
-    return context.environment().getMonotonicTimeMs() - peer.heardMs < SILENCE_MS;
+    return (tickCount - peer.heardTick) * TICK_MS < SILENCE_MS;
   }
 }

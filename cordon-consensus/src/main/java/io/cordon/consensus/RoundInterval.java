@@ -18,10 +18,13 @@ final class RoundInterval {
   static final int SAMPLE_INTERVAL_MS = 250;
 
   /**
-   * A round's cost grows with the number of domains. In a small cluster, a busy loop is busy with
-   * requests, which longer rounds would only delay.
+   * Bounds the request of a loop that also serves replicas, whose load longer rounds only delay. A
+   * round's own cost grows with the number of domains.
    */
   static final int MAX_MS_PER_DOMAIN = 3;
+
+  /** A loop that stays busy at any interval must still leave a failover this many rounds. */
+  private static final int MIN_ROUNDS_PER_SUSPICION_TIMEOUT = 16;
 
   /** The interval grows if the slowest validator would be busier than this. */
   static final int MAX_BUSY_PERCENT = 85;
@@ -50,14 +53,15 @@ final class RoundInterval {
   }
 
   /** Updates the own request. A stalled log or a new epoch says nothing about a round's cost. */
-  void addSample(Sample sample) {
+  void addSample(Sample sample, int domainCount, boolean loopShared) {
     long roundCount = sample.round() - previous.round();
     if (roundCount > 0) {
       double busyMsPerRound = (double) (sample.busyTimeMs() - previous.busyTimeMs()) / roundCount;
-      double neededMs =
-          Math.min(
-              busyMsPerRound * 100 / TARGET_BUSY_PERCENT,
-              2.0 * parameters.getIdleRoundIntervalMs());
+      int limitMs =
+          loopShared
+              ? Math.min(MAX_MS_PER_DOMAIN * domainCount, parameters.getIdleRoundIntervalMs())
+              : parameters.getSuspicionTimeoutMs() / MIN_ROUNDS_PER_SUSPICION_TIMEOUT;
+      double neededMs = Math.min(busyMsPerRound * 100 / TARGET_BUSY_PERCENT, limitMs);
       requestedMs +=
           (neededMs - requestedMs) * (neededMs > requestedMs ? INCREASE_WEIGHT : DECREASE_WEIGHT);
     }
@@ -72,12 +76,10 @@ final class RoundInterval {
   void selectInterval(long[] requestsMs, int maxFaulty) {
     long[] sorted = requestsMs.clone();
     Arrays.sort(sorted);
-    long limitMs =
-        Math.min((long) MAX_MS_PER_DOMAIN * sorted.length, parameters.getIdleRoundIntervalMs());
     long baseMs = sorted[sorted.length - 1 - maxFaulty];
     long slowestMs = sorted[sorted.length - 1] * TARGET_BUSY_PERCENT / MAX_BUSY_PERCENT;
     long neededMs = Math.clamp(slowestMs, baseMs, baseMs * 3 / 2);
-    intervalMs = Math.max(parameters.getRoundIntervalMs(), Math.min(neededMs, limitMs));
+    intervalMs = Math.max(parameters.getRoundIntervalMs(), neededMs);
   }
 
   int getRequestedMs() {

@@ -30,8 +30,11 @@ import org.jspecify.annotations.Nullable;
 final class Validator {
   private static final int MAX_BLOCKS_PER_PROPOSAL = 32;
 
-  /** Blocks are not created while a correct domain is this far ahead; they would be garbage. */
+  /** The validator is catching up while a correct domain is more than this far ahead. */
   private static final int MAX_LAG_ROUNDS = 8;
+
+  /** The interval between proposals during a catch-up, which a broadcast each round would slow. */
+  private static final int CATCH_UP_PROPOSAL_INTERVAL_MS = 250;
 
   private static final int ANNOUNCEMENT_MARGIN_MS = 60;
   private static final int MAX_ANNOUNCEMENT_INTERVAL_MS = Peers.SILENCE_MS / 2;
@@ -55,6 +58,7 @@ final class Validator {
   private long proposalTimeMs;
   private long broadcastTimeMs;
   private long probeTimeMs;
+  private int blockedTickCount;
 
   Validator(
       HostContext context,
@@ -98,11 +102,17 @@ final class Validator {
   void onTick() {
     long nowMs = environment.getMonotonicTimeMs();
     replicator.onTick();
+    boolean blocked =
+        replicator.isProposalOutstanding() || (coldStart != null && coldStart.isStateLost());
+    blockedTickCount = blocked ? blockedTickCount + 1 : 0;
     if (coldStart != null) {
       coldStart.sendQueries();
     }
     if (interval.isSampleDue(nowMs)) {
-      interval.addSample(takeSample());
+      interval.addSample(
+          takeSample(),
+          log.getChain().getRoster().getActiveDomains().size(),
+          application.isEventLoopShared());
       peers.setRequestedIntervalMs(interval.getRequestedMs());
     }
     interval.selectInterval(
@@ -206,9 +216,18 @@ final class Validator {
     long nowMs = environment.getMonotonicTimeMs();
     if (computeDueTimeMs(nowMs) > nowMs) {
       schedulePacing();
-    } else if (!peers.isBehindByRounds(MAX_LAG_ROUNDS)) {
+    } else if (!peers.isBehindByRounds(MAX_LAG_ROUNDS) || isCatchUpProposalDue(nowMs)) {
       proposeBlocks(nowMs);
     }
+  }
+
+  /**
+   * A late block above the garbage round is still committed. The domain's silence in the log is
+   * then its remaining lag, and not the pause plus the whole catch-up.
+   */
+  private boolean isCatchUpProposalDue(long nowMs) {
+    return nowMs - proposalTimeMs >= CATCH_UP_PROPOSAL_INTERVAL_MS
+        && !peers.isBehindByRounds(Committer.GARBAGE_DEPTH_ROUNDS - MAX_LAG_ROUNDS);
   }
 
   private long computeDueTimeMs(long nowMs) {
@@ -222,7 +241,10 @@ final class Validator {
     long quorumRound = current.dag.getQuorumRound();
     long nextRound = computeNextRound();
     if (nextRound != quorumRound + 1) {
-      return nextRound <= quorumRound ? nowMs : NO_TIMER;
+      // The pending commits decide rounds, which then need no back-filling.
+      boolean awaitsCommits =
+          log.hasCommitBacklog() && quorumRound - nextRound >= MAX_BLOCKS_PER_PROPOSAL;
+      return nextRound <= quorumRound && !awaitsCommits ? nowMs : NO_TIMER;
     }
     boolean hasContent = application.hasPayload() || current.certifier.hasUnattestedCheckpoint();
     return pacer.computeDueTimeMs(current.committer, quorumRound, hasContent, nowMs);
@@ -296,6 +318,7 @@ final class Validator {
 
   private void startProposal(Proposal.Builder proposal, int holder) {
     proposalTimeMs = environment.getMonotonicTimeMs();
+    blockedTickCount = 0;
     replicator.startProposal(proposal, holder);
   }
 
@@ -338,13 +361,11 @@ final class Validator {
   }
 
   /**
-   * Returns how long the validator has waited for something that a new election can change: a
+   * Returns how many ticks the validator has waited for something that a new election can change: a
    * majority for its proposal, or a standby that has the state that the others lost.
    */
-  long getBlockedTimeMs() {
-    boolean blocked =
-        replicator.isProposalOutstanding() || (coldStart != null && coldStart.isStateLost());
-    return blocked ? environment.getMonotonicTimeMs() - proposalTimeMs : 0;
+  int getBlockedTickCount() {
+    return blockedTickCount;
   }
 
   @Nullable ColdStart getColdStart() {

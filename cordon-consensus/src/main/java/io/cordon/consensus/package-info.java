@@ -13,8 +13,8 @@
  *       {@code Certifier}, {@code LogCheckpoint}, {@code LogStore}, {@code CommitMetrics}
  *   <li>Creating a block: {@code Validator}, {@code Pacer}, {@code ParentSelection}, {@code
  *       HoldingQueries}, {@code BlockBuilder}, {@code RoundInterval}
- *   <li>Choosing the domain's validator: {@code Failover}, {@code Election}, {@code
- *       ElectionTimeout}, {@code Acceptor}, {@code Replicator}, {@code ColdStart}
+ *   <li>Choosing the domain's validator: {@code Failover}, {@code Election}, {@code Acceptor},
+ *       {@code Replicator}, {@code ColdStart}
  *   <li>Fetching and serving: {@code Peers}, {@code BlockFetcher}, {@code CatchUp}, {@code
  *       ServerRanking}, {@code SnapshotDownload}, {@code LogServer}
  * </ul>

@@ -44,7 +44,7 @@ final class FailoverTest {
     LogCluster cluster = startAtQuorum(seed % 2 == 0 ? 3 : 5, seed);
     int paused = cluster.findValidator(0);
     cluster.getMachine(paused).pause();
-    cluster.waitForDomains(LIVE_DOMAINS, 500);
+    cluster.waitForDomains(LIVE_DOMAINS, Failover.ELECTION_TIMEOUT_MS + 225);
     int successor = cluster.findValidator(0);
     cluster.runForMs(seed * 100L);
 
@@ -64,9 +64,12 @@ final class FailoverTest {
       cluster.network.setLinkBlocked(host, isolated, true);
     }
 
-    cluster.runForMs(1_000);
-    assertThat(cluster.getHost(isolated).log.isValidator()).isFalse();
+    cluster.runForMs(100);
+    assertThat(cluster.countCommits(Failover.ELECTION_TIMEOUT_MS - 200)).isZero();
+    cluster.waitForDomains(LIVE_DOMAINS, 325);
     assertThat(cluster.countCommits(1_000)).isGreaterThan(40);
+    cluster.runForMs(600);
+    assertThat(cluster.getHost(isolated).log.isValidator()).isFalse();
     assertThat(cluster.oracle.twinCount).isZero();
   }
 

@@ -12,6 +12,9 @@ class RoundIntervalTest {
   private RoundInterval.Sample sample = new RoundInterval.Sample(0, 0, 0);
   private final RoundInterval interval = new RoundInterval(Limits.DEFAULT_PARAMETERS, sample);
 
+  private int domainCount = 40;
+  private boolean loopShared;
+
   @Test
   void requestConvergesOnTheTargetShareAndFallsAgainWithTheCost() {
     addSamples(40, 5, 18);
@@ -24,8 +27,8 @@ class RoundIntervalTest {
   void stalledLogAndNewEpochLeaveTheRequest() {
     addSamples(40, 5, 18);
     int expectedMs = interval.getRequestedMs();
-    interval.addSample(new RoundInterval.Sample(20_000, 19_000, sample.round()));
-    interval.addSample(new RoundInterval.Sample(21_000, 20_000, 1));
+    interval.addSample(new RoundInterval.Sample(20_000, 19_000, sample.round()), 40, false);
+    interval.addSample(new RoundInterval.Sample(21_000, 20_000, 1), 40, false);
     assertThat(interval.getRequestedMs()).isEqualTo(expectedMs);
   }
 
@@ -35,7 +38,7 @@ class RoundIntervalTest {
     "1, 4000000000, 45",
     "13, 4000000000, 45",
     "14, 90, 90",
-    "14, 4000000000, 100",
+    "14, 190, 190",
     "13, 0, 30",
     "26, 0, 30",
     "27, 0, 20"
@@ -50,8 +53,21 @@ class RoundIntervalTest {
 
   @Test
   void busyValidatorsOfASmallClusterKeepTheConfiguredInterval() {
-    interval.selectInterval(new long[] {90, 90, 90, 90}, 1);
+    domainCount = 4;
+    loopShared = true;
+    addSamples(40, 5, 54);
+    long[] requestsMs = new long[domainCount];
+    Arrays.fill(requestsMs, interval.getRequestedMs());
+    interval.selectInterval(requestsMs, 1);
     assertThat(interval.getIntervalMs()).isEqualTo(20);
+  }
+
+  @Test
+  void dedicatedValidatorRequestsUpToASixteenthOfTheSuspicionTimeout() {
+    addSamples(40, 1, 114);
+    assertThat(interval.getRequestedMs()).isEqualTo(190);
+    addSamples(40, 1, 250);
+    assertThat(interval.getRequestedMs()).isEqualTo(250);
   }
 
   @Test
@@ -79,7 +95,7 @@ class RoundIntervalTest {
               sample.timeMs() + RoundInterval.SAMPLE_INTERVAL_MS,
               sample.busyTimeMs() + (long) roundsPerSample * busyMsPerRound,
               sample.round() + roundsPerSample);
-      interval.addSample(sample);
+      interval.addSample(sample, domainCount, loopShared);
     }
   }
 }

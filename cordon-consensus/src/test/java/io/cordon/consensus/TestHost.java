@@ -60,6 +60,11 @@ final class TestHost implements EventHandler, LogApplication {
   }
 
   @Override
+  public void onPeerDisconnected(int host) {
+    log.onPeerDisconnected(host);
+  }
+
+  @Override
   public void onClientMessage(ClientConnection connection, ByteString message) {
     throw new UnsupportedOperationException();
   }

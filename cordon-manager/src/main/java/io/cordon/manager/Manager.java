@@ -214,6 +214,11 @@ public final class Manager implements AutoCloseable {
     }
 
     @Override
+    public void onPeerDisconnected(int host) {
+      loop.runEvent(() -> getHandler().onPeerDisconnected(host));
+    }
+
+    @Override
     public void onClientMessage(ClientConnection connection, ByteString message) {
       loop.runEvent(() -> getHandler().onClientMessage(connection, message));
     }

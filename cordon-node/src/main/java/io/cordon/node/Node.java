@@ -132,6 +132,11 @@ public final class Node implements EventHandler {
   }
 
   @Override
+  public void onPeerDisconnected(int host) {
+    standby.onPeerDisconnected(host);
+  }
+
+  @Override
   public void onClientMessage(ClientConnection connection, ByteString message) {
     try {
       ClientMessage call = Messages.parseMessage(ClientMessage.parser(), message, MAX_CALL_OBJECTS);

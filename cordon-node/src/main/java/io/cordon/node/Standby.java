@@ -22,6 +22,7 @@ import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.Roster;
+import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.CertifiedState;
 import io.cordon.protocol.proto.CommitCertificate;
 import io.cordon.protocol.proto.Evidence;
@@ -39,6 +40,7 @@ import io.cordon.protocol.runtime.HostContext;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -114,6 +116,10 @@ final class Standby implements LogApplication {
     }
   }
 
+  void onPeerDisconnected(int host) {
+    log.onPeerDisconnected(host);
+  }
+
   void onHistoryMessage(int host, HistoryMessage message) throws InvalidMessageException {
     historyRepair.onMessage(host, message);
   }
@@ -182,6 +188,13 @@ final class Standby implements LogApplication {
     payloads.removeStaleItems(stateMachine);
     return payloads.takePayload(
         regularBytes, extensionBytes, stateMachine.computeInlineAllowance(context.domain()));
+  }
+
+  @Override
+  public boolean isEventLoopShared() {
+    return clusterState.isInitialized()
+        && IntStream.range(0, context.cluster().getObjectCount())
+            .anyMatch(object -> Views.isPlacedOn(clusterState.getGroup(object), context.host()));
   }
 
   @Override

@@ -20,7 +20,6 @@ final class SubmissionBuffer {
   static final int MARGIN_MS = 7;
 
   private static final int PAUSE_ROUNDS = 3;
-  private static final int MAX_ROUND_MS = 1_000;
   private static final long NO_TIMER = Long.MAX_VALUE;
 
   private final Environment environment;
@@ -49,7 +48,7 @@ final class SubmissionBuffer {
   /** Takes the validator's forecast of its blocks. An interval of 0 means that it has none. */
   void setBlockTimes(long blockDelayMs, long blockIntervalMs) {
     long nowMs = environment.getMonotonicTimeMs();
-    roundMs = Math.clamp(blockIntervalMs, 0, MAX_ROUND_MS);
+    roundMs = Math.max(0, blockIntervalMs);
     deadlineMs = nowMs + Math.max(0, Math.min(blockDelayMs, roundMs) - MARGIN_MS);
     if (bufferedBytes > 0) {
       scheduleSend(getSendDelayMs());

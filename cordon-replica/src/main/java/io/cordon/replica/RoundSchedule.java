@@ -66,9 +66,6 @@ final class RoundSchedule {
   }
 
   private long getRoundMs() {
-    return Math.clamp(
-        context.feed.getRoundIntervalMs(),
-        1,
-        context.cluster.getParameters().getIdleRoundIntervalMs());
+    return Math.max(1, context.feed.getRoundIntervalMs());
   }
 }

@@ -34,6 +34,9 @@ public final class HostTransport implements Network {
   public interface Receiver {
     void onPeerMessage(int host, Channel channel, ByteString message);
 
+    /** Reports that the last control connection with {@code host} has closed. */
+    default void onPeerDisconnected(int host) {}
+
     void onClientMessage(ClientConnection connection, ByteString message);
   }
 
@@ -194,7 +197,19 @@ public final class HostTransport implements Network {
             key.kind(),
             limits.getLimits(),
             /* preferDialed= */ options.host() < host,
-            (channel, message) -> receiver.onPeerMessage(host, channel, message));
+            new Link.Listener() {
+              @Override
+              public void onMessage(Channel channel, ByteString message) {
+                receiver.onPeerMessage(host, channel, message);
+              }
+
+              @Override
+              public void onDisconnected() {
+                if (key.kind() == ConnectionKind.CONTROL) {
+                  loop.defer(() -> receiver.onPeerDisconnected(host));
+                }
+              }
+            });
     limits.applyBudget(link);
     return link;
   }

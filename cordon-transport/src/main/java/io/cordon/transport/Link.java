@@ -30,6 +30,9 @@ final class Link implements Dialer.Callback, Connection.Listener {
 
     /** A dial failed or a connection closed, so earlier messages can have been lost. */
     default void onFailure() {}
+
+    /** The last connection closed. */
+    default void onDisconnected() {}
   }
 
   private final Context context;
@@ -211,6 +214,9 @@ final class Link implements Dialer.Callback, Connection.Listener {
       dialIntervalMs = MIN_DIAL_INTERVAL_MS;
     }
     listener.onFailure();
+    if (!isConnected() && !context.loop().isClosing()) {
+      listener.onDisconnected();
+    }
   }
 
   private @Nullable Connection getConnection() {

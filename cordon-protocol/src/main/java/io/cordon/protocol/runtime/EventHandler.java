@@ -11,6 +11,12 @@ public interface EventHandler {
   /** Handles untrusted bytes from the authenticated {@code host}. */
   void onPeerMessage(int host, Channel channel, ByteString message);
 
+  /**
+   * Reports that the last control connection with {@code host} has closed, as it does when that
+   * process ends. It is a hint: a live host can reconnect, and a power loss closes nothing.
+   */
+  default void onPeerDisconnected(int host) {}
+
   /** Handles untrusted bytes that should encode a {@code ClientMessage}. */
   void onClientMessage(ClientConnection connection, ByteString message);
 

@@ -62,6 +62,11 @@ public final class CompromisedNode implements EventHandler {
   }
 
   @Override
+  public void onPeerDisconnected(int host) {
+    node.onPeerDisconnected(host);
+  }
+
+  @Override
   public void onClientMessage(ClientConnection connection, ByteString message) {
     Consumer<ByteString> replies = connection::send;
     for (Behavior behavior : behaviors.reversed()) {
