@@ -1,6 +1,8 @@
 package io.cordon.api;
 
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * A deterministic state machine that Cordon replicates, found with {@link java.util.ServiceLoader}.
@@ -28,4 +30,29 @@ public interface Service {
    * @throws IllegalArgumentException naming the setting that is unknown or invalid
    */
   default void validateSettings(Map<String, String> settings) {}
+
+  /**
+   * Returns how long entries stay visible after the expiry time that they were stored with. The
+   * value in force applies to every entry that is not deleted yet, whenever it was written. Like
+   * {@link #execute}, it must be deterministic.
+   */
+  default OptionalLong getRetentionMs(Map<String, String> settings) {
+    return OptionalLong.empty();
+  }
+
+  /**
+   * Numbers the rules of a service on the managers' class path. Any change of a result or a write
+   * needs a new revision.
+   */
+  default int getRevision() {
+    return 0;
+  }
+
+  /**
+   * Returns the rules of this or an earlier revision, with which evidence of that revision is
+   * re-executed.
+   */
+  default Optional<Service> findRevision(int revision) {
+    return revision == getRevision() ? Optional.of(this) : Optional.empty();
+  }
 }

@@ -1,6 +1,7 @@
 package io.cordon.api;
 
 import java.util.Map;
+import java.util.Optional;
 import java.util.ServiceLoader;
 
 /**
@@ -23,6 +24,14 @@ public interface ServiceCodec {
    * @throws IllegalArgumentException if the request cannot be represented as a payload
    */
   EncodedRequest encodeRequest(Map<String, ?> request);
+
+  /**
+   * Returns the fields that a request payload holds, which are those that a receipt certifies. If
+   * there are none, {@code cordon verify} shows the payload's bytes.
+   */
+  default Optional<Map<String, Object>> decodeRequest(byte[] payload) {
+    return Optional.empty();
+  }
 
   /**
    * Decodes a result payload into a JSON object.

@@ -19,8 +19,8 @@ public interface ServiceContext {
   void put(byte[] key, byte[] value);
 
   /**
-   * Stores a value that is visible while the log time is less than {@code expiresAtMs}, replacing
-   * any earlier value and its expiry.
+   * Stores a value that is visible while the log time is less than {@code expiresAtMs} plus the
+   * {@link Service#getRetentionMs retention}, replacing any earlier value and its expiry.
    */
   void put(byte[] key, byte[] value, long expiresAtMs);
 

@@ -145,18 +145,20 @@ class BackupIT {
   private List<JsonNode> collectAnswers(OperatedCluster cluster) {
     List<JsonNode> answers = new ArrayList<>(List.of(sendRequest(cluster, "authorize", 1, "C1")));
     for (int index : List.of(0, 1, 2, 3, RECORD_COUNT - 1, RECORD_COUNT)) {
-      answers.add(sendRequest(cluster, "get", index, "unused"));
+      answers.add(sendRequest(cluster, "get", index, ""));
     }
     return answers;
   }
 
   private JsonNode sendRequest(OperatedCluster cluster, String operation, int index, String claim) {
+    String claimFields =
+        claim.isEmpty() ? "" : ", \"claim_id\": \"" + claim + "\", \"quantity\": 30";
     return cluster
         .sendRequest(
             key,
             """
-        {"op": "%s", "prescription_id": "RX-%d", "claim_id": "%s", "quantity": 30}"""
-                .formatted(operation, index, claim))
+        {"op": "%s", "prescription_id": "RX-%d"%s}"""
+                .formatted(operation, index, claimFields))
         .assertExitCode(0)
         .parseJson()
         .path("result");

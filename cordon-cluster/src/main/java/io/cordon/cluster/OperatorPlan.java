@@ -88,6 +88,11 @@ final class OperatorPlan {
       case PUT_CLIENT -> putClient(action.getPutClient());
       case SET_SERVICE -> {
         GenesisValidator.validateService(action.getSetService());
+        if (Integer.compareUnsigned(action.getSetService().getRevision(), service.getRevision())
+            < 0) {
+          throw new InvalidMessageException(
+              "service revision is lower than the stored data's, %d", service.getRevision());
+        }
         service = action.getSetService();
       }
       case SET_OPERATORS -> {

@@ -20,6 +20,7 @@ import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.OperatorAction;
 import io.cordon.protocol.proto.OperatorChange;
 import io.cordon.protocol.proto.RestoreObject;
+import io.cordon.protocol.proto.ServiceVersion;
 import io.cordon.protocol.proto.SetReplicaCount;
 import io.cordon.protocol.proto.SetStandbys;
 import io.cordon.protocol.proto.SignedOperatorChange;
@@ -88,6 +89,15 @@ class OperatorChangesTest {
     driver.addCorroborations(List.of(11), 0);
     driver.applyCommit();
     assertThat(driver.clusterState.getRoster().isActiveDomain(0)).isFalse();
+  }
+
+  @Test
+  void theServiceRevisionCannotDecrease() {
+    ServiceVersion.Builder service = ServiceVersion.newBuilder().setName("prescriptions");
+    assertThat(applyChange(OperatorAction.newBuilder().setSetService(service.setRevision(1))))
+        .isEmpty();
+    assertThat(applyChange(OperatorAction.newBuilder().setSetService(service.setRevision(0))))
+        .contains("revision is lower");
   }
 
   @Test

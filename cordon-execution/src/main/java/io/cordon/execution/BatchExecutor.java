@@ -91,6 +91,9 @@ public final class BatchExecutor {
       this.entry = entry;
       this.clients = clients;
       this.service = service;
+      usedUnits =
+          state.applyRetention(
+              ExpiryHorizon.findRetentionMs(service, clients.getConfig().getService()));
     }
 
     Result.Builder executeRequest(SignedRequest signedRequest, ByteString digest, int index) {
@@ -137,7 +140,12 @@ public final class BatchExecutor {
       }
       ServiceCall call =
           new ServiceCall(
-              state, entry, clients.getConfig().getService(), caller, cluster.getObjectCount());
+              state,
+              entry,
+              clients.getConfig().getService(),
+              caller,
+              cluster.getObjectCount(),
+              state.getHorizonMs());
       Result.Builder result = setPosition(call.invokeService(service, request.getPayload()), index);
       usedUnits += call.getUsedUnits();
       state.putEntry(

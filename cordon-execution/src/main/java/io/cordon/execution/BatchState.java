@@ -1,6 +1,7 @@
 package io.cordon.execution;
 
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 
 /** The state while a batch executes: its start state, and the writes of the requests so far. */
@@ -20,10 +21,32 @@ final class BatchState {
   private final ObjectState startState;
   private final long logTimeMs;
   private final NavigableMap<KeyHash, Entry> writes = new TreeMap<>();
+  private long horizonMs;
 
   BatchState(ObjectState startState, long logTimeMs) {
     this.startState = startState;
     this.logTimeMs = logTimeMs;
+    horizonMs = logTimeMs;
+  }
+
+  /**
+   * Advances the {@link ExpiryHorizon} before the first request, and returns the units that it
+   * used.
+   */
+  long applyRetention(OptionalLong retentionMs) {
+    if (retentionMs.isEmpty()) {
+      return 0;
+    }
+    TrieReader.Lookup stored = findEntry(ExpiryHorizon.KEY);
+    horizonMs =
+        Math.max(
+            ExpiryHorizon.decodeHorizonMs(stored.entry()), logTimeMs - retentionMs.getAsLong());
+    putEntry(ExpiryHorizon.KEY, ExpiryHorizon.encodeHorizon(horizonMs));
+    return (long) stored.proofBytes() + TrieNode.PAGE_BYTES;
+  }
+
+  long getHorizonMs() {
+    return horizonMs;
   }
 
   /** The cost is that of the start state, whatever earlier requests of the batch did to the key. */
@@ -43,7 +66,8 @@ final class BatchState {
     return startState.applyWrites(
         writes,
         logTimeMs,
-        logTimeMs - PURGE_DELAY_MS,
+        horizonMs,
+        PURGE_DELAY_MS,
         Math.min(purgeUnits, ExecutionLimits.MAX_PURGE_UNITS));
   }
 }

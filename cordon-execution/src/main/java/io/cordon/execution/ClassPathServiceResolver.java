@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.ServiceLoader;
 
-/** Resolves, by name, the versions that have no jar digest. */
+/** Resolves, by name and revision, the versions that have no jar digest. */
 public final class ClassPathServiceResolver implements ServiceResolver {
   private final Map<String, Service> services = new HashMap<>();
 
@@ -28,6 +28,7 @@ public final class ClassPathServiceResolver implements ServiceResolver {
   public Optional<Service> findService(ServiceVersion version) {
     return version.getJarDigest().isEmpty()
         ? Optional.ofNullable(services.get(version.getName()))
+            .flatMap(service -> service.findRevision(version.getRevision()))
         : Optional.empty();
   }
 }

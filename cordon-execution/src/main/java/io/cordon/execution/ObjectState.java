@@ -54,7 +54,10 @@ public final class ObjectState {
     return rootNode.byteCount;
   }
 
-  /** Returns the value that a service reads for {@code key} at {@code logTimeMs}. */
+  /**
+   * Returns the value that a service without a retention reads for {@code key} at {@code
+   * logTimeMs}.
+   */
   public Optional<byte[]> findValue(byte[] key, long logTimeMs) {
     Entry entry = reader.findEntry(rootNode, KeyHash.hashServiceKey(key)).entry();
     return entry.isVisible(logTimeMs) ? Optional.of(entry.value()) : Optional.empty();
@@ -73,8 +76,13 @@ public final class ObjectState {
   }
 
   ObjectState applyWrites(
-      NavigableMap<KeyHash, Entry> writes, long logTimeMs, long purgeTimeMs, long purgeUnits) {
-    TrieUpdate update = new TrieUpdate(reader, writes, logTimeMs, purgeTimeMs, purgeUnits);
+      NavigableMap<KeyHash, Entry> writes,
+      long logTimeMs,
+      long horizonMs,
+      long purgeDelayMs,
+      long purgeUnits) {
+    TrieUpdate update =
+        new TrieUpdate(reader, writes, logTimeMs, horizonMs, purgeDelayMs, purgeUnits);
     return new ObjectState(update.updateRoot(rootNode), reader);
   }
 }

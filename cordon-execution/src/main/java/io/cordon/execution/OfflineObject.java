@@ -6,6 +6,7 @@ import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.Result;
 import io.cordon.protocol.proto.ServiceVersion;
+import java.util.OptionalLong;
 
 /**
  * One object outside a cluster, for imports and service tests. It runs a service under the same
@@ -25,6 +26,7 @@ public final class OfflineObject {
 
   private BatchState pending;
   private int pendingCount;
+  private OptionalLong lastDeletionTimeMs = OptionalLong.empty();
 
   public OfflineObject(ObjectState state) {
     pending = startBatch(state);
@@ -34,14 +36,39 @@ public final class OfflineObject {
   public Result executeCall(Service service, Call call) {
     OrderEntry entry =
         OrderEntry.newBuilder().setObject(call.object()).setLogTimeMs(call.logTimeMs()).build();
-    Result result =
-        new ServiceCall(pending, entry, call.version(), call.caller(), call.objectCount())
-            .invokeService(service, call.payload())
-            .build();
+    long retentionMs = ExpiryHorizon.findRetentionMs(service, call.version()).orElse(0);
+    ServiceCall serviceCall =
+        new ServiceCall(
+            pending,
+            entry,
+            call.version(),
+            call.caller(),
+            call.objectCount(),
+            call.logTimeMs() - retentionMs);
+    Result result = serviceCall.invokeService(service, call.payload()).build();
+    lastDeletionTimeMs =
+        serviceCall.listWrites().stream()
+            .mapToLong(write -> computeDeletionTimeMs(write, retentionMs))
+            .max();
     if (++pendingCount == REQUESTS_PER_COMMIT) {
       commitState();
     }
     return result;
+  }
+
+  /**
+   * Returns the log time from which no write of the last call has an effect, or nothing if it wrote
+   * nothing.
+   */
+  public OptionalLong getLastDeletionTimeMs() {
+    return lastDeletionTimeMs;
+  }
+
+  private static long computeDeletionTimeMs(Entry write, long retentionMs) {
+    boolean permanent =
+        write.expiresAtMs() == Entry.ABSENT.expiresAtMs()
+            || write.expiresAtMs() > Entry.NEVER_EXPIRES - retentionMs;
+    return permanent ? Entry.NEVER_EXPIRES : write.expiresAtMs() + retentionMs;
   }
 
   /** Returns the state after all calls so far. */

@@ -12,6 +12,7 @@ import io.cordon.protocol.proto.ResultStatus;
 import io.cordon.protocol.proto.Role;
 import io.cordon.protocol.proto.ServiceSetting;
 import io.cordon.protocol.proto.ServiceVersion;
+import java.util.Collection;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
@@ -45,6 +46,7 @@ final class ServiceCall implements ServiceContext {
   private final ServiceVersion version;
   private final Client caller;
   private final int objectCount;
+  private final long horizonMs;
   private final NavigableMap<KeyHash, Entry> reads = new TreeMap<>();
   private final NavigableMap<KeyHash, Entry> writes = new TreeMap<>();
   private long usedUnits;
@@ -55,12 +57,14 @@ final class ServiceCall implements ServiceContext {
       OrderEntry orderEntry,
       ServiceVersion version,
       Client caller,
-      int objectCount) {
+      int objectCount,
+      long horizonMs) {
     this.state = state;
     this.orderEntry = orderEntry;
     this.version = version;
     this.caller = caller;
     this.objectCount = objectCount;
+    this.horizonMs = horizonMs;
   }
 
   /**
@@ -95,6 +99,10 @@ final class ServiceCall implements ServiceContext {
                 : ResultStatus.RESULT_STATUS_SERVICE_FAILED);
   }
 
+  Collection<Entry> listWrites() {
+    return writes.values();
+  }
+
   /** Can exceed the request's budget by the access that crossed it. */
   long getUsedUnits() {
     return usedUnits;
@@ -121,7 +129,7 @@ final class ServiceCall implements ServiceContext {
         () -> {
           KeyHash hash = touchKey(key);
           Entry entry = Objects.requireNonNull(writes.getOrDefault(hash, reads.get(hash)));
-          if (!entry.isVisible(getLogTimeMs())) {
+          if (!entry.isVisible(horizonMs)) {
             return Optional.empty();
           }
           addUnits(entry.value().length);

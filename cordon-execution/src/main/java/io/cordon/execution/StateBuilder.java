@@ -47,6 +47,6 @@ public final class StateBuilder {
     NavigableMap<KeyHash, Entry> entries = new TreeMap<>();
     buckets.forEach(
         bucket -> bucket.forEach(entry -> entries.put(entry.getKey(), entry.getValue())));
-    return ObjectState.EMPTY.applyWrites(entries, Long.MIN_VALUE, Long.MIN_VALUE, 0);
+    return ObjectState.EMPTY.applyWrites(entries, Long.MIN_VALUE, Long.MIN_VALUE, 0, 0);
   }
 }

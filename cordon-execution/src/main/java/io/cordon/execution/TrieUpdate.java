@@ -8,9 +8,10 @@ import java.util.NavigableMap;
  * Applies a set of writes in one copy-on-write pass, so that each changed node is hashed once.
  *
  * <p>Every page that is written loses its expired entries. The pass also purges other pages that
- * have an entry which expired by {@code purgeTimeMs}, from left to right, until its purge budget is
- * spent. What it opens depends only on summaries, so it behaves the same on a full state and on one
- * decoded from a proof.
+ * have an entry which expired {@code purgeDelayMs} ago, from left to right, until its purge budget
+ * is spent. What it opens depends only on summaries, so it behaves the same on a full state and on
+ * one decoded from a proof. Service entries expire by {@code horizonMs}, and deduplication entries
+ * by {@code logTimeMs}.
  */
 final class TrieUpdate {
   /** More writes than this into an empty page are divided before they are packed. */
@@ -20,7 +21,8 @@ final class TrieUpdate {
   private final KeyHash[] keys;
   private final Entry[] entries;
   private final long logTimeMs;
-  private final long purgeTimeMs;
+  private final long horizonMs;
+  private final long purgeDelayMs;
   private long purgeUnits;
 
   /** Holds one merged page at a time, and stays in the processor's cache. */
@@ -30,24 +32,28 @@ final class TrieUpdate {
       TrieReader reader,
       NavigableMap<KeyHash, Entry> writes,
       long logTimeMs,
-      long purgeTimeMs,
+      long horizonMs,
+      long purgeDelayMs,
       long purgeUnits) {
     this.reader = reader;
     this.keys = writes.keySet().toArray(new KeyHash[0]);
     this.entries = writes.values().toArray(new Entry[0]);
     this.logTimeMs = logTimeMs;
-    this.purgeTimeMs = purgeTimeMs;
+    this.horizonMs = horizonMs;
+    this.purgeDelayMs = purgeDelayMs;
     this.purgeUnits = purgeUnits;
   }
 
   TrieNode updateRoot(TrieNode root) {
-    return updateNode(root, 0, 0, keys.length);
+    return updateNode(root, 0, 0, keys.length, logTimeMs);
   }
 
   /** Applies the writes from index {@code start} up to, and excluding, {@code end}. */
-  private TrieNode updateNode(TrieNode node, int depth, int start, int end) {
+  private TrieNode updateNode(TrieNode node, int depth, int start, int end, long expiredUntilMs) {
     if (start == end) {
-      if (node.entryCount == 0 || node.minExpiryMs > purgeTimeMs || purgeUnits <= 0) {
+      if (node.entryCount == 0
+          || purgeUnits <= 0
+          || node.minExpiryMs > expiredUntilMs - purgeDelayMs) {
         return node;
       }
       purgeUnits -= TrieCodec.LEVEL_BYTES;
@@ -56,22 +62,24 @@ final class TrieUpdate {
       }
     }
     if (reader.openNode(node) instanceof Branch branch) {
-      return updateChildren(branch.left, branch.right, depth, start, end);
+      return updateChildren(branch.left, branch.right, depth, start, end, expiredUntilMs);
     }
     if (node.entryCount == 0 && end - start > MAX_PACKED_WRITES) {
-      return updateChildren(Page.EMPTY, Page.EMPTY, depth, start, end);
+      return updateChildren(Page.EMPTY, Page.EMPTY, depth, start, end, expiredUntilMs);
     }
     int mergedBytes = mergeEntries(((Page) node).bytes, start, end);
     return buildSubtree(mergeBuffer, depth, 0, mergedBytes);
   }
 
-  private TrieNode updateChildren(TrieNode left, TrieNode right, int depth, int start, int end) {
+  private TrieNode updateChildren(
+      TrieNode left, TrieNode right, int depth, int start, int end, long expiredUntilMs) {
     int middle = start;
     while (middle < end && !keys[middle].isBitSet(depth)) {
       middle++;
     }
-    TrieNode newLeft = updateNode(left, depth + 1, start, middle);
-    return joinChildren(newLeft, updateNode(right, depth + 1, middle, end));
+    TrieNode newLeft =
+        updateNode(left, depth + 1, start, middle, depth == 0 ? horizonMs : expiredUntilMs);
+    return joinChildren(newLeft, updateNode(right, depth + 1, middle, end, expiredUntilMs));
   }
 
   /** Opens at most {@link TrieNode#PAGE_BYTES}: a page beside an empty one moves up unopened. */
@@ -105,7 +113,9 @@ final class TrieUpdate {
     int index = start;
     while (offset < page.length || index < end) {
       int order = index == end ? -1 : compareEntry(page, offset, keys[index]);
-      if (order < 0 && logTimeMs < Page.getExpiryMs(page, offset)) {
+      if (order < 0
+          && (KeyHash.isServiceKey(page, offset) ? horizonMs : logTimeMs)
+              < Page.getExpiryMs(page, offset)) {
         offset = Page.getEntryEnd(page, offset);
         continue;
       }

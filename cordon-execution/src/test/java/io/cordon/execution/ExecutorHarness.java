@@ -14,6 +14,8 @@ import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.Result;
 import io.cordon.protocol.proto.SignedRequest;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.BiFunction;
 
 /** One object on which a test executes batches with a service that it scripts. */
@@ -28,6 +30,7 @@ final class ExecutorHarness {
   long logTimeMs = START_MS;
   long height;
   boolean authenticated;
+  OptionalLong retentionMs = OptionalLong.empty();
   BiFunction<ServiceContext, byte[], byte[]> script = ExecutorHarness::incrementCounter;
 
   static byte[] incrementCounter(ServiceContext context, byte[] key) {
@@ -70,6 +73,11 @@ final class ExecutorHarness {
           @Override
           public String getName() {
             return "scripted";
+          }
+
+          @Override
+          public OptionalLong getRetentionMs(Map<String, String> settings) {
+            return retentionMs;
           }
 
           @Override

@@ -57,7 +57,8 @@ class ObjectStateTest {
     ObjectState state = ObjectState.EMPTY;
     for (long nowMs = 0; nowMs < 25; nowMs++) {
       state =
-          state.applyWrites(drawWrites(random, nowMs, model), nowMs, nowMs, random.nextInt(6000));
+          state.applyWrites(
+              drawWrites(random, nowMs, model), nowMs, nowMs, 0, random.nextInt(6000));
       StateBuilder rebuilt = new StateBuilder();
       for (int key = 0; key < 300; key++) {
         Entry expected = model.getOrDefault(key, Entry.ABSENT);
@@ -67,7 +68,7 @@ class ObjectStateTest {
           rebuilt.put(encodeKey(key), expected.value(), expected.expiresAtMs());
         }
       }
-      assertThat(state.applyWrites(new TreeMap<>(), nowMs, nowMs, UNLIMITED_PURGE).getRoot())
+      assertThat(state.applyWrites(new TreeMap<>(), nowMs, nowMs, 0, UNLIMITED_PURGE).getRoot())
           .isEqualTo(rebuilt.buildState().getRoot());
     }
   }
@@ -82,7 +83,7 @@ class ObjectStateTest {
       int purgeUnits = random.nextInt(6000);
       ProofRecorder recorder = new ProofRecorder(state);
       ByteString recordedRoot =
-          recorder.getRecordedState().applyWrites(writes, nowMs, nowMs, purgeUnits).getRoot();
+          recorder.getRecordedState().applyWrites(writes, nowMs, nowMs, 0, purgeUnits).getRoot();
       ByteString proof = recorder.encodeProof();
       // The last purge step can cross the limit by one page of this test and one merged page.
       long chargedUnits = purgeUnits + 5100 + TrieNode.PAGE_BYTES;
@@ -92,8 +93,8 @@ class ObjectStateTest {
       }
       assertThat((long) proof.size()).isLessThanOrEqualTo(chargedUnits);
       ObjectState partial = ObjectState.decodeProof(state.getRoot(), proof);
-      state = state.applyWrites(writes, nowMs, nowMs, purgeUnits);
-      assertThat(partial.applyWrites(writes, nowMs, nowMs, purgeUnits).getRoot())
+      state = state.applyWrites(writes, nowMs, nowMs, 0, purgeUnits);
+      assertThat(partial.applyWrites(writes, nowMs, nowMs, 0, purgeUnits).getRoot())
           .isEqualTo(state.getRoot())
           .isEqualTo(recordedRoot);
     }
@@ -102,7 +103,7 @@ class ObjectStateTest {
   @Test
   void anEarlierVersionIsUnchangedByLaterWrites() {
     ObjectState snapshot = buildState(100, 100, 50);
-    ObjectState purged = snapshot.applyWrites(new TreeMap<>(), 50, 50, UNLIMITED_PURGE);
+    ObjectState purged = snapshot.applyWrites(new TreeMap<>(), 50, 50, 0, UNLIMITED_PURGE);
     assertThat(purged.getRoot()).isEqualTo(ObjectState.EMPTY.getRoot());
     assertThat(snapshot.findValue(encodeKey(7), 49)).isPresent();
     assertThat(snapshot.findValue(encodeKey(7), 50)).isEmpty();

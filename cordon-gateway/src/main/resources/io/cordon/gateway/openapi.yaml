@@ -83,8 +83,10 @@ components:
     Request:
       type: object
       required: [op, prescription_id]
+      description: A field that the operation does not have is answered with INVALID_ARGUMENT.
+      additionalProperties: false
       properties:
-        op: {enum: [register, authorize, reverse, rebill, cancel, get]}
+        op: {enum: [register, authorize, reverse, rebill, cancel, get, history]}
         prescription_id: {$ref: "#/components/schemas/Id"}
         patient_id: {$ref: "#/components/schemas/Id"}
         drug_code: {$ref: "#/components/schemas/Id"}
@@ -95,6 +97,7 @@ components:
         claim_id: {$ref: "#/components/schemas/Id"}
         new_claim_id: {$ref: "#/components/schemas/Id"}
         quantity: {type: integer}
+        page: {type: integer, minimum: 0, default: 0}
       oneOf:
         - properties: {op: {const: register}}
           required: [patient_id, drug_code, quantity_per_fill, fills, min_refill_interval_ms, valid_for_ms]
@@ -104,21 +107,35 @@ components:
           required: [claim_id]
         - properties: {op: {const: rebill}}
           required: [claim_id, new_claim_id, quantity]
-        - properties: {op: {enum: [cancel, get]}}
+        - properties: {op: {enum: [cancel, get, history]}}
     Result:
       type: object
       required: [status]
-      description: FOUND also carries the fields of the registration.
+      description: For get, FOUND also carries the fields of the registration.
       properties:
         status:
           enum: [REGISTERED, ALREADY_EXISTS, APPROVED, NOT_FOUND, CLAIM_REVERSED, CANCELLED, EXPIRED,
                  QUANTITY_EXCEEDED, NO_FILLS_LEFT, REFILL_TOO_SOON, REVERSED, FORBIDDEN, FOUND,
-                 INVALID_ARGUMENT, CLAIM_LIMIT_REACHED]
+                 INVALID_ARGUMENT, CLAIM_LIMIT_REACHED, CLAIM_CONFLICT]
         field: {type: string, description: The invalid field of INVALID_ARGUMENT.}
         fill_number: {type: integer}
         fills_remaining: {type: integer}
         expires_at_ms: {type: integer, format: int64}
         cancelled: {type: boolean}
+        page_count: {type: integer}
+        unlisted_claim_count: {type: integer}
+        claims:
+          type: array
+          items:
+            type: object
+            required: [pharmacy, claim_id, reversed]
+            properties:
+              pharmacy: {type: integer, description: The client id.}
+              claim_id: {$ref: "#/components/schemas/Id"}
+              quantity: {type: integer}
+              approved_at_ms: {type: integer, format: int64}
+              reversed: {type: boolean}
+              reversed_at_ms: {type: integer, format: int64}
     Response:
       type: object
       required: [request, result, receipt]

@@ -23,6 +23,17 @@ final class BinaryReader {
     return reader;
   }
 
+  /** Opens a stored value of either format version. */
+  static BinaryReader openStoredValue(byte[] input) {
+    BinaryReader reader = new BinaryReader(input);
+    reader.readIntUpTo(BinaryWriter.HISTORY_FORMAT_VERSION);
+    return reader;
+  }
+
+  boolean hasHistory() {
+    return input[0] == BinaryWriter.HISTORY_FORMAT_VERSION;
+  }
+
   long readLong() {
     long value = 0;
     for (int shift = 0; shift < Long.SIZE && position < input.length; shift += 7) {

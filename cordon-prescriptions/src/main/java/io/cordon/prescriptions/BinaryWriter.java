@@ -6,13 +6,20 @@ import java.io.ByteArrayOutputStream;
 
 /** Writes unsigned LEB128 integers and length-prefixed UTF-8 strings. */
 final class BinaryWriter {
-  /** The first integer of every payload and stored value. */
+  /** The first integer of every payload, and of a stored value without history fields. */
   static final int FORMAT_VERSION = 1;
+
+  /** The first integer of a stored value that ends with history fields. */
+  static final int HISTORY_FORMAT_VERSION = 2;
 
   private final ByteArrayOutputStream output = new ByteArrayOutputStream(64);
 
   static BinaryWriter createVersioned() {
     return new BinaryWriter().writeLong(FORMAT_VERSION);
+  }
+
+  static BinaryWriter createStoredValue(boolean hasHistory) {
+    return new BinaryWriter().writeLong(hasHistory ? HISTORY_FORMAT_VERSION : FORMAT_VERSION);
   }
 
   BinaryWriter writeLong(long value) {

@@ -22,7 +22,10 @@ public enum Field {
   FILLS(1, Integer.MAX_VALUE),
   MIN_REFILL_INTERVAL_MS(0, Long.MAX_VALUE),
   VALID_FOR_MS(1, Long.MAX_VALUE),
-  QUANTITY(1, Integer.MAX_VALUE);
+  QUANTITY(1, Integer.MAX_VALUE),
+  PAGE(0, Integer.MAX_VALUE),
+  /** A field that the operation does not have. Its name follows this code. */
+  UNKNOWN;
 
   static final int MAX_ID_BYTES = 64;
 

@@ -1,17 +1,21 @@
 package io.cordon.prescriptions;
 
-/** A request field is missing, malformed or out of range. */
+/** A request field is missing, unknown, malformed or out of range. */
 final class InvalidFieldException extends Exception {
   private static final long serialVersionUID = 1L;
 
-  private final Field field;
+  private final transient PrescriptionResult result;
 
   InvalidFieldException(Field field) {
-    super(field.getJsonName(), null, false, false);
-    this.field = field;
+    this(new PrescriptionResult.InvalidArgument(field));
   }
 
-  Field getField() {
-    return field;
+  InvalidFieldException(PrescriptionResult result) {
+    super(null, null, false, false);
+    this.result = result;
+  }
+
+  PrescriptionResult getResult() {
+    return result;
   }
 }

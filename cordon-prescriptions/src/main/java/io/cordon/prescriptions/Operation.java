@@ -9,7 +9,8 @@ enum Operation {
   REVERSE,
   REBILL,
   CANCEL,
-  GET;
+  GET,
+  HISTORY;
 
   /** Returns the fields in payload order. The first is always the prescription id. */
   List<Field> getFields() {
@@ -28,6 +29,7 @@ enum Operation {
       case REBILL ->
           List.of(Field.PRESCRIPTION_ID, Field.CLAIM_ID, Field.NEW_CLAIM_ID, Field.QUANTITY);
       case CANCEL, GET -> List.of(Field.PRESCRIPTION_ID);
+      case HISTORY -> List.of(Field.PRESCRIPTION_ID, Field.PAGE);
     };
   }
 }

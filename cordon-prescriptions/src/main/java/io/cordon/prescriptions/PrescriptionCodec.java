@@ -6,12 +6,17 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The JSON form of the prescription service. Encoding never throws: a bad request becomes a payload
- * that the service answers with INVALID_ARGUMENT. Fields that the operation lacks are ignored.
+ * that the service answers with INVALID_ARGUMENT. So does a field that the operation lacks. A null
+ * value is the same as an absent field.
  */
 public final class PrescriptionCodec implements ServiceCodec {
   @Override
@@ -24,16 +29,51 @@ public final class PrescriptionCodec implements ServiceCodec {
     Object operationName = request.get(Field.OP.getJsonName());
     for (Operation operation : Operation.values()) {
       if (operationName instanceof String name && operation.name().equalsIgnoreCase(name)) {
-        List<@Nullable Object> values = new ArrayList<>();
-        for (Field field : operation.getFields()) {
-          Object value = request.get(field.getJsonName());
-          values.add(value instanceof Number number ? toExactLong(number) : value);
-        }
-        return RequestFormat.encodeRequest(operation, values);
+        return encodeOperation(operation, request);
       }
     }
     return RequestFormat.encodeInvalidRequest(
         Field.OP, request.get(Field.PRESCRIPTION_ID.getJsonName()));
+  }
+
+  private static EncodedRequest encodeOperation(Operation operation, Map<String, ?> request) {
+    Object id = request.get(Field.PRESCRIPTION_ID.getJsonName());
+    NavigableSet<String> unknownNames = new TreeSet<>(request.keySet());
+    unknownNames.removeIf(name -> request.get(name) == null || name.equals(Field.OP.getJsonName()));
+    List<@Nullable Object> values = new ArrayList<>();
+    for (Field field : operation.getFields()) {
+      Object value = request.get(field.getJsonName());
+      if (value instanceof Number number) {
+        value = toExactLong(number);
+      } else if (value == null && field == Field.PAGE) {
+        value = 0L;
+      }
+      if (!field.acceptsValue(value)) {
+        return RequestFormat.encodeInvalidRequest(field, id);
+      }
+      values.add(value);
+      unknownNames.remove(field.getJsonName());
+    }
+    return unknownNames.isEmpty()
+        ? RequestFormat.encodeRequest(operation, values)
+        : RequestFormat.encodeUnknownField(unknownNames.first(), id);
+  }
+
+  @Override
+  public Optional<Map<String, Object>> decodeRequest(byte[] payload) {
+    RequestFormat.RequestFields request;
+    try {
+      request = RequestFormat.decodeFields(payload, PrescriptionService.REVISION);
+    } catch (InvalidFieldException e) {
+      return Optional.empty();
+    }
+    Map<String, Object> json = new LinkedHashMap<>();
+    json.put(Field.OP.getJsonName(), request.operation().name().toLowerCase(Locale.ROOT));
+    List<Field> fields = request.operation().getFields();
+    for (int index = 0; index < fields.size(); index++) {
+      json.put(fields.get(index).getJsonName(), request.values().get(index));
+    }
+    return Optional.of(json);
   }
 
   @Override
@@ -45,6 +85,12 @@ public final class PrescriptionCodec implements ServiceCodec {
       case PrescriptionResult.StatusOnly _ -> {}
       case PrescriptionResult.InvalidArgument invalid ->
           json.put("field", invalid.field().getJsonName());
+      case PrescriptionResult.UnknownField unknown -> json.put("field", unknown.name());
+      case PrescriptionResult.HistoryPage page -> {
+        json.put("claims", page.claims().stream().map(PrescriptionCodec::formatClaim).toList());
+        json.put("page_count", page.pageCount());
+        json.put("unlisted_claim_count", page.unlistedClaimCount());
+      }
       case PrescriptionResult.Approved approved -> {
         json.put("fill_number", approved.fillNumber());
         json.put("fills_remaining", approved.fillsRemaining());
@@ -62,6 +108,21 @@ public final class PrescriptionCodec implements ServiceCodec {
         json.put("fills_remaining", found.fillsRemaining());
         json.put("cancelled", found.cancelled());
       }
+    }
+    return json;
+  }
+
+  private static Map<String, Object> formatClaim(PrescriptionResult.Claim claim) {
+    Map<String, Object> json = new LinkedHashMap<>();
+    json.put("pharmacy", claim.pharmacyId());
+    json.put(Field.CLAIM_ID.getJsonName(), claim.claimId());
+    if (claim.quantity() > 0) {
+      json.put(Field.QUANTITY.getJsonName(), claim.quantity());
+      json.put("approved_at_ms", claim.approvedAtMs());
+    }
+    json.put("reversed", claim.reversed());
+    if (claim.reversed()) {
+      json.put("reversed_at_ms", claim.reversedAtMs());
     }
     return json;
   }

@@ -26,6 +26,11 @@ final class PrescriptionRecord {
   /** The first log time at which a refill is allowed. */
   long nextFillAtMs;
 
+  /** The claims in the {@link ClaimHistory}: all but those that revision 0 stored. */
+  int listedClaimCount;
+
+  ClaimKey lastListedClaim = ClaimKey.NONE;
+
   PrescriptionRecord(Register terms, long registrantId, long expiresAtMs) {
     this.terms = terms;
     this.registrantId = registrantId;
@@ -37,7 +42,7 @@ final class PrescriptionRecord {
   }
 
   static PrescriptionRecord decodeRecord(String prescriptionId, byte[] value) {
-    BinaryReader reader = BinaryReader.openVersioned(value);
+    BinaryReader reader = BinaryReader.openStoredValue(value);
     PrescriptionRecord record =
         new PrescriptionRecord(
             readTerms(reader, prescriptionId), reader.readLong(), reader.readLong());
@@ -46,22 +51,29 @@ final class PrescriptionRecord {
     record.claimCount = reader.readInt();
     record.latestClaimSequence = reader.readInt();
     record.nextFillAtMs = reader.readLong();
+    if (reader.hasHistory()) {
+      record.listedClaimCount = reader.readInt();
+      record.lastListedClaim = ClaimKey.readKey(reader);
+    }
     reader.requireEnd();
     return record;
   }
 
   byte[] encodeRecord() {
-    BinaryWriter writer = BinaryWriter.createVersioned();
+    BinaryWriter writer = BinaryWriter.createStoredValue(listedClaimCount > 0);
     writeTerms(writer, terms);
-    return writer
+    writer
         .writeLong(registrantId)
         .writeLong(expiresAtMs)
         .writeBoolean(cancelled)
         .writeLong(usedFillCount)
         .writeLong(claimCount)
         .writeLong(latestClaimSequence)
-        .writeLong(nextFillAtMs)
-        .toByteArray();
+        .writeLong(nextFillAtMs);
+    if (listedClaimCount > 0) {
+      lastListedClaim.writeKey(writer.writeLong(listedClaimCount));
+    }
+    return writer.toByteArray();
   }
 
   /** Writes every field of {@code terms} except the prescription id. */

@@ -38,7 +38,10 @@ public sealed interface PrescriptionRequest {
     }
   }
 
-  /** Claims one fill. Repeating an approved claim returns the original approval. */
+  /**
+   * Claims one fill. Repeating an approved claim returns the original approval, or CLAIM_CONFLICT
+   * if the quantity differs.
+   */
   record Authorize(String prescriptionId, String claimId, int quantity)
       implements PrescriptionRequest {
     @Override
@@ -79,6 +82,14 @@ public sealed interface PrescriptionRequest {
     @Override
     public EncodedRequest encode() {
       return RequestFormat.encodeRequest(Operation.GET, List.of(prescriptionId));
+    }
+  }
+
+  /** Reads one page of a prescription's claims. Pages are numbered from 0, oldest first. */
+  record History(String prescriptionId, int page) implements PrescriptionRequest {
+    @Override
+    public EncodedRequest encode() {
+      return RequestFormat.encodeRequest(Operation.HISTORY, List.of(prescriptionId, (long) page));
     }
   }
 }

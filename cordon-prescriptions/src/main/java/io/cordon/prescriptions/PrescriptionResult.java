@@ -1,5 +1,7 @@
 package io.cordon.prescriptions;
 
+import java.util.List;
+
 /** The answer to a {@link PrescriptionRequest}. */
 public sealed interface PrescriptionResult {
   Status getStatus();
@@ -46,4 +48,38 @@ public sealed interface PrescriptionResult {
       return Status.INVALID_ARGUMENT;
     }
   }
+
+  /** Names a field of the request that its operation does not have. */
+  record UnknownField(String name) implements PrescriptionResult {
+    @Override
+    public Status getStatus() {
+      return Status.INVALID_ARGUMENT;
+    }
+  }
+
+  /**
+   * The claims of one page that the caller may see.
+   *
+   * @param unlistedClaimCount claims that revision 0 stored, which no page has
+   */
+  record HistoryPage(List<Claim> claims, int pageCount, int unlistedClaimCount)
+      implements PrescriptionResult {
+    @Override
+    public Status getStatus() {
+      return Status.FOUND;
+    }
+  }
+
+  /**
+   * One claim in a history.
+   *
+   * @param quantity 0 if the claim was reversed before it arrived, and thus never approved
+   */
+  record Claim(
+      long pharmacyId,
+      String claimId,
+      int quantity,
+      long approvedAtMs,
+      boolean reversed,
+      long reversedAtMs) {}
 }

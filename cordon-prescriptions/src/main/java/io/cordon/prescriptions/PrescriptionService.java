@@ -8,17 +8,28 @@ import io.cordon.api.ServiceContext;
 import io.cordon.prescriptions.PrescriptionRequest.Authorize;
 import io.cordon.prescriptions.PrescriptionRequest.Cancel;
 import io.cordon.prescriptions.PrescriptionRequest.Get;
+import io.cordon.prescriptions.PrescriptionRequest.History;
 import io.cordon.prescriptions.PrescriptionRequest.Rebill;
 import io.cordon.prescriptions.PrescriptionRequest.Register;
 import io.cordon.prescriptions.PrescriptionRequest.Reverse;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /** Authorizes prescription fills. Checks arguments, then roles, then the business rules. */
 public final class PrescriptionService implements Service {
   public static final String NAME = "prescriptions";
   public static final String REGISTER_ROLE = "register";
   public static final String DISPENSE_ROLE = "dispense";
+  public static final String AUDIT_ROLE = "audit";
+
+  /**
+   * Revision 0 has no history, no CLAIM_CONFLICT and no unknown fields, and fixes an entry's
+   * retention when it writes it.
+   */
+  public static final int REVISION = 1;
 
   /** How long a prescription and its claims are kept after the prescription expires. */
   public static final String RETENTION_SETTING = "record_retention_ms";
@@ -27,6 +38,38 @@ public final class PrescriptionService implements Service {
 
   /** Bounds the storage of one prescription, which reversed claims would otherwise grow. */
   static final int MAX_CLAIMS_PER_PRESCRIPTION = 100_000;
+
+  private final int revision;
+
+  public PrescriptionService() {
+    this(REVISION);
+  }
+
+  private PrescriptionService(int revision) {
+    this.revision = revision;
+  }
+
+  @Override
+  public int getRevision() {
+    return revision;
+  }
+
+  @Override
+  public Optional<Service> findRevision(int number) {
+    if (number == revision) {
+      return Optional.of(this);
+    }
+    return number >= 0 && number < revision
+        ? Optional.of(new PrescriptionService(number))
+        : Optional.empty();
+  }
+
+  @Override
+  public OptionalLong getRetentionMs(Map<String, String> settings) {
+    return revision == 0
+        ? OptionalLong.empty()
+        : OptionalLong.of(parseRetentionMs(settings.get(RETENTION_SETTING)));
+  }
 
   @Override
   public String getName() {
@@ -50,23 +93,20 @@ public final class PrescriptionService implements Service {
         });
   }
 
-  private static PrescriptionResult computeResult(ServiceContext context, byte[] payload) {
+  private PrescriptionResult computeResult(ServiceContext context, byte[] payload) {
     PrescriptionRequest request;
     try {
-      request = RequestFormat.decodeRequest(payload);
+      request = RequestFormat.decodeRequest(payload, revision);
       validateRequest(context, request);
     } catch (InvalidFieldException e) {
-      return new PrescriptionResult.InvalidArgument(e.getField());
+      return e.getResult();
     }
     if (!isPermitted(context, request)) {
       return new PrescriptionResult.StatusOnly(Status.FORBIDDEN);
     }
-    long retentionMs =
-        context
-            .getSetting(RETENTION_SETTING)
-            .map(PrescriptionService::parseRetentionMs)
-            .orElse(DEFAULT_RETENTION_MS);
-    return new PrescriptionTransaction(context, retentionMs).executeRequest(request);
+    long expiryOffsetMs =
+        revision == 0 ? parseRetentionMs(context.getSetting(RETENTION_SETTING).orElse(null)) : 0;
+    return new PrescriptionTransaction(context, revision, expiryOffsetMs).executeRequest(request);
   }
 
   private static void validateRequest(ServiceContext context, PrescriptionRequest request)
@@ -86,11 +126,18 @@ public final class PrescriptionService implements Service {
     return switch (request) {
       case Register _, Cancel _ -> context.hasRole(REGISTER_ROLE);
       case Authorize _, Reverse _, Rebill _ -> context.hasRole(DISPENSE_ROLE);
+      case History _ ->
+          context.hasRole(REGISTER_ROLE)
+              || context.hasRole(DISPENSE_ROLE)
+              || context.hasRole(AUDIT_ROLE);
       case Get _ -> context.hasRole(REGISTER_ROLE) || context.hasRole(DISPENSE_ROLE);
     };
   }
 
-  private static long parseRetentionMs(String value) {
+  private static long parseRetentionMs(@Nullable String value) {
+    if (value == null) {
+      return DEFAULT_RETENTION_MS;
+    }
     try {
       long retentionMs = Long.parseLong(value);
       if (retentionMs >= 0) {

@@ -4,6 +4,7 @@ import io.cordon.api.ServiceContext;
 import io.cordon.prescriptions.PrescriptionRequest.Authorize;
 import io.cordon.prescriptions.PrescriptionRequest.Cancel;
 import io.cordon.prescriptions.PrescriptionRequest.Get;
+import io.cordon.prescriptions.PrescriptionRequest.History;
 import io.cordon.prescriptions.PrescriptionRequest.Rebill;
 import io.cordon.prescriptions.PrescriptionRequest.Register;
 import io.cordon.prescriptions.PrescriptionRequest.Reverse;
@@ -21,12 +22,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class PrescriptionTransaction {
   private final ServiceContext context;
-  private final long retentionMs;
+  private final int revision;
+  private final long expiryOffsetMs;
+  private final ClaimHistory history;
   private final Map<String, ClaimRecord> changedClaims = new TreeMap<>();
 
-  PrescriptionTransaction(ServiceContext context, long retentionMs) {
+  /** {@code expiryOffsetMs} is added to the expiry time of every stored entry. */
+  PrescriptionTransaction(ServiceContext context, int revision, long expiryOffsetMs) {
     this.context = context;
-    this.retentionMs = retentionMs;
+    this.revision = revision;
+    this.expiryOffsetMs = expiryOffsetMs;
+    history = new ClaimHistory(context);
   }
 
   PrescriptionResult executeRequest(PrescriptionRequest request) {
@@ -44,6 +50,7 @@ final class PrescriptionTransaction {
           case Reverse reversal -> new StatusOnly(reverseClaim(record, reversal.claimId()));
           case Rebill rebill -> rebillClaim(record, rebill);
           case Cancel _ -> new StatusOnly(cancelPrescription(record));
+          case History query -> history.readPage(record, query.page());
           case Get _ ->
               new Found(
                   record.terms,
@@ -88,12 +95,33 @@ final class PrescriptionTransaction {
       record.latestClaimSequence = record.claimCount;
       record.nextFillAtMs =
           addSaturating(context.getLogTimeMs(), record.terms.minRefillIntervalMs());
-      claim = new ClaimRecord(record.claimCount, record.usedFillCount);
+      claim = createClaim(record, claimId, quantity, context.getLogTimeMs());
       changedClaims.put(claimId, claim);
+    } else if (claim.isReversed()) {
+      return new StatusOnly(Status.CLAIM_REVERSED);
+    } else if (revision > 0 && hasOtherQuantity(record, claim, quantity)) {
+      return new StatusOnly(Status.CLAIM_CONFLICT);
     }
-    return claim.isReversed()
-        ? new StatusOnly(Status.CLAIM_REVERSED)
-        : new Approved(claim.fillNumber(), record.terms.fills() - claim.fillNumber());
+    return new Approved(claim.fillNumber(), record.terms.fills() - claim.fillNumber());
+  }
+
+  /** Revision 0 did not store the quantity, of which only the upper limit is then known. */
+  private static boolean hasOtherQuantity(
+      PrescriptionRecord record, ClaimRecord claim, int quantity) {
+    return claim.details() instanceof ClaimRecord.Details details
+        ? quantity != details.quantity()
+        : quantity > record.terms.quantityPerFill();
+  }
+
+  private ClaimRecord createClaim(
+      PrescriptionRecord record, String claimId, int quantity, long approvedAtMs) {
+    ClaimKey key = new ClaimKey(context.getCallerId(), claimId);
+    return new ClaimRecord(
+        record.claimCount,
+        record.usedFillCount,
+        revision == 0
+            ? null
+            : new ClaimRecord.Details(quantity, approvedAtMs, 0, history.appendClaim(record, key)));
   }
 
   private @Nullable Status findDenial(PrescriptionRecord record, int quantity) {
@@ -121,6 +149,7 @@ final class PrescriptionTransaction {
         return Status.CLAIM_LIMIT_REACHED;
       }
       record.claimCount++;
+      claim = createClaim(record, claimId, 0, 0);
     } else if (claim.isReversed()) {
       return Status.REVERSED;
     } else {
@@ -130,7 +159,7 @@ final class PrescriptionTransaction {
         record.nextFillAtMs = 0;
       }
     }
-    changedClaims.put(claimId, ClaimRecord.REVERSED);
+    changedClaims.put(claimId, claim.withReversal(context.getLogTimeMs()));
     return Status.REVERSED;
   }
 
@@ -141,24 +170,38 @@ final class PrescriptionTransaction {
         : new StatusOnly(reversal);
   }
 
+  /**
+   * A claim of revision 0 can outlive its prescription, if the retention was lowered under that
+   * revision.
+   */
   private @Nullable ClaimRecord loadClaim(PrescriptionRecord record, String claimId) {
-    return context.get(createClaimKey(record, claimId)).map(ClaimRecord::decodeClaim).orElse(null);
+    return context
+        .get(createClaimKey(record, claimId))
+        .map(ClaimRecord::decodeClaim)
+        .filter(
+            claim ->
+                revision == 0
+                    || claim.details() != null
+                    || record.claimCount > record.listedClaimCount)
+        .orElse(null);
   }
 
   /** Claims expire with their prescription, so an id that is registered again starts with none. */
   private void storeChanges(PrescriptionRecord record) {
-    long deleteAtMs = addSaturating(record.expiresAtMs, retentionMs);
+    long entryExpiryMs = addSaturating(record.expiresAtMs, expiryOffsetMs);
+    history.storeIndexEntries(record.terms.prescriptionId(), entryExpiryMs);
     context.put(
         PrescriptionRecord.createKey(record.terms.prescriptionId()),
         record.encodeRecord(),
-        deleteAtMs);
+        entryExpiryMs);
     changedClaims.forEach(
         (claimId, claim) ->
-            context.put(createClaimKey(record, claimId), claim.encodeClaim(), deleteAtMs));
+            context.put(createClaimKey(record, claimId), claim.encodeClaim(), entryExpiryMs));
   }
 
   private byte[] createClaimKey(PrescriptionRecord record, String claimId) {
-    return ClaimRecord.createKey(record.terms.prescriptionId(), context.getCallerId(), claimId);
+    return new ClaimKey(context.getCallerId(), claimId)
+        .createStorageKey(record.terms.prescriptionId());
   }
 
   /** Adds two non-negative values. */

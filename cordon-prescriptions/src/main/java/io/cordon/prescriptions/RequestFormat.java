@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * bad request, and a payload never exceeds a few hundred bytes.
  */
 final class RequestFormat {
+  /** A valid request, with its values in the order of {@link Operation#getFields}. */
+  record RequestFields(Operation operation, List<Object> values) {}
+
   private RequestFormat() {}
 
   /** Encodes {@code values}, which follow the order of {@link Operation#getFields}. */
@@ -41,16 +44,43 @@ final class RequestFormat {
         BinaryWriter.createVersioned().writeBoolean(false).writeEnum(field).toByteArray());
   }
 
+  /** A name that is not a valid id is reported as an invalid payload. */
+  static EncodedRequest encodeUnknownField(String name, @Nullable Object prescriptionId) {
+    if (!Field.UNKNOWN.acceptsValue(name)) {
+      return encodeInvalidRequest(Field.PAYLOAD, prescriptionId);
+    }
+    return new EncodedRequest(
+        getRoutingKey(prescriptionId),
+        BinaryWriter.createVersioned()
+            .writeBoolean(false)
+            .writeEnum(Field.UNKNOWN)
+            .writeString(name)
+            .toByteArray());
+  }
+
   /** Decodes and validates an untrusted payload. */
-  static PrescriptionRequest decodeRequest(byte[] payload) throws InvalidFieldException {
+  static PrescriptionRequest decodeRequest(byte[] payload, int revision)
+      throws InvalidFieldException {
+    RequestFields fields = decodeFields(payload, revision);
+    return createRequest(fields.operation(), fields.values());
+  }
+
+  static RequestFields decodeFields(byte[] payload, int revision) throws InvalidFieldException {
     Field current = Field.PAYLOAD;
     try {
       BinaryReader reader = BinaryReader.openVersioned(payload);
       if (!reader.readBoolean()) {
-        throw new InvalidFieldException(reader.readEnum(Field.values()));
+        Field field = reader.readEnum(Field.values());
+        if (revision == 0 && field.compareTo(Field.QUANTITY) > 0) {
+          throw new InvalidFieldException(Field.PAYLOAD);
+        }
+        throw new InvalidFieldException(ResultFormat.readInvalidField(field, reader));
       }
       current = Field.OP;
       Operation operation = reader.readEnum(Operation.values());
+      if (revision == 0 && operation == Operation.HISTORY) {
+        throw new InvalidFieldException(Field.OP);
+      }
       List<Object> values = new ArrayList<>();
       for (Field field : operation.getFields()) {
         current = field;
@@ -62,7 +92,7 @@ final class RequestFormat {
       }
       current = Field.PAYLOAD;
       reader.requireEnd();
-      return createRequest(operation, values);
+      return new RequestFields(operation, values);
     } catch (IllegalArgumentException e) {
       throw new InvalidFieldException(current);
     }
@@ -92,6 +122,7 @@ final class RequestFormat {
               ((Long) values.get(3)).intValue());
       case CANCEL -> new PrescriptionRequest.Cancel(id);
       case GET -> new PrescriptionRequest.Get(id);
+      case HISTORY -> new PrescriptionRequest.History(id, ((Long) values.get(1)).intValue());
     };
   }
 

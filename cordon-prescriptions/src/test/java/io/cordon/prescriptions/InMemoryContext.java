@@ -1,8 +1,10 @@
 package io.cordon.prescriptions;
 
+import io.cordon.api.Service;
 import io.cordon.api.ServiceContext;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -20,19 +22,24 @@ final class InMemoryContext implements ServiceContext {
   int objectIndex;
   int objectCount = 1;
   int writeCount;
+  Service service = new PrescriptionService();
+
+  /** Every storage operation with its arguments. */
+  final StringBuilder operations = new StringBuilder();
 
   /** Returns the size of the visible keys and values. */
   long countStoredBytes() {
     return entries.entrySet().stream()
-        .filter(entry -> entry.getValue().expiresAtMs() > logTimeMs)
+        .filter(entry -> entry.getValue().expiresAtMs() > getHorizonMs())
         .mapToLong(entry -> entry.getKey().remaining() + entry.getValue().value().length)
         .sum();
   }
 
   @Override
   public Optional<byte[]> get(byte[] key) {
+    operations.append(" get ").append(HexFormat.of().formatHex(key));
     return Optional.ofNullable(entries.get(ByteBuffer.wrap(key)))
-        .filter(entry -> entry.expiresAtMs() > logTimeMs)
+        .filter(entry -> entry.expiresAtMs() > getHorizonMs())
         .map(Entry::value);
   }
 
@@ -44,6 +51,13 @@ final class InMemoryContext implements ServiceContext {
   @Override
   public void put(byte[] key, byte[] value, long expiresAtMs) {
     writeCount++;
+    operations
+        .append(" put ")
+        .append(HexFormat.of().formatHex(key))
+        .append(' ')
+        .append(HexFormat.of().formatHex(value))
+        .append(' ')
+        .append(expiresAtMs);
     entries.put(ByteBuffer.wrap(key), new Entry(value, expiresAtMs));
   }
 
@@ -85,4 +99,8 @@ final class InMemoryContext implements ServiceContext {
 
   @Override
   public void chargeBudget(long units) {}
+
+  private long getHorizonMs() {
+    return logTimeMs - service.getRetentionMs(settings).orElse(0);
+  }
 }

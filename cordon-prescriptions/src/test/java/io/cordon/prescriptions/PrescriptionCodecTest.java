@@ -46,6 +46,24 @@ class PrescriptionCodecTest {
   }
 
   @Test
+  void namesAFieldThatTheOperationLacks() {
+    assertInvalid("cancelled", true);
+    assertInvalid("claim_id", "C");
+    assertThat(executeJson(Map.of("op", "get", "prescription_id", "RX-1", "x".repeat(65), 1)))
+        .containsEntry("field", "payload");
+    assertThat(context.writeCount).isZero();
+  }
+
+  @Test
+  void decodesTheFieldsThatAPayloadHolds() {
+    assertThat(
+            codec.decodeRequest(
+                codec.encodeRequest(Map.of("op", "History", "prescription_id", "RX-1")).payload()))
+        .contains(Map.of("op", "history", "prescription_id", "RX-1", "page", 0L));
+    assertThat(codec.decodeRequest(codec.encodeRequest(Map.of("op", "get")).payload())).isEmpty();
+  }
+
+  @Test
   void enforcesLimitsAtTheirBoundaries() {
     assertInvalid("patient_id", "x".repeat(65));
     assertInvalid("patient_id", "é".repeat(32) + "x");

@@ -7,15 +7,21 @@ import io.cordon.api.Service;
 import io.cordon.prescriptions.PrescriptionRequest.Authorize;
 import io.cordon.prescriptions.PrescriptionRequest.Cancel;
 import io.cordon.prescriptions.PrescriptionRequest.Get;
+import io.cordon.prescriptions.PrescriptionRequest.History;
 import io.cordon.prescriptions.PrescriptionRequest.Rebill;
 import io.cordon.prescriptions.PrescriptionRequest.Register;
 import io.cordon.prescriptions.PrescriptionRequest.Reverse;
 import io.cordon.prescriptions.PrescriptionResult.Approved;
+import io.cordon.prescriptions.PrescriptionResult.Claim;
 import io.cordon.prescriptions.PrescriptionResult.Found;
+import io.cordon.prescriptions.PrescriptionResult.HistoryPage;
 import io.cordon.prescriptions.PrescriptionResult.InvalidArgument;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.ServiceLoader;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class PrescriptionServiceTest {
@@ -62,6 +68,85 @@ class PrescriptionServiceTest {
     int writeCount = context.writeCount;
     assertThat(executeRequest(createClaim("a"))).isEqualTo(new Approved(1, 2));
     assertThat(context.writeCount).isEqualTo(writeCount);
+  }
+
+  @Test
+  void aRepeatedClaimWithAnotherQuantityIsAConflictAndChangesNothing() {
+    registerPrescription(3, 0, 1000);
+    assertStatus(createClaim("a"), Status.APPROVED);
+    assertStatus(createClaim("b"), Status.APPROVED);
+    int writeCount = context.writeCount;
+    for (int quantity : List.of(29, 9000)) {
+      assertStatus(new Authorize(ID, "a", quantity), Status.CLAIM_CONFLICT);
+      assertStatus(new Rebill(ID, "b", "a", quantity), Status.CLAIM_CONFLICT);
+    }
+    assertThat(context.writeCount).isEqualTo(writeCount);
+  }
+
+  @Test
+  void historyShowsAPharmacyItsOwnClaimsAndTheRegistrantAndAuditorsAll() {
+    assertStatus(new History(ID, 0), Status.NOT_FOUND);
+    registerPrescription(3, 0, 1000);
+    long startMs = context.logTimeMs;
+    context.callerId = 2;
+    assertStatus(createClaim("a"), Status.APPROVED);
+    context.logTimeMs += 5;
+    assertStatus(new Rebill(ID, "a", "b", 20), Status.APPROVED);
+    assertStatus(new Rebill(ID, "x", "y", 31), Status.QUANTITY_EXCEEDED);
+    context.callerId = 3;
+    assertStatus(new Reverse(ID, "a"), Status.REVERSED);
+    List<Claim> claims =
+        List.of(
+            new Claim(2, "a", 30, startMs, true, startMs + 5),
+            new Claim(2, "b", 20, startMs + 5, false, 0),
+            new Claim(3, "a", 0, 0, true, startMs + 5));
+    assertThat(executeRequest(new History(ID, 0)))
+        .isEqualTo(new HistoryPage(claims.subList(2, 3), 1, 0));
+    context.callerId = 1;
+    assertThat(executeRequest(new History(ID, 0))).isEqualTo(new HistoryPage(claims, 1, 0));
+    context.callerId = 4;
+    context.roles = Set.of("audit");
+    assertThat(executeRequest(new History(ID, 0))).isEqualTo(new HistoryPage(claims, 1, 0));
+    context.roles = Set.of("backup");
+    assertStatus(new History(ID, 0), Status.FORBIDDEN);
+  }
+
+  @Test
+  void pagesListEveryClaimOnceInOrder() {
+    registerPrescription(1000, 0, 1000);
+    List<String> expectedIds = new ArrayList<>();
+    while (expectedIds.size() <= 3 * ClaimHistory.CLAIMS_PER_PAGE) {
+      List<String> ids =
+          IntStream.range(0, 3).mapToObj(index -> "c" + (expectedIds.size() + index)).toList();
+      assertStatus(createClaim(ids.get(0)), Status.APPROVED);
+      assertStatus(new Rebill(ID, ids.get(1), ids.get(2), 1), Status.APPROVED);
+      expectedIds.addAll(ids);
+      List<HistoryPage> pages =
+          IntStream.range(0, 5)
+              .mapToObj(page -> (HistoryPage) executeRequest(new History(ID, page)))
+              .toList();
+      assertThat(pages.stream().flatMap(page -> page.claims().stream()).map(Claim::claimId))
+          .containsExactlyElementsOf(expectedIds);
+      assertThat(pages.stream().filter(page -> !page.claims().isEmpty()))
+          .hasSize(pages.getFirst().pageCount());
+    }
+  }
+
+  @Test
+  void aClaimOfRevisionZeroStaysValidButIsUnlisted() {
+    registerPrescription(3, 0, 1000);
+    service.findRevision(0).orElseThrow().execute(context, createClaim("a").encode().payload());
+    assertThat(executeRequest(createClaim("a"))).isEqualTo(new Approved(1, 2));
+    assertStatus(new Authorize(ID, "a", 9000), Status.CLAIM_CONFLICT);
+    assertStatus(createClaim("b"), Status.APPROVED);
+    assertThat(executeRequest(new History(ID, 0)))
+        .isEqualTo(
+            new HistoryPage(List.of(new Claim(1, "b", 30, context.logTimeMs, false, 0)), 1, 1));
+
+    context.logTimeMs += 1000 + PrescriptionService.DEFAULT_RETENTION_MS;
+    registerPrescription(1, 0, 1000);
+    assertStatus(createClaim("c"), Status.APPROVED);
+    assertStatus(createClaim("a"), Status.NO_FILLS_LEFT);
   }
 
   @Test
@@ -210,7 +295,7 @@ class PrescriptionServiceTest {
   }
 
   @Test
-  void storesATypicalPrescriptionWithFourClaimsIn200Bytes() {
+  void storesATypicalPrescriptionWithFourClaimsIn300Bytes() {
     String id = "RX-0099999999";
     context.callerId = 8999;
     assertStatus(
@@ -219,7 +304,7 @@ class PrescriptionServiceTest {
     for (int index = 0; index < 4; index++) {
       assertStatus(new Authorize(id, "C-1234567" + index, 90), Status.APPROVED);
     }
-    assertThat(context.countStoredBytes()).isLessThanOrEqualTo(200);
+    assertThat(context.countStoredBytes()).isLessThanOrEqualTo(300);
   }
 
   @Test

@@ -123,6 +123,20 @@ public final class RecordImporter {
     if (!codec.isApplied(record, answer)) {
       throw new IllegalArgumentException("the service answered " + Json.convertToTree(answer));
     }
+    long deletionTimeMs =
+        objects
+            .get(object)
+            .getLastDeletionTimeMs()
+            .orElseThrow(
+                () ->
+                    new IllegalArgumentException(
+                        "the line changes nothing; it is a read, or repeats an earlier line or its id"));
+    if (deletionTimeMs <= nowMs) {
+      throw new IllegalArgumentException(
+          "the record's retention ended at "
+              + Instant.ofEpochMilli(deletionTimeMs)
+              + ", so it would be deleted at once; remove its lines or raise the service's retention setting");
+    }
   }
 
   /** The time is required: a default would silently extend the validity of an old record. */

@@ -1,6 +1,7 @@
 package io.cordon.cli.setup;
 
 import com.google.protobuf.ByteString;
+import io.cordon.prescriptions.PrescriptionService;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.Parameters;
@@ -44,7 +45,12 @@ public final class ClusterSpec {
   String name = "local";
   String seed = "";
   ServiceSpec service =
-      new ServiceSpec(ServiceVersion.newBuilder().setName(DEFAULT_SERVICE_NAME).build(), null);
+      new ServiceSpec(
+          ServiceVersion.newBuilder()
+              .setName(DEFAULT_SERVICE_NAME)
+              .setRevision(PrescriptionService.REVISION)
+              .build(),
+          null);
   Parameters parameters = Limits.DEFAULT_PARAMETERS;
   int objectCount;
   List<Integer> replicaCounts = List.of();

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.ServiceLoader;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -45,13 +46,25 @@ public record ServiceSpec(ServiceVersion version, @Nullable ServiceJar jar) {
     } else {
       version.addAllSettings(defaultSettings);
     }
-    ServiceSpec service = new ServiceSpec(version.build(), jar);
+    ServiceSpec service = new ServiceSpec(version.build(), jar).withCurrentRevision();
     try {
       service.validateSettings();
     } catch (IllegalArgumentException e) {
       throw entry.createError(String.valueOf(e.getMessage()));
     }
     return service;
+  }
+
+  /** Selects the newest rules of the jar, or of this build for a service on the class path. */
+  public ServiceSpec withCurrentRevision() {
+    ServiceVersion.Builder current = version.toBuilder();
+    for (Service service :
+        jar != null ? List.of(jar.getService()) : ServiceLoader.load(Service.class)) {
+      if (service.getName().equals(version.getName())) {
+        current.setRevision(service.getRevision());
+      }
+    }
+    return new ServiceSpec(current.build(), jar);
   }
 
   public Service getService() {

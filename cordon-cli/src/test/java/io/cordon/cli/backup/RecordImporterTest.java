@@ -69,10 +69,28 @@ class RecordImporterTest {
                     .hasMessageContainingAll("line 3: ", cause));
   }
 
+  @Test
+  void aLineThatWouldNotMeanWhatItSaysStopsTheImport() {
+    String otherRegistration = REGISTER.replace("RX-1", "RX-2");
+    Map.of(
+            otherRegistration.replace("}", ", \"cancelled\": true}"),
+            "\"field\":\"cancelled\"",
+            AUTHORIZE.replace("30}", "10}"),
+            "CLAIM_CONFLICT",
+            AUTHORIZE.replace("T12", "T13"),
+            "repeats an earlier line",
+            otherRegistration.replace("2020", "2018"),
+            "retention ended at 2019-01-02")
+        .forEach(
+            (line, cause) ->
+                assertThatThrownBy(() -> importText(REGISTER + "\n" + AUTHORIZE + "\n" + line))
+                    .hasMessageContainingAll("line 3: ", cause));
+  }
+
   private List<ByteString> importText(String text) throws IOException {
     ClusterSpec spec = ClusterSpec.createLoopback(4, 1, 2, List.of(4), 1);
     return new RecordImporter(
-            GenesisBuilder.buildGenesis(spec).genesis(), spec.getService(), 1_700_000_000_000L)
+            GenesisBuilder.buildGenesis(spec).genesis(), spec.getService(), 1_600_000_000_000L)
         .importFile(Files.writeString(directory.resolve("records.jsonl"), text), _ -> {}).stream()
             .map(ObjectState::getRoot)
             .toList();

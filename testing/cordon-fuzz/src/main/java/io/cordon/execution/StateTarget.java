@@ -55,7 +55,7 @@ public final class StateTarget implements FuzzTarget {
                   KeyHash.hashServiceKey(key),
                   new Entry(new byte[random.nextInt(4096)], random.nextInt(KEY_COUNT))));
       long logTimeMs = random.nextInt(KEY_COUNT);
-      partial.applyWrites(writes, logTimeMs, logTimeMs, 1L << random.nextInt(20)).getRoot();
+      partial.applyWrites(writes, logTimeMs, logTimeMs, 0, 1L << random.nextInt(20)).getRoot();
       StateAssembler assembler = new StateAssembler(root);
       assembler.addChunk(StateChunk.verifyChunk(root, 0, mutant));
       checkInvariant(

@@ -110,7 +110,13 @@ final class SampleRecords {
               .setCheckpoint(height == 1)
               .build();
       inputs.add(new ExecutionInput(entry, batch, clients));
-      outputs.add(executor.executeBatch(state, entry, batch, clients, new PrescriptionService()));
+      outputs.add(
+          executor.executeBatch(
+              state,
+              entry,
+              batch,
+              clients,
+              SERVICES.findService(clients.getConfig().getService()).orElseThrow()));
       state = outputs.getLast().state();
       orderHash = MessageDigests.hashOrderEntry(entry);
     }

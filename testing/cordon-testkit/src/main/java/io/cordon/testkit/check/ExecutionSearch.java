@@ -37,7 +37,8 @@ final class ExecutionSearch {
 
     /** Nodes whose claims have equal hashes, and that agree otherwise, are searched once. */
     default long hashClaims(ExecutionSearch search, SearchNode node) {
-      return node.state().claims.getFingerprint();
+      return PersistentIntArray.mixHash(
+          node.state().claims.getFingerprint(), node.state().quantities.getFingerprint());
     }
   }
 

@@ -235,6 +235,10 @@ public final class HistoryChecker {
           case REGISTER, CANCEL -> roles.contains(Role.ROLE_REGISTER);
           case AUTHORIZE, REVERSE, REBILL -> roles.contains(Role.ROLE_DISPENSE);
           case GET -> roles.contains(Role.ROLE_REGISTER) || roles.contains(Role.ROLE_DISPENSE);
+          case HISTORY ->
+              roles.contains(Role.ROLE_REGISTER)
+                  || roles.contains(Role.ROLE_DISPENSE)
+                  || roles.contains(Role.ROLE_AUDIT);
           case INVALID -> false;
         };
     String field = request.invalidField();

@@ -5,6 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cordon.api.ObjectRouter;
 import io.cordon.testkit.files.JsonLine;
+import io.cordon.testkit.files.TraceRequest;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,12 +36,20 @@ public record ModelRequest(
     REBILL("prescription_id claim_id new_claim_id quantity"),
     CANCEL("prescription_id"),
     GET("prescription_id"),
+    HISTORY("prescription_id page"),
     INVALID("op");
 
-    private final String fieldNames;
+    @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
+    private final List<String> fieldNames;
 
     Type(String fieldNames) {
-      this.fieldNames = fieldNames;
+      this.fieldNames = List.of(fieldNames.split(" ", -1));
+    }
+
+    boolean acceptsField(String name) {
+      return name.equals("op")
+          || TraceRequest.SCHEDULE_FIELDS.contains(name)
+          || fieldNames.contains(name);
     }
   }
 
@@ -88,10 +99,20 @@ public record ModelRequest(
   }
 
   private static @Nullable String findInvalidField(Type type, JsonNode fields) {
-    for (String name : type.fieldNames.split(" ", -1)) {
+    for (String name : type.fieldNames) {
       if (!isValid(fields, name)) {
         return name;
       }
+    }
+    String unknownName =
+        fields
+            .propertyStream()
+            .filter(field -> !field.getValue().isNull() && !type.acceptsField(field.getKey()))
+            .map(Map.Entry::getKey)
+            .min(String::compareTo)
+            .orElse(null);
+    if (unknownName != null) {
+      return isValidId(unknownName) ? unknownName : "payload";
     }
     boolean rebillsItself =
         type == Type.REBILL && fields.path("claim_id").equals(fields.path("new_claim_id"));
@@ -102,15 +123,18 @@ public record ModelRequest(
     JsonNode value = fields.path(name);
     return switch (name) {
       case "op" -> false;
+      case "page" -> !fields.hasNonNull(name) || isInRange(value, 0, Integer.MAX_VALUE);
       case "quantity", "quantity_per_fill", "fills" -> isInRange(value, 1, Integer.MAX_VALUE);
       case "min_refill_interval_ms" -> isInRange(value, 0, Long.MAX_VALUE);
       case "valid_for_ms" -> isInRange(value, 1, Long.MAX_VALUE);
-      default ->
-          value.isTextual()
-              && !value.asText().isEmpty()
-              && value.asText().getBytes(UTF_8).length <= 64
-              && value.asText().codePoints().noneMatch(c -> c >= 0xD800 && c <= 0xDFFF);
+      default -> value.isTextual() && isValidId(value.asText());
     };
+  }
+
+  private static boolean isValidId(String id) {
+    return !id.isEmpty()
+        && id.getBytes(UTF_8).length <= 64
+        && id.codePoints().noneMatch(c -> c >= 0xD800 && c <= 0xDFFF);
   }
 
   private static boolean isInRange(JsonNode value, long minimum, long maximum) {
@@ -122,6 +146,6 @@ public record ModelRequest(
   }
 
   public boolean isWrite() {
-    return type != Type.GET && type != Type.INVALID;
+    return type != Type.GET && type != Type.HISTORY && type != Type.INVALID;
   }
 }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * A certified result. A number that the result lacks is {@link #ABSENT}.
  *
  * @param field the field that INVALID_ARGUMENT names, or empty
- * @param prescription present for FOUND
+ * @param prescription present for FOUND, except in a history, whose claims are not checked
  */
 public record ModelResult(
     String status,
@@ -31,7 +31,7 @@ public record ModelResult(
         fields.path("fill_number").asLong(ABSENT),
         fields.path("fills_remaining").asLong(ABSENT),
         fields.path("field").asText(""),
-        status.equals("FOUND")
+        status.equals("FOUND") && !fields.has("claims")
             ? new Prescription(
                 fields.path("prescription_id").asText(),
                 ModelRequest.Terms.parseTerms(fields),

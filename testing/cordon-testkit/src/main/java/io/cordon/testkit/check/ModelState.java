@@ -27,6 +27,9 @@ final class ModelState {
   /** For each claim number: its fill number, {@link #CLAIM_ABSENT} or {@link #CLAIM_REVERSED}. */
   PersistentIntArray claims = PersistentIntArray.EMPTY;
 
+  /** For each approved claim number: its quantity. */
+  PersistentIntArray quantities = PersistentIntArray.EMPTY;
+
   int storedClaimCount;
   int usedFillCount;
 
@@ -60,6 +63,7 @@ final class ModelState {
     copy.expiry = expiry;
     copy.cancelled = cancelled;
     copy.claims = claims;
+    copy.quantities = quantities;
     copy.storedClaimCount = storedClaimCount;
     copy.usedFillCount = usedFillCount;
     copy.blockingClaim = blockingClaim;
@@ -75,11 +79,12 @@ final class ModelState {
     return claim == NO_CLAIM ? CLAIM_ABSENT : claims.getValue(claim);
   }
 
-  void setClaim(int claim, int value) {
+  void setClaim(int claim, int value, int quantity) {
     int previous = getClaim(claim);
     storedClaimCount += previous == CLAIM_ABSENT ? 1 : 0;
     usedFillCount += (value > 0 ? 1 : 0) - (previous > 0 ? 1 : 0);
     claims = claims.withValue(claim, value);
+    quantities = quantities.withValue(claim, quantity);
     if (claim == blockingClaim) {
       blockingClaim = NO_CLAIM;
       nextFill = ABSENT.nextFill;

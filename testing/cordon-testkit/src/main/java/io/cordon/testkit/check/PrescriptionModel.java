@@ -78,7 +78,7 @@ final class PrescriptionModel {
     if (status.equals("APPROVED")) {
       long fillNumber = transition.fillNumber();
       return new ModelResult(status, fillNumber, state.getTerms().fills() - fillNumber, "", null);
-    } else if (!status.equals("FOUND")) {
+    } else if (!status.equals("FOUND") || step.getRequest().type() == ModelRequest.Type.HISTORY) {
       return new ModelResult(status, ModelResult.ABSENT, ModelResult.ABSENT, "", null);
     }
     ModelResult.Prescription found = step.getResult().prescription();
@@ -111,7 +111,7 @@ final class PrescriptionModel {
       ModelState state, Step step, TimeRange time, List<Transition> output) {
     switch (step.getRequest().type()) {
       case REGISTER -> output.add(new Transition("ALREADY_EXISTS", state));
-      case GET -> output.add(new Transition("FOUND", state));
+      case GET, HISTORY -> output.add(new Transition("FOUND", state));
       case CANCEL -> output.add(applyCancel(state, step.getRequest().pharmacy()));
       case AUTHORIZE, REVERSE, REBILL -> applyClaim(state, step, time, output);
       case INVALID -> throw new IllegalArgumentException("an invalid request has no transition");
@@ -136,11 +136,14 @@ final class PrescriptionModel {
       if (state.getClaim(reversed) == CLAIM_ABSENT && !admitClaim(state, next, output)) {
         return;
       }
-      next.setClaim(reversed, CLAIM_REVERSED);
+      next.setClaim(reversed, CLAIM_REVERSED, 0);
     }
     int existing = state.getClaim(step.approvedClaim());
     if (step.approvedClaim() == NO_CLAIM) {
       output.add(new Transition("REVERSED", 0, next, reverses));
+    } else if (existing > 0
+        && state.quantities.getValue(step.approvedClaim()) != step.getRequest().quantity()) {
+      output.add(new Transition("CLAIM_CONFLICT", state));
     } else if (existing > 0) {
       output.add(new Transition("APPROVED", existing, next, reverses));
     } else if (existing == CLAIM_REVERSED) {
@@ -182,7 +185,8 @@ final class PrescriptionModel {
       now = now.limitFrom(next.nextFill.minMs());
     }
     if (!now.isEmpty() && admitClaim(denied, next, output)) {
-      next.setClaim(step.approvedClaim(), next.usedFillCount + 1);
+      next.setClaim(
+          step.approvedClaim(), next.usedFillCount + 1, (int) step.getRequest().quantity());
       if (terms.refillIntervalMs() > 0) {
         next.blockingClaim = step.approvedClaim();
         next.nextFill = now.addDuration(terms.refillIntervalMs());

@@ -102,6 +102,7 @@ final class TimelyStrategy implements ExecutionSearch.Strategy {
       if (open.firstPosition() <= node.position() && node.position() <= open.lastPosition()) {
         hash =
             PersistentIntArray.mixHash(hash, Integer.signum(node.state().getClaim(open.claim())));
+        hash = PersistentIntArray.mixHash(hash, node.state().quantities.getValue(open.claim()));
       }
     }
     return hash;

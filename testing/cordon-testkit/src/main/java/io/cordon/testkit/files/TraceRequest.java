@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /**
  * One line of a trace.
@@ -13,6 +14,9 @@ import java.util.List;
  */
 public record TraceRequest(double atMs, int pharmacy, String json) {
   public static final int MAX_PHARMACY_COUNT = 1_000_000;
+
+  /** The fields of a line that are not sent to the service. */
+  public static final Set<String> SCHEDULE_FIELDS = Set.of("at_ms", "pharmacy");
 
   /** Reads a trace. The service's fields are not checked: invalid ones are legitimate load. */
   public static List<TraceRequest> readTrace(Path file) throws IOException {

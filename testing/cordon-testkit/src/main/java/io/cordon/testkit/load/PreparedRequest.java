@@ -5,7 +5,9 @@ import io.cordon.api.ServiceCodec;
 import io.cordon.prescriptions.PrescriptionService;
 import io.cordon.testkit.files.Json;
 import io.cordon.testkit.files.TraceRequest;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** A trace line that is encoded ahead of time, to keep that work out of the timed phase. */
 @SuppressWarnings("ArrayRecordComponent")
@@ -16,7 +18,9 @@ record PreparedRequest(TraceRequest line, int object, byte[] payload) {
     return lines.parallelStream()
         .map(
             line -> {
-              EncodedRequest encoded = CODEC.encodeRequest(Json.parseObject(line.json()));
+              Map<String, Object> fields = new HashMap<>(Json.parseObject(line.json()));
+              fields.keySet().removeAll(TraceRequest.SCHEDULE_FIELDS);
+              EncodedRequest encoded = CODEC.encodeRequest(fields);
               return new PreparedRequest(
                   line, encoded.getObjectIndex(objectCount), encoded.payload());
             })

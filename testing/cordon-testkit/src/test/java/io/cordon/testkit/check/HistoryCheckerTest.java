@@ -31,6 +31,22 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void failsOnARepeatedApprovalOfAnotherQuantity() throws IOException {
+    history.addCertified(formatRegister(2, 0));
+    history.addCertified(formatClaim("a"));
+    history.addCertified("'op':'history'");
+    history.addCertified("'op':'get','drug_code':'D'");
+    ObjectNode repeat = history.addCertified("'op':'authorize','claim_id':'a','quantity':9000");
+    assertPasses();
+    repeat
+        .putObject("result")
+        .put("status", "APPROVED")
+        .put("fill_number", 1)
+        .put("fills_remaining", 1);
+    assertViolation("returned APPROVED", "gives CLAIM_CONFLICT");
+  }
+
+  @Test
   void failsOnALostWrite() throws IOException {
     history.addCertified(formatRegister(2, 0));
     history.addCertified(formatClaim("a"));

@@ -3,12 +3,14 @@ package io.cordon.testkit.check;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cordon.api.ServiceCodec;
 import io.cordon.api.ServiceContext;
+import io.cordon.execution.ExpiryHorizon;
 import io.cordon.prescriptions.PrescriptionService;
 import io.cordon.protocol.proto.Genesis;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.ServiceSetting;
 import io.cordon.testkit.TestGenesis;
 import io.cordon.testkit.files.Json;
+import io.cordon.testkit.files.TraceRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -78,8 +80,10 @@ final class RecordedHistory {
   /** Executes a request without recording it. */
   Map<String, Object> executeRequest(Map<String, Object> request) {
     Context context = new Context((Integer) request.get("pharmacy"));
+    Map<String, Object> fields = new HashMap<>(request);
+    fields.keySet().removeAll(TraceRequest.SCHEDULE_FIELDS);
     return CODEC.decodeResult(
-        new PrescriptionService().execute(context, CODEC.encodeRequest(request).payload()));
+        new PrescriptionService().execute(context, CODEC.encodeRequest(fields).payload()));
   }
 
   CheckResult checkHistory(Path directory, long clockErrorNs, long searchBudget)
@@ -101,8 +105,11 @@ final class RecordedHistory {
 
     @Override
     public Optional<byte[]> get(byte[] key) {
+      long retentionMs =
+          ExpiryHorizon.findRetentionMs(new PrescriptionService(), genesis.getService())
+              .orElseThrow();
       return Optional.ofNullable(store.get(HexFormat.of().formatHex(key)))
-          .filter(stored -> stored.expiresAtMs() > getLogTimeMs())
+          .filter(stored -> stored.expiresAtMs() > getLogTimeMs() - retentionMs)
           .map(stored -> HexFormat.of().parseHex(stored.value()));
     }
 

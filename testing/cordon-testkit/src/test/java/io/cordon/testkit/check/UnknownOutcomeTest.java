@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -122,6 +123,10 @@ class UnknownOutcomeTest {
       throws IOException {
     requests.sort(Comparator.comparingLong(Delayed::executeMs));
     for (Delayed delayed : requests) {
+      ModelRequest.Type type =
+          ModelRequest.Type.valueOf(
+              delayed.request().get("op").toString().toUpperCase(Locale.ROOT));
+      delayed.request().keySet().removeIf(name -> !type.acceptsField(name));
       history.nowMs = delayed.executeMs();
       if (delayed.certified()) {
         history.addCertified(delayed.request(), delayed.invokeMs());

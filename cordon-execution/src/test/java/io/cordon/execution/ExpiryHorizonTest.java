@@ -1,0 +1,88 @@
+package io.cordon.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cordon.protocol.InvalidMessageException;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ExpiryHorizonTest {
+  private static final int ENTRY_COUNT = 100;
+  private static final long EXPIRY_MS = ExecutorHarness.START_MS;
+
+  private final ExecutorHarness harness = new ExecutorHarness();
+
+  @BeforeEach
+  void storeEntries() {
+    harness.state = buildState(EXPIRY_MS);
+  }
+
+  @Test
+  void aRaisedRetentionKeepsEntriesThatWereWrittenBefore() {
+    assertThat(countVisibleEntries(9_999, 10_000)).isEqualTo(ENTRY_COUNT);
+    assertThat(countVisibleEntries(30_000, 50_000)).isEqualTo(ENTRY_COUNT);
+    assertThat(countVisibleEntries(49_999, 50_000)).isEqualTo(ENTRY_COUNT);
+    assertThat(countVisibleEntries(50_000, 50_000)).isZero();
+  }
+
+  @Test
+  void aLoweredRetentionDeletesAtOnceAndRaisingItAgainRevivesNothing() {
+    assertThat(countVisibleEntries(10_000, 50_000)).isEqualTo(ENTRY_COUNT);
+    assertThat(countVisibleEntries(10_000, 10_000)).isZero();
+    assertThat(harness.state.getEntryCount()).isGreaterThan(ENTRY_COUNT);
+    assertThat(countVisibleEntries(10_001, Long.MAX_VALUE)).isZero();
+  }
+
+  @Test
+  void purgingFollowsTheRetentionForServiceEntriesOnlyAndReplaysFromAProof()
+      throws InvalidMessageException {
+    countVisibleEntries(0, 50_000);
+    for (int expectedCount : List.of(ENTRY_COUNT + 1, 1)) {
+      harness.logTimeMs += 30_000;
+      for (int batch = 0; batch < 5; batch++) {
+        ProofRecorder recorder = new ProofRecorder(harness.state);
+        harness.executeOn(recorder.getRecordedState(), List.of());
+        ObjectState partial =
+            ObjectState.decodeProof(harness.state.getRoot(), recorder.encodeProof());
+        assertThat(harness.executeBatch(List.of()).header())
+            .isEqualTo(harness.executeOn(partial, List.of()).header());
+      }
+      assertThat(harness.state.getEntryCount()).isEqualTo(expectedCount);
+    }
+  }
+
+  @Test
+  void shiftingMovesEveryFiniteExpiry() {
+    assertThat(ExpiryHorizon.shiftExpiries(harness.state, -7).getRoot())
+        .isEqualTo(buildState(EXPIRY_MS - 7).getRoot());
+    ObjectState permanent = buildState(Entry.NEVER_EXPIRES);
+    assertThat(ExpiryHorizon.shiftExpiries(permanent, -7).getRoot()).isEqualTo(permanent.getRoot());
+  }
+
+  private static ObjectState buildState(long expiresAtMs) {
+    StateBuilder builder = new StateBuilder();
+    for (byte key = 0; key < ENTRY_COUNT; key++) {
+      builder.put(new byte[] {key}, new byte[100], expiresAtMs);
+    }
+    return builder.buildState();
+  }
+
+  private int countVisibleEntries(long sinceExpiryMs, long retentionMs) {
+    harness.logTimeMs = EXPIRY_MS + sinceExpiryMs;
+    harness.retentionMs = OptionalLong.of(retentionMs);
+    harness.script =
+        (context, _) ->
+            new byte
+                [(int)
+                    IntStream.range(0, ENTRY_COUNT)
+                        .filter(key -> context.get(new byte[] {(byte) key}).isPresent())
+                        .count()];
+    return harness
+        .executeRequest(harness.createRequest("read-" + harness.height))
+        .getPayload()
+        .size();
+  }
+}
