@@ -4,6 +4,10 @@ import { checkRule } from "./rules.js";
 
 /** @import { MerklePath } from "./messages.js" */
 
+const FIELD_PRIME = 2n ** 255n - 19n;
+const ORDER_EIGHT_Y = 0x05fc536d880238b13933c6d305acdfd5f098eff289f4c345b027b2c28f95e826n;
+const SMALL_ORDER_Y = [0n, 1n, FIELD_PRIME - 1n, ORDER_EIGHT_Y, FIELD_PRIME - ORDER_EIGHT_Y];
+
 /** @param {string} purpose */
 function encodeTag(purpose) {
   return Buffer.from(`cordon/1/${purpose}\0`, "ascii");
@@ -43,12 +47,33 @@ export function hashMessage(purpose, message) {
  * @param {Buffer} signature
  */
 export function isValidSignature(clusterId, publicKey, purpose, digest, signature) {
+  const message = Buffer.concat([encodeTag(purpose), clusterId, digest]);
+  return isValidEd25519(publicKey, message, signature);
+}
+
+/**
+ * Versions of Node.js disagree on points of small order and on unreduced coordinates.
+ *
+ * @param {Buffer} point
+ */
+function isWeakPoint(point) {
+  const y = BigInt.asUintN(255, BigInt(`0x${Buffer.from(point).reverse().toString("hex")}`));
+  return y >= FIELD_PRIME || SMALL_ORDER_Y.includes(y);
+}
+
+/**
+ * @param {Buffer} publicKey
+ * @param {Buffer} message
+ * @param {Buffer} signature
+ */
+export function isValidEd25519(publicKey, message, signature) {
   if (publicKey.length !== 32 || signature.length !== 64) return false;
+  if (isWeakPoint(publicKey) || isWeakPoint(signature.subarray(0, 32))) return false;
   const key = createPublicKey({
     format: "jwk",
     key: { kty: "OKP", crv: "Ed25519", x: publicKey.toString("base64url") },
   });
-  return verify(null, Buffer.concat([encodeTag(purpose), clusterId, digest]), key, signature);
+  return verify(null, message, key, signature);
 }
 
 /**

@@ -6,6 +6,7 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { getEncoding, parseGenesis } from "../src/codec.js";
+import { isValidEd25519 } from "../src/digests.js";
 import { verifyRecord } from "../src/record.js";
 import { RuleViolation } from "../src/rules.js";
 
@@ -53,6 +54,24 @@ test("a record with any one byte changed is rejected", () => {
       changed[index] ^= 1 << (index % 8);
       assert.throws(() => verifyRecord(generated.genesis, changed), RuleViolation);
     }
+  }
+});
+
+test("signatures follow the shared vectors", () => {
+  const file = new URL("../../test-vectors/ed25519.csv", import.meta.url);
+  const rows = readFileSync(file, "utf8").trim().split("\n").slice(1);
+  assert.ok(rows.length > 10);
+  for (const [name, valid, ...cells] of rows.map((row) => row.split(","))) {
+    const [publicKey, message, signature] = cells.map((cell) => Buffer.from(cell, "hex"));
+    assert.equal(String(isValidEd25519(publicKey, message, signature)), valid, name);
+  }
+});
+
+test("the records of release 0.1.0 are accepted", () => {
+  const cwd = new URL("../../test-vectors/release-0.1.0", import.meta.url);
+  const script = fileURLToPath(new URL("../src/cli.js", import.meta.url));
+  for (const file of ["exclusion.record", "receipts/authorize.json"]) {
+    assert.equal(spawnSync(process.execPath, [script, "genesis.json", file], { cwd }).status, 0);
   }
 });
 

@@ -1,7 +1,10 @@
 package io.cordon.protocol.crypto;
 
+import static org.bouncycastle.math.ec.rfc8032.Ed25519.validatePublicKeyFull;
+
 import com.google.protobuf.ByteString;
 import io.cordon.protocol.LruCache;
+import java.math.BigInteger;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
@@ -11,8 +14,10 @@ import java.security.SecureRandom;
 import java.security.Signature;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.security.spec.X509EncodedKeySpec;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.bouncycastle.crypto.params.Ed25519PrivateKeyParameters;
+import org.bouncycastle.util.Arrays;
 
 /**
  * Ed25519 from AWS-LC. There is no fallback provider: libraries differ in the signatures that they
@@ -27,6 +32,19 @@ public final class Ed25519 implements SignatureScheme {
   private static final ByteString X509_PREFIX = ByteString.fromHex("302a300506032b6570032100");
   private static final String ALGORITHM = "Ed25519";
   private static final int MAX_CACHED_KEYS = 1 << 15;
+  private static final BigInteger FIELD_PRIME =
+      BigInteger.TWO.pow(255).subtract(BigInteger.valueOf(19));
+  private static final BigInteger ORDER_EIGHT_Y =
+      new BigInteger("05fc536d880238b13933c6d305acdfd5f098eff289f4c345b027b2c28f95e826", 16);
+
+  /** The y coordinates of the eight points whose order divides 8. */
+  private static final Set<BigInteger> SMALL_ORDER_Y =
+      Set.of(
+          BigInteger.ZERO,
+          BigInteger.ONE,
+          FIELD_PRIME.subtract(BigInteger.ONE),
+          ORDER_EIGHT_Y,
+          FIELD_PRIME.subtract(ORDER_EIGHT_Y));
 
   private final Provider provider = NativeProvider.INSTANCE;
   private final ThreadLocal<Signature> signatures = ThreadLocal.withInitial(this::createSignature);
@@ -34,11 +52,22 @@ public final class Ed25519 implements SignatureScheme {
 
   private Ed25519() {}
 
-  /** Returns a new private key from the operating system's random source. */
+  /**
+   * Returns a new private key from the operating system's random source. It is never a valid public
+   * key, so pasting it as one is always detected.
+   */
   public static ByteString generatePrivateKey() {
     byte[] key = new byte[KEY_BYTES];
-    new SecureRandom().nextBytes(key);
+    SecureRandom random = new SecureRandom();
+    do {
+      random.nextBytes(key);
+    } while (validatePublicKeyFull(key, 0));
     return ByteString.copyFrom(key);
+  }
+
+  /** Returns whether {@code key} is a point of prime order, as every derived public key is. */
+  public static boolean isValidPublicKey(ByteString key) {
+    return key.size() == KEY_BYTES && validatePublicKeyFull(key.toByteArray(), 0);
   }
 
   @Override
@@ -65,7 +94,10 @@ public final class Ed25519 implements SignatureScheme {
 
   @Override
   public boolean verifySignature(ByteString publicKey, byte[] message, ByteString signatureBytes) {
-    if (publicKey.size() != KEY_BYTES || signatureBytes.size() != SIGNATURE_BYTES) {
+    if (publicKey.size() != KEY_BYTES
+        || signatureBytes.size() != SIGNATURE_BYTES
+        || isWeakPoint(publicKey)
+        || isWeakPoint(signatureBytes.substring(0, KEY_BYTES))) {
       return false;
     }
     try {
@@ -76,6 +108,14 @@ public final class Ed25519 implements SignatureScheme {
     } catch (GeneralSecurityException e) {
       return false;
     }
+  }
+
+  /**
+   * Libraries disagree on points of small order and on unreduced coordinates, so both are refused.
+   */
+  private static boolean isWeakPoint(ByteString point) {
+    BigInteger y = new BigInteger(1, Arrays.reverseInPlace(point.toByteArray())).clearBit(255);
+    return y.compareTo(FIELD_PRIME) >= 0 || SMALL_ORDER_Y.contains(y);
   }
 
   private PrivateKey decodePrivateKey(ByteString privateKey) {

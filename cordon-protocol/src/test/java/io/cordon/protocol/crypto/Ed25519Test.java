@@ -3,7 +3,11 @@ package io.cordon.protocol.crypto;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class Ed25519Test {
@@ -51,6 +55,31 @@ class Ed25519Test {
     ByteString signature = SIGNATURE.substring(0, 32).concat(unreduced);
     assertThat(signature.size()).isEqualTo(SignatureScheme.SIGNATURE_BYTES);
     assertThat(scheme.verifySignature(PUBLIC_KEY, MESSAGE, signature)).isFalse();
+  }
+
+  @Test
+  void agreesWithTheSharedVectors() throws IOException {
+    List<String> rows = Files.readAllLines(Path.of("../test-vectors/ed25519.csv"));
+    assertThat(rows).hasSizeGreaterThan(10);
+    for (String row : rows.subList(1, rows.size())) {
+      String[] cells = row.split(",", -1);
+      assertThat(
+              scheme.verifySignature(
+                  ByteString.fromHex(cells[2]),
+                  ByteString.fromHex(cells[3]).toByteArray(),
+                  ByteString.fromHex(cells[4])))
+          .as(cells[0])
+          .isEqualTo(Boolean.parseBoolean(cells[1]));
+    }
+  }
+
+  @Test
+  void aGeneratedPrivateKeyIsNeverAValidPublicKey() {
+    for (int i = 0; i < 200; i++) {
+      ByteString privateKey = Ed25519.generatePrivateKey();
+      assertThat(Ed25519.isValidPublicKey(privateKey)).isFalse();
+      assertThat(Ed25519.isValidPublicKey(scheme.derivePublicKey(privateKey))).isTrue();
+    }
   }
 
   private static byte[] reverseBytes(byte[] bytes) {
