@@ -51,6 +51,11 @@ final class ActiveCodec implements ServiceCodec {
   }
 
   @Override
+  public Optional<Map<String, Object>> decodeRequest(byte[] payload) {
+    return codec.decodeRequest(payload);
+  }
+
+  @Override
   public Map<String, Object> decodeResult(byte[] result) {
     return codec.decodeResult(result);
   }

@@ -2,9 +2,11 @@ package io.cordon.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
 import io.cordon.gateway.Json;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.crypto.Digests;
+import io.cordon.protocol.crypto.Ed25519;
 import io.cordon.protocol.files.InvalidFileException;
 import io.cordon.protocol.files.JsonFiles;
 import io.cordon.protocol.proto.OperatorAction;
@@ -31,7 +33,26 @@ final class ChangeFiles {
     if (change.getChange().getActionsCount() == 0) {
       throw new InvalidFileException(file, "change.actions is empty");
     }
+    for (int index = 0; index < change.getChange().getActionsCount(); index++) {
+      if (!listNewKeys(change.getChange().getActions(index)).stream()
+          .allMatch(Ed25519::isValidPublicKey)) {
+        throw new InvalidFileException(
+            file,
+            "action "
+                + index
+                + " has a weak key or a private key, expected the public key that cordon keygen prints");
+      }
+    }
     return change;
+  }
+
+  private static List<ByteString> listNewKeys(OperatorAction action) {
+    if (action.hasAddHost()) {
+      return List.of(action.getAddHost().getHost().getPublicKey());
+    }
+    return action.hasPutClient() && !action.getPutClient().getRevoked()
+        ? List.of(action.getPutClient().getPublicKey())
+        : action.getSetOperators().getPublicKeysList();
   }
 
   /** Writes an unsigned change. It never replaces a file, which may hold signatures. */

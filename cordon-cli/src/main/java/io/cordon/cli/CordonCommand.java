@@ -2,6 +2,7 @@ package io.cordon.cli;
 
 import io.cordon.gateway.Json;
 import io.cordon.manager.BackgroundPriority;
+import io.cordon.protocol.crypto.NativeProvider;
 import io.cordon.protocol.files.InvalidFileException;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -39,6 +40,7 @@ import picocli.CommandLine.Option;
       DrainCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
+      SpecCommand.class,
       ServiceCommand.class
     },
     footer = {
@@ -66,14 +68,34 @@ public final class CordonCommand {
     if (arguments.length > 0 && arguments[0].equals("manager")) {
       BackgroundPriority.lowerPriority();
     }
-    System.exit(createCommandLine().execute(arguments));
+    try {
+      System.exit(createCommandLine().execute(arguments));
+    } catch (NativeProvider.LoadingError e) {
+      System.err.println("error: " + e.getMessage());
+      System.exit(EXIT_USAGE);
+    }
   }
 
   /** Returns the command, ready to execute in this process. */
   public static CommandLine createCommandLine() {
     return new CommandLine(new CordonCommand())
         .setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8))
+        .setExpandAtFiles(false)
+        .setExecutionStrategy(CordonCommand::executeCommand)
         .setExecutionExceptionHandler(CordonCommand::handleException);
+  }
+
+  /** The JVM replaces bytes that the locale cannot decode, so distinct ids would become one. */
+  private static int executeCommand(CommandLine.ParseResult parseResult) {
+    if (parseResult.originalArgs().stream().anyMatch(argument -> argument.contains("\uFFFD"))) {
+      String message =
+          "an argument is not text in the locale's encoding, "
+              + System.getProperty("native.encoding")
+              + "; use UTF-8 and set LC_ALL=C.UTF-8";
+      throw new CommandLine.ExecutionException(
+          parseResult.commandSpec().commandLine(), message, new IllegalArgumentException(message));
+    }
+    return new CommandLine.RunLast().execute(parseResult);
   }
 
   private static int handleException(

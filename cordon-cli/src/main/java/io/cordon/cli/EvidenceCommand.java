@@ -5,9 +5,9 @@ import io.cordon.cli.setup.ClusterDirectory;
 import io.cordon.client.ClientKey;
 import io.cordon.client.CordonClient;
 import io.cordon.gateway.Json;
+import io.cordon.protocol.files.DurableFiles;
 import io.cordon.protocol.files.InvalidFileException;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -39,7 +39,7 @@ final class EvidenceCommand {
         names = "--output",
         required = true,
         paramLabel = "FILE",
-        description = "The record to write.")
+        description = "The new record file.")
     Path recordFile;
 
     @Mixin AuditOptions audit;
@@ -60,7 +60,7 @@ final class EvidenceCommand {
         ByteString record =
             new RecordChecker(client.getCluster(), services.createCatalog(genesis.file))
                 .exportExclusion(client, key, domainName, audit.timeoutMs);
-        Files.write(recordFile, record.toByteArray());
+        DurableFiles.writePrivateFile(recordFile, record.toByteArray());
         output.printReport(
             Json.createObject()
                 .put("domain", domainName)

@@ -21,8 +21,10 @@ import io.cordon.protocol.proto.VerifiableRecord;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -110,7 +112,7 @@ public final class RecordChecker {
     throw new InvalidMessageException("%s", reason);
   }
 
-  private static ObjectNode describeReceiptRecord(
+  private ObjectNode describeReceiptRecord(
       ServiceCodec codec, @Nullable ObjectNode response, VerifiableRecord record, Roster roster)
       throws InvalidMessageException {
     ObjectNode report =
@@ -118,9 +120,21 @@ public final class RecordChecker {
             .put("valid", true)
             .put("kind", "receipt")
             .put("client", record.getReceipt().getRequest().getRequest().getClient());
+    byte[] payload = record.getReceipt().getRequest().getRequest().getPayload().toByteArray();
+    Optional<Map<String, Object>> signedFields = codec.decodeRequest(payload);
+    signedFields.ifPresentOrElse(
+        fields -> report.set("request", Json.convertToTree(fields)),
+        () -> report.put("request_payload", Base64.getEncoder().encodeToString(payload)));
     if (response != null) {
-      ReceiptJson.checkResponse(codec, response, record, roster);
-      report.set("request", response.path("request"));
+      ObjectNode signedPart = response.deepCopy();
+      // Gateways of revision 0 repeated request fields that they did not send.
+      if (cluster.getGenesis().getService().getRevision() == 0
+          && signedFields.isPresent()
+          && signedPart.get("request") instanceof ObjectNode request) {
+        request.retain(signedFields.get().keySet());
+        report.put("unsigned_field_count", response.path("request").size() - request.size());
+      }
+      ReceiptJson.checkResponse(codec, signedPart, record, roster);
     }
     return report.setAll(ReceiptJson.formatResult(codec, record.getReceipt().getReceipt(), roster));
   }
@@ -142,8 +156,12 @@ public final class RecordChecker {
     }
     List<String> lines =
         new ArrayList<>(List.of("Valid receipt for client " + report.path("client") + "."));
-    if (report.has("request")) {
-      lines.add("Request: " + report.path("request"));
+    lines.add(
+        report.has("request")
+            ? "Request: " + report.path("request")
+            : "Request payload, in base64: " + report.path("request_payload").asText());
+    if (report.path("unsigned_field_count").asInt() > 0) {
+      lines.add("The other request fields in the file are not signed, and had no effect.");
     }
     lines.add("Result: " + report.path("result"));
     lines.add(describeReceipt(report));

@@ -10,10 +10,12 @@ import io.cordon.gateway.GatewayBackend;
 import io.cordon.gateway.Json;
 import io.cordon.gateway.Problem;
 import io.cordon.gateway.ReceiptJson;
+import io.cordon.protocol.files.DurableFiles;
 import io.cordon.protocol.files.InvalidFileException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -42,7 +44,10 @@ final class RequestCommand implements Callable<Integer> {
       description = "Requests with the same key execute once.")
   @Nullable String idempotencyKey;
 
-  @Option(names = "--receipt", paramLabel = "FILE", description = "Save the response for 'verify'.")
+  @Option(
+      names = "--receipt",
+      paramLabel = "FILE",
+      description = "Save the response for 'verify' in a new file.")
   @Nullable Path receiptFile;
 
   @CommandLine.Parameters(
@@ -85,11 +90,10 @@ final class RequestCommand implements Callable<Integer> {
       return;
     }
     Path directory = receiptFile.toAbsolutePath().getParent();
-    boolean writable =
-        Files.exists(receiptFile)
-            ? !Files.isDirectory(receiptFile) && Files.isWritable(receiptFile)
-            : directory != null && Files.isDirectory(directory) && Files.isWritable(directory);
-    if (!writable) {
+    if (Files.exists(receiptFile, LinkOption.NOFOLLOW_LINKS)) {
+      throw new InvalidFileException(receiptFile, "already exists; the request was not sent");
+    }
+    if (directory == null || !Files.isDirectory(directory) || !Files.isWritable(directory)) {
       throw new InvalidFileException(receiptFile, "cannot be written; the request was not sent");
     }
   }
@@ -110,7 +114,7 @@ final class RequestCommand implements Callable<Integer> {
         response,
         List.of(response.path("result").toString(), RecordChecker.describeReceipt(response)));
     if (receiptFile != null) {
-      Files.write(receiptFile, Json.encodeTree(response));
+      DurableFiles.writePrivateFile(receiptFile, Json.encodeTree(response));
     }
     return CordonCommand.EXIT_SUCCESS;
   }

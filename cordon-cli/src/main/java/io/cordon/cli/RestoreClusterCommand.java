@@ -1,16 +1,16 @@
 package io.cordon.cli;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.protobuf.ByteString;
 import io.cordon.cli.backup.BackupDirectory;
 import io.cordon.cli.backup.CertifiedSnapshot;
 import io.cordon.cli.backup.ObjectBackup;
+import io.cordon.cli.setup.CertifiedSpec;
 import io.cordon.cli.setup.ClusterDirectory;
 import io.cordon.cli.setup.ClusterInitializer;
 import io.cordon.cli.setup.ClusterSpec;
 import io.cordon.cli.setup.InitialStates;
 import io.cordon.cli.setup.ServiceSpec;
+import io.cordon.execution.ExpiryHorizon;
 import io.cordon.manager.ServiceJar;
 import io.cordon.manager.StateFile;
 import io.cordon.protocol.ClusterIdentity;
@@ -19,7 +19,6 @@ import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.ExecutionConfig;
 import io.cordon.protocol.proto.ServiceVersion;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -45,6 +44,12 @@ final class RestoreClusterCommand implements Callable<Integer> {
       description = "A backup of all objects of the cluster that --genesis names.")
   Path backupDirectory;
 
+  @Option(
+      names = "--new-operators",
+      description =
+          "Confirm that the spec's operator keys and threshold are newer than the backup's.")
+  boolean hasNewOperators;
+
   @Mixin GenesisOptions genesis;
   @Mixin ServiceOptions services;
   @Mixin NewClusterOptions clusterOptions;
@@ -63,26 +68,46 @@ final class RestoreClusterCommand implements Callable<Integer> {
           "the new cluster has %d objects, expected the backup's %d, by which keys are routed"
               .formatted(spec.getObjectCount(), source.getObjectCount()));
     }
+    BackupDirectory backups = new BackupDirectory(source, backupDirectory);
+    CertifiedSnapshot newest = backups.readNewestSnapshot();
+    CertifiedSpec certified = newest.describeCluster(source.getGenesis());
+    certified.checkNoRetiredKey(spec);
+    if (!hasNewOperators) {
+      certified.checkSameOperators(spec);
+    }
+    adoptConfig(spec, source, newest);
+    long expiryOffsetMs = upgradeService(spec);
     List<Integer> objects = IntStream.range(0, source.getObjectCount()).boxed().toList();
     BackupReport report = new BackupReport(output, objects);
     List<ByteString> roots = new ArrayList<>();
-    CertifiedSnapshot newest = null;
     for (int object : objects) {
-      ObjectBackup backup = new BackupDirectory(source, backupDirectory).readObject(object);
+      ObjectBackup backup = backups.readObject(object);
       report.addObject(backup);
-      roots.add(backup.state().getRoot());
-      if (newest == null
-          || backup.snapshot().getStatement().getCommitIndex()
-              > newest.getStatement().getCommitIndex()) {
-        newest = backup.snapshot();
-      }
+      roots.add(ExpiryHorizon.shiftExpiries(backup.state(), expiryOffsetMs).getRoot());
     }
-    adoptConfig(spec.setInitialStateRoots(roots), source, requireNonNull(newest));
+    spec.setInitialStateRoots(roots);
     ClusterDirectory directory = ClusterInitializer.initializeCluster(spec, outputDirectory);
     InitialStates.writeInitialStates(
-        directory, (object, file) -> Files.copy(StateFile.getPath(backupDirectory, object), file));
+        directory,
+        (object, file) ->
+            StateFile.writeState(
+                file,
+                ExpiryHorizon.shiftExpiries(backups.readObject(object).state(), expiryOffsetMs)));
     NewClusterReport.printCluster(directory, output);
     return CordonCommand.EXIT_SUCCESS;
+  }
+
+  /**
+   * Selects the service's current revision, and returns the offset for stored expiry times. A
+   * revision that declared no retention had added it to each of them.
+   */
+  private static long upgradeService(ClusterSpec spec) {
+    ServiceSpec previous = spec.getService();
+    ServiceSpec current = previous.withCurrentRevision();
+    spec.setService(current);
+    return ExpiryHorizon.findRetentionMs(previous.getService(), previous.version()).isPresent()
+        ? 0
+        : -ExpiryHorizon.findRetentionMs(current.getService(), current.version()).orElse(0);
   }
 
   private void adoptConfig(ClusterSpec spec, ClusterIdentity source, CertifiedSnapshot snapshot)

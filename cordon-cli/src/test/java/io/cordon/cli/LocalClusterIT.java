@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,23 +42,30 @@ class LocalClusterIT {
         .isZero();
     runCommand("status --genesis %s", genesis).assertExitCode(0);
 
-    String request = "request --json --genesis %s --key %s --receipt %s --idempotency-key %s %s";
+    String request = "request --json --genesis %s --key %s --idempotency-key %s %s";
     ObjectNode first =
-        runCommand(request, genesis, key, receipt, "a", REGISTER).assertExitCode(0).parseJson();
+        runCommand(request + " --receipt %s", genesis, key, "a", REGISTER, receipt)
+            .assertExitCode(0)
+            .parseJson();
     assertThat(first.at("/result/status").asText()).isEqualTo("REGISTERED");
     runCommand("cluster down --dir %s", directory).assertExitCode(0);
     runCommand("verify --genesis %s %s", genesis, receipt).assertExitCode(0);
+    assertThat(Files.getPosixFilePermissions(receipt))
+        .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+    Files.writeString(
+        receipt, Files.readString(receipt).replace("\"op\":", "\"cancelled\":true,\"op\":"));
+    runCommand("verify --genesis %s %s", genesis, receipt).assertExitCode(1);
     assertThat(runCommand("status --genesis %s", genesis).assertExitCode(1).output())
         .contains("stalled");
 
     runCommand("cluster up --dir %s", directory).assertExitCode(0);
     ObjectNode repeat =
-        runCommand(request, genesis, key, receipt, "a", REGISTER).assertExitCode(0).parseJson();
+        runCommand(request, genesis, key, "a", REGISTER).assertExitCode(0).parseJson();
     assertThat(repeat.path("result")).isEqualTo(first.path("result"));
-    assertThat(runCommand(request, genesis, key, receipt, "b", REGISTER).output())
+    assertThat(runCommand(request, genesis, key, "b", REGISTER).output())
         .contains("ALREADY_EXISTS");
     assertThat(
-            runCommand(request, genesis, key, receipt, "a", REGISTER.replace("30", "31"))
+            runCommand(request, genesis, key, "a", REGISTER.replace("30", "31"))
                 .assertExitCode(1)
                 .output())
         .contains("idempotency-key-reused");
@@ -72,7 +80,7 @@ class LocalClusterIT {
           .assertExitCode(0);
     }
     runCommand("change submit --genesis %s %s", genesis, change).assertExitCode(0);
-    assertThat(runCommand(request, genesis, key, receipt, "c", REGISTER).assertExitCode(1).output())
+    assertThat(runCommand(request, genesis, key, "c", REGISTER).assertExitCode(1).output())
         .contains("NOT_AUTHENTIC");
     runCommand("audit --genesis %s", genesis).assertExitCode(0);
     assertThat(

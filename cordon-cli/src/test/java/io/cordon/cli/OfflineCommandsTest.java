@@ -2,6 +2,7 @@ package io.cordon.cli;
 
 import static io.cordon.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
@@ -17,8 +18,10 @@ import io.cordon.protocol.files.KeyFile;
 import io.cordon.protocol.proto.Receipt;
 import io.cordon.protocol.proto.Request;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Base64;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -72,10 +75,77 @@ class OfflineCommandsTest {
     runCommand("init --domains 5 --output %s", directory).assertExitCode(0);
     String command =
         "request --genesis %s/genesis.json --key %s/clients/client-0000.key --receipt %s {}";
-    for (Path receipt : List.of(directory.resolve("absent/receipt.json"), directory)) {
+    for (Path receipt :
+        List.of(
+            directory.resolve("absent/receipt.json"),
+            directory,
+            directory.resolve("clients/client-0000.key"))) {
       assertThat(runCommand(command, directory, directory, receipt).assertExitCode(2).error())
           .contains("the request was not sent");
     }
+  }
+
+  @Test
+  void aWeakOrPrivateKeyIsRefusedInASpecAndInAChange() throws IOException {
+    runCommand("init --domains 5 --output %s", directory).assertExitCode(0);
+    for (byte[] bytes : List.of(new byte[32], Ed25519.generatePrivateKey().toByteArray())) {
+      String key = Base64.getEncoder().encodeToString(bytes);
+      Path spec =
+          Files.writeString(
+              directory.resolve("spec.yaml"),
+              "objects: 1\nreplicas: 1\ndomains: 1\noperators: {public_keys: ['" + key + "']}");
+      assertThat(runCommand("plan --spec %s", spec).assertExitCode(2).error())
+          .contains("line 4", "weak key or a private key")
+          .doesNotContain(key);
+      Path change =
+          Files.writeString(
+              directory.resolve("change.json"),
+              "{\"change\": {\"actions\": [{\"put_client\": {\"public_key\": \"" + key + "\"}}]}}");
+      assertThat(
+              runCommand(
+                      "change sign --genesis %s/genesis.json --key %s/operators/operator-0.key %s",
+                      directory, directory, change)
+                  .assertExitCode(2)
+                  .error())
+          .contains("weak key or a private key");
+    }
+  }
+
+  @Test
+  void aNullOrUnexpandedValueIsNotTakenAsAName() throws IOException {
+    runCommand("init --domains 5 --output %s", directory).assertExitCode(0);
+    Path host = directory.resolve("hosts/d00-h00");
+    for (String value : List.of("null", "NULL", "~", "~/data", "$HOME/data")) {
+      Files.writeString(
+          host.resolve("manager.yaml"),
+          "format_version: 1\nhost: d00-h00\ndata_directory: " + value);
+      assertThatThrownBy(() -> HostDirectory.readDirectory(host))
+          .hasMessageContaining("line 3: data_directory");
+    }
+    Path spec =
+        Files.writeString(
+            directory.resolve("spec.yaml"), "name: null\nobjects: 1\nreplicas: 1\ndomains: 1");
+    assertThat(runCommand("plan --spec %s", spec).assertExitCode(2).error())
+        .contains("line 1: name is null");
+  }
+
+  @Test
+  void anArgumentThatTheLocaleCannotDecodeIsRefused() throws Exception {
+    assertThat(
+            runInNewJvm("", "request --genesis absent --key absent $'{\"id\":\"RX-\\303\\251\"}'")
+                .assertExitCode(2)
+                .output())
+        .contains("LC_ALL=C.UTF-8");
+  }
+
+  @Test
+  void anUnusableTemporaryDirectoryIsNotReportedAsAnInvalidRecord() throws Exception {
+    runCommand("init --domains 5 --output %s", directory).assertExitCode(0);
+    assertThat(
+            runInNewJvm("-Djava.io.tmpdir=/proc", "verify --genesis genesis.json genesis.json")
+                .assertExitCode(2)
+                .output())
+        .contains("noexec");
   }
 
   @Test
@@ -161,5 +231,22 @@ class OfflineCommandsTest {
     for (String content : List.of("", "{}", "text", "\b\1")) {
       runCommand(command, genesisFile, Files.writeString(recordFile, content)).assertExitCode(1);
     }
+  }
+
+  /** Runs in the C locale. The shell passes bytes that this JVM's locale might not encode. */
+  private CommandResult runInNewJvm(String jvmOptions, String arguments) throws Exception {
+    Process process =
+        new ProcessBuilder(
+                "bash",
+                "-c",
+                "LC_ALL=C exec \"$0/bin/java\" -cp \"$1\" %s %s %s"
+                    .formatted(jvmOptions, CordonCommand.class.getName(), arguments),
+                System.getProperty("java.home"),
+                System.getProperty("java.class.path"))
+            .directory(directory.toFile())
+            .redirectErrorStream(true)
+            .start();
+    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    return new CommandResult(process.waitFor(), output, "");
   }
 }

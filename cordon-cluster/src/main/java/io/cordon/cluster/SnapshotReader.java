@@ -5,6 +5,8 @@ import io.cordon.cluster.proto.StateRecord;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.proto.Checkpoint;
 import io.cordon.protocol.proto.ExecutionConfig;
+import io.cordon.protocol.proto.Membership;
+import io.cordon.protocol.proto.OperatorPolicy;
 import io.cordon.protocol.proto.View;
 
 /** Reads the parts of an encoded cluster state that a backup needs. */
@@ -27,5 +29,13 @@ public final class SnapshotReader {
 
   public ExecutionConfig getConfig() {
     return record.getConfigsList().getLast();
+  }
+
+  public Membership getMembership() {
+    return record.getMembership();
+  }
+
+  public OperatorPolicy getOperators() {
+    return record.getOperators().getPolicy();
   }
 }

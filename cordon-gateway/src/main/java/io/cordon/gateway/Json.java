@@ -10,7 +10,8 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
 
@@ -35,8 +36,13 @@ public final class Json {
    * @throws IllegalArgumentException with the line and cause
    */
   public static ObjectNode parseObject(byte[] bytes) {
+    ByteBuffer input = ByteBuffer.wrap(bytes);
     try {
-      if (MAPPER.readTree(bytes) instanceof ObjectNode object) {
+      // Jackson's own decoder accepts overlong sequences, which would give one id several
+      // spellings.
+      String text = StandardCharsets.UTF_8.newDecoder().decode(input).toString();
+      if (MAPPER.readTree(text.startsWith("\uFEFF") ? text.substring(1) : text)
+          instanceof ObjectNode object) {
         return object;
       }
       throw new IllegalArgumentException("the JSON value is not an object");
@@ -50,8 +56,9 @@ public final class Json {
       String reason =
           e.getOriginalMessage().replaceFirst(": enable `.*| \\(not recognized as one .*", "");
       throw new IllegalArgumentException("malformed JSON" + position + ": " + reason, e);
-    } catch (IOException e) {
-      throw new IllegalArgumentException("malformed JSON: " + e.getMessage(), e);
+    } catch (CharacterCodingException e) {
+      throw new IllegalArgumentException(
+          "malformed JSON: the text is not UTF-8 at byte " + input.position(), e);
     }
   }
 

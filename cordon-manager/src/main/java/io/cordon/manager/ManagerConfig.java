@@ -18,6 +18,7 @@ import org.yaml.snakeyaml.nodes.MappingNode;
 import org.yaml.snakeyaml.nodes.Node;
 import org.yaml.snakeyaml.nodes.NodeTuple;
 import org.yaml.snakeyaml.nodes.ScalarNode;
+import org.yaml.snakeyaml.nodes.Tag;
 
 /**
  * The settings of one host, from {@code manager.yaml}. Those that the file omits come from the
@@ -163,6 +164,13 @@ public record ManagerConfig(
         }
         if (!(entry.getValueNode() instanceof ScalarNode value) || value.getValue().isBlank()) {
           throw createError(entry.getKeyNode(), key + " needs a single value");
+        }
+        if (value.getTag().equals(Tag.NULL)) {
+          throw createError(
+              value, key + " is null; give a value, or remove the line for the default");
+        }
+        if (value.getValue().startsWith("~") || value.getValue().startsWith("$")) {
+          throw createError(value, key + " starts with ~ or $, which are not expanded");
         }
         if (values.put(key, value) != null) {
           throw createError(entry.getKeyNode(), key + " is set twice");

@@ -1,5 +1,6 @@
 package io.cordon.manager;
 
+import io.cordon.protocol.crypto.NativeProvider;
 import io.cordon.protocol.files.InvalidFileException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -20,6 +21,9 @@ public final class ManagerMain {
     } catch (IOException e) {
       System.err.println("error: " + e.getMessage());
       System.exit(e instanceof InvalidFileException ? 2 : 1);
+    } catch (NativeProvider.LoadingError e) {
+      System.err.println("error: " + e.getMessage());
+      System.exit(2);
     }
   }
 }

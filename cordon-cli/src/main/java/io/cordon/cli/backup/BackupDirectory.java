@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.List;
 
 /** A backup on disk: for each object a {@link StateFile}, and a {@link StateProof} of its root. */
 public record BackupDirectory(ClusterIdentity cluster, Path directory) {
@@ -36,14 +35,29 @@ public record BackupDirectory(ClusterIdentity cluster, Path directory) {
    * @throws InvalidFileException if a file is missing, damaged or of another cluster
    */
   public ObjectBackup readObject(int object) throws IOException {
-    Path proofFile = getProofFile(object);
-    Path stateFile = StateFile.getPath(directory, object);
-    for (Path file : List.of(proofFile, stateFile)) {
-      if (!Files.isRegularFile(file)) {
-        throw new InvalidFileException(
-            file, "does not exist, so the backup lacks object " + object);
+    CertifiedSnapshot snapshot = readSnapshot(object);
+    return new ObjectBackup(
+        object,
+        snapshot,
+        StateFile.readState(
+            requireFile(StateFile.getPath(directory, object), object),
+            snapshot.reader().getSettledCheckpoint(object).getStateRoot()));
+  }
+
+  /** Returns the latest of the cluster states with which the objects were saved. */
+  public CertifiedSnapshot readNewestSnapshot() throws IOException {
+    CertifiedSnapshot newest = readSnapshot(0);
+    for (int object = 1; object < cluster.getObjectCount(); object++) {
+      CertifiedSnapshot snapshot = readSnapshot(object);
+      if (snapshot.getStatement().getCommitIndex() > newest.getStatement().getCommitIndex()) {
+        newest = snapshot;
       }
     }
+    return newest;
+  }
+
+  private CertifiedSnapshot readSnapshot(int object) throws IOException {
+    Path proofFile = requireFile(getProofFile(object), object);
     if (Files.size(proofFile) > MAX_PROOF_BYTES) {
       throw new InvalidFileException(proofFile, "is larger than " + MAX_PROOF_BYTES + " bytes");
     }
@@ -59,11 +73,14 @@ public record BackupDirectory(ClusterIdentity cluster, Path directory) {
       throw new InvalidFileException(
           proofFile, "is damaged or of another cluster: " + e.getMessage());
     }
-    return new ObjectBackup(
-        object,
-        snapshot,
-        StateFile.readState(
-            stateFile, snapshot.reader().getSettledCheckpoint(object).getStateRoot()));
+    return snapshot;
+  }
+
+  private static Path requireFile(Path file, int object) throws InvalidFileException {
+    if (!Files.isRegularFile(file)) {
+      throw new InvalidFileException(file, "does not exist, so the backup lacks object " + object);
+    }
+    return file;
   }
 
   private Path getProofFile(int object) {

@@ -1,16 +1,20 @@
 package io.cordon.cli.backup;
 
+import io.cordon.cli.setup.CertifiedSpec;
 import io.cordon.client.VerifiedState;
 import io.cordon.cluster.SnapshotReader;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.EpochChain;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
+import io.cordon.protocol.Roster;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.CommitCertificate;
 import io.cordon.protocol.proto.CommitStatement;
+import io.cordon.protocol.proto.Genesis;
 import io.cordon.protocol.proto.StateProof;
+import java.util.stream.IntStream;
 
 /** A cluster state that f + 1 domains attested, verified from the genesis file alone. */
 public record CertifiedSnapshot(StateProof proof, SnapshotReader reader) {
@@ -41,5 +45,15 @@ public record CertifiedSnapshot(StateProof proof, SnapshotReader reader) {
 
   public CommitStatement getStatement() {
     return proof.getCertificate().getStatement();
+  }
+
+  public CertifiedSpec describeCluster(Genesis genesis) {
+    return new CertifiedSpec(
+        genesis,
+        new Roster(reader.getMembership()),
+        reader.getOperators(),
+        IntStream.range(0, genesis.getObjectsCount())
+            .mapToObj(object -> reader.getView(object).getReplicaCount())
+            .toList());
   }
 }

@@ -15,6 +15,7 @@ import io.cordon.protocol.proto.Membership;
 import io.cordon.protocol.proto.ObjectSpec;
 import io.cordon.protocol.proto.OperatorPolicy;
 import io.cordon.protocol.proto.Role;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -70,6 +71,7 @@ public final class GenesisBuilder {
             .addAllClients(builder.buildClients())
             .setOperators(builder.buildOperators())
             .setService(spec.service.version())
+            .setNonce(spec.restoredClients.isEmpty() ? ByteString.EMPTY : generateNonce())
             .build();
     try {
       GenesisValidator.validateGenesis(genesis);
@@ -78,6 +80,12 @@ public final class GenesisBuilder {
     }
     spec.service.validateSettings();
     return new GeneratedGenesis(genesis, builder.privateKeys);
+  }
+
+  private static ByteString generateNonce() {
+    byte[] nonce = new byte[Digests.DIGEST_BYTES];
+    new SecureRandom().nextBytes(nonce);
+    return ByteString.copyFrom(nonce);
   }
 
   private List<ObjectSpec> buildObjects() {

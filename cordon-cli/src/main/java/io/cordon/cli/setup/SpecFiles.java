@@ -24,6 +24,7 @@ import org.yaml.snakeyaml.nodes.Node;
 import org.yaml.snakeyaml.nodes.NodeTuple;
 import org.yaml.snakeyaml.nodes.ScalarNode;
 import org.yaml.snakeyaml.nodes.SequenceNode;
+import org.yaml.snakeyaml.nodes.Tag;
 
 /** Parses YAML and CSV files into {@link SpecValue}s. */
 final class SpecFiles {
@@ -138,7 +139,11 @@ final class SpecFiles {
       }
       return new SpecValue(file, line, name, null, null, fields);
     }
-    return SpecValue.createScalar(file, line, name, ((ScalarNode) node).getValue());
+    SpecValue scalar = SpecValue.createScalar(file, line, name, ((ScalarNode) node).getValue());
+    if (node.getTag().equals(Tag.NULL) && !scalar.getText().isEmpty()) {
+      throw scalar.createError(name + " is null; give a value or remove it");
+    }
+    return scalar;
   }
 
   private static void addField(Map<String, SpecValue> fields, SpecValue field)

@@ -1,6 +1,7 @@
 package io.cordon.cli.setup;
 
 import com.google.protobuf.ByteString;
+import io.cordon.protocol.crypto.Ed25519;
 import io.cordon.protocol.files.InvalidFileException;
 import java.nio.file.Path;
 import java.util.Base64;
@@ -73,7 +74,13 @@ record SpecValue(
     if (!getText().matches("[A-Za-z0-9+/]{43}=?")) {
       throw createError(name + " is not the 32 bytes in base64 that cordon keygen prints");
     }
-    return ByteString.copyFrom(Base64.getDecoder().decode(getText()));
+    ByteString key = ByteString.copyFrom(Base64.getDecoder().decode(getText()));
+    if (!Ed25519.isValidPublicKey(key)) {
+      throw createError(
+          name
+              + " is a weak key or a private key, expected the public key that cordon keygen prints");
+    }
+    return key;
   }
 
   /** Returns the items of a list; any other value counts as a list of one. */

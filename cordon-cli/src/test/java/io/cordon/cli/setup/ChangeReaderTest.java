@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ChangeReaderTest {
-  private static final String KEY = "A".repeat(43) + "=";
+  private static final String KEY = "11qYAYKxCrfVS/7TyWQHOg7hcvPapiMlrwIaaPcHURo=";
 
   private final Genesis genesis =
       GenesisBuilder.buildGenesis(ClusterSpec.createLoopback(5, 3, 2, List.of(4), 2)).genesis();
@@ -55,16 +55,26 @@ class ChangeReaderTest {
   @Test
   void errorsNameTheLineAndTheCause() {
     Map.of(
-            "revoke_clients: a", "unknown key 'revoke_clients'",
-            "revoke_client: nobody", "client nobody does not exist",
-            "readmit_domain: {name: d01}", "domain d01 is not excluded",
-            "remove_host: d00-h00", "the standbys of domain d00",
+            "revoke_clients: a",
+            "unknown key 'revoke_clients'",
+            "revoke_client: nobody",
+            "client nobody does not exist",
+            "readmit_domain: {name: d01}",
+            "domain d01 is not excluded",
+            "remove_host: d00-h00",
+            "the standbys of domain d00",
             "set_replicas: {objects: 0, replicas: 6}",
-                "replicas is '6', expected an integer from 1 to 5",
-            "enrol_client: {name: auditor}", "client auditor already exists",
-            "enrol_client: {name: shop}", "enrol_client has no public_key",
-            "set_operators: {threshold: 4}", "threshold is '4'",
-            "add_host: {domain: d00, name: d01, address: a}", "name d01 is already used")
+            "replicas is '6', expected an integer from 1 to 5",
+            "enrol_client: {name: auditor}",
+            "client auditor already exists",
+            "enrol_client: {name: shop, public_key: " + "A".repeat(43) + "}",
+            "public_key is a weak key",
+            "enrol_client: {name: shop}",
+            "enrol_client has no public_key",
+            "set_operators: {threshold: 4}",
+            "threshold is '4'",
+            "add_host: {domain: d00, name: d01, address: a}",
+            "name d01 is already used")
         .forEach(
             (text, cause) ->
                 assertThatThrownBy(() -> readChange("\n- " + text))

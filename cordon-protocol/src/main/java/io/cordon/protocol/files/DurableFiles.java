@@ -1,10 +1,15 @@
 package io.cordon.protocol.files;
 
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Set;
 
 /** Makes new files survive a power loss, which needs a sync of each changed directory too. */
 public final class DurableFiles {
@@ -34,5 +39,19 @@ public final class DurableFiles {
       syncWithParent(Files.createDirectories(directory, attributes));
     }
     return directory;
+  }
+
+  /** Writes a new file that only its owner can read. It never replaces a file or follows a link. */
+  public static void writePrivateFile(Path file, byte[] content) throws IOException {
+    try (OutputStream output =
+        Channels.newOutputStream(
+            Files.newByteChannel(
+                file,
+                Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE),
+                PosixFilePermissions.asFileAttribute(
+                    PosixFilePermissions.fromString("rw-------"))))) {
+      output.write(content);
+    }
+    syncWithParent(file);
   }
 }

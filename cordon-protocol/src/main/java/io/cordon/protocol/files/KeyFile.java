@@ -7,9 +7,9 @@ import com.google.protobuf.util.JsonFormat;
 import io.cordon.protocol.crypto.SignatureScheme;
 import io.cordon.protocol.proto.StoredKey;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.OptionalInt;
@@ -65,10 +65,8 @@ public record KeyFile(ByteString privateKey, OptionalInt clientId) {
       throw new InvalidFileException(file, "already exists; a key file is never overwritten");
     }
     DurableFiles.createDirectories(requireNonNull(file.toAbsolutePath().getParent()));
-    Files.createFile(
-        file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-    Files.writeString(file, JsonFiles.formatMessage(key.build()), StandardOpenOption.WRITE);
-    DurableFiles.syncWithParent(file);
+    DurableFiles.writePrivateFile(
+        file, JsonFiles.formatMessage(key.build()).getBytes(StandardCharsets.UTF_8));
   }
 
   @Override

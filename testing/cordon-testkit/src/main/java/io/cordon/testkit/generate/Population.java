@@ -19,7 +19,7 @@ public record Population(int prescriptionCount, int pharmacyCount, long seed, bo
   public static final long PRELOAD_TIME_MS = Instant.parse("2025-01-01T00:00:00Z").toEpochMilli();
 
   /** Reversed claims of each preloaded prescription, which bring it to about 300 bytes. */
-  public static final int PRELOAD_CLAIM_COUNT = 5;
+  public static final int PRELOAD_CLAIM_COUNT = 3;
 
   /** The most popular prescriptions are standing orders, so that hot keys take real writes. */
   static final int STANDING_ORDER_COUNT = 100;

@@ -41,7 +41,7 @@ final class PreloadContext implements ServiceContext {
           for (int claim = 0; claim < Population.PRELOAD_CLAIM_COUNT; claim++) {
             PrescriptionRequest reversal =
                 new PrescriptionRequest.Reverse(
-                    registration.request().prescriptionId(), "preload-" + claim);
+                    registration.request().prescriptionId(), "preloaded-" + claim);
             service.execute(context, reversal.encode().payload());
           }
           context.values.forEach(

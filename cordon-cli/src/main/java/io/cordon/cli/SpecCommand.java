@@ -1,0 +1,82 @@
+package io.cordon.cli;
+
+import io.cordon.cli.backup.BackupDirectory;
+import io.cordon.cli.setup.CertifiedSpec;
+import io.cordon.client.CordonClient;
+import io.cordon.client.VerifiedState;
+import io.cordon.gateway.Json;
+import io.cordon.protocol.ClusterIdentity;
+import io.cordon.protocol.files.DurableFiles;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "spec",
+    description = "Work with cluster specs.",
+    subcommands = SpecCommand.Export.class)
+final class SpecCommand {
+  @Command(
+      name = "export",
+      description =
+          "Write the spec of the current hosts, operators and group sizes, for 'restore cluster'.")
+  static final class Export implements Callable<Integer> {
+    private static final long TIMEOUT_MS = 10_000;
+
+    @Mixin GenesisOptions genesis;
+
+    @Option(
+        names = "--backup",
+        paramLabel = "DIR",
+        description = "Read this backup instead of the running cluster.")
+    @Nullable Path backupDirectory;
+
+    @Option(
+        names = "--output",
+        required = true,
+        paramLabel = "FILE",
+        description = "The new spec file.")
+    Path specFile;
+
+    @Mixin OutputOptions output;
+
+    @Override
+    public Integer call() throws IOException {
+      ClusterIdentity cluster = genesis.readIdentity();
+      CertifiedSpec spec =
+          backupDirectory == null
+              ? fetchSpec()
+              : new BackupDirectory(cluster, backupDirectory)
+                  .readNewestSnapshot()
+                  .describeCluster(cluster.getGenesis());
+      DurableFiles.writePrivateFile(specFile, spec.formatYaml().getBytes(StandardCharsets.UTF_8));
+      int domainCount = spec.roster().getActiveDomains().size();
+      output.printReport(
+          Json.createObject().put("file", specFile.toString()).put("domain_count", domainCount),
+          List.of(
+              "Wrote %s with the %d domains that are neither excluded nor removed."
+                  .formatted(specFile, domainCount)));
+      return CordonCommand.EXIT_SUCCESS;
+    }
+
+    private CertifiedSpec fetchSpec() throws IOException {
+      try (CordonClient client = genesis.connectClient()) {
+        VerifiedState state = client.fetchStatus(TIMEOUT_MS);
+        return new CertifiedSpec(
+            client.getCluster().getGenesis(),
+            state.getRoster(),
+            state.getStanding().getOperators(),
+            IntStream.range(0, state.getObjectCount())
+                .mapToObj(object -> state.getView(object).getReplicaCount())
+                .toList());
+      }
+    }
+  }
+}
