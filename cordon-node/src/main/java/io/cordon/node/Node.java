@@ -119,6 +119,7 @@ public final class Node implements EventHandler {
     try {
       switch (channel) {
         case REPLICA, TRANSFER -> replicas.onMessage(host, channel, message);
+        case PROBE -> throw new InvalidMessageException("host %d used the PROBE channel", host);
         case EVIDENCE -> relay.onMessage(host, message);
         case FEED -> onFeedMessage(host, FeedMessages.parseMessage(context.cluster(), message));
         case CLIENT -> throw new InvalidMessageException("host %d used the CLIENT channel", host);

@@ -7,6 +7,8 @@ public final class Limits {
   public static final int GENESIS_FORMAT_VERSION = 1;
   public static final int RECORD_FORMAT_VERSION = 1;
   public static final int STATE_PROOF_FORMAT_VERSION = 1;
+  public static final int MIN_PROTOCOL_VERSION = 2;
+  public static final int MAX_PROTOCOL_VERSION = 2;
 
   /** A set of domains fits in two machine words. */
   public static final int MAX_DOMAINS = 128;

@@ -4,7 +4,7 @@ package io.cordon.protocol;
 public final class TokenBucket {
   private static final long MS_PER_SECOND = 1000;
 
-  private final long tokensPerSecond;
+  private long tokensPerSecond;
   private final long capacityMilliTokens;
   private long milliTokens;
   private long lastRefillMs;
@@ -14,6 +14,11 @@ public final class TokenBucket {
     this.capacityMilliTokens = capacity * MS_PER_SECOND;
     this.milliTokens = capacityMilliTokens;
     this.lastRefillMs = nowMs;
+  }
+
+  /** Sets the rate for the time since the last {@link #tryAcquire}, and from then on. */
+  public void setRate(long newTokensPerSecond) {
+    tokensPerSecond = newTokensPerSecond;
   }
 
   /** Takes {@code tokenCount} tokens if the bucket holds that many. */

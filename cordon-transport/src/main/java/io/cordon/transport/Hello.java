@@ -2,6 +2,7 @@ package io.cordon.transport;
 
 import com.google.protobuf.ByteString;
 import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.crypto.Digests;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -9,13 +10,12 @@ import io.netty.buffer.Unpooled;
 
 /** The first message in each direction of a TLS connection. */
 record Hello(int minVersion, int maxVersion, ConnectionKind kind, ByteString clusterId) {
-  static final int WIRE_VERSION = 1;
   static final int ENCODED_BYTES = 9 + Digests.DIGEST_BYTES;
 
   private static final int MAGIC = 0x4352444e; // "CRDN"
 
   Hello(ConnectionKind kind, ByteString clusterId) {
-    this(WIRE_VERSION, WIRE_VERSION, kind, clusterId);
+    this(Limits.MIN_PROTOCOL_VERSION, Limits.MAX_PROTOCOL_VERSION, kind, clusterId);
   }
 
   ByteBuf encodeHello() {
@@ -39,10 +39,11 @@ record Hello(int minVersion, int maxVersion, ConnectionKind kind, ByteString clu
     if (magic != MAGIC) {
       throw new InvalidMessageException("hello magic is %08x, expected %08x", magic, MAGIC);
     }
-    if (WIRE_VERSION < minVersion || WIRE_VERSION > maxVersion) {
+    if (Math.max(minVersion, Limits.MIN_PROTOCOL_VERSION)
+        > Math.min(maxVersion, Limits.MAX_PROTOCOL_VERSION)) {
       throw new InvalidMessageException(
-          "the peer supports wire versions %d to %d, expected %d",
-          minVersion, maxVersion, WIRE_VERSION);
+          "the peer supports wire versions %d to %d, expected %d to %d",
+          minVersion, maxVersion, Limits.MIN_PROTOCOL_VERSION, Limits.MAX_PROTOCOL_VERSION);
     }
     if (!clusterId.equals(expectedClusterId)) {
       throw new InvalidMessageException(

@@ -92,11 +92,11 @@ class WireFormatTest {
 
   @ParameterizedTest(name = "{0}")
   @CsvSource({
-    "anonymous control connection, -1, 1, 1, 1",
-    "anonymous bulk connection, -1, 2, 1, 1",
-    "unknown kind, 2, 9, 1, 1",
-    "only newer versions, 2, 1, 2, 3",
-    "only older versions, 2, 1, 0, 0"
+    "anonymous control connection, -1, 1, 2, 2",
+    "anonymous bulk connection, -1, 2, 2, 2",
+    "unknown kind, 2, 9, 2, 2",
+    "only newer versions, 2, 1, 3, 4",
+    "only older versions, 2, 1, 1, 1"
   })
   void invalidHelloClosesTheConnection(
       String description, int sender, int kind, int minVersion, int maxVersion) throws Exception {
@@ -108,7 +108,7 @@ class WireFormatTest {
   @Test
   void helloOfAnotherClusterClosesTheConnection() throws Exception {
     Socket socket = openTls(null, "TLSv1.3");
-    socket.getOutputStream().write(encodeHello(1, 1, CLIENT, createMessage(32)));
+    socket.getOutputStream().write(encodeHello(2, 2, CLIENT, createMessage(32)));
     assertClosed(socket);
   }
 
@@ -167,7 +167,7 @@ class WireFormatTest {
     second.getOutputStream().write(encodeHello(1, 9, BULK, clusterId));
 
     assertThat(second.getInputStream().readNBytes(41))
-        .isEqualTo(encodeHello(1, 1, BULK, clusterId));
+        .isEqualTo(encodeHello(2, 2, BULK, clusterId));
 
     assertThat(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs))
         .isGreaterThanOrEqualTo(Acceptor.RECONNECTION_DELAY_MS);
@@ -213,7 +213,7 @@ class WireFormatTest {
     Socket socket = openTls(createCertificate(sender), "TLSv1.3");
     socket.getOutputStream().write(encodeHello(1, 9, kind, clusterId));
     assertThat(socket.getInputStream().readNBytes(41))
-        .isEqualTo(encodeHello(1, 1, kind, clusterId));
+        .isEqualTo(encodeHello(2, 2, kind, clusterId));
     return socket;
   }
 

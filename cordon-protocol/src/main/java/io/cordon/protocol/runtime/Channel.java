@@ -21,7 +21,9 @@ public enum Channel {
   /** Management records and the evidence of past exclusions, for standbys that lack them. */
   HISTORY(9, 16 << 20, true, false),
   /** {@code ClientMessage} and {@code ManagerMessage}. The limit applies to the latter. */
-  CLIENT(10, 32 << 20, false, false);
+  CLIENT(10, 32 << 20, false, false),
+  /** Probes, their answers and relayed batches and headers, between any two hosts. */
+  PROBE(11, 1 << 20, false, false);
 
   private final int wireId;
   private final int maxMessageBytes;

@@ -28,6 +28,11 @@ public interface Environment {
     return 0;
   }
 
+  /** See {@link HostScheduler#getQueueDelayMs}. */
+  default long getQueueDelayMs(TrafficClass trafficClass) {
+    return 0;
+  }
+
   /** Returns a generator whose sequence differs after every restart. It is not for keys. */
   RandomGenerator getRandom();
 

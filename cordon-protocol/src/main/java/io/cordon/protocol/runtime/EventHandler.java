@@ -8,6 +8,14 @@ public interface EventHandler {
   /** Recovers from storage and starts timers. It is the first event. */
   void start();
 
+  /**
+   * Returns the priority of the next message on {@code channel} from {@code host}, which is in
+   * another domain. It is called for every message, and changes no protocol state.
+   */
+  default TrafficClass classifyTraffic(int host, Channel channel) {
+    return TrafficClass.getExpectedClass(channel);
+  }
+
   /** Handles untrusted bytes from the authenticated {@code host}. */
   void onPeerMessage(int host, Channel channel, ByteString message);
 

@@ -38,7 +38,7 @@ final class Traffic {
       case CONSENSUS, CATCH_UP, FAILOVER -> ConsensusMessage.getDefaultInstance();
       case FEED -> FeedMessage.getDefaultInstance();
       case SUBMISSION -> Payload.getDefaultInstance();
-      case REPLICA -> ReplicaMessage.getDefaultInstance();
+      case REPLICA, PROBE -> ReplicaMessage.getDefaultInstance();
       case TRANSFER -> TransferMessage.getDefaultInstance();
       case EVIDENCE -> RelayMessage.getDefaultInstance();
       case HISTORY -> HistoryMessage.getDefaultInstance();

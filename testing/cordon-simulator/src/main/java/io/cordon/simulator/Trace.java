@@ -126,7 +126,7 @@ final class Trace {
           case CONSENSUS, CATCH_UP, FAILOVER -> ConsensusMessage.parser();
           case FEED -> FeedMessage.parser();
           case SUBMISSION -> Payload.parser();
-          case REPLICA -> ReplicaMessage.parser();
+          case REPLICA, PROBE -> ReplicaMessage.parser();
           case TRANSFER -> TransferMessage.parser();
           case EVIDENCE, HISTORY, CLIENT -> null;
         };

@@ -1,0 +1,290 @@
+package io.cordon.protocol.runtime;
+
+import io.cordon.protocol.LruCache;
+import io.cordon.protocol.TokenBucket;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Orders the inbound work of one event loop. It is deterministic given its {@link Driver}, so the
+ * manager and the simulator share it.
+ *
+ * <ul>
+ *   <li>The highest {@link TrafficClass} that has not used its quantum runs first. Quanta renew
+ *       when no class can run, so no class starves.
+ *   <li>Within a class, sources take turns by deficit round-robin. A source that was idle goes
+ *       first, as in FQ-CoDel.
+ *   <li>A task is charged its measured CPU time. A source that has used its allowance runs last,
+ *       and all such sources share {@link #EXCESS_PERCENT} of the core. The rest of the idle time
+ *       is left to the worker threads.
+ * </ul>
+ *
+ * <p>A connection submits one task at a time, for its next message, and is not read while that
+ * waits. So the queues are bounded by the number of connections, and nothing is dropped.
+ */
+public final class HostScheduler {
+  /** The kernel's time for a packet on a one-core machine, which the thread's clock misses. */
+  static final long PACKET_COST_US = 110;
+
+  /** Class loading can make a correct peer's first message take longer than its whole burst. */
+  static final long MAX_MEASURED_COST_US = 20_000;
+
+  static final int EXCESS_PERCENT = 2;
+  static final long EXCESS_BURST_US = 250_000;
+
+  /** Timers, callbacks and socket polls run between slices. */
+  static final long SLICE_US = 4_000;
+
+  private static final long SOURCE_QUANTUM_US = 1_000;
+  private static final long EXCESS_POLL_INTERVAL_MS = 20;
+  private static final int MAX_SOURCES_PER_CLASS = 16_384;
+  private static final long US_PER_MS = 1_000;
+  private static final long US_PER_SECOND_PER_PERCENT = 10_000;
+
+  /** The event loop that the scheduler runs on. */
+  public interface Driver {
+    long getMonotonicTimeMs();
+
+    /** Returns the CPU time that the event loop has used, without preemptions and pauses. */
+    long getCpuTimeUs();
+
+    /** See {@link Environment#schedule}. */
+    void schedule(long delayMs, Runnable task);
+
+    /** See {@link Environment#defer}. */
+    void defer(Runnable task);
+  }
+
+  private final Driver driver;
+
+  /** One level for each class, by ordinal, and then {@link #excessLevel}. */
+  private final List<Level> levels = new ArrayList<>();
+
+  private final Level excessLevel;
+  private final TokenBucket excessAllowance;
+  private int domainCount;
+  private long addedCostUs;
+  private boolean sliceScheduled;
+  private boolean pollScheduled;
+
+  public HostScheduler(Driver driver, Metrics metrics, int domainCount) {
+    this.driver = driver;
+    this.domainCount = domainCount;
+    for (TrafficClass trafficClass : TrafficClass.values()) {
+      String name = trafficClass.name().toLowerCase(Locale.ROOT);
+      levels.add(new Level(name, trafficClass.quantumMs * US_PER_MS, metrics));
+    }
+    excessLevel = new Level("excess", SOURCE_QUANTUM_US, metrics);
+    levels.add(excessLevel);
+    excessAllowance =
+        new TokenBucket(
+            EXCESS_PERCENT * US_PER_SECOND_PER_PERCENT,
+            EXCESS_BURST_US,
+            driver.getMonotonicTimeMs());
+  }
+
+  /** Sets the number of active domains, among which each class's share is divided. */
+  public void setDomainCount(int newDomainCount) {
+    domainCount = newDomainCount;
+  }
+
+  /**
+   * Runs {@code task} as a later event. Tasks with the same class and source run in order.
+   *
+   * @param source a domain index, or a number outside their range for an address
+   */
+  public void submitTask(TrafficClass trafficClass, long source, Runnable task) {
+    Level level = levels.get(trafficClass.ordinal());
+    SourceQueue queue = level.queuesBySource.get(source);
+    if (queue == null) {
+      queue = new SourceQueue(trafficClass);
+      level.queuesBySource.put(source, queue);
+    }
+    queue.tasks.add(task);
+    if (!queue.active) {
+      queue.active = true;
+      queue.deficitUs = SOURCE_QUANTUM_US;
+      level.addFirst(queue, driver.getMonotonicTimeMs());
+    }
+    scheduleSlice();
+  }
+
+  /** Charges the running task for work that was done outside it, such as decryption. */
+  public void addCost(long costUs) {
+    addedCostUs += costUs;
+  }
+
+  /**
+   * Returns for how long {@code trafficClass} has had waiting tasks without interruption. No
+   * message of a source within its allowance has waited longer in this scheduler.
+   */
+  public long getQueueDelayMs(TrafficClass trafficClass) {
+    Level level = levels.get(trafficClass.ordinal());
+    return level.activeQueues.isEmpty() ? 0 : driver.getMonotonicTimeMs() - level.backlogStartMs;
+  }
+
+  private void scheduleSlice() {
+    if (!sliceScheduled) {
+      sliceScheduled = true;
+      driver.defer(this::runSlice);
+    }
+  }
+
+  private void runSlice() {
+    long nowMs = driver.getMonotonicTimeMs();
+    promoteQueues(nowMs);
+    long startUs = driver.getCpuTimeUs();
+    long timeUs = startUs;
+    while (selectLevel(nowMs) instanceof Level level) {
+      if (timeUs - startUs >= SLICE_US) {
+        driver.defer(this::runSlice);
+        return;
+      }
+      SourceQueue queue = level.activeQueues.removeFirst();
+      level.running = true;
+      addedCostUs = PACKET_COST_US;
+      queue.tasks.remove().run();
+      level.running = false;
+      long endUs = driver.getCpuTimeUs();
+      chargeTask(level, queue, Math.min(endUs - timeUs, MAX_MEASURED_COST_US) + addedCostUs);
+      timeUs = endUs;
+    }
+    sliceScheduled = false;
+    if (!excessLevel.activeQueues.isEmpty() && !pollScheduled) {
+      pollScheduled = true;
+      driver.schedule(
+          EXCESS_POLL_INTERVAL_MS,
+          () -> {
+            pollScheduled = false;
+            scheduleSlice();
+          });
+    }
+  }
+
+  private void chargeTask(Level level, SourceQueue queue, long costUs) {
+    TokenBucket allowance = level == excessLevel ? excessAllowance : queue.allowance;
+    if (allowance != null) {
+      allowance.chargeTokens(costUs);
+    }
+    level.costCounter.accept(costUs);
+    level.deficitUs -= costUs;
+    queue.deficitUs -= costUs;
+    // An emptied queue stays active for one round, so that it cannot go first with every task.
+    if (queue.tasks.isEmpty()) {
+      level.activeQueues.addLast(queue);
+    } else {
+      level.activeQueues.addFirst(queue);
+    }
+  }
+
+  /** Returns the queues whose allowance has recovered to their class. */
+  private void promoteQueues(long nowMs) {
+    for (int count = excessLevel.activeQueues.size(); count > 0; count--) {
+      SourceQueue queue = excessLevel.activeQueues.removeFirst();
+      if (queue.hasAllowance(nowMs)) {
+        levels.get(queue.trafficClass.ordinal()).addFirst(queue, nowMs);
+      } else {
+        excessLevel.activeQueues.addLast(queue);
+      }
+    }
+  }
+
+  /** Returns the level whose first queue runs next, or null if no task may run. */
+  private @Nullable Level selectLevel(long nowMs) {
+    while (true) {
+      boolean runnable = false;
+      for (Level level : levels) {
+        if (rotateToRunnableQueue(level, nowMs)) {
+          if (level.deficitUs > 0) {
+            return level;
+          }
+          runnable = true;
+        }
+      }
+      for (Level level : levels) {
+        level.deficitUs = level.quantumUs + (runnable ? Math.min(0, level.deficitUs) : 0);
+      }
+      if (!runnable) {
+        return null;
+      }
+    }
+  }
+
+  private boolean rotateToRunnableQueue(Level level, long nowMs) {
+    Deque<SourceQueue> queues = level.activeQueues;
+    while (queues.peekFirst() instanceof SourceQueue queue) {
+      if (queue.deficitUs <= 0) {
+        queue.deficitUs += SOURCE_QUANTUM_US;
+        queues.addLast(queues.removeFirst());
+      } else if (queue.tasks.isEmpty()) {
+        queues.removeFirst().active = false;
+      } else if (level == excessLevel) {
+        return excessAllowance.tryAcquire(0, nowMs);
+      } else if (queue.hasAllowance(nowMs)) {
+        return true;
+      } else {
+        excessLevel.activeQueues.addLast(queues.removeFirst());
+      }
+    }
+    return false;
+  }
+
+  /** The sources that take turns at one priority. */
+  private static final class Level {
+    final long quantumUs;
+    final LongConsumer costCounter;
+    final LruCache<Long, SourceQueue> queuesBySource = new LruCache<>(MAX_SOURCES_PER_CLASS);
+    final Deque<SourceQueue> activeQueues = new ArrayDeque<>();
+    long deficitUs;
+    long backlogStartMs;
+    boolean running;
+
+    Level(String name, long quantumUs, Metrics metrics) {
+      this.quantumUs = quantumUs;
+      deficitUs = quantumUs;
+      costCounter =
+          metrics.registerCounter(
+              "scheduler_" + name + "_cost_us", "CPU time charged to " + name + " traffic.");
+    }
+
+    void addFirst(SourceQueue queue, long nowMs) {
+      if (activeQueues.isEmpty() && !running) {
+        backlogStartMs = nowMs;
+      }
+      activeQueues.addFirst(queue);
+    }
+  }
+
+  /** The tasks of one source in one class. */
+  private final class SourceQueue {
+    final TrafficClass trafficClass;
+    final Deque<Runnable> tasks = new ArrayDeque<>();
+    final @Nullable TokenBucket allowance;
+    long deficitUs;
+
+    /** Whether the queue is running or is among a level's active queues. */
+    boolean active;
+
+    SourceQueue(TrafficClass trafficClass) {
+      this.trafficClass = trafficClass;
+      allowance =
+          trafficClass.sharePercent == 0
+              ? null
+              : new TokenBucket(0, trafficClass.burstMs * US_PER_MS, driver.getMonotonicTimeMs());
+    }
+
+    boolean hasAllowance(long nowMs) {
+      if (allowance == null) {
+        return true;
+      }
+      allowance.setRate(
+          trafficClass.sharePercent * US_PER_SECOND_PER_PERCENT / Math.max(1, domainCount));
+      return allowance.tryAcquire(0, nowMs);
+    }
+  }
+}

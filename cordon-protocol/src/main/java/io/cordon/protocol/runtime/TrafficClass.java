@@ -1,0 +1,46 @@
+package io.cordon.protocol.runtime;
+
+/**
+ * The priority classes of {@link HostScheduler}, highest first. Each of D domains may use 1/D of a
+ * class's share of one core, so fewer than D/3 hostile domains get less than a third of it.
+ */
+public enum TrafficClass {
+  /** Everything from the host's own domain: heartbeats, acknowledgements, votes and the feed. */
+  OWN_DOMAIN(/* quantumMs= */ 8, /* sharePercent= */ 0, /* burstMs= */ 0),
+  /** Messages of the other domains' current validators. */
+  BLOCKS(/* quantumMs= */ 16, /* sharePercent= */ 100, /* burstMs= */ 250),
+  /** Batches and headers from the hosts of a common group, and probes. */
+  GROUPS(/* quantumMs= */ 8, /* sharePercent= */ 300, /* burstMs= */ 250),
+  /** Calls of clients. Their source is an address. */
+  CLIENTS(/* quantumMs= */ 8, /* sharePercent= */ 0, /* burstMs= */ 0),
+  /** Transfers within a group, requested log ranges, and handshakes of expected peers. */
+  REPAIR(/* quantumMs= */ 4, /* sharePercent= */ 200, /* burstMs= */ 500),
+  /** Messages and handshakes for which the receiver's state gives no reason. */
+  UNSOLICITED(/* quantumMs= */ 2, /* sharePercent= */ 9, /* burstMs= */ 50);
+
+  /** The CPU time that the class may use before every lower class has had its own quantum. */
+  final int quantumMs;
+
+  /** The sum of all domains' allowances, in percent of one core, or 0 for no limit. */
+  final int sharePercent;
+
+  /** The most CPU time that one source can save. */
+  final int burstMs;
+
+  TrafficClass(int quantumMs, int sharePercent, int burstMs) {
+    this.quantumMs = quantumMs;
+    this.sharePercent = sharePercent;
+    this.burstMs = burstMs;
+  }
+
+  /** Returns the class of a message on {@code channel} from a peer that is expected to send it. */
+  public static TrafficClass getExpectedClass(Channel channel) {
+    return switch (channel) {
+      case FAILOVER, FEED, SUBMISSION -> OWN_DOMAIN;
+      case CONSENSUS -> BLOCKS;
+      case REPLICA, PROBE -> GROUPS;
+      case CLIENT -> CLIENTS;
+      case CATCH_UP, TRANSFER, EVIDENCE, HISTORY -> REPAIR;
+    };
+  }
+}
