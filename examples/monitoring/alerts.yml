@@ -45,6 +45,11 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} does not serve, although the log runs."}
+      - alert: CordonClockOffset
+        expr: abs(cordon_clock_offset_seconds) > 5
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "The clock of {{ $labels.instance }} differs from log time by {{ $value }} s."}
       - alert: CordonValidatorFlapping
         expr: sum by (domain) (increase(cordon_consensus_takeovers_total[10m])) > 5
         labels: {severity: warning}

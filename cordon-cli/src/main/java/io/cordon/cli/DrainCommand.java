@@ -101,7 +101,7 @@ final class DrainCommand implements Callable<Integer> {
 
   private List<String> waitForHosts(CordonClient client, List<Integer> hosts)
       throws IOException, InterruptedException {
-    long startTimeMs = System.currentTimeMillis();
+    long startTimeMs = client.getMaxLogTimeMs();
     long endNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMs);
     List<String> previous = List.of();
     while (true) {
@@ -122,7 +122,7 @@ final class DrainCommand implements Callable<Integer> {
     VerifiedState state = client.fetchStatus(QUERY_TIMEOUT_MS);
     // An older state can show the previous drain of the same host.
     if (state.getLogTimeMs() < startTimeMs
-        || !state.isRecent(client.getCluster().getParameters(), System.currentTimeMillis())) {
+        || !state.isRecent(client.getCluster().getParameters(), client.getLogTimeMs())) {
       return List.of("the log has certified no new state");
     }
     if (cancel) {

@@ -20,7 +20,6 @@ import io.cordon.protocol.proto.ExecutionConfig;
 import io.cordon.protocol.proto.ServiceVersion;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -112,11 +111,7 @@ final class RestoreClusterCommand implements Callable<Integer> {
 
   private void adoptConfig(ClusterSpec spec, ClusterIdentity source, CertifiedSnapshot snapshot)
       throws IOException {
-    if (snapshot.getStatement().getLogTimeMs() > System.currentTimeMillis()) {
-      throw new IOException(
-          "the backup is of %s, later than this machine's clock; log time must not decrease"
-              .formatted(Instant.ofEpochMilli(snapshot.getStatement().getLogTimeMs())));
-    }
+    spec.setStartTime(snapshot.getStatement().getLogTimeMs(), System.currentTimeMillis());
     ExecutionConfig config = snapshot.reader().getConfig();
     NavigableMap<Integer, Client> clients = new TreeMap<>();
     Stream.concat(

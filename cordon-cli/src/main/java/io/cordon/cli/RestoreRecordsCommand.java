@@ -44,6 +44,7 @@ final class RestoreRecordsCommand implements Callable<Integer> {
                 spec.getService(),
                 System.currentTimeMillis())
             .importFile(recordsFile, output::printProgress);
+    spec.setStartTime(/* minLogTimeMs= */ 0, System.currentTimeMillis());
     spec.setInitialStateRoots(states.stream().map(ObjectState::getRoot).toList());
     ClusterDirectory directory = ClusterInitializer.initializeCluster(spec, outputDirectory);
     InitialStates.writeInitialStates(

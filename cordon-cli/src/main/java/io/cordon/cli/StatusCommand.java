@@ -4,7 +4,10 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cordon.client.CordonClient;
 import io.cordon.client.VerifiedState;
 import io.cordon.protocol.ClusterIdentity;
+import io.cordon.protocol.proto.HostStatus;
 import java.io.IOException;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -47,10 +50,16 @@ final class StatusCommand implements Callable<Integer> {
       } catch (IOException e) {
         stateError = String.valueOf(e.getMessage());
       }
-      long nowMs = System.currentTimeMillis();
+      long nowMs = client.getLogTimeMs();
+      long clockOffsetMs = System.currentTimeMillis() - nowMs;
+      Map<Integer, HostStatus> statuses = client.queryHosts(timeoutMs);
       ObjectNode report =
-          new StatusReport(cluster, state, client.queryHosts(timeoutMs))
-              .buildReport(stateError, nowMs, object);
+          new StatusReport(cluster, state, statuses).buildReport(stateError, nowMs, object);
+      List<String> warnings =
+          state == null
+              ? List.of()
+              : ClockWarnings.listWarnings(state.getRoster(), statuses, clockOffsetMs);
+      warnings.forEach(report.withArrayProperty("warnings")::add);
       output.printReport(report, StatusText.formatReport(report, object != null));
       return report.path("serving").asBoolean()
           ? CordonCommand.EXIT_SUCCESS

@@ -131,7 +131,7 @@ final class StatusReport {
             .collect(Collectors.toCollection(TreeSet::new));
     return silentDomains.isEmpty()
         ? "there is no recent certified state although enough validators answer; the cluster may"
-            + " be starting, or the local clock may be ahead"
+            + " be starting"
         : "the log is stalled: enough validators answer, but some receive no blocks from "
             + String.join(" ", silentDomains);
   }

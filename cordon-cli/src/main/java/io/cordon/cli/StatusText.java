@@ -31,6 +31,7 @@ final class StatusText {
                   report.path("max_faulty_domains")));
     }
     report.path("problems").forEach(problem -> lines.add("Problem: " + problem.asText()));
+    report.path("warnings").forEach(warning -> lines.add("Warning: " + warning.asText()));
     if (report.path("exclusion_alarm").asBoolean()) {
       lines.add(
           "ALARM: automatic exclusions have reached their limit, and a further one is proven");

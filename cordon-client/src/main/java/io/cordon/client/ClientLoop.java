@@ -5,6 +5,7 @@ import io.cordon.client.SigningQueue.Submission;
 import io.cordon.client.core.ClientCore;
 import io.cordon.client.core.ClientEnvironment;
 import io.cordon.client.core.ClientSession;
+import io.cordon.client.core.LogTimeEstimator;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Messages;
@@ -42,6 +43,7 @@ final class ClientLoop implements ClientEnvironment, ClientTransport.Listener {
   private final List<? extends Executor> workers;
   private final ClientTransport transport;
   private final ClientCore core;
+  private final LogTimeEstimator logTime;
   private final SigningQueue signingQueue;
   private final Map<Integer, List<Supplier<Runnable>>> tasksByWorker = new HashMap<>();
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
@@ -55,11 +57,19 @@ final class ClientLoop implements ClientEnvironment, ClientTransport.Listener {
       ClientOptions options,
       ReceiptVerifier verifier,
       ClientSession session,
+      LogTimeEstimator logTime,
       List<? extends Executor> workers) {
+    this.logTime = logTime;
     this.workers = workers;
     core = new ClientCore(cluster, options, this, verifier, session);
     transport = new ClientTransport(cluster, this);
-    signingQueue = new SigningQueue(transport.getEventLoop(), workers, this::submitSigned);
+    signingQueue =
+        new SigningQueue(
+            transport.getEventLoop(),
+            workers,
+            logTime,
+            this::startCoreAndFindNotReadyReason,
+            this::submitSigned);
   }
 
   /** Starts following the certified state, unless that has begun. Any thread may call it. */
@@ -138,8 +148,8 @@ final class ClientLoop implements ClientEnvironment, ClientTransport.Listener {
   }
 
   @Override
-  public long getWallTimeMs() {
-    return System.currentTimeMillis();
+  public LogTimeEstimator getLogTimeEstimator() {
+    return logTime;
   }
 
   @Override
@@ -205,6 +215,11 @@ final class ClientLoop implements ClientEnvironment, ClientTransport.Listener {
       long timeoutMs = TimeUnit.NANOSECONDS.toMillis(submission.expiryNs() - System.nanoTime());
       core.submitRequest(request, timeoutMs, submission.callback());
     }
+  }
+
+  private @Nullable String startCoreAndFindNotReadyReason() {
+    ensureStarted();
+    return core.findNotReadyReason();
   }
 
   private void ensureStarted() {

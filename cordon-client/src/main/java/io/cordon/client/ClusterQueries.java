@@ -1,6 +1,7 @@
 package io.cordon.client;
 
 import com.google.protobuf.ByteString;
+import io.cordon.client.core.LogTimeEstimator;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.MessageDigests;
@@ -31,6 +32,7 @@ import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,16 +57,22 @@ final class ClusterQueries {
   private static final int HISTORY_SOURCES_PER_TIMEOUT = 4;
 
   private final ClusterIdentity cluster;
+  private final LogTimeEstimator logTime;
   private final HostCaller caller;
   private volatile @Nullable VerifiedState newestState;
 
-  ClusterQueries(ClusterIdentity cluster, HostCaller caller) {
+  ClusterQueries(ClusterIdentity cluster, LogTimeEstimator logTime, HostCaller caller) {
+    this.logTime = logTime;
     this.cluster = cluster;
     this.caller = caller;
   }
 
   Parameters getParameters() {
     return cluster.getParameters();
+  }
+
+  long getLogTimeMs() {
+    return logTime.getLogTimeMs();
   }
 
   Roster getRoster() {
@@ -91,6 +99,7 @@ final class ClusterQueries {
     VerifiedState known = newestState;
     StateQuery query = VerifiedState.createQuery(known, true);
     BlockingQueue<Reply> replies = new LinkedBlockingQueue<>();
+    long startNs = System.nanoTime();
     Deadline endDeadline = deadline;
     Deadline nextGroupDeadline = new Deadline(0);
     int outstandingCount = 0;
@@ -115,7 +124,10 @@ final class ClusterQueries {
             VerifiedState.verifyState(cluster, known, true, requireMessage(reply).getState());
         adoptState(state);
         answered = true;
-        if (state.isRecent(getParameters(), System.currentTimeMillis())) {
+        long ageMs = requireMessage(reply).getState().getAgeMs();
+        long roundTripMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs);
+        if (logTime.addReport(reply.host(), state, ageMs, roundTripMs)
+            && state.isRecent(getParameters(), getLogTimeMs())) {
           unasked.clear();
           endDeadline = endDeadline.limitTo(STRAGGLER_WAIT_MS);
         }

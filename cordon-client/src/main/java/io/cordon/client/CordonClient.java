@@ -3,6 +3,7 @@ package io.cordon.client;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.cordon.client.core.ClientSession;
+import io.cordon.client.core.LogTimeEstimator;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.crypto.Ed25519;
 import io.cordon.protocol.files.EpochFile;
@@ -56,6 +57,9 @@ public final class CordonClient implements AutoCloseable {
   private final List<ExecutorService> workers = new ArrayList<>();
   private final List<ClientLoop> loops = new ArrayList<>();
   private final ClientSession session;
+  private final LogTimeEstimator logTime =
+      new LogTimeEstimator(
+          System::currentTimeMillis, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
   private final ClusterQueries queries;
   private final Semaphore pendingPermits;
   private final byte[] requestIdPrefix = new byte[RANDOM_ID_PREFIX_BYTES];
@@ -73,9 +77,9 @@ public final class CordonClient implements AutoCloseable {
     session = new ClientSession(cluster, new SecureRandom());
     ReceiptVerifier verifier = new ReceiptVerifier(cluster);
     for (int i = 0; i < Math.max(1, options.threadCount() / WORKERS_PER_LOOP); i++) {
-      loops.add(new ClientLoop(cluster, options, verifier, session, workers));
+      loops.add(new ClientLoop(cluster, options, verifier, session, logTime, workers));
     }
-    queries = new ClusterQueries(cluster, loops.getFirst()::callHost);
+    queries = new ClusterQueries(cluster, logTime, loops.getFirst()::callHost);
   }
 
   /** Returns at once; connections are opened when they are needed. */
@@ -105,6 +109,16 @@ public final class CordonClient implements AutoCloseable {
 
   public ClusterIdentity getCluster() {
     return cluster;
+  }
+
+  /** Returns an estimate of the current log time. It is the wall time until a standby answers. */
+  public long getLogTimeMs() {
+    return logTime.getLogTimeMs();
+  }
+
+  /** Returns a log time that is after every commit so far. Call it after {@link #fetchStatus}. */
+  public long getMaxLogTimeMs() {
+    return logTime.getLogTimeMs() + LogTimeEstimator.TOLERANCE_MS;
   }
 
   public ClientKey createKey(int clientId, ByteString privateKey) {
@@ -168,7 +182,6 @@ public final class CordonClient implements AutoCloseable {
     Request.Builder request =
         Request.newBuilder()
             .setRequestId(options.requestId() != null ? options.requestId() : createId(sequence))
-            .setDeadlineMs(System.currentTimeMillis() + timeoutMs)
             .setObject(object)
             .setSessionId(session.getId())
             .setPayload(ByteString.copyFrom(payload))

@@ -103,7 +103,7 @@ final class ExclusionExporter {
         EvidenceRequest.newBuilder()
             .setClient(auditKey.clientId())
             .setHost(host)
-            .setDeadlineMs(System.currentTimeMillis() + QUERY_LIFETIME_MS)
+            .setDeadlineMs(queries.getLogTimeMs() + QUERY_LIFETIME_MS)
             .setEvidenceDigest(digest)
             .build();
     ByteString signature =

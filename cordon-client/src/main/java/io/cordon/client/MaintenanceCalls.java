@@ -80,12 +80,12 @@ public final class MaintenanceCalls {
     return queries.shuffleStandbys();
   }
 
-  private static ClientMessage.Builder signBackupQuery(
+  private ClientMessage.Builder signBackupQuery(
       int host, ClientKey key, BackupRequest.Builder request) {
     request
         .setClient(key.clientId())
         .setHost(host)
-        .setDeadlineMs(System.currentTimeMillis() + QUERY_LIFETIME_MS);
+        .setDeadlineMs(queries.getLogTimeMs() + QUERY_LIFETIME_MS);
     ByteString digest = Digests.computeDigest(Purpose.BACKUP_REQUEST, request.build());
     return ClientMessage.newBuilder()
         .setBackupQuery(

@@ -46,7 +46,7 @@ final class ServingProbe {
   /** Returns whether all members serve, and throws if an object has no serving quorum. */
   private boolean probeCluster(Deadline deadline) throws IOException {
     VerifiedState state = queries.fetchState(deadline.limitTo(QUERY_TIMEOUT_MS));
-    if (!state.isRecent(queries.getParameters(), System.currentTimeMillis())) {
+    if (!state.isRecent(queries.getParameters(), queries.getLogTimeMs())) {
       throw new IOException("the log has certified no recent state");
     }
     Map<Integer, HostStatus> statuses = queries.queryHosts(deadline.limitTo(QUERY_TIMEOUT_MS));

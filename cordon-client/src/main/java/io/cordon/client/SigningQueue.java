@@ -1,5 +1,6 @@
 package io.cordon.client;
 
+import io.cordon.client.core.LogTimeEstimator;
 import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.SignedRequest;
 import java.util.ArrayList;
@@ -13,6 +14,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Has the requests of one event loop signed by workers. A request after a pause is signed at once.
@@ -29,17 +32,25 @@ final class SigningQueue {
 
   private final ScheduledExecutorService loop;
   private final List<? extends Executor> workers;
+  private final LogTimeEstimator logTime;
+  private final Supplier<@Nullable String> notReadyReason;
   private final BiConsumer<Submission, SignedRequest> receiver;
   private final Queue<Submission> submissions = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean drainScheduled = new AtomicBoolean();
   private volatile boolean closed;
   private int nextWorker;
 
-  /** {@code receiver} runs on {@code loop}. A submission that cannot reach it is refused. */
+  /**
+   * The callbacks run on {@code loop}. A submission that cannot reach {@code receiver} is refused.
+   */
   SigningQueue(
       ScheduledExecutorService loop,
       List<? extends Executor> workers,
+      LogTimeEstimator logTime,
+      Supplier<@Nullable String> notReadyReason,
       BiConsumer<Submission, SignedRequest> receiver) {
+    this.logTime = logTime;
+    this.notReadyReason = notReadyReason;
     this.loop = loop;
     this.workers = workers;
     this.receiver = receiver;
@@ -78,14 +89,35 @@ final class SigningQueue {
       return;
     }
     scheduleDrain(DRAIN_INTERVAL_MS);
+    if (!logTime.isConfirmed() && notReadyReason.get() instanceof String reason) {
+      refuseExpiredSubmissions(reason);
+      return;
+    }
     List<Submission> group;
     do {
       group = new ArrayList<>();
       while (group.size() < MAX_TASK_REQUESTS && submissions.poll() instanceof Submission next) {
+        long remainingMs = TimeUnit.NANOSECONDS.toMillis(next.expiryNs() - System.nanoTime());
+        next.request().setDeadlineMs(logTime.getLogTimeMs() + remainingMs);
         group.add(next);
       }
       startSigning(group);
     } while (group.size() == MAX_TASK_REQUESTS);
+  }
+
+  /** The signature covers the deadline, so a request waits here until log time is known. */
+  private void refuseExpiredSubmissions(String reason) {
+    long nowNs = System.nanoTime();
+    for (Submission submission : submissions) {
+      if (nowNs - submission.expiryNs() >= 0 && submissions.remove(submission)) {
+        submission
+            .callback()
+            .accept(
+                new Outcome.Refused(
+                    Outcome.RefusalCause.CLUSTER_UNAVAILABLE,
+                    "not sent before the timeout; last error: " + reason));
+      }
+    }
   }
 
   private void startSigning(List<Submission> group) {

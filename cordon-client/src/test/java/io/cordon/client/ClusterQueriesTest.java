@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.cordon.client.core.LogTimeEstimator;
 import io.cordon.fixtures.ScriptedAuthority;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.MessageDigests;
@@ -31,7 +32,10 @@ class ClusterQueriesTest {
   private final ScriptedAuthority authority = new ScriptedAuthority(cluster);
   private final Map<Integer, UnaryOperator<ManagerMessage.Builder>> liars = new HashMap<>();
   private final ClusterQueries queries =
-      new ClusterQueries(cluster.getIdentity(), this::answerCall);
+      new ClusterQueries(
+          cluster.getIdentity(),
+          new LogTimeEstimator(System::currentTimeMillis, System::currentTimeMillis),
+          this::answerCall);
   private final Evidence evidence =
       Evidence.newBuilder().setTwinBlocks(TwinBlocks.getDefaultInstance()).build();
 
@@ -55,7 +59,8 @@ class ClusterQueriesTest {
 
   @Test
   void oldStateIsReturnedOnlyIfNoStandbyHasARecentOne() throws IOException {
-    CertifiedState old = authority.certifyState(1);
+    CertifiedState old =
+        authority.certifyState(1).toBuilder().setAgeMs(System.currentTimeMillis()).build();
     IntStream.range(0, 7).forEach(host -> liars.put(host, reply -> reply.setState(old)));
     assertThat(queries.fetchState(new Deadline(20_000)).getLogTimeMs()).isEqualTo(1);
     liars.remove(5);

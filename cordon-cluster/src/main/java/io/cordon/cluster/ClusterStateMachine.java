@@ -201,6 +201,11 @@ public final class ClusterStateMachine {
     return state.groups.stream().mapToLong(GroupState::countItems).max().orElse(0);
   }
 
+  /** Returns the time that operators last confirmed, or 0. */
+  public long getConfirmedTimeMs() {
+    return state.operators.getConfirmedTimeMs();
+  }
+
   public ClusterSnapshot createSnapshot() {
     ByteString encodedState = state.toRecord().toByteString();
     List<ObjectViews> views = state.groups.stream().map(group -> group.views).toList();

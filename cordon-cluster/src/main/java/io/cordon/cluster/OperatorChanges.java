@@ -110,7 +110,7 @@ final class OperatorChanges {
   }
 
   private void applyPlan(OperatorPlan plan) {
-    state.operators.setPolicy(plan.policy);
+    state.operators.setPolicy(plan.policy).setConfirmedTimeMs(plan.confirmedTimeMs);
     plan.restoredRoots.forEach(
         (object, root) -> restoration.restoreObject(state.groups.get(object), root));
     plan.replicaCounts.forEach(

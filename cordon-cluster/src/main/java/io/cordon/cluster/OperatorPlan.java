@@ -29,6 +29,7 @@ final class OperatorPlan {
   final TreeMap<Integer, Integer> replicaCounts = new TreeMap<>();
   final TreeMap<Integer, ByteString> restoredRoots = new TreeMap<>();
   OperatorPolicy policy;
+  long confirmedTimeMs;
 
   private final ClusterState state;
   private final TreeMap<Integer, Client> clientOverrides = new TreeMap<>();
@@ -38,6 +39,7 @@ final class OperatorPlan {
     this.state = state;
     membership = state.roster.getMembership().toBuilder();
     policy = state.operators.getPolicy();
+    confirmedTimeMs = state.operators.getConfirmedTimeMs();
     service = state.configs.getCurrent().getService();
     state
         .configs
@@ -85,6 +87,7 @@ final class OperatorPlan {
       case SET_STANDBYS -> setStandbys(action.getSetStandbys());
       case SET_REPLICA_COUNT -> setReplicaCount(action.getSetReplicaCount());
       case RESTORE_OBJECT -> restoreObject(action.getRestoreObject());
+      case CONFIRM_TIME_MS -> confirmedTimeMs = action.getConfirmTimeMs();
       case PUT_CLIENT -> putClient(action.getPutClient());
       case SET_SERVICE -> {
         GenesisValidator.validateService(action.getSetService());

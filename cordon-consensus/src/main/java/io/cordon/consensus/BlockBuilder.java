@@ -24,7 +24,7 @@ final class BlockBuilder {
 
   /**
    * Creates a chain of blocks, one for each of {@code selections}, which are complete and of
-   * consecutive rounds. The last block carries {@code content}.
+   * consecutive rounds. The last block carries {@code content}, and all have its timestamp.
    */
   List<Block> buildBlocks(Roster roster, List<ParentSelection> selections, BlockContent content) {
     measureRoundDuration(selections.getLast().getRound());
@@ -32,8 +32,7 @@ final class BlockBuilder {
     for (ParentSelection selection : selections) {
       BlockContent.Builder next =
           blocks.size() == selections.size() - 1 ? content.toBuilder() : BlockContent.newBuilder();
-      next.setTimestampMs(context.environment().getWallTimeMs())
-          .setRoundDurationMs(roundDurationMs);
+      next.setTimestampMs(content.getTimestampMs()).setRoundDurationMs(roundDurationMs);
       ByteString.Output ids = ByteString.newOutput(roster.getDomainCount() * Digests.DIGEST_BYTES);
       for (int domain = 0; domain < roster.getDomainCount(); domain++) {
         boolean chained = domain == context.domain() && !blocks.isEmpty();

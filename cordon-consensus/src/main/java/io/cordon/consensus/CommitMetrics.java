@@ -10,11 +10,13 @@ final class CommitMetrics {
   private static final int INDIRECT_LAG_ROUNDS = 5;
 
   private final HostContext context;
+  private final LogClock clock;
   private final LongConsumer lateCommitCounter;
   private final LongConsumer ownBlockCounter;
   private final LongConsumer ownLatencyCounter;
 
-  CommitMetrics(HostContext context) {
+  CommitMetrics(HostContext context, LogClock clock) {
+    this.clock = clock;
     this.context = context;
     Metrics metrics = context.environment().getMetrics();
     lateCommitCounter =
@@ -35,8 +37,7 @@ final class CommitMetrics {
     for (Commit.Block block : commit.blocks()) {
       if (block.domain() == context.domain()) {
         ownBlockCounter.accept(1);
-        ownLatencyCounter.accept(
-            Math.max(0, context.environment().getWallTimeMs() - block.timestampMs()));
+        ownLatencyCounter.accept(Math.max(0, clock.getTimeMs() - block.timestampMs()));
       }
     }
   }

@@ -60,6 +60,7 @@ final class LocalLog implements BlockIntake.Listener {
   private final LogApplication application;
   private final Listener listener;
   private final LogStore store;
+  private final LogClock clock;
   private final CommitMetrics metrics;
   private final Deque<StorageKey> recordsToReplay = new ArrayDeque<>();
 
@@ -79,9 +80,15 @@ final class LocalLog implements BlockIntake.Listener {
     this.application = application;
     this.listener = listener;
     this.store = new LogStore(context.environment());
-    this.metrics = new CommitMetrics(context);
+    this.clock = new LogClock(context.environment(), context.cluster().getGenesis());
+    this.metrics = new CommitMetrics(context, clock);
     this.chain = store.loadChain(context.cluster());
     this.current = new EpochLog(context, getRoster(0), ConsensusState.getDefaultInstance(), this);
+  }
+
+  long createTimestampMs() {
+    return clock.createTimestampMs(
+        current.committer.getLogTimeMs(), application.getConfirmedTimeMs());
   }
 
   /** Restores the stored snapshot and replays the stored blocks. */

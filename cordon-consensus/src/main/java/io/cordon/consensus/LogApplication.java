@@ -27,6 +27,11 @@ public interface LogApplication {
   /** Applies the commit that follows the last applied commit or restored snapshot. */
   CommitOutcome applyCommit(Commit commit);
 
+  /** Returns the time up to which operators allow log time to step forward, or 0. */
+  default long getConfirmedTimeMs() {
+    return 0;
+  }
+
   /**
    * Returns the state after the commit that was just applied. It is called if that commit asked for
    * a checkpoint, or if none has for several hundred rounds or many megabytes.

@@ -274,7 +274,8 @@ final class Validator {
       return;
     }
     long lastRound = selections.getLast().getRound();
-    BlockContent.Builder content = BlockContent.newBuilder();
+    BlockContent.Builder content =
+        BlockContent.newBuilder().setTimestampMs(log.createTimestampMs());
     if (lastRound == targetRound) {
       content.addAllAttestations(current.certifier.createAttestations());
       if (current.getFinalCheckpoint() == null && application.hasPayload()) {

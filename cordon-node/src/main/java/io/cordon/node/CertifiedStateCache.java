@@ -49,7 +49,7 @@ final class CertifiedStateCache {
   }
 
   /** Returns null if no snapshot is certified yet. */
-  @Nullable CertifiedState answerQuery(StateQuery query, EpochChain chain) {
+  @Nullable CertifiedState answerQuery(StateQuery query, EpochChain chain, long currentLogTimeMs) {
     if (latest == null) {
       return null;
     }
@@ -62,7 +62,9 @@ final class CertifiedStateCache {
     if (!query.getDetailed()) {
       answer.clearHeads().clearStanding();
     }
-    return answer.build();
+    return answer
+        .setAgeMs(currentLogTimeMs - latest.getCertificate().getStatement().getLogTimeMs())
+        .build();
   }
 
   /** Returns null if no snapshot is certified yet. */

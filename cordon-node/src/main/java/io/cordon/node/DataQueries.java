@@ -102,7 +102,7 @@ final class DataQueries {
     Client client = clusterState.getClients().findActiveClient(credentials.client());
     if (client == null
         || credentials.host() != context.host()
-        || credentials.deadlineMs() < context.environment().getWallTimeMs()
+        || credentials.deadlineMs() < clusterState.getLogTimeMs()
         || !context
             .cluster()
             .isValidSignature(

@@ -44,6 +44,7 @@ public final class Node implements EventHandler {
   private final HostContext context;
   private final LocalClusterState clusterState;
   private final EventTimeline timeline;
+  private final ClockMonitor clockMonitor;
   private final Standby standby;
   private final FeedSubscriber feed;
   private final EvidenceRelay relay;
@@ -67,6 +68,7 @@ public final class Node implements EventHandler {
     this.context = context;
     Wiring wiring = new Wiring();
     clusterState = new LocalClusterState(context.cluster());
+    clockMonitor = new ClockMonitor(context.environment(), clusterState);
     timeline = new EventTimeline(clusterState, context.cluster().getObjectCount());
     standby = new Standby(context, clusterState, wiring::submitAccusation, applicationDecorator);
     feed = new FeedSubscriber(context, clusterState, standby::getRoster, wiring);
@@ -107,6 +109,7 @@ public final class Node implements EventHandler {
     feed.start();
     evidenceRepair.start();
     drain.start();
+    clockMonitor.start();
   }
 
   @Override
@@ -163,6 +166,7 @@ public final class Node implements EventHandler {
             .setEpoch(standby.getRoster().getEpoch())
             .setCommitIndex(Math.max(0, clusterState.getCommitIndex()))
             .setLogTimeMs(clusterState.getLogTimeMs())
+            .setClockOffsetMs(clockMonitor.getOffsetMs())
             .setDrainNonce(drain.getNonce())
             .addAllServiceJarDigests(services.listJarDigests())
             .addAllReplicas(replicaStatuses);

@@ -64,6 +64,7 @@ final class Standby implements LogApplication {
   private final CertifiedStateCache certifiedStates = new CertifiedStateCache();
   private ClusterStateMachine stateMachine;
   private boolean validator;
+  private long lastCommitMs;
   private long nextReportMs = Long.MIN_VALUE;
 
   Standby(
@@ -171,7 +172,9 @@ final class Standby implements LogApplication {
   }
 
   @Nullable CertifiedState findCertifiedState(StateQuery query) {
-    return certifiedStates.answerQuery(query, getChain());
+    long commitAgeMs = environment.getMonotonicTimeMs() - lastCommitMs;
+    return certifiedStates.answerQuery(
+        query, getChain(), log.getStatus().logTimeMs() + commitAgeMs);
   }
 
   List<ManagementRecord> readHistory(long firstSequence) {
@@ -205,9 +208,15 @@ final class Standby implements LogApplication {
                 b -> new DomainBlock(b.domain(), b.round(), b.timestampMs(), b.twin(), b.payload()))
             .toList();
     CommitEffects effects = stateMachine.applyCommit(commit.index(), commit.logTimeMs(), blocks);
+    lastCommitMs = environment.getMonotonicTimeMs();
     history.appendRecords(effects.records());
     feed.publishUpdate(effects.update());
     return new CommitOutcome(effects.checkpoint(), effects.nextMembership());
+  }
+
+  @Override
+  public long getConfirmedTimeMs() {
+    return stateMachine.getConfirmedTimeMs();
   }
 
   @Override
@@ -220,6 +229,7 @@ final class Standby implements LogApplication {
   @Override
   public void restoreSnapshot(ByteString state) {
     stateMachine = ClusterStateMachine.restoreSnapshot(context.cluster(), state);
+    lastCommitMs = environment.getMonotonicTimeMs();
     ApplicationSnapshot snapshot = createSnapshot();
     history.restartAt(snapshot.summary().getHistoryLength(), snapshot.summary().getHistoryDigest());
     feed.restartAt(stateMachine.createFullUpdate().getCommitIndex());

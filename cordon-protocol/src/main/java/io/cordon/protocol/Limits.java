@@ -44,6 +44,12 @@ public final class Limits {
   /** A lie that appears in no reply is found only at a checkpoint, so the interval stays short. */
   private static final int MAX_DEFAULT_CHECKPOINT_INTERVAL_MS = 3_000;
 
+  /** Log time follows wall clocks that are further ahead than this only if operators confirm it. */
+  public static final long MAX_CLOCK_STEP_MS = 15 * 60_000;
+
+  /** A wall clock that differs from log time by more than this is reported. */
+  public static final long CLOCK_WARNING_OFFSET_MS = 5_000;
+
   private Limits() {}
 
   /** Returns the defaults for a new cluster of {@code objectCount} objects. */

@@ -50,9 +50,10 @@ public final class BackupDownloader {
     this.key = key;
     this.timeoutMs = timeoutMs;
     this.allowsStale = allowsStale;
-    long startTimeMs = System.currentTimeMillis();
+
     long startNs = System.nanoTime();
     start = client.fetchStatus(QUERY_TIMEOUT_MS);
+    long startTimeMs = client.getMaxLogTimeMs();
     while (!allowsStale && start.getLogTimeMs() < startTimeMs) {
       waitForRetry(
           startNs,

@@ -15,6 +15,9 @@ import io.cordon.protocol.proto.Role;
 import io.cordon.protocol.proto.ServiceVersion;
 import io.cordon.protocol.proto.Standing;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,6 +41,9 @@ public final class ChangeReader {
     void readAction(SpecValue entry) throws InvalidFileException;
   }
 
+  /** Log time follows any wall clock up to a confirmed time, so that time must be near. */
+  private static final Duration MAX_CONFIRMATION_LEAD = Duration.ofHours(24);
+
   private final CurrentState current;
   private final OperatorChange.Builder change = OperatorChange.newBuilder();
   private final MembershipActions membership;
@@ -58,6 +64,7 @@ public final class ChangeReader {
     readersByName.put("rotate_host_key", membership::rotateHostKey);
     readersByName.put("set_standbys", membership::setStandbys);
     readersByName.put("set_replicas", this::setReplicas);
+    readersByName.put("confirm_time", this::confirmTime);
     readersByName.put("enrol_client", this::enrolClient);
     readersByName.put("update_client", this::updateClient);
     readersByName.put("revoke_client", this::revokeClient);
@@ -107,6 +114,24 @@ public final class ChangeReader {
                 .getSetReplicaCountBuilder()
                 .setObject(object)
                 .setReplicaCount(replicaCount));
+  }
+
+  private void confirmTime(SpecValue entry) throws InvalidFileException {
+    Instant now = Instant.now();
+    Instant time;
+    try {
+      time = entry.getText().equalsIgnoreCase("now") ? now : Instant.parse(entry.getText());
+    } catch (DateTimeParseException e) {
+      throw entry.createError(
+          "confirm_time is '%s', expected 'now' or a time such as 2027-03-01T09:30:00Z"
+              .formatted(entry.getText()));
+    }
+    if (time.isBefore(Instant.EPOCH) || time.isAfter(now.plus(MAX_CONFIRMATION_LEAD))) {
+      throw entry.createError(
+          "confirm_time is %s, expected at most %d hours after this machine's clock, %s"
+              .formatted(time, MAX_CONFIRMATION_LEAD.toHours(), now));
+    }
+    change.addActionsBuilder().setConfirmTimeMs(time.toEpochMilli());
   }
 
   /** Stored data names clients by id, so an id is never given to another client. */

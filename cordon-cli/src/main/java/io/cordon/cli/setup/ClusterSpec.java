@@ -56,6 +56,8 @@ public final class ClusterSpec {
   List<Integer> replicaCounts = List.of();
   List<String> pinnedDomains = List.of();
   List<ByteString> initialStateRoots = List.of();
+  long minLogTimeMs;
+  long confirmedTimeMs;
 
   /** 0 selects 1 for a domain of fewer than 3 hosts, and otherwise 3. */
   int standbyCount;
@@ -120,6 +122,13 @@ public final class ClusterSpec {
 
   public ClusterSpec setPinnedDomains(List<String> domainNames) {
     pinnedDomains = List.copyOf(domainNames);
+    return this;
+  }
+
+  /** Bounds the first log time, so that wrong clocks on hosts expire no initial record. */
+  public ClusterSpec setStartTime(long minLogTimeMs, long confirmedTimeMs) {
+    this.minLogTimeMs = minLogTimeMs;
+    this.confirmedTimeMs = confirmedTimeMs;
     return this;
   }
 

@@ -64,6 +64,8 @@ public final class GenesisBuilder {
         Genesis.newBuilder()
             .setFormatVersion(Limits.GENESIS_FORMAT_VERSION)
             .setName(spec.name)
+            .setMinLogTimeMs(spec.minLogTimeMs)
+            .setConfirmedTimeMs(spec.confirmedTimeMs)
             .setSeed(Digests.computeDigest(Purpose.PLACEMENT, seedText))
             .setParameters(spec.parameters)
             .setMembership(builder.buildMembership(objects))

@@ -117,7 +117,7 @@ public final class ClientCore {
 
   /** Returns null if there is a certified state within the view window. */
   public @Nullable String findNotReadyReason() {
-    return tracker.findStaleReason(environment.getWallTimeMs());
+    return tracker.findStaleReason();
   }
 
   /** Calls {@code callback} exactly once, possibly before returning. */
@@ -265,8 +265,7 @@ public final class ClientCore {
   }
 
   private void sendFirstAttempt(PendingRequest pending, long nowMs) {
-    long wallTimeMs = environment.getWallTimeMs();
-    String notReadyReason = tracker.findStaleReason(wallTimeMs);
+    String notReadyReason = tracker.findStaleReason();
     if (notReadyReason != null) {
       pending.lastError = notReadyReason;
       tracker.requestRefresh();
@@ -284,7 +283,7 @@ public final class ClientCore {
       return;
     }
     pending.lastError = "";
-    pending.firstSendWallTimeMs = wallTimeMs;
+    pending.firstSendLogTimeMs = tracker.getLogTimeMs();
     sendRequest(pending, proposers.selectFirstHost(view, nowMs), nowMs);
   }
 
@@ -402,7 +401,7 @@ public final class ClientCore {
     }
     attempt.deferredReceipt = null;
     Request request = pending.request.getRequest();
-    long sendTimeMs = pending.firstSendWallTimeMs;
+    long sendTimeMs = pending.firstSendLogTimeMs;
     environment.compute(
         object + Long.hashCode(receipt.getHeader().getHeight()),
         () -> {

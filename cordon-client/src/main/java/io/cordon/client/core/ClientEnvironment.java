@@ -11,8 +11,8 @@ import java.util.random.RandomGenerator;
  * time on the client's event loop, and never inside the call that requested them.
  */
 public interface ClientEnvironment {
-  /** Returns milliseconds since the Unix epoch, which the client compares with log time. */
-  long getWallTimeMs();
+  /** Returns the same estimator on every call. The core reads no wall clock. */
+  LogTimeEstimator getLogTimeEstimator();
 
   long getMonotonicTimeMs();
 

@@ -50,7 +50,7 @@ final class PendingRequest {
   final List<Attempt> attempts = new ArrayList<>(2);
 
   @Nullable Attempt lastAttempt;
-  long firstSendWallTimeMs;
+  long firstSendLogTimeMs;
   int pass;
   boolean completed;
   String lastError = "";

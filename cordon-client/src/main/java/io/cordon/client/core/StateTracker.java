@@ -14,8 +14,8 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the newest certified state, from standbys of random domains. It never waits for one host:
- * until a recent state arrives it asks a further standby at growing intervals.
+ * Keeps the newest certified state, from a standby of each domain in turn. It never waits for one
+ * host: until a recent state arrives it asks a further standby at growing intervals.
  */
 final class StateTracker {
   private static final long MIN_QUERY_INTERVAL_MS = 20;
@@ -28,7 +28,7 @@ final class StateTracker {
 
   private record Query(int host, long sendMs, @Nullable VerifiedState known) {}
 
-  private record Verification(@Nullable VerifiedState state, String error) {}
+  private record Verification(@Nullable VerifiedState state, long ageMs, String error) {}
 
   private final ClusterIdentity cluster;
   private final ClientEnvironment environment;
@@ -37,6 +37,7 @@ final class StateTracker {
   private final LinkedHashMap<Long, Query> queries = new LinkedHashMap<>();
   private @Nullable VerifiedState state;
   private String lastError = "no standby has answered";
+  private int domainIndex = -1;
   private long lastCallId;
   private long lastQueryMs = Long.MIN_VALUE / 2;
   private long nextQueryMs;
@@ -63,15 +64,21 @@ final class StateTracker {
     return state == null ? cluster.getKnownChain().getRoster() : state.getRoster();
   }
 
-  /** Returns null if receipts for a request sent at {@code wallTimeMs} can be verified. */
-  @Nullable String findStaleReason(long wallTimeMs) {
+  /** Returns null if receipts for a request that is sent now can be verified. */
+  @Nullable String findStaleReason() {
     if (state == null) {
       return lastError;
     }
-    return wallTimeMs - state.getLogTimeMs() > cluster.getParameters().getViewWindowMs()
-        ? "the certified state is older than view_window_ms; the log is stalled or unreachable, or"
-            + " the local clock is ahead"
+    if (!environment.getLogTimeEstimator().isConfirmed()) {
+      return "the local clock differs from log time, and too few domains have answered to correct it";
+    }
+    return getLogTimeMs() - state.getLogTimeMs() > cluster.getParameters().getViewWindowMs()
+        ? "the certified state is older than view_window_ms; the log is stalled or unreachable"
         : null;
+  }
+
+  long getLogTimeMs() {
+    return environment.getLogTimeEstimator().getLogTimeMs();
   }
 
   void start() {
@@ -93,7 +100,7 @@ final class StateTracker {
     }
     queries.remove(message.getCallId());
     if (!message.hasState()) {
-      onVerification(query, new Verification(null, Refusals.describeReply(message)));
+      onVerification(query, new Verification(null, 0, Refusals.describeReply(message)));
       return;
     }
     environment.compute(
@@ -103,7 +110,7 @@ final class StateTracker {
   void onConnectionFailure(int host) {
     if (queries.values().stream().anyMatch(query -> query.host() == host)) {
       lastError = getRoster().getHost(host).getName() + ": connection failed";
-      if (state == null || !state.isRecent(cluster.getParameters(), environment.getWallTimeMs())) {
+      if (state == null || !state.isRecent(cluster.getParameters(), getLogTimeMs())) {
         requestRefresh();
       }
     }
@@ -111,9 +118,10 @@ final class StateTracker {
 
   private Verification verifyReply(Query query, CertifiedState reply) {
     try {
-      return new Verification(VerifiedState.verifyState(cluster, query.known(), false, reply), "");
+      return new Verification(
+          VerifiedState.verifyState(cluster, query.known(), false, reply), reply.getAgeMs(), "");
     } catch (InvalidMessageException e) {
-      return new Verification(null, String.valueOf(e.getMessage()));
+      return new Verification(null, 0, String.valueOf(e.getMessage()));
     }
   }
 
@@ -124,7 +132,12 @@ final class StateTracker {
       requestRefresh();
       return;
     }
-    boolean recent = received.isRecent(cluster.getParameters(), environment.getWallTimeMs());
+    long roundTripMs = environment.getMonotonicTimeMs() - query.sendMs();
+    boolean recent =
+        environment
+                .getLogTimeEstimator()
+                .addReport(query.host(), received, verification.ageMs(), roundTripMs)
+            && received.isRecent(cluster.getParameters(), getLogTimeMs());
     if (!recent) {
       requestRefresh();
     } else if (!refreshRequested) {
@@ -189,7 +202,9 @@ final class StateTracker {
   private int drawStandby() {
     RandomGenerator random = environment.getRandom();
     List<Integer> domains = getRoster().getActiveDomains();
-    List<Integer> standbys = getRoster().getStandbys(domains.get(random.nextInt(domains.size())));
+    domainIndex =
+        (domainIndex < 0 ? random.nextInt(domains.size()) : domainIndex + 1) % domains.size();
+    List<Integer> standbys = getRoster().getStandbys(domains.get(domainIndex));
     return standbys.get(random.nextInt(standbys.size()));
   }
 }

@@ -310,7 +310,10 @@ class ClientCoreTest {
 
   @Test
   void stalledLogRefusesWithoutSending() {
-    CertifiedState old = hosts.authority.certifyState(hosts.getWallTimeMs() - 10_001);
+    CertifiedState old =
+        hosts.authority.certifyState(hosts.getWallTimeMs() - 10_001).toBuilder()
+            .setAgeMs(10_001)
+            .build();
     IntStream.range(0, 13).forEach(host -> hosts.stateBehaviors.put(host, () -> old));
     assertThat(((Outcome.Refused) hosts.runRequest().outcome()).reason()).contains("stalled");
     assertThat(hosts.requestHosts).isEmpty();

@@ -47,6 +47,8 @@ final class ScriptedHosts implements ClientEnvironment {
   final TestCluster cluster;
   final ScriptedAuthority authority;
   final Scheduler scheduler = new Scheduler();
+  final LogTimeEstimator logTime =
+      new LogTimeEstimator(scheduler::getWallTimeMs, scheduler::getTimeMs);
   final ClientCore core;
 
   /** By host. A function returns null for silence; an absent host is correct. */
@@ -171,7 +173,11 @@ final class ScriptedHosts implements ClientEnvironment {
   }
 
   @Override
-  public long getWallTimeMs() {
+  public LogTimeEstimator getLogTimeEstimator() {
+    return logTime;
+  }
+
+  long getWallTimeMs() {
     return scheduler.getWallTimeMs();
   }
 

@@ -61,4 +61,9 @@ public abstract class ForwardingLogApplication implements LogApplication {
   public void onEquivocation(SignedBlockHeader first, SignedBlockHeader second) {
     delegate.onEquivocation(first, second);
   }
+
+  @Override
+  public long getConfirmedTimeMs() {
+    return delegate.getConfirmedTimeMs();
+  }
 }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.cordon.client.ClientOptions;
 import io.cordon.client.core.ClientCore;
 import io.cordon.client.core.ClientEnvironment;
+import io.cordon.client.core.LogTimeEstimator;
 import io.cordon.fixtures.Latency;
 import io.cordon.fixtures.Scheduler;
 import io.cordon.fixtures.SimulatedClientConnection;
@@ -12,10 +13,11 @@ import io.cordon.protocol.proto.Host;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
-/** The production client core on the simulated network, with a clock that is exact. */
+/** The production client core on the simulated network. */
 final class SimulatedClient implements ClientEnvironment {
   private static final ClientOptions OPTIONS = new ClientOptions(1, 10_000, 8);
   private static final Latency COMPUTE_LATENCY = new Latency(20, 500);
@@ -24,12 +26,16 @@ final class SimulatedClient implements ClientEnvironment {
   private final Scheduler scheduler;
   private final RandomGenerator random;
   private final ClientCore core;
+  private final LogTimeEstimator logTime;
   private final Map<Integer, SimulatedClientConnection> connections = new HashMap<>();
 
-  SimulatedClient(SimulatedCluster cluster) {
+  SimulatedClient(SimulatedCluster cluster, LongSupplier clockSkewMs) {
     this.cluster = cluster;
     this.scheduler = cluster.getScheduler();
     this.random = cluster.createRandom();
+    logTime =
+        new LogTimeEstimator(
+            () -> scheduler.getWallTimeMs() + clockSkewMs.getAsLong(), scheduler::getTimeMs);
     core = new ClientCore(cluster.getTestCluster().getIdentity(), OPTIONS, this);
   }
 
@@ -38,8 +44,8 @@ final class SimulatedClient implements ClientEnvironment {
   }
 
   @Override
-  public long getWallTimeMs() {
-    return scheduler.getWallTimeMs();
+  public LogTimeEstimator getLogTimeEstimator() {
+    return logTime;
   }
 
   @Override

@@ -53,7 +53,11 @@ final class Workload {
     this.generator = new RequestGenerator(random);
     this.checker = checker;
     this.trace = trace;
-    clients = List.of(new SimulatedClient(cluster), new SimulatedClient(cluster));
+    // The second client shares the wall clock of host 0, so clock faults reach it.
+    clients =
+        List.of(
+            new SimulatedClient(cluster, () -> 0),
+            new SimulatedClient(cluster, cluster.getHost(0)::getClockSkewMs));
     clients.forEach(client -> client.getCore().start());
   }
 
@@ -196,7 +200,7 @@ final class Workload {
             // The client that submits the request tags it only if the session is its own.
             .setSessionId(RandomChoices.drawElement(random, clients).getCore().getSessionId())
             .setRequestId(ByteString.copyFromUtf8(Long.toString(nextRequestId++)))
-            .setDeadlineMs(scheduler.getWallTimeMs() + DEADLINE_MS)
+            .setDeadlineMs(clients.getLast().getLogTimeEstimator().getLogTimeMs() + DEADLINE_MS)
             .setObject(encoded.getObjectIndex(keys.getIdentity().getObjectCount()))
             .setPayload(ByteString.copyFrom(encoded.payload()))
             .build());

@@ -160,7 +160,7 @@ class FailureCaseTest {
     runUnderLoad(createSimulation(PARAMETERS), fault);
   }
 
-  private static void runUnderLoad(Simulation simulation, Consumer<Simulation> fault) {
+  static void runUnderLoad(Simulation simulation, Consumer<Simulation> fault) {
     RunResult result =
         simulation.runScenario(
             () -> {

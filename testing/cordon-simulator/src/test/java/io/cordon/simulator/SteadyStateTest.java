@@ -43,7 +43,7 @@ class SteadyStateTest {
     ServiceResolver services = new ClassPathServiceResolver(List.of(new PrescriptionService()));
     List<Node> nodes =
         cluster.startAll(context -> new Node(context, services, InitialStateSource.NONE));
-    SimulatedClient client = new SimulatedClient(cluster);
+    SimulatedClient client = new SimulatedClient(cluster, () -> 0);
     client.getCore().start();
     List<Outcome> outcomes = new ArrayList<>();
     cluster.runForMs(5_000);

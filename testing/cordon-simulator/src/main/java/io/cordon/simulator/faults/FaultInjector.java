@@ -6,6 +6,7 @@ import io.cordon.fixtures.SimulatedHost;
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.ManagementRecord;
+import io.cordon.protocol.proto.OperatorAction;
 import io.cordon.protocol.runtime.EventHandler;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -56,7 +57,7 @@ public final class FaultInjector {
     this.random = cluster.createRandom();
     this.trace = trace;
     budget = new FaultBudget(cluster.getTestCluster().getGenesis(), compromisedDomains);
-    hostFaults = new HostFaults(cluster, random, budget, compromisedDomains);
+    hostFaults = new HostFaults(cluster, random, budget);
     networkFaults = new NetworkFaults(cluster, random);
     operatorChanges = new OperatorChanges(cluster, random, budget);
     hostFaults.copyDisks();
@@ -94,6 +95,11 @@ public final class FaultInjector {
             }
           });
     }
+  }
+
+  /** Signs a change with one action and sends it once. */
+  public void sendOperatorChange(OperatorAction action) {
+    trace.accept(operatorChanges.sendActions(clusterState.get(), List.of(action)).description());
   }
 
   /** Ends every active fault and starts no other. */

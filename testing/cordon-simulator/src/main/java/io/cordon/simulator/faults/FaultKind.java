@@ -18,6 +18,7 @@ public enum FaultKind {
   BROKEN_LINKS,
   /** Delay, loss and reordering on all links. */
   LOSSY_NETWORK,
+  /** The wall clocks of the targets, or of all hosts, step by up to ten years and back. */
   CLOCK_SKEW,
   /** A new host, domain, list of standbys or group size. The change is not undone. */
   OPERATOR_CHANGE

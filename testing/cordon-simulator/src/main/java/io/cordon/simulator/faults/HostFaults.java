@@ -5,8 +5,8 @@ import io.cordon.fixtures.Latency;
 import io.cordon.fixtures.SimulatedCluster;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.fixtures.SimulatedNetwork;
-import io.cordon.protocol.Roster;
 import io.cordon.protocol.runtime.Channel;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -14,8 +14,8 @@ import java.util.random.RandomGenerator;
 
 /** Faults of processes, disks and clocks. They can overlap on one host; the first to end wins. */
 final class HostFaults {
-  private static final long MAX_ORDINARY_SKEW_MS = 500;
-  private static final long MAX_SKEW_MS = 3_600_000;
+
+  private static final long MAX_SKEW_MS = Duration.ofDays(3_650).toMillis();
   private static final List<Channel> CRASH_CHANNELS =
       List.of(
           Channel.CONSENSUS,
@@ -28,22 +28,14 @@ final class HostFaults {
   private final SimulatedCluster cluster;
   private final RandomGenerator random;
   private final FaultBudget budget;
-  private final List<Integer> domainsWithWrongClocks;
+
   private final List<List<SimulatedHost.DiskImage>> diskImages = new ArrayList<>();
 
-  HostFaults(
-      SimulatedCluster cluster,
-      RandomGenerator random,
-      FaultBudget budget,
-      List<Integer> compromisedDomains) {
+  HostFaults(SimulatedCluster cluster, RandomGenerator random, FaultBudget budget) {
     this.cluster = cluster;
-    Roster roster = cluster.getTestCluster().getRoster();
+
     this.random = random;
     this.budget = budget;
-    // Log time is a median, so at most f domains may report arbitrary times.
-    domainsWithWrongClocks =
-        RandomChoices.drawSubset(
-            random, roster.getActiveDomains(), roster.getMaxFaulty() - compromisedDomains.size());
   }
 
   /** Takes a copy of every disk, which {@link #startDiskLoss} can restore. */
@@ -139,15 +131,11 @@ final class HostFaults {
   ActiveFault startClockSkew(List<Integer> hosts) {
     long skewMs = RandomChoices.drawLogUniform(random, 50, MAX_SKEW_MS);
     int sign = random.nextBoolean() ? 1 : -1;
+    List<Integer> allHosts = cluster.getHosts().stream().map(SimulatedHost::getIndex).toList();
     return applyToHosts(
-        hosts,
+        random.nextInt(3) == 0 ? allHosts : hosts,
         ", " + sign * skewMs + " ms",
-        host ->
-            host.setClockSkewMs(
-                sign
-                    * (domainsWithWrongClocks.contains(host.getDomain())
-                        ? skewMs
-                        : Math.min(skewMs, MAX_ORDINARY_SKEW_MS))),
+        host -> host.setClockSkewMs(sign * skewMs),
         host -> host.setClockSkewMs(0));
   }
 

@@ -44,6 +44,11 @@ final class OperatorChanges {
           case 2, 3 -> List.of(drawReplicaCount());
           default -> List.of(drawStandbys(roster, domain));
         };
+    return sendActions(state, actions);
+  }
+
+  ActiveFault sendActions(LocalClusterState state, List<OperatorAction> actions) {
+    Roster roster = state.getRoster();
     OperatorChange change =
         OperatorChange.newBuilder()
             .setSequence(state.getStanding().getOperatorSequence())

@@ -1,0 +1,47 @@
+package io.cordon.client.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cordon.client.VerifiedState;
+import io.cordon.fixtures.ScriptedAuthority;
+import io.cordon.fixtures.TestCluster;
+import io.cordon.protocol.InvalidMessageException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LogTimeEstimatorTest {
+  private static final long LOG_TIME_MS = 1_800_000_000_000L;
+  private static final long HOUR_MS = 3_600_000;
+
+  private final TestCluster cluster = TestCluster.newBuilder().setDomains(7, 1).build();
+  private final ScriptedAuthority authority = new ScriptedAuthority(cluster);
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, Long.MAX_VALUE})
+  void twoHostileDomainsOfSevenDoNotMoveTheEstimate(long ageMs) throws InvalidMessageException {
+    LogTimeEstimator estimator = new LogTimeEstimator(() -> LOG_TIME_MS, () -> 0);
+    for (int host = 0; host < 7; host++) {
+      boolean hostile = host < 2;
+      VerifiedState state = certifyState(hostile ? LOG_TIME_MS - HOUR_MS : LOG_TIME_MS);
+      assertThat(estimator.addReport(host, state, hostile ? ageMs : 0, 1)).isEqualTo(!hostile);
+      assertThat(estimator.getLogTimeMs()).isEqualTo(LOG_TIME_MS);
+    }
+  }
+
+  @Test
+  void aWallClockThatIsAheadIsCorrectedByTheFifthDomainOfSeven() throws InvalidMessageException {
+    LogTimeEstimator estimator = new LogTimeEstimator(() -> LOG_TIME_MS + HOUR_MS, () -> 0);
+    for (int host = 0; host < 5; host++) {
+      assertThat(estimator.isConfirmed()).isFalse();
+      estimator.addReport(host, certifyState(LOG_TIME_MS - 700), 700, 0);
+    }
+    assertThat(estimator.isConfirmed()).isTrue();
+    assertThat(estimator.getLogTimeMs()).isEqualTo(LOG_TIME_MS);
+  }
+
+  private VerifiedState certifyState(long logTimeMs) throws InvalidMessageException {
+    return VerifiedState.verifyState(
+        cluster.getIdentity(), null, false, authority.certifyState(logTimeMs));
+  }
+}

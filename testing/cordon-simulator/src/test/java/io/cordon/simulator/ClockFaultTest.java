@@ -1,0 +1,124 @@
+package io.cordon.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cordon.fixtures.SimulatedHost;
+import io.cordon.fixtures.TestCluster;
+import io.cordon.node.Node;
+import io.cordon.protocol.Limits;
+import io.cordon.protocol.proto.HostStatus;
+import io.cordon.protocol.proto.ManagementRecord;
+import io.cordon.protocol.proto.OperatorAction;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Wrong wall clocks on any number of hosts, and on the client that shares the clock of host 0. */
+class ClockFaultTest {
+  private static final long HOUR_MS = 3_600_000;
+  private static final long DECADE_MS = 87_600 * HOUR_MS;
+
+  private final TestCluster keys =
+      TestCluster.newBuilder()
+          .setDomains(4, 1)
+          .setObjects(1, 4)
+          .setParameters(Limits.DEFAULT_PARAMETERS.toBuilder().setRoundIntervalMs(100).build())
+          .build();
+  private final Simulation simulation =
+      new Simulation(
+          new Scenario(1, keys, 10, List.of(), 0, 0, List.of(), List.of(), /* outage= */ true),
+          TraceOptions.SILENT);
+
+  static Stream<Arguments> listSkews() {
+    return Stream.of(
+        Arguments.of(2, 8 * HOUR_MS), Arguments.of(4, DECADE_MS), Arguments.of(4, -DECADE_MS));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSkews")
+  void aStepWhileRunningFailsNoRequestAndIsReported(int hostCount, long skewMs) {
+    runUnderLoad(
+        () -> {
+          setSkew(hostCount, skewMs);
+          simulation.runForMs(10_000);
+          assertThat(getStatus().getClockOffsetMs()).isBetween(skewMs - 1_000, skewMs + 1_000);
+          setSkew(hostCount, 0);
+          simulation.runForMs(6_000);
+          assertThat(simulation.workload.getFailedCount()).isZero();
+          assertThat(getLogTimeErrorMs()).isBetween(-1_000L, 0L);
+        });
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSkews")
+  void aRestartOfAllHostsWithWrongClocksServesAndKeepsEveryRecord(int hostCount, long skewMs) {
+    runUnderLoad(
+        () -> {
+          setSkew(hostCount, skewMs);
+          restartCluster(3_000);
+          assertThat(getLogTimeErrorMs()).isBetween(-5_000L, 5_000L);
+        });
+  }
+
+  @Test
+  void aNewClusterThatStartsWithWrongClocksServesAfterTheirCorrection() {
+    setSkew(4, DECADE_MS);
+    runUnderLoad(
+        () -> {
+          setSkew(4, 0);
+          restartCluster(3_000);
+        });
+  }
+
+  @Test
+  void aShortDowntimeCountsAtOnceAndALongOneWhenOperatorsConfirmIt() {
+    runUnderLoad(
+        () -> {
+          simulation.workload.stopLoad();
+          restartCluster(20_000);
+          assertThat(getLogTimeErrorMs()).isBetween(-1_000L, 0L);
+          restartCluster(HOUR_MS / 3);
+          assertThat(getStatus().getClockOffsetMs()).isGreaterThan(Limits.MAX_CLOCK_STEP_MS);
+          simulation.faults.sendOperatorChange(
+              OperatorAction.newBuilder().setConfirmTimeMs(getWallTimeMs()).build());
+          simulation.runForMs(3_000);
+          assertThat(getLogTimeErrorMs()).isBetween(-1_000L, 0L);
+        });
+  }
+
+  private void runUnderLoad(Runnable fault) {
+    FailureCaseTest.runUnderLoad(simulation, _ -> fault.run());
+    assertThat(simulation.monitor.getLog().getRecords())
+        .noneMatch(ManagementRecord::hasPurgatoryChange);
+  }
+
+  private void restartCluster(long downtimeMs) {
+    simulation.cluster.getHosts().forEach(SimulatedHost::crash);
+    simulation.runForMs(downtimeMs);
+    simulation.cluster.getHosts().forEach(SimulatedHost::restart);
+    simulation.runForMs(6_000);
+  }
+
+  private void setSkew(int hostCount, long skewMs) {
+    simulation
+        .cluster
+        .getHosts()
+        .subList(0, hostCount)
+        .forEach(host -> host.setClockSkewMs(skewMs));
+  }
+
+  private HostStatus getStatus() {
+    return simulation.cluster.getHost(0).getHandler(Node.class).getStatus();
+  }
+
+  private long getWallTimeMs() {
+    return simulation.cluster.getScheduler().getWallTimeMs();
+  }
+
+  private long getLogTimeErrorMs() {
+    return simulation.getClusterState().getLogTimeMs() - getWallTimeMs();
+  }
+}
