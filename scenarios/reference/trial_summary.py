@@ -26,7 +26,9 @@ class Interval:
 
     def compute_rate(self, section: str, name: str) -> float:
         """Returns a counter's increase per second."""
-        increase = self.after[section].get(name, 0) - self.before[section].get(name, 0)
+        before, after = self.before[section].get(name, 0), self.after[section].get(name, 0)
+        # The round restarts from 0 in each epoch. CPU time decreases only if a thread has ended.
+        increase = after if after < before and section == "metrics" else after - before
         return float(1000 * max(0, increase) / (self.after["time_ms"] - self.before["time_ms"]))
 
     def compute_busy_percent(self) -> float:

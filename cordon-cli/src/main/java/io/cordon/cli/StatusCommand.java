@@ -18,7 +18,7 @@ import picocli.CommandLine.Option;
     name = "status",
     description = {
       "Show the certified state of domains, hosts, groups, purgatory and exclusions.",
-      "Exits 1, and says why, if the log is stalled or an object has no quorum."
+      "Exits 1, and says why, if the log is stalled or an object has no quorum of serving members."
     })
 final class StatusCommand implements Callable<Integer> {
   @Mixin GenesisOptions genesis;

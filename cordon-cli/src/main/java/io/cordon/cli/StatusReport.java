@@ -83,6 +83,9 @@ final class StatusReport {
       for (int object = 0; object < cluster.getObjectCount(); object++) {
         if (selectedObject == null || selectedObject == object) {
           groups.add(describeGroup(state, object));
+          if (logRunning) {
+            explainUnavailability(state.getView(object), roster, statuses).ifPresent(problems::add);
+          }
         }
       }
     }
@@ -242,6 +245,41 @@ final class StatusReport {
               .formatted(object, view.getMembersCount(), Views.getQuorum(view)));
     }
     return group;
+  }
+
+  /** A view keeps members that cannot serve until they are convicted, or if it has no others. */
+  static Optional<String> explainUnavailability(
+      View view, Roster roster, Map<Integer, HostStatus> statuses) {
+    List<String> reasons = new ArrayList<>();
+    for (Member member : view.getMembersList()) {
+      String host = roster.getHost(member.getHost()).getName();
+      HostStatus status = statuses.get(member.getHost());
+      ReplicaStatus replica = HostStatuses.findReplica(statuses, member);
+      if (status == null) {
+        reasons.add(host + ": unreachable");
+      } else if (replica == null || !replica.getServing()) {
+        String phase = replica == null ? "missing" : replica.getPhase();
+        reasons.add(
+            Refusals.sanitizeText(
+                "%s: replica %s%s"
+                    .formatted(
+                        host,
+                        phase,
+                        status.getNotReadyReason().isEmpty()
+                            ? ""
+                            : " (" + status.getNotReadyReason() + ")")));
+      }
+    }
+    int servingCount = view.getMembersCount() - reasons.size();
+    return !Views.hasQuorum(view) || servingCount >= Views.getQuorum(view)
+        ? Optional.empty()
+        : Optional.of(
+            "object %d cannot certify requests: %d members serve, and its quorum is %d; %s"
+                .formatted(
+                    view.getObject(),
+                    servingCount,
+                    Views.getQuorum(view),
+                    String.join("; ", reasons)));
   }
 
   private void addPurgatory(ArrayNode purgatory) {

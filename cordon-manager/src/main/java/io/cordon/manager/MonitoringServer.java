@@ -1,15 +1,20 @@
 package io.cordon.manager;
 
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
 import io.cordon.node.ClusterOverview;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -31,8 +36,10 @@ final class MonitoringServer implements AutoCloseable {
       Response.createText(503, "the manager is recovering its storage");
   private static final Response UNRESPONSIVE =
       Response.createText(503, "the event loop does not respond");
+  private static final MetricRegistry.Sample NOT_READY =
+      new MetricRegistry.Sample("ready", "1 if /readyz answers 200.", /* counter= */ false, 0);
 
-  private final HttpServer server;
+  private final HttpListener listener;
   private final LoopQuery<String> notReadyReason;
   private final LoopQuery<List<MetricRegistry.Sample>> samples;
   private final StatusPage statusPage;
@@ -59,19 +66,7 @@ final class MonitoringServer implements AutoCloseable {
     this.statusPage = statusPage;
     this.overview = new LoopQuery<>(loop, overview);
     this.samples = new LoopQuery<>(loop, metrics::collectSamples);
-    try {
-      server = HttpServer.create(address, 0);
-    } catch (IOException e) {
-      throw new IOException(
-          "cannot listen on %s:%d: %s"
-              .formatted(address.getHostString(), address.getPort(), e.getMessage()),
-          e);
-    }
-    server.setExecutor(
-        Executors.newCachedThreadPool(
-            Thread.ofPlatform().name("cordon-http-", 0).daemon().factory()));
-    server.createContext("/", this::handleRequest);
-    server.start();
+    listener = new HttpListener(address, this::handleRequest);
   }
 
   /** Until this is called the host is alive and not ready, however long its recovery takes. */
@@ -81,35 +76,36 @@ final class MonitoringServer implements AutoCloseable {
 
   @Override
   public void close() {
-    server.stop(0);
+    listener.close();
   }
 
-  private void handleRequest(HttpExchange exchange) throws IOException {
-    try (exchange) {
-      String method = exchange.getRequestMethod();
-      Response response =
-          method.equals("GET") || method.equals("HEAD")
-              ? createResponse(exchange.getRequestURI().getPath())
-              : Response.createText(405, "expected GET or HEAD");
-      exchange.getResponseHeaders().set("Allow", "GET, HEAD");
-      exchange.getResponseHeaders().set("Content-Type", response.contentType());
-      exchange.getResponseHeaders().set("Content-Security-Policy", StatusPage.SECURITY_POLICY);
-      exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
-      exchange.getResponseHeaders().set("Cache-Control", "no-store");
-      if (exchange.getRequestURI().getPath().equals("/")) {
-        exchange.getResponseHeaders().set("Refresh", "3");
-      }
-      if (method.equals("HEAD")) {
-        exchange.sendResponseHeaders(response.status(), -1);
-      } else {
-        byte[] body = response.body().getBytes(StandardCharsets.UTF_8);
-        exchange.sendResponseHeaders(response.status(), body.length);
-        exchange.getResponseBody().write(body);
-      }
+  private FullHttpResponse handleRequest(HttpRequest request) {
+    String path = new QueryStringDecoder(request.uri()).rawPath();
+    Response response = createResponse(request, path);
+    FullHttpResponse message =
+        new DefaultFullHttpResponse(
+            HttpVersion.HTTP_1_1,
+            HttpResponseStatus.valueOf(response.status()),
+            Unpooled.wrappedBuffer(response.body().getBytes(StandardCharsets.UTF_8)));
+    message
+        .headers()
+        .set("Allow", "GET, HEAD")
+        .set("Content-Type", response.contentType())
+        .set("Content-Security-Policy", StatusPage.SECURITY_POLICY)
+        .set("X-Content-Type-Options", "nosniff")
+        .set("Cache-Control", "no-store");
+    if (path.equals("/")) {
+      message.headers().set("Refresh", "3");
     }
+    return message;
   }
 
-  private Response createResponse(String path) {
+  private Response createResponse(HttpRequest request, String path) {
+    if (request.decoderResult().isFailure()) {
+      return Response.createText(400, "malformed HTTP request");
+    } else if (!List.of(HttpMethod.GET, HttpMethod.HEAD).contains(request.method())) {
+      return Response.createText(405, "expected GET or HEAD");
+    }
     return switch (path) {
       case "/" -> started ? getPageResponse() : STARTING;
       case "/livez" -> !started || notReadyReason.fetchValue().isPresent() ? OK : UNRESPONSIVE;
@@ -143,9 +139,12 @@ final class MonitoringServer implements AutoCloseable {
         .orElse(UNRESPONSIVE);
   }
 
-  /** If the loop does not respond, the host's metrics keep their previous values. */
+  /**
+   * If the loop does not respond, {@code cordon_ready} is 0, and the host's other metrics keep
+   * their previous values.
+   */
   private Response createMetricsResponse() {
-    String text = getExporter().formatSamples(samples.fetchValue().orElse(List.of()));
+    String text = getExporter().formatSamples(samples.fetchValue().orElse(List.of(NOT_READY)));
     return new Response(200, PrometheusExporter.CONTENT_TYPE, text);
   }
 

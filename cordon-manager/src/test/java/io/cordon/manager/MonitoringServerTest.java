@@ -6,16 +6,65 @@ import io.cordon.node.ClusterOverview;
 import io.cordon.protocol.proto.Host;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.Standing;
+import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MonitoringServerTest {
+  @ParameterizedTest
+  @ValueSource(strings = {"", "GET /readyz HTTP/1.1\r\nHost: "})
+  void idleConnectionsDoNotBlockHealthChecks(String sentText, @TempDir Path root) throws Exception {
+    List<Socket> sockets = new ArrayList<>();
+    try (TestHosts hosts = new TestHosts(root);
+        MonitoringServer server =
+            createServer(hosts.getEndpoint(0), Runnable::run, Optional::empty)) {
+      server.markStarted();
+      Host endpoint = hosts.getEndpoint(0);
+      while (sockets.size() < 2 * HttpListener.MAX_CONNECTIONS) {
+        sockets.add(new Socket(endpoint.getAddress(), endpoint.getHttpPort()));
+        sockets.getLast().getOutputStream().write(sentText.getBytes(StandardCharsets.UTF_8));
+      }
+      assertThat(hosts.fetchPage(0, "/readyz")).isEqualTo("200 ok");
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+
+  @Test
+  void aManagerWhoseEventLoopHangsIsNotReady(@TempDir Path root) throws Exception {
+    AtomicBoolean hung = new AtomicBoolean();
+    Executor loop =
+        event -> {
+          if (!hung.get()) {
+            event.run();
+          }
+        };
+    try (TestHosts hosts = new TestHosts(root);
+        MonitoringServer server = createServer(hosts.getEndpoint(0), loop, Optional::empty)) {
+      server.markStarted();
+      assertThat(hosts.fetchPage(0, "/metrics")).contains("\ncordon_ready 1");
+      hung.set(true);
+      hosts.waitForPage(0, "/metrics", "\ncordon_ready 0");
+      assertThat(hosts.fetchPage(0, "/readyz")).isEqualTo("503 the event loop does not respond");
+    }
+  }
+
   @Test
   void pageRequestsQueryTheLoopAtMostOnceASecond(@TempDir Path root) throws Exception {
     AtomicInteger queryCount = new AtomicInteger();
@@ -31,12 +80,9 @@ class MonitoringServerTest {
               List.of(),
               List.of());
       try (MonitoringServer server =
-          new MonitoringServer(
-              new InetSocketAddress(endpoint.getAddress(), endpoint.getHttpPort()),
+          createServer(
+              endpoint,
               Runnable::run,
-              () -> "",
-              new MetricRegistry(),
-              new StatusPage("test", endpoint.getName()),
               () -> {
                 queryCount.incrementAndGet();
                 return Optional.of(overview);
@@ -52,5 +98,19 @@ class MonitoringServerTest {
             .isGreaterThanOrEqualTo(2);
       }
     }
+  }
+
+  private static MonitoringServer createServer(
+      Host endpoint, Executor loop, Supplier<Optional<ClusterOverview>> overview)
+      throws IOException {
+    MetricRegistry metrics = new MetricRegistry();
+    metrics.registerGauge("ready", "Readiness.", () -> 1);
+    return new MonitoringServer(
+        new InetSocketAddress(endpoint.getAddress(), endpoint.getHttpPort()),
+        loop,
+        () -> "",
+        metrics,
+        new StatusPage("test", endpoint.getName()),
+        overview);
   }
 }

@@ -19,6 +19,7 @@ import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.proto.ReplicaStatus;
 import io.cordon.protocol.proto.StateQuery;
+import io.cordon.protocol.proto.View;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.ClientConnection;
 import io.cordon.protocol.runtime.EventHandler;
@@ -160,6 +161,12 @@ public final class Node implements EventHandler {
   @Override
   public HostStatus getStatus() {
     List<ReplicaStatus> replicaStatuses = replicas.getStatuses();
+    if (!findHostFailure().isEmpty()) {
+      replicaStatuses =
+          replicaStatuses.stream()
+              .map(replica -> replica.toBuilder().setServing(false).build())
+              .toList();
+    }
     HostStatus.Builder status =
         HostStatus.newBuilder()
             .setNotReadyReason(findNotReadyReason(replicaStatuses))
@@ -205,7 +212,8 @@ public final class Node implements EventHandler {
     return findNotReadyReason(replicas.getStatuses()).isEmpty();
   }
 
-  private String findNotReadyReason(List<ReplicaStatus> replicaStatuses) {
+  /** Returns why no replica of this host can serve, or an empty string. */
+  private String findHostFailure() {
     if (!standby.getRoster().isActiveHost(context.host())) {
       return "the host is removed or its domain is excluded";
     }
@@ -221,9 +229,22 @@ public final class Node implements EventHandler {
     if (feed.getUpdateAgeMs() > MAX_UPDATE_AGE_MS) {
       return "the last commit arrived " + feed.getUpdateAgeMs() + " ms ago";
     }
+    return "";
+  }
+
+  private String findNotReadyReason(List<ReplicaStatus> replicaStatuses) {
+    String hostFailure = findHostFailure();
+    if (!hostFailure.isEmpty()) {
+      return hostFailure;
+    }
     for (ReplicaStatus replica : replicaStatuses) {
       if (!replica.getServing() && isMember(replica)) {
         return "the replica of object " + replica.getObject() + " is " + replica.getPhase();
+      }
+      View view = clusterState.getGroup(replica.getObject()).getView();
+      if (isMember(replica) && !Views.hasQuorum(view)) {
+        return "object %d has %d members, and its quorum is %d"
+            .formatted(replica.getObject(), view.getMembersCount(), Views.getQuorum(view));
       }
     }
     return "";

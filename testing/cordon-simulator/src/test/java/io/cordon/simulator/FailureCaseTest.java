@@ -8,9 +8,11 @@ import io.cordon.node.Node;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.Parameters;
+import io.cordon.protocol.proto.ReplicaStatus;
 import io.cordon.protocol.proto.View;
 import io.cordon.protocol.runtime.Channel;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -90,13 +92,48 @@ class FailureCaseTest {
   }
 
   @Test
+  void memberOfAnObjectWithoutAQuorumIsNotReady() {
+    TestCluster cluster =
+        TestCluster.newBuilder()
+            .setDomains(10, 1)
+            .setObjects(1, 5)
+            .setParameters(PARAMETERS)
+            .build();
+    runUnderLoad(
+        createSimulation(cluster),
+        simulation -> {
+          List<SimulatedHost> members =
+              simulation.getClusterState().getGroup(0).getView().getMembersList().stream()
+                  .map(member -> simulation.cluster.getHost(member.getHost()))
+                  .toList();
+          members.subList(0, 3).forEach(SimulatedHost::pause);
+          AtomicBoolean transfersBlocked = new AtomicBoolean(true);
+          simulation
+              .cluster
+              .getNetwork()
+              .addFilter(
+                  (_, _, channel, _) ->
+                      !transfersBlocked.get()
+                          || (channel != Channel.TRANSFER && channel != Channel.REPLICA));
+          simulation.runForMs(6_000);
+          assertThat(getStatus(members.getLast()).getNotReadyReason())
+              .containsPattern("object 0 has [23] members, and its quorum is 4");
+          transfersBlocked.set(false);
+          members.subList(0, 3).forEach(SimulatedHost::resume);
+        });
+  }
+
+  @Test
   void hostWithAFullDiskFallsSilentAndResumesWhenSpaceIsFreed() {
     runUnderLoad(
         simulation -> {
           SimulatedHost host = simulation.cluster.getHost(0);
           host.setDiskFull(true);
-          simulation.runForMs(6_000);
+          simulation.runForMs(1_000);
+          List<ReplicaStatus> replicasAtFailure = getStatus(host).getReplicasList();
+          simulation.runForMs(5_000);
           assertThat(getStatus(host).getNotReadyReason()).contains("not writable");
+          assertThat(replicasAtFailure).isNotEmpty().noneMatch(ReplicaStatus::getServing);
           assertThat(simulation.getClusterState().getStanding().getPurgatoryList()).hasSize(1);
           host.setDiskFull(false);
         });
