@@ -1,6 +1,7 @@
 package io.cordon.simulator;
 
 import io.cordon.fixtures.TestCluster;
+import io.cordon.prescriptions.PrescriptionService;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.Quorums;
 import io.cordon.simulator.faults.FaultKind;
@@ -23,9 +24,22 @@ public record Attack(
     int groupSize,
     List<Integer> hostileMemberCounts,
     boolean withFaults,
-    long seed) {
-  private static final int REQUESTS_PER_SECOND_PER_OBJECT = 10;
-  private static final long DURATION_MS = 22_000;
+    long seed,
+    Conditions conditions) {
+  /** The behavior of a control run, in which no domain is compromised. */
+  static final String NO_BEHAVIOR = "none";
+
+  /**
+   * The load and the machines.
+   *
+   * @param cpuSlowdown the factor on the CPU cost of correct hosts' events; 0 makes them free
+   * @param withPauses whether 5% of the correct hosts pause for 2 s, repeatedly
+   */
+  public record Conditions(
+      int requestsPerSecondPerObject, long durationMs, int cpuSlowdown, boolean withPauses) {
+    static final Conditions DEFAULT = new Conditions(10, 22_000, 0, false);
+  }
+
   private static final long MEAN_FAULT_GAP_MS = 3_000;
   private static final int ROUND_INTERVAL_MS = 50;
   private static final List<FaultKind> FAULT_KINDS =
@@ -51,6 +65,25 @@ public record Attack(
     }
   }
 
+  public Attack(
+      String behavior,
+      int domainCount,
+      int hostsPerDomain,
+      int groupSize,
+      List<Integer> hostileMemberCounts,
+      boolean withFaults,
+      long seed) {
+    this(
+        behavior,
+        domainCount,
+        hostsPerDomain,
+        groupSize,
+        hostileMemberCounts,
+        withFaults,
+        seed,
+        Conditions.DEFAULT);
+  }
+
   Scenario createScenario() {
     RandomGenerator random = new SplittableRandom(seed).split();
     List<Integer> domains = IntStream.range(0, domainCount).boxed().toList();
@@ -64,6 +97,7 @@ public record Attack(
             .setObjects(objectCount, groupSize)
             .setCapacity(2 * objectCount)
             .setPlacementSeed(seed)
+            .setServiceRevision(PrescriptionService.REVISION)
             .setParameters(
                 Limits.DEFAULT_PARAMETERS.toBuilder()
                     .setRoundIntervalMs(ROUND_INTERVAL_MS)
@@ -86,12 +120,12 @@ public record Attack(
     return new Scenario(
         seed,
         cluster,
-        REQUESTS_PER_SECOND_PER_OBJECT * objectCount,
+        conditions.requestsPerSecondPerObject() * objectCount,
         withFaults ? FAULT_KINDS : List.of(),
-        DURATION_MS,
+        conditions.durationMs(),
         MEAN_FAULT_GAP_MS,
-        hostile,
-        List.of(behavior),
+        behavior.equals(NO_BEHAVIOR) ? List.of() : hostile,
+        behavior.equals(NO_BEHAVIOR) ? List.of() : List.of(behavior),
         /* outage= */ false);
   }
 }

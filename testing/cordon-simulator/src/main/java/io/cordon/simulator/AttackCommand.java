@@ -3,6 +3,7 @@ package io.cordon.simulator;
 import io.cordon.adversary.Behaviors;
 import java.io.PrintWriter;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -27,6 +28,8 @@ final class AttackCommand implements Callable<Integer> {
           "requests_failed",
           "latency_p50_ms",
           "latency_max_ms",
+          "commits_per_second",
+          "max_busy_percent",
           "excluded_domains",
           "sanction_verifications",
           "captured_objects",
@@ -34,7 +37,10 @@ final class AttackCommand implements Callable<Integer> {
 
   @Spec CommandSpec spec;
 
-  @Option(names = "--behaviors", split = ",", description = "Default: all.")
+  @Option(
+      names = "--behaviors",
+      split = ",",
+      description = "Default: all. 'none' is a run without an attack.")
   List<String> behaviors = Behaviors.getNames();
 
   @Option(names = "--domains", description = "Default: ${DEFAULT-VALUE}.")
@@ -55,6 +61,27 @@ final class AttackCommand implements Callable<Integer> {
 
   @Option(names = "--faults", description = "Also injects faults into correct hosts.")
   boolean withFaults;
+
+  @Option(
+      names = "--copies",
+      description = "Objects for each element of --hostile-members. Default: ${DEFAULT-VALUE}.")
+  int copyCount = 1;
+
+  @Option(
+      names = "--rate",
+      description = "Requests a second for each object. Default: ${DEFAULT-VALUE}.")
+  int requestsPerSecond = Attack.Conditions.DEFAULT.requestsPerSecondPerObject();
+
+  @Option(names = "--duration-ms", description = "Default: ${DEFAULT-VALUE}.")
+  long durationMs = Attack.Conditions.DEFAULT.durationMs();
+
+  @Option(
+      names = "--cpu-slowdown",
+      description = "Charges correct hosts this multiple of each event's CPU cost. Default: 0.")
+  int cpuSlowdown;
+
+  @Option(names = "--pauses", description = "Pauses 5%% of the correct hosts for 2 s, every 5 s.")
+  boolean withPauses;
 
   @Option(names = "--first-seed", description = "Default: ${DEFAULT-VALUE}.")
   long firstSeed = 1;
@@ -101,13 +128,22 @@ final class AttackCommand implements Callable<Integer> {
 
   private List<Attack> listAttacks() {
     try {
-      if (seedCount < 1 || threadCount < 1 || hostsPerDomain < 1) {
+      if (seedCount < 1
+          || threadCount < 1
+          || hostsPerDomain < 1
+          || copyCount < 1
+          || requestsPerSecond < 1
+          || durationMs < 1
+          || cpuSlowdown < 0) {
         throw new IllegalArgumentException(
-            "--seeds, --threads and --hosts-per-domain must be positive");
+            "--seeds, --threads, --hosts-per-domain, --copies, --rate and --duration-ms must be"
+                + " positive, and --cpu-slowdown must not be negative");
       }
       List<Attack> attacks = new ArrayList<>();
       for (String behavior : behaviors) {
-        Behaviors.checkName(behavior);
+        if (!behavior.equals(Attack.NO_BEHAVIOR)) {
+          Behaviors.checkName(behavior);
+        }
         for (long seed = firstSeed; seed < firstSeed + seedCount; seed++) {
           attacks.add(
               new Attack(
@@ -115,9 +151,12 @@ final class AttackCommand implements Callable<Integer> {
                   domainCount,
                   hostsPerDomain,
                   groupSize,
-                  hostileMemberCounts,
+                  Collections.nCopies(copyCount, hostileMemberCounts).stream()
+                      .flatMap(List::stream)
+                      .toList(),
                   withFaults,
-                  seed));
+                  seed,
+                  new Attack.Conditions(requestsPerSecond, durationMs, cpuSlowdown, withPauses)));
         }
       }
       return attacks;

@@ -1,18 +1,25 @@
 package io.cordon.simulator;
 
 import io.cordon.adversary.Behaviors;
+import io.cordon.fixtures.Scheduler;
+import io.cordon.fixtures.SimulatedHost;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.ObjectSpec;
 import io.cordon.protocol.proto.View;
 import io.cordon.simulator.checks.Invariant;
+import io.cordon.simulator.faults.RandomChoices;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.random.RandomGenerator;
 
 /** Runs an {@link Attack} under load, and adds the checks that only hold for such a run. */
 public final class AttackSimulation {
   private static final long WARM_UP_MS = 2_000;
+  private static final long PAUSE_MS = 2_000;
+  private static final long PAUSE_INTERVAL_MS = 5_000;
+  private static final int HOSTS_PER_PAUSED_HOST = 20;
   private static final Set<String> PROVABLE_BEHAVIORS = Set.of("wrong-reply", "equivocate", "fork");
 
   private final Attack attack;
@@ -31,6 +38,10 @@ public final class AttackSimulation {
   }
 
   private void runPhases() {
+    simulation
+        .cluster
+        .getHosts()
+        .forEach(host -> host.setCpuSlowdown(attack.conditions().cpuSlowdown()));
     simulation.cluster.startAll(simulation::createHandler);
     simulation.waitUntilServing("the start", /* outage= */ false);
     simulation.workload.startLoad(scenario.requestsPerSecond());
@@ -45,7 +56,7 @@ public final class AttackSimulation {
       simulation.endFaults();
     } else {
       simulation.endFaults();
-      simulation.runForMs(scenario.faultPhaseMs());
+      runMeasuredPhase();
     }
     simulation.waitUntilServing("the end of all faults", /* outage= */ false);
     simulation.workload.stopLoad();
@@ -59,6 +70,41 @@ public final class AttackSimulation {
       checkAvailability();
       checkExclusions();
       checkCounters();
+    }
+  }
+
+  private void runMeasuredPhase() {
+    List<SimulatedHost> hosts =
+        simulation.cluster.getHosts().stream()
+            .filter(host -> !isHostile(host.getDomain()))
+            .toList();
+    long[] startCpuTimesUs =
+        hosts.stream().mapToLong(host -> host.getEnvironment().getCpuTimeUs()).toArray();
+    long startCommitIndex = simulation.getClusterState().getCommitIndex();
+    long durationMs = scenario.faultPhaseMs();
+    if (attack.conditions().withPauses()) {
+      schedulePauses(hosts);
+    }
+    simulation.runForMs(durationMs);
+    long commitCount = simulation.getClusterState().getCommitIndex() - startCommitIndex;
+    simulation.counts.put("commits_per_second", Math.round(1000.0 * commitCount / durationMs));
+    for (int i = 0; i < hosts.size(); i++) {
+      long cpuTimeUs = hosts.get(i).getEnvironment().getCpuTimeUs() - startCpuTimesUs[i];
+      simulation.counts.merge("max_busy_percent", cpuTimeUs / 10 / durationMs, Math::max);
+    }
+  }
+
+  private void schedulePauses(List<SimulatedHost> hosts) {
+    RandomGenerator random = simulation.cluster.createRandom();
+    Scheduler scheduler = simulation.cluster.getScheduler();
+    int pausedCount = Math.ceilDiv(hosts.size(), HOSTS_PER_PAUSED_HOST);
+    for (long delayMs = 0;
+        delayMs + PAUSE_MS <= scenario.faultPhaseMs();
+        delayMs += PAUSE_INTERVAL_MS) {
+      for (SimulatedHost host : RandomChoices.drawSubset(random, hosts, pausedCount)) {
+        scheduler.scheduleMs(delayMs, host::pause);
+        scheduler.scheduleMs(delayMs + PAUSE_MS, host::resume);
+      }
     }
   }
 
@@ -130,7 +176,11 @@ public final class AttackSimulation {
   }
 
   private void checkCounters() {
-    for (String counter : Behaviors.listRequiredCounters(attack.behavior())) {
+    for (String counter :
+        scenario.behaviors().stream()
+            .map(Behaviors::listRequiredCounters)
+            .flatMap(List::stream)
+            .toList()) {
       Invariant.ATTACK_TOOK_PLACE.checkCondition(
           simulation.attackCounters.getCounts().containsKey(counter), "counter %s is 0", counter);
     }

@@ -1,6 +1,7 @@
 package io.cordon.simulator;
 
 import io.cordon.fixtures.TestCluster;
+import io.cordon.prescriptions.PrescriptionService;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.Parameters;
 import io.cordon.simulator.faults.FaultBudget;
@@ -38,6 +39,7 @@ public final class ScenarioGenerator {
             .setCapacity(random.nextInt(3) == 0 ? tightCapacity : 2 * replicaCounts.length)
             .setClientCount(CLIENT_COUNT)
             .setPlacementSeed(seed)
+            .setServiceRevision(PrescriptionService.REVISION)
             .setParameters(drawParameters(random, hostCounts.length))
             .customizeGenesis(
                 genesis -> {

@@ -183,6 +183,7 @@ public final class Simulation {
     coalition.setStartTimeMs(cluster.getScheduler().getWallTimeMs());
     for (SimulatedHost host : cluster.getHostsOfDomain(domain)) {
       coalition.addHost(host.getIndex(), TestCluster.getHostKey(host.getIndex()));
+      host.setCpuSlowdown(0); // An attacker has unlimited processors.
       host.restart();
     }
   }

@@ -34,10 +34,13 @@ import java.util.function.IntPredicate;
 /**
  * Connects the checkers to a simulated cluster. Each check runs inside the step that could break
  * it: when a correct host applies a commit, sends a message or finishes an event. It changes
- * nothing.
+ * nothing, except that it charges the CPU time of commits.
  */
 public final class InvariantMonitor {
   private static final long BOUNDS_INTERVAL_MS = 1_000;
+
+  /** Applying a vote of 38 bytes takes about 5 microseconds. */
+  private static final long COMMITTED_BYTE_COST_NS = 130;
 
   private final SimulatedCluster cluster;
   private final ServiceResolver services;
@@ -212,7 +215,16 @@ public final class InvariantMonitor {
         log.checkCommit(context.host(), commit);
       }
       commitIndex = commit.index();
+      chargeCommit(commit);
       return super.applyCommit(commit);
+    }
+
+    private void chargeCommit(Commit commit) {
+      long payloadBytes = commit.blocks().stream().mapToLong(block -> block.payload().size()).sum();
+      cluster
+          .getHost(context.host())
+          .getEnvironment()
+          .chargeCpuTime(payloadBytes * COMMITTED_BYTE_COST_NS);
     }
 
     @Override
