@@ -131,6 +131,9 @@ final class OperatorChanges {
 
   private void applyPlan(OperatorPlan plan) {
     state.operators.setPolicy(plan.policy).setProtocolVersion(plan.protocolVersion);
+    if (plan.confirmedTimeMs != 0) {
+      state.operators.setConfirmedTimeMs(plan.confirmedTimeMs);
+    }
     plan.restoredRoots.forEach(
         (object, root) -> restoration.restoreObject(state.groups.get(object), root));
     plan.replicaCounts.forEach(

@@ -39,6 +39,9 @@ final class OperatorPlan {
   OperatorPolicy policy;
   int protocolVersion;
 
+  /** 0 unless the change confirms a time. */
+  long confirmedTimeMs;
+
   private final ChangeContext context;
   private final TreeMap<Integer, Client> clientOverrides = new TreeMap<>();
   private ServiceVersion service;
@@ -104,9 +107,15 @@ final class OperatorPlan {
       case SET_STANDBYS -> setStandbys(action.getSetStandbys());
       case SET_REPLICA_COUNT -> setReplicaCount(action.getSetReplicaCount());
       case RESTORE_OBJECT -> restoreObject(action.getRestoreObject());
+      case CONFIRM_TIME_MS -> confirmedTimeMs = action.getConfirmTimeMs();
       case PUT_CLIENT -> putClient(action.getPutClient());
       case SET_SERVICE -> {
         GenesisValidator.validateService(action.getSetService());
+        if (Integer.compareUnsigned(action.getSetService().getRevision(), service.getRevision())
+            < 0) {
+          throw new InvalidMessageException(
+              "service revision is lower than the stored data's, %d", service.getRevision());
+        }
         service = action.getSetService();
       }
       case SET_OPERATORS -> {

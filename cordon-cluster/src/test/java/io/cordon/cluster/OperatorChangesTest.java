@@ -24,6 +24,7 @@ import io.cordon.protocol.proto.OperatorAction;
 import io.cordon.protocol.proto.OperatorChange;
 import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.proto.RestoreObject;
+import io.cordon.protocol.proto.ServiceVersion;
 import io.cordon.protocol.proto.SetReplicaCount;
 import io.cordon.protocol.proto.SetStandbys;
 import io.cordon.protocol.proto.SignedOperatorChange;
@@ -179,6 +180,15 @@ class OperatorChangesTest {
         .hasMessageStartingWith("protocol version " + version + " is outside this build's range");
 
     assertThat(driver.clusterState.getStanding().getProtocolVersion()).isEqualTo(version);
+  }
+
+  @Test
+  void theServiceRevisionCannotDecrease() {
+    ServiceVersion.Builder service = ServiceVersion.newBuilder().setName("prescriptions");
+    assertThat(applyChange(OperatorAction.newBuilder().setSetService(service.setRevision(1))))
+        .isEmpty();
+    assertThat(applyChange(OperatorAction.newBuilder().setSetService(service.setRevision(0))))
+        .contains("revision is lower");
   }
 
   @Test

@@ -19,8 +19,18 @@ public interface LogApplication {
    */
   ByteString takePayload(int regularBytes, int extensionBytes);
 
+  /** Returns whether the event loop also has load that does not fall when rounds get longer. */
+  default boolean isEventLoopShared() {
+    return true;
+  }
+
   /** Applies the commit that follows the last applied commit or restored snapshot. */
   CommitOutcome applyCommit(Commit commit);
+
+  /** Returns the time up to which operators allow log time to step forward, or 0. */
+  default long getConfirmedTimeMs() {
+    return 0;
+  }
 
   /**
    * Returns the state after the commit that was just applied. It is called if that commit asked for

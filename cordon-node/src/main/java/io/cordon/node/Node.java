@@ -21,6 +21,7 @@ import io.cordon.protocol.proto.OrderQuery;
 import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.proto.ReplicaStatus;
 import io.cordon.protocol.proto.StateQuery;
+import io.cordon.protocol.proto.View;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.ClientConnection;
 import io.cordon.protocol.runtime.EventHandler;
@@ -46,6 +47,7 @@ public final class Node implements EventHandler {
   private final HostContext context;
   private final LocalClusterState clusterState;
   private final EventTimeline timeline;
+  private final ClockMonitor clockMonitor;
   private final Standby standby;
   private final FeedSubscriber feed;
   private final EvidenceRelay relay;
@@ -69,6 +71,7 @@ public final class Node implements EventHandler {
     this.context = context;
     Wiring wiring = new Wiring();
     clusterState = new LocalClusterState(context.cluster());
+    clockMonitor = new ClockMonitor(context.environment(), clusterState);
     timeline = new EventTimeline(clusterState, context.cluster().getObjectCount());
     standby = new Standby(context, clusterState, wiring::submitAccusation, applicationDecorator);
     feed = new FeedSubscriber(context, clusterState, standby::getRoster, wiring);
@@ -109,6 +112,7 @@ public final class Node implements EventHandler {
     feed.start();
     evidenceRepair.start();
     drain.start();
+    clockMonitor.start();
   }
 
   @Override
@@ -134,6 +138,11 @@ public final class Node implements EventHandler {
   }
 
   @Override
+  public void onPeerDisconnected(int host) {
+    standby.onPeerDisconnected(host);
+  }
+
+  @Override
   public void onClientMessage(ClientConnection connection, ByteString message) {
     try {
       ClientMessage call = Messages.parseMessage(ClientMessage.parser(), message, MAX_CALL_OBJECTS);
@@ -153,12 +162,19 @@ public final class Node implements EventHandler {
   @Override
   public HostStatus getStatus() {
     List<ReplicaStatus> replicaStatuses = replicas.getStatuses();
+    if (!findHostFailure().isEmpty()) {
+      replicaStatuses =
+          replicaStatuses.stream()
+              .map(replica -> replica.toBuilder().setServing(false).build())
+              .toList();
+    }
     HostStatus.Builder status =
         HostStatus.newBuilder()
             .setNotReadyReason(findNotReadyReason(replicaStatuses))
             .setEpoch(standby.getRoster().getEpoch())
             .setCommitIndex(Math.max(0, clusterState.getCommitIndex()))
             .setLogTimeMs(clusterState.getLogTimeMs())
+            .setClockOffsetMs(clockMonitor.getOffsetMs())
             .setDrainNonce(drain.getNonce())
             .setMaxProtocolVersion(Limits.MAX_PROTOCOL_VERSION)
             .addAllServiceJarDigests(services.listJarDigests())
@@ -198,7 +214,8 @@ public final class Node implements EventHandler {
     return findNotReadyReason(replicas.getStatuses()).isEmpty();
   }
 
-  private String findNotReadyReason(List<ReplicaStatus> replicaStatuses) {
+  /** Returns why no replica of this host can serve, or an empty string. */
+  private String findHostFailure() {
     if (!standby.getRoster().isActiveHost(context.host())) {
       return "the host is removed or its domain is excluded";
     }
@@ -217,9 +234,22 @@ public final class Node implements EventHandler {
     if (feed.getUpdateAgeMs() > MAX_UPDATE_AGE_MS) {
       return "the last commit arrived " + feed.getUpdateAgeMs() + " ms ago";
     }
+    return "";
+  }
+
+  private String findNotReadyReason(List<ReplicaStatus> replicaStatuses) {
+    String hostFailure = findHostFailure();
+    if (!hostFailure.isEmpty()) {
+      return hostFailure;
+    }
     for (ReplicaStatus replica : replicaStatuses) {
       if (!replica.getServing() && isMember(replica)) {
         return "the replica of object " + replica.getObject() + " is " + replica.getPhase();
+      }
+      View view = clusterState.getGroup(replica.getObject()).getView();
+      if (isMember(replica) && !Views.hasQuorum(view)) {
+        return "object %d has %d members, and its quorum is %d"
+            .formatted(replica.getObject(), view.getMembersCount(), Views.getQuorum(view));
       }
     }
     return "";

@@ -22,6 +22,7 @@ import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.Roster;
+import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.CertifiedState;
 import io.cordon.protocol.proto.CommitCertificate;
 import io.cordon.protocol.proto.Evidence;
@@ -41,6 +42,7 @@ import io.cordon.protocol.runtime.HostContext;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,6 +66,7 @@ final class Standby implements LogApplication {
   private final CertifiedStateCache certifiedStates = new CertifiedStateCache();
   private ClusterStateMachine stateMachine;
   private boolean validator;
+  private long lastCommitMs;
   private long nextReportMs = Long.MIN_VALUE;
 
   Standby(
@@ -114,6 +117,10 @@ final class Standby implements LogApplication {
 
       default -> log.onMessage(host, channel, message);
     }
+  }
+
+  void onPeerDisconnected(int host) {
+    log.onPeerDisconnected(host);
   }
 
   void onHistoryMessage(int host, HistoryMessage message) throws InvalidMessageException {
@@ -171,7 +178,9 @@ final class Standby implements LogApplication {
   }
 
   @Nullable CertifiedState findCertifiedState(StateQuery query) {
-    return certifiedStates.answerQuery(query, getChain());
+    long commitAgeMs = environment.getMonotonicTimeMs() - lastCommitMs;
+    return certifiedStates.answerQuery(
+        query, getChain(), log.getStatus().logTimeMs() + commitAgeMs);
   }
 
   List<ManagementRecord> readHistory(long firstSequence) {
@@ -189,6 +198,13 @@ final class Standby implements LogApplication {
   }
 
   @Override
+  public boolean isEventLoopShared() {
+    return clusterState.isInitialized()
+        && IntStream.range(0, context.cluster().getObjectCount())
+            .anyMatch(object -> Views.isPlacedOn(clusterState.getGroup(object), context.host()));
+  }
+
+  @Override
   public CommitOutcome applyCommit(Commit commit) {
     List<DomainBlock> blocks =
         commit.blocks().stream()
@@ -196,9 +212,15 @@ final class Standby implements LogApplication {
                 b -> new DomainBlock(b.domain(), b.round(), b.timestampMs(), b.twin(), b.payload()))
             .toList();
     CommitEffects effects = stateMachine.applyCommit(commit.index(), commit.logTimeMs(), blocks);
+    lastCommitMs = environment.getMonotonicTimeMs();
     history.appendRecords(effects.records());
     feed.publishUpdate(effects.update());
     return new CommitOutcome(effects.checkpoint(), effects.nextMembership());
+  }
+
+  @Override
+  public long getConfirmedTimeMs() {
+    return stateMachine.getConfirmedTimeMs();
   }
 
   @Override
@@ -211,6 +233,7 @@ final class Standby implements LogApplication {
   @Override
   public void restoreSnapshot(ByteString state) {
     stateMachine = ClusterStateMachine.restoreSnapshot(context.cluster(), state);
+    lastCommitMs = environment.getMonotonicTimeMs();
     ApplicationSnapshot snapshot = createSnapshot();
     history.restartAt(snapshot.summary().getHistoryLength(), snapshot.summary().getHistoryDigest());
     feed.restartAt(stateMachine.createFullUpdate().getCommitIndex());

@@ -1,6 +1,7 @@
 package io.cordon.cli.setup;
 
 import com.google.protobuf.ByteString;
+import io.cordon.prescriptions.PrescriptionService;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.Parameters;
@@ -44,12 +45,19 @@ public final class ClusterSpec {
   String name = "local";
   String seed = "";
   ServiceSpec service =
-      new ServiceSpec(ServiceVersion.newBuilder().setName(DEFAULT_SERVICE_NAME).build(), null);
+      new ServiceSpec(
+          ServiceVersion.newBuilder()
+              .setName(DEFAULT_SERVICE_NAME)
+              .setRevision(PrescriptionService.REVISION)
+              .build(),
+          null);
   Parameters parameters = Limits.DEFAULT_PARAMETERS;
   int objectCount;
   List<Integer> replicaCounts = List.of();
   List<String> pinnedDomains = List.of();
   List<ByteString> initialStateRoots = List.of();
+  long minLogTimeMs;
+  long confirmedTimeMs;
 
   /** 0 selects 1 for a domain of fewer than 3 hosts, and otherwise 3. */
   int standbyCount;
@@ -114,6 +122,13 @@ public final class ClusterSpec {
 
   public ClusterSpec setPinnedDomains(List<String> domainNames) {
     pinnedDomains = List.copyOf(domainNames);
+    return this;
+  }
+
+  /** Bounds the first log time, so that wrong clocks on hosts expire no initial record. */
+  public ClusterSpec setStartTime(long minLogTimeMs, long confirmedTimeMs) {
+    this.minLogTimeMs = minLogTimeMs;
+    this.confirmedTimeMs = confirmedTimeMs;
     return this;
   }
 

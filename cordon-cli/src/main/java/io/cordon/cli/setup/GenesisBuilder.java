@@ -15,6 +15,7 @@ import io.cordon.protocol.proto.Membership;
 import io.cordon.protocol.proto.ObjectSpec;
 import io.cordon.protocol.proto.OperatorPolicy;
 import io.cordon.protocol.proto.Role;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -63,6 +64,8 @@ public final class GenesisBuilder {
         Genesis.newBuilder()
             .setFormatVersion(Limits.GENESIS_FORMAT_VERSION)
             .setName(spec.name)
+            .setMinLogTimeMs(spec.minLogTimeMs)
+            .setConfirmedTimeMs(spec.confirmedTimeMs)
             .setSeed(Digests.computeDigest(Purpose.PLACEMENT, seedText))
             .setParameters(spec.parameters)
             .setMembership(builder.buildMembership(objects))
@@ -70,6 +73,7 @@ public final class GenesisBuilder {
             .addAllClients(builder.buildClients())
             .setOperators(builder.buildOperators())
             .setService(spec.service.version())
+            .setNonce(spec.restoredClients.isEmpty() ? ByteString.EMPTY : generateNonce())
             .build();
     try {
       GenesisValidator.validateGenesis(genesis);
@@ -78,6 +82,12 @@ public final class GenesisBuilder {
     }
     spec.service.validateSettings();
     return new GeneratedGenesis(genesis, builder.privateKeys);
+  }
+
+  private static ByteString generateNonce() {
+    byte[] nonce = new byte[Digests.DIGEST_BYTES];
+    new SecureRandom().nextBytes(nonce);
+    return ByteString.copyFrom(nonce);
   }
 
   private List<ObjectSpec> buildObjects() {

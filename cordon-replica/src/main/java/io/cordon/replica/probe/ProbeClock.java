@@ -26,11 +26,14 @@ final class ProbeClock {
     maxRoundMs = Limits.getMaxCountedRoundMs(parameters);
   }
 
-  /** Returns the time that counts since the previous status. */
-  long advanceTo(OrderStatus status, boolean isWitnessLate) {
+  /**
+   * Returns the time that counts since the previous status. None does while answers would spend
+   * half of their allowance in the queue of this host.
+   */
+  long advanceTo(OrderStatus status, long queueDelayMs) {
     long roundCount = Math.max(0, status.getCommitIndex() - lastStatus.getCommitIndex());
     long elapsedMs =
-        isWitnessLate
+        queueDelayMs > allowanceMs / 2
             ? 0
             : Math.clamp(
                 status.getActiveTimeMs() - lastStatus.getActiveTimeMs(),

@@ -9,6 +9,7 @@ import io.cordon.protocol.proto.ObjectStatus;
 import io.cordon.protocol.proto.OrderQuery;
 import io.cordon.protocol.proto.OrderStatus;
 import io.cordon.protocol.runtime.Metrics;
+import io.cordon.protocol.runtime.TrafficClass;
 import io.cordon.replica.proto.Answer;
 import io.cordon.replica.proto.ProbeRequest;
 import java.util.ArrayList;
@@ -104,7 +105,8 @@ public final class Witness {
     }
     querySequence++;
     nextQueryMs = Long.MIN_VALUE;
-    long elapsedMs = clock.advanceTo(status, /* isWitnessLate= */ false);
+    long queueDelayMs = context.host().environment().getQueueDelayMs(TrafficClass.GROUPS);
+    long elapsedMs = clock.advanceTo(status, queueDelayMs);
     for (ObjectStatus objectStatus : status.getObjectsList()) {
       if (objects.get(objectStatus.getObject()) instanceof ObjectWitness witness) {
         witness
