@@ -4,7 +4,7 @@ import { fileURLToPath } from "node:url";
 import protobuf from "protobufjs";
 import { checkRule, RuleViolation } from "./rules.js";
 
-/** @import { Genesis, VerifiableRecord } from "./messages.js" */
+/** @import { Excerpts, Genesis, VerifiableRecord } from "./messages.js" */
 /** @typedef {"uint32" | "uint64" | "int64" | "fixed64" | "int32" | "bool" | "string" | "bytes"} ScalarType */
 
 const SCHEMA_DIRECTORY = new URL("../../cordon-protocol/src/main/proto/", import.meta.url);
@@ -52,6 +52,66 @@ export function decodeRecord(file) {
   const record = convertMessage(type, json);
   checkRule("F2", getEncoding(record).equals(file), "the encoding is not canonical");
   return /** @type {VerifiableRecord} */ (record);
+}
+
+/**
+ * Decodes part of a block, whose author need not have encoded it canonically.
+ *
+ * @template {keyof Excerpts} Name
+ * @param {Name} name
+ * @param {Buffer} bytes
+ * @returns {Excerpts[Name]}
+ */
+export function decodeExcerpt(name, bytes) {
+  const type = schema.lookupType(`cordon.${name}`);
+  try {
+    return /** @type {Excerpts[Name]} */ (convertMessage(type, readKnownFields(type, bytes)));
+  } catch (error) {
+    throw new RuleViolation("B2", `the block is malformed: ${error}`);
+  }
+}
+
+/**
+ * Returns the JSON form. Unlike protobuf.js's decoder, it skips a field with another wire type.
+ *
+ * @param {protobuf.Type} type It has no list of scalars and no singular submessage.
+ * @param {Uint8Array} bytes
+ * @returns {Record<string, unknown>}
+ */
+function readKnownFields(type, bytes) {
+  /** @type {Record<string, unknown>} */
+  const json = {};
+  const reader = new protobuf.Reader(bytes);
+  while (reader.pos < reader.len) {
+    const tag = readVarint32(reader);
+    const field = type.fieldsById[tag >>> 3];
+    if ((tag & 7) === DELIMITED) {
+      const length = readVarint32(reader);
+      const value = bytes.subarray(reader.pos, reader.skip(length).pos);
+      if (field?.resolvedType instanceof protobuf.Type) {
+        json[field.name] ??= [];
+        /** @type {unknown[]} */ (json[field.name]).push(
+          readKnownFields(field.resolvedType, value),
+        );
+      } else if (field?.type === "bytes") {
+        json[field.name] = Buffer.from(value).toString("base64");
+      }
+    } else if (field && (tag & 7) === WIRE_TYPES[getScalarType(field)]) {
+      json[field.name] = String(reader[getScalarType(field)]());
+    } else {
+      reader.skipType(tag & 7);
+    }
+  }
+  return json;
+}
+
+/**
+ * Returns the low 32 bits of a varint of any length.
+ *
+ * @param {protobuf.Reader} reader
+ */
+function readVarint32(reader) {
+  return reader.uint64().low >>> 0;
 }
 
 /**

@@ -1,3 +1,4 @@
+import { verifyBlockRecord, verifyBlockSignature } from "./block.js";
 import { getWitnessCount, isActiveDomain, isActiveHostOf } from "./chain.js";
 import { getEncoding, isPresent } from "./codec.js";
 import { computeRoot, hashMessage } from "./digests.js";
@@ -13,7 +14,7 @@ const EVIDENCE_VERIFIERS = {
   twin_blocks: verifyTwinBlocks,
   conflicting_headers: verifyConflict,
   order_contradiction: verifyContradiction,
-  wrong_execution: verifyExecutionInputs,
+  wrong_execution: verifyWrongExecution,
 };
 
 /**
@@ -83,20 +84,18 @@ function verifyTwinBlocks(chain, { twin_blocks: { first, second } }) {
       !first.header.content_digest.equals(second.header.content_digest),
     "the blocks are not twins",
   );
-  const membership = chain.getMembership(first.header.epoch);
-  for (const block of [first, second]) {
-    checkRule(
-      "T2",
-      isActiveHostOf(membership, block.host, block.header.domain),
-      `host ${block.host} is not an active host of domain ${block.header.domain}`,
-    );
-    checkRule(
-      "T3",
-      chain.isSignedByHost(membership, block, "block", hashMessage("block", block.header)),
-      `the block signature of host ${block.host} is invalid`,
-    );
-  }
-  return chain.memberships.at(-2)?.hosts[second.host]?.removed ? second.host : first.host;
+  verifyBlockSignature(chain, first);
+  verifyBlockSignature(chain, second);
+  return selectAccusedHost(chain, first.host, second.host);
+}
+
+/**
+ * @param {EpochChain} chain
+ * @param {number} firstHost
+ * @param {number} secondHost
+ */
+function selectAccusedHost(chain, firstHost, secondHost) {
+  return chain.memberships.at(-2)?.hosts[secondHost]?.removed ? secondHost : firstHost;
 }
 
 /**
@@ -139,9 +138,13 @@ function verifyContradiction(
   checkEntries(entries, head);
   const [entry] = entries;
   const { object, height, view, order_hash } = signed.header;
+  const isMarked =
+    entry.height < height &&
+    height < 2n ** 63n &&
+    entry.marked_header_digest.equals(hashMessage("unsigned_header", signed.header));
   checkRule(
     "O2",
-    entry.object === object && entry.height === height,
+    entry.object === object && (entry.height === height || isMarked),
     `the first entry is not height ${height} of object ${object}`,
   );
   checkRule(
@@ -158,17 +161,57 @@ function verifyContradiction(
  * @param {EpochChain} chain
  * @param {Evidence} evidence
  */
-function verifyExecutionInputs(
-  chain,
-  { wrong_execution: { start, disputed, entries, batches, configs } },
-) {
+function verifyWrongExecution(chain, { wrong_execution: execution }) {
+  const { start, start_record, disputed, disputed_report } = execution;
+  const startCount = [start, start_record, disputed_report].filter(isPresent).length;
+  checkRule(
+    "W6",
+    startCount <= 1 &&
+      (!isPresent(disputed_report) || (isPresent(disputed_report.report) && !isPresent(disputed))),
+    "the evidence must have one report, or one header with at most one start",
+  );
+  if (isPresent(disputed_report)) {
+    const { report } = disputed_report;
+    verifyBlockRecord(chain, disputed_report);
+    checkInputs(
+      execution,
+      { ...report, object: execution.entries[0]?.object },
+      report.start_height,
+    );
+    return disputed_report.block.host;
+  }
+  const { header, signature } = disputed;
   checkDisputable(disputed);
   chain.verifyHeader(disputed);
+  if (isPresent(start_record)) {
+    const stated = verifyBlockRecord(chain, start_record);
+    checkRule(
+      "K4",
+      stated.replica_id === signature.replica_id &&
+        start_record.block.header.domain === chain.last.hosts[signature.host].domain,
+      "the start record and the header are not of one domain and replica id",
+    );
+    checkInputs(execution, header, stated.height, stated.order_hash);
+    return selectAccusedHost(chain, signature.host, start_record.block.host);
+  }
   if (isPresent(start)) {
     checkSameReplica(start, disputed);
     chain.verifyHeader(start);
+    checkInputs(execution, header, start.header.height, start.header.order_hash);
+  } else {
+    checkInputs(execution, header, header.height - 1n);
   }
-  const heightCount = isPresent(start) ? Number(disputed.header.height - start.header.height) : 1;
+  return signature.host;
+}
+
+/**
+ * @param {Evidence["wrong_execution"]} execution
+ * @param {OrderHead} end
+ * @param {bigint} startHeight
+ * @param {Buffer} [startOrderHash] Present if the start is a statement of its own.
+ */
+function checkInputs({ entries, batches, configs }, end, startHeight, startOrderHash) {
+  const heightCount = Number(end.height - startHeight);
   const requestCount = batches.reduce((sum, batch) => sum + batch.requests.length, 0);
   checkRule(
     "W1",
@@ -178,10 +221,11 @@ function verifyExecutionInputs(
       requestCount <= 16384,
     `the inputs do not fit ${heightCount} heights`,
   );
-  checkEntries(entries, disputed.header);
+  checkEntries(entries, end);
   checkRule(
     "W2",
-    !isPresent(start) || start.header.order_hash.equals(entries[0].previous_order_hash),
+    !startOrderHash ||
+      (startOrderHash.length > 0 && startOrderHash.equals(entries[0].previous_order_hash)),
     "the start is of another order",
   );
   checkRule(
@@ -198,7 +242,6 @@ function verifyExecutionInputs(
       `the batch or configuration of height ${entry.height} is missing`,
     );
   }
-  return disputed.signature.host;
 }
 
 /** @param {SignedHeader} signed */

@@ -52,6 +52,8 @@ export interface OrderEntry {
   batch_digest: Buffer;
   config_digest: Buffer;
   abandoned_height: bigint;
+  batch_kib: number;
+  marked_header_digest: Buffer;
 }
 
 export interface ResultHeader extends OrderHead {
@@ -110,6 +112,18 @@ export interface SignedBlockHeader {
   signature: Buffer;
 }
 
+export interface BlockRecord {
+  block: SignedBlockHeader;
+  content: Buffer;
+  report: { replica_id: bigint; height: bigint; order_hash: Buffer; start_height: bigint };
+  join: { replica_id: bigint; checkpoint_height: bigint; checkpoint_order_hash: Buffer };
+}
+
+export interface Excerpts {
+  ContentExcerpt: { payload: Buffer };
+  PayloadExcerpt: { joins: object[]; checkpoint_reports: object[] };
+}
+
 export interface Evidence {
   twin_blocks: { first: SignedBlockHeader; second: SignedBlockHeader };
   conflicting_headers: { first: SignedHeader; second: SignedHeader };
@@ -123,6 +137,8 @@ export interface Evidence {
   wrong_execution: {
     start: SignedHeader;
     disputed: SignedHeader;
+    start_record: BlockRecord;
+    disputed_report: BlockRecord;
     entries: OrderEntry[];
     batches: { requests: object[] }[];
     configs: object[];

@@ -13,8 +13,22 @@ import { checkRule } from "./rules.js";
  */
 export function verifyRecord(genesis, file) {
   const { format_version, epochs, receipt, exclusion } = decodeRecord(file);
-  checkRule("F3", format_version === 1, `format_version is ${format_version}, expected 1`);
+  const maxVersion = isPresent(exclusion) ? 2 : 1;
+  checkRule(
+    "F3",
+    format_version >= getMinFormatVersion(exclusion.evidence) && format_version <= maxVersion,
+    `format_version is ${format_version}, expected ${maxVersion}`,
+  );
   checkRule("F4", isPresent(receipt) || isPresent(exclusion), "the record has no kind");
   const chain = new EpochChain(genesis, epochs);
   return isPresent(receipt) ? verifyReceipt(chain, receipt) : verifyExclusion(chain, exclusion);
+}
+
+/** @param {import("./messages.js").Evidence} evidence */
+function getMinFormatVersion({ wrong_execution, order_contradiction }) {
+  const { start_record, disputed_report, entries } = wrong_execution;
+  const hasNewField = [...entries, ...order_contradiction.entries].some(
+    (entry) => entry.batch_kib !== 0 || entry.marked_header_digest.length > 0,
+  );
+  return hasNewField || isPresent(start_record) || isPresent(disputed_report) ? 2 : 1;
 }

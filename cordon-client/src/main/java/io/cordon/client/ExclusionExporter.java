@@ -77,7 +77,7 @@ final class ExclusionExporter {
       try {
         VerifiableRecord record =
             VerifiableRecord.newBuilder()
-                .setFormatVersion(Limits.RECORD_FORMAT_VERSION)
+                .setFormatVersion(Limits.EXCLUSION_FORMAT_VERSION)
                 .addAllEpochs(chain.getChanges().subList(0, exclusion.epoch()))
                 .setExclusion(
                     ExclusionRecord.newBuilder()

@@ -72,6 +72,6 @@ final class Candidates {
   }
 
   private static void pinCheckpoint(GroupState group, CandidateRecord.Builder candidate) {
-    candidate.setPinnedHeight(group.checkpoints.getLatestHeight());
+    candidate.setPinnedHeight(group.checkpoints.getLastUndisputedHeight());
   }
 }

@@ -4,22 +4,33 @@ import com.google.protobuf.ByteString;
 import io.cordon.cluster.proto.CertifiedCheckpoint;
 import io.cordon.cluster.proto.GroupRecord;
 import io.cordon.cluster.proto.PendingCheckpoint;
+import io.cordon.cluster.proto.RootReport;
 import io.cordon.protocol.proto.Checkpoint;
+import io.cordon.protocol.proto.CheckpointReport;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
-/** One object's certified checkpoints, and the heights whose headers are still being collected. */
+/** One object's certified checkpoints, and the heights whose reports are still being collected. */
 final class CheckpointSet {
-  /** Allows for a slow log, and bounds the heights that a proof from a start header must cover. */
+  /** Allows for a slow log, and bounds the heights that a proof from a join must cover. */
   private static final int MAX_JOINABLE_CHECKPOINTS = 6;
 
   /** Never empty. It includes recent checkpoints that are no longer listed but valid in a join. */
   final TreeMap<Long, CertifiedCheckpoint.Builder> certified = new TreeMap<>();
 
+  /** Every checkpoint height above the settled one, whether it is certified or not. */
   final TreeMap<Long, PendingCheckpoint.Builder> pending = new TreeMap<>();
 
+  /** Every checkpoint height from here on is certified or pending. */
+  long contiguousHeight;
+
   CheckpointSet(GroupRecord record) {
+    contiguousHeight = record.getContiguousHeight();
     record
         .getCheckpointsList()
         .forEach(item -> certified.put(item.getCheckpoint().getHeight(), item.toBuilder()));
@@ -52,12 +63,63 @@ final class CheckpointSet {
         .toList();
   }
 
-  boolean hasDispute() {
-    return pending.values().stream().anyMatch(item -> item.getDisputeEndMs() != 0);
-  }
-
   boolean isCertified(long height, ByteString stateRoot) {
     CertifiedCheckpoint.Builder item = certified.get(height);
     return item != null && item.getCheckpoint().getStateRoot().equals(stateRoot);
+  }
+
+  List<Long> listDisputedHeights() {
+    List<Long> heights = new ArrayList<>();
+    for (PendingCheckpoint.Builder item : pending.values()) {
+      if (item.getDisputeEndMs() != 0) {
+        heights.add(item.getCheckpoint().getHeight());
+      }
+    }
+    return heights;
+  }
+
+  long getLastUndisputedHeight() {
+    List<Long> disputed = listDisputedHeights();
+    return (disputed.isEmpty() ? certified : certified.headMap(disputed.getFirst())).lastKey();
+  }
+
+  /** Returns the root that the replica reported for a pending height, or null. */
+  @Nullable ByteString findReportedRoot(long height, long replicaId) {
+    if (pending.get(height) instanceof PendingCheckpoint.Builder item) {
+      for (RootReport report : item.getReportsList()) {
+        if (report.getReplicaId() == replicaId) {
+          return report.getStateRoot();
+        }
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Returns whether a report of a pending height starts at the previous checkpoint, with the root
+   * that the replica reported there or, if it reported none, with the certified root.
+   */
+  boolean hasValidStart(CheckpointReport report) {
+    long startHeight =
+        Objects.requireNonNullElse(pending.lowerKey(report.getHeight()), getSettled().getHeight());
+    return report.getStartHeight() == startHeight
+        && (findReportedRoot(startHeight, report.getReplicaId()) instanceof ByteString root
+            ? root.equals(report.getStartStateRoot())
+            : isCertified(startHeight, report.getStartStateRoot()));
+  }
+
+  void settleThrough(long height) {
+    Set<Long> heights = pending.headMap(height, true).keySet();
+    heights.stream().filter(other -> !certified.containsKey(other)).forEach(this::recordDiscarded);
+    heights.clear();
+  }
+
+  void recordDiscarded(long height) {
+    contiguousHeight = Math.max(contiguousHeight, height + 1);
+  }
+
+  /** Returns the checkpoints that members can report again, each from the one before it. */
+  Collection<CertifiedCheckpoint.Builder> listVoidable() {
+    return certified.tailMap(certified.tailMap(contiguousHeight).firstKey(), false).values();
   }
 }

@@ -4,29 +4,27 @@ import static io.cordon.protocol.Invariants.checkInvariant;
 
 import com.google.protobuf.ByteString;
 import io.cordon.cluster.proto.CertifiedCheckpoint;
-import io.cordon.cluster.proto.HeaderReport;
 import io.cordon.cluster.proto.PendingCheckpoint;
-import io.cordon.protocol.ResultHeaders;
+import io.cordon.cluster.proto.RootReport;
 import io.cordon.protocol.crypto.Digests;
-import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.Cause;
 import io.cordon.protocol.proto.Checkpoint;
+import io.cordon.protocol.proto.CheckpointReport;
 import io.cordon.protocol.proto.CheckpointVoided;
 import io.cordon.protocol.proto.ManagementRecord;
-import io.cordon.protocol.proto.ResultHeader;
-import io.cordon.protocol.proto.SignedHeader;
 import io.cordon.protocol.proto.WrongRoot;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * Certifies, disputes and voids checkpoints.
  *
- * <p>Headers are accepted on their block's signature alone. A checkpoint stays pending until all
- * members have reported and no dispute is open, and the last certified checkpoint before a pending
- * one stays listed.
+ * <p>A member reports every pending height in order, each from its own previous root. Its first
+ * wrong report therefore starts from a root that correct members have, and its block is evidence
+ * against it. The settled checkpoint stays listed until that evidence has had {@code disputeMs} to
+ * take effect.
  */
 final class Checkpoints {
   /** Certified checkpoints that stay valid in a join or a refutation although not listed. */
@@ -40,45 +38,78 @@ final class Checkpoints {
     this.viewChanges = viewChanges;
   }
 
-  /** Accepts the header of a member of {@code domain} for its first unreported checkpoint. */
-  void applyReport(int domain, SignedHeader report) {
-    ResultHeader header = report.getHeader();
-    if (state.findGroup(header.getObject()) instanceof GroupState group
-        && group.findMember(report.getSignature().getReplicaId(), domain)
-            instanceof MemberState member
-        && report.getSignature().getHost() == member.host
-        && !ResultHeaders.isStartHeader(header)
-        && group.checkpoints.pending.higherEntry(member.reportedHeight)
-            instanceof Map.Entry<Long, PendingCheckpoint.Builder> next
-        && next.getKey() == header.getHeight()) {
-      member.reportedHeight = header.getHeight();
-      state.changes.getGroupUpdate(group).addHeaders(report);
-      state.changes.markGroupChanged(group);
-      addReport(group, member, next.getValue(), header);
+  /** Returns whether the report, of a member of {@code domain}, was added to a pending height. */
+  boolean applyReport(int domain, CheckpointReport report) {
+    long height = report.getHeight();
+    if (!(state.findGroupOfReplica(report.getReplicaId()) instanceof GroupState group)
+        || !(group.findMember(report.getReplicaId(), domain) instanceof MemberState member)
+        || height <= member.reportedHeight) {
+      return false;
     }
+    var next = group.checkpoints.pending.higherEntry(member.reportedHeight);
+    if (next != null
+        && next.getKey() == height
+        && report.getOrderHash().equals(next.getValue().getCheckpoint().getOrderHash())
+        && report.getStateRoot().size() == Digests.DIGEST_BYTES
+        && group.checkpoints.hasValidStart(report)) {
+      setReportedHeight(group, member, height);
+      addReport(next.getValue(), member, report.getStateRoot());
+      countReports(group, next.getValue());
+      return true;
+    }
+    if (height <= group.checkpoints.getSettled().getHeight()) {
+      setReportedHeight(group, member, height);
+    }
+    return false;
   }
 
-  private void addReport(
-      GroupState group,
-      MemberState member,
-      PendingCheckpoint.Builder pending,
-      ResultHeader header) {
-    ByteString digest = hashHeader(header);
-    if (pending.getDisputeEndMs() == 0 && hasOtherReport(pending, digest)) {
-      pending.setDisputeEndMs(state.getActiveMs() + state.timeouts.disputeMs);
+  private void setReportedHeight(GroupState group, MemberState member, long height) {
+    member.reportedHeight = height;
+    state.changes.markGroupChanged(group);
+  }
+
+  /**
+   * A domain keeps its first and its last report, so rejoining neither ends a dispute nor grows it.
+   */
+  private static void addReport(
+      PendingCheckpoint.Builder pending, MemberState member, ByteString root) {
+    List<Integer> domains = pending.getReportsList().stream().map(RootReport::getDomain).toList();
+    if (domains.indexOf(member.domain) != domains.lastIndexOf(member.domain)) {
+      pending.removeReports(domains.lastIndexOf(member.domain));
     }
     pending.addReports(
-        HeaderReport.newBuilder()
+        RootReport.newBuilder()
             .setReplicaId(member.id)
             .setDomain(member.domain)
-            .setHeaderDigest(digest)
-            .setStateRoot(header.getStateRoot()));
-    long matchCount =
-        pending.getReportsList().stream()
-            .filter(report -> report.getHeaderDigest().equals(digest))
-            .count();
-    if (matchCount >= pending.getQuorum()) {
-      certifyCheckpoint(group, pending, header);
+            .setStateRoot(root));
+  }
+
+  /** Certifies a root that q current members report, and opens or ends the height's dispute. */
+  private void countReports(GroupState group, PendingCheckpoint.Builder pending) {
+    long height = pending.getCheckpoint().getHeight();
+    Map<ByteString, Integer> memberCounts = new HashMap<>();
+    for (RootReport report : pending.getReportsList()) {
+      int increment = group.findMember(report.getReplicaId()) == null ? 0 : 1;
+      if (state.roster.isActiveDomain(report.getDomain())
+          && memberCounts.merge(report.getStateRoot(), increment, Integer::sum) >= group.getQuorum()
+          && !group.checkpoints.certified.containsKey(height)) {
+        group.checkpoints.certified.put(
+            height,
+            CertifiedCheckpoint.newBuilder()
+                .setCheckpoint(
+                    pending.getCheckpoint().toBuilder().setStateRoot(report.getStateRoot())));
+        group.chain.discardBatchesUpTo(
+            Math.min(height, group.chain.getHeight() - Ordering.MAX_UNCERTIFIED_HEIGHTS));
+        state.changes.markGroupChanged(group);
+      }
+    }
+    if (group.checkpoints.certified.get(height) instanceof CertifiedCheckpoint.Builder certified) {
+      memberCounts.putIfAbsent(certified.getCheckpoint().getStateRoot(), 0);
+    }
+    boolean disputed = memberCounts.size() > 1;
+    if (disputed != (pending.getDisputeEndMs() != 0)) {
+      pending.setDisputeEndMs(disputed ? state.getActiveMs() + state.timeouts.disputeMs : 0);
+      state.changes.markGroupChanged(group);
     }
   }
 
@@ -102,13 +133,7 @@ final class Checkpoints {
   void voidRefutedCheckpoints() {
     for (int object : state.changes.refutedObjects) {
       GroupState group = state.groups.get(object);
-      // The oldest retained checkpoint has none to fall back to.
-      group
-          .checkpoints
-          .certified
-          .tailMap(group.checkpoints.certified.firstKey(), false)
-          .values()
-          .stream()
+      group.checkpoints.listVoidable().stream()
           .filter(
               item ->
                   item.getRefutingDomainsList().stream()
@@ -120,111 +145,88 @@ final class Checkpoints {
     }
   }
 
-  /** Closes the pending checkpoints that are complete, and discards what they no longer pin. */
+  /** Settles the certified checkpoints below the first that is incomplete or in dispute. */
   void settleCheckpoints(GroupState group) {
-    if (group.checkpoints.pending.isEmpty()) {
-      return;
-    }
     for (PendingCheckpoint.Builder pending : List.copyOf(group.checkpoints.pending.values())) {
       long height = pending.getCheckpoint().getHeight();
-      boolean disputed = pending.getDisputeEndMs() != 0;
-      if (group.members.stream().allMatch(member -> member.reportedHeight >= height)
-          && (!disputed || resolveDispute(group, pending))) {
-        recordDissenters(group, pending);
-        group.checkpoints.pending.remove(height);
-        group.chain.checkpointRequired |=
-            height == group.chain.lastCheckpointHeight
-                && !group.checkpoints.certified.containsKey(height);
+      countReports(group, pending);
+      boolean certified = group.checkpoints.certified.containsKey(height);
+      if (certified && pending.getDisputeEndMs() != 0 && !hasActiveCertifier(group, pending)) {
+        voidCheckpoints(group, height);
+        return;
+      }
+      if (state.getActiveMs() < pending.getDisputeEndMs() || !isComplete(group, height)) {
+        return;
+      }
+      if (certified) {
+        // The dispute lapsed without a proof. Such a member could never again agree with the
+        // others.
+        viewChanges.removeMembers(
+            group, member -> isDissenter(group, member, height), Cause.CAUSE_EXPIRED);
+        group.checkpoints.settleThrough(height);
         state.changes.markGroupChanged(group);
         discardSettledState(group);
       }
     }
   }
 
-  private static void recordDissenters(GroupState group, PendingCheckpoint.Builder pending) {
-    CertifiedCheckpoint.Builder certified =
-        group.checkpoints.certified.get(pending.getCheckpoint().getHeight());
-    for (HeaderReport report : pending.getReportsList()) {
-      if (certified != null && !report.getHeaderDigest().equals(certified.getHeaderDigest())) {
-        certified.addDissentingReplicaIds(report.getReplicaId());
-      }
-    }
-  }
-
-  private static ByteString hashHeader(ResultHeader header) {
-    return Digests.computeDigest(Purpose.RESULT_HEADER, header);
-  }
-
-  private static boolean hasOtherReport(PendingCheckpoint.Builder pending, ByteString digest) {
+  private boolean hasActiveCertifier(GroupState group, PendingCheckpoint.Builder pending) {
     return pending.getReportsList().stream()
-        .anyMatch(report -> !report.getHeaderDigest().equals(digest));
+        .anyMatch(
+            report ->
+                state.roster.isActiveDomain(report.getDomain())
+                    && group.checkpoints.isCertified(
+                        pending.getCheckpoint().getHeight(), report.getStateRoot()));
   }
 
-  private void certifyCheckpoint(
-      GroupState group, PendingCheckpoint.Builder pending, ResultHeader header) {
-    Checkpoint checkpoint = pending.getCheckpoint();
-    if (!pending.getVoided()
-        && !group.checkpoints.certified.containsKey(checkpoint.getHeight())
-        && header.getView() == checkpoint.getView()
-        && header.getOrderHash().equals(checkpoint.getOrderHash())
-        && header.getStateRoot().size() == Digests.DIGEST_BYTES) {
-      group.checkpoints.certified.put(
-          checkpoint.getHeight(),
-          CertifiedCheckpoint.newBuilder()
-              .setHeaderDigest(hashHeader(header))
-              .setCheckpoint(checkpoint.toBuilder().setStateRoot(header.getStateRoot())));
-      group.chain.discardBatchesUpTo(
-          Math.min(
-              checkpoint.getHeight(), group.chain.getHeight() - Ordering.MAX_UNCERTIFIED_HEIGHTS));
-    }
+  private static boolean isComplete(GroupState group, long height) {
+    return group.members.stream()
+        .allMatch(
+            member ->
+                member.reportedHeight >= height
+                    || member.complaintLevel.isAtLeast(ComplaintLevel.DISPLACE));
   }
 
-  /** Returns whether the dispute is over. No member owes a header for it. */
-  private boolean resolveDispute(GroupState group, PendingCheckpoint.Builder pending) {
-    long height = pending.getCheckpoint().getHeight();
-    List<HeaderReport> signedReports =
-        pending.getReportsList().stream()
-            .filter(report -> state.roster.isActiveDomain(report.getDomain()))
-            .toList();
-    // Only members count. Otherwise q liars could protect a wrong root from proof by never signing
-    // it, or by accepting purgatory instead of signing the root before it.
-    List<HeaderReport> memberReports =
-        signedReports.stream()
-            .filter(report -> group.findMember(report.getReplicaId()) != null)
-            .toList();
-    if (group.checkpoints.certified.containsKey(height)
-        && !memberReports.isEmpty()
-        && memberReports.stream()
-            .noneMatch(report -> group.checkpoints.isCertified(height, report.getStateRoot()))) {
-      voidCheckpoints(group, height);
-    }
-    if (signedReports.stream().map(HeaderReport::getHeaderDigest).distinct().count() <= 1) {
-      return true;
-    }
-    return state.getActiveMs() >= pending.getDisputeEndMs();
+  /**
+   * Returns whether the member reported another root for a pending height than the certified one.
+   */
+  private static boolean isDissenter(GroupState group, MemberState member, long height) {
+    return group.checkpoints.findReportedRoot(height, member.id) instanceof ByteString root
+        && !group.checkpoints.isCertified(height, root);
   }
 
-  /** Voids the checkpoint at {@code height} and all later ones, which descend from it. */
+  /**
+   * Voids the checkpoint at {@code height} and all later ones, and removes the replicas whose state
+   * descends from it. The heights are pending again, for the remaining and the new members to
+   * certify.
+   */
   void voidCheckpoints(GroupState group, long height) {
-    Set<Long> voidedHeights = group.checkpoints.certified.tailMap(height).keySet();
-    for (long voidedHeight : voidedHeights) {
-      state.addRecord(
-          ManagementRecord.newBuilder()
-              .setCheckpointVoided(
-                  CheckpointVoided.newBuilder().setObject(group.object).setHeight(voidedHeight)));
-    }
-    voidedHeights.clear();
+    viewChanges.removeMembers(
+        group,
+        member -> member.reportedHeight >= height && !isDissenter(group, member, height),
+        Cause.CAUSE_CHECKPOINT_VOIDED);
+    // The log does not know which checkpoint a candidate has loaded.
+    viewChanges.cancelCandidates(group, candidate -> true);
+    Map<Long, CertifiedCheckpoint.Builder> voided = group.checkpoints.certified.tailMap(height);
+    voided.forEach(
+        (voidedHeight, item) -> {
+          group.checkpoints.pending.putIfAbsent(
+              voidedHeight,
+              PendingCheckpoint.newBuilder()
+                  .setCheckpoint(item.getCheckpoint().toBuilder().clearStateRoot()));
+          state.addRecord(
+              ManagementRecord.newBuilder()
+                  .setCheckpointVoided(
+                      CheckpointVoided.newBuilder()
+                          .setObject(group.object)
+                          .setHeight(voidedHeight)));
+        });
+    voided.clear();
     checkInvariant(
         !group.checkpoints.certified.isEmpty(),
         "object %d has no checkpoint below %d",
         group.object,
         height);
-    group.checkpoints.pending.tailMap(height).values().forEach(pending -> pending.setVoided(true));
-    group.chain.checkpointRequired = true;
-    viewChanges.removeMembers(
-        group, member -> member.startCheckpointHeight >= height, Cause.CAUSE_CHECKPOINT_VOIDED);
-    // The log does not know which checkpoint a candidate has loaded.
-    viewChanges.cancelCandidates(group, candidate -> true);
     state.changes.markGroupChanged(group);
   }
 
@@ -232,11 +234,7 @@ final class Checkpoints {
     Checkpoint settled = group.checkpoints.getSettled();
     group.chain.discardBatchesUpTo(settled.getHeight());
     group.formerMembers.removeIf(former -> former.getView() < settled.getView());
-    for (MemberState member : group.members) {
-      if (member.isAccountable(group.checkpoints.getFirstRecentHeight())) {
-        member.startHeader = null;
-      }
-    }
+
     Iterator<Long> heights =
         group
             .checkpoints
@@ -253,6 +251,7 @@ final class Checkpoints {
       long height = heights.next();
       if (!group.listPinnedHeights().contains(height)) {
         heights.remove();
+        group.checkpoints.recordDiscarded(height);
       }
     }
   }

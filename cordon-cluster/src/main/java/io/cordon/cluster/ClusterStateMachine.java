@@ -12,9 +12,12 @@ import io.cordon.protocol.Messages;
 import io.cordon.protocol.PayloadSection;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Purpose;
+import io.cordon.protocol.proto.BlockRecord;
+import io.cordon.protocol.proto.CheckpointReport;
 import io.cordon.protocol.proto.ClusterUpdate;
 import io.cordon.protocol.proto.Corroboration;
 import io.cordon.protocol.proto.GroupUpdate;
+import io.cordon.protocol.proto.Join;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.ObjectViews;
 import io.cordon.protocol.proto.OrderHead;
@@ -52,6 +55,7 @@ public final class ClusterStateMachine {
   private final Suspicion suspicion;
   private final Ordering ordering;
   private final Checkpoints checkpoints;
+
   private final LostBatches lostBatches;
   private final Complaints complaints;
   private final Joins joins;
@@ -83,6 +87,7 @@ public final class ClusterStateMachine {
     suspicion = new Suspicion(state, purgatory);
     ordering = new Ordering(state, suspicion);
     checkpoints = new Checkpoints(state, viewChanges);
+
     lostBatches = new LostBatches(state, viewChanges, ordering, checkpoints);
     complaints = new Complaints(state);
     joins = new Joins(state);
@@ -130,9 +135,9 @@ public final class ClusterStateMachine {
     state.changes = changes;
     progress.setCommitIndex(index);
     suspicion.advanceTime(logTimeMs, blocks);
-    for (DomainBlock block : blocks) {
-      if (state.roster.isActiveDomain(block.domain())) {
-        applyBlock(block);
+    for (int i = 0; i < blocks.size(); i++) {
+      if (state.roster.isActiveDomain(blocks.get(i).domain())) {
+        applyBlock(i, blocks.get(i));
       }
     }
     ordering.orderVotedBatches();
@@ -181,6 +186,27 @@ public final class ClusterStateMachine {
     return OrderQueries.answerQuery(state, domain, query);
   }
 
+  /**
+   * Returns whether a replica's accepted record of {@code height} is unsettled, or is its last one.
+   */
+  public boolean isCurrentRecord(long replicaId, long height) {
+    GroupState group = state.groups.get(ReplicaIds.getObject(replicaId));
+    return group.checkpoints.findReportedRoot(height, replicaId) != null
+        || (group.findMember(replicaId) instanceof MemberState member
+            && member.reportedHeight == height)
+        || group.candidates.stream()
+            .anyMatch(
+                candidate ->
+                    candidate.getJoin().getReplicaId() == replicaId
+                        && candidate.getJoin().getCheckpointHeight() == height);
+  }
+
+  /** Returns whether {@code domain} has a member or candidate of {@code object}. */
+  public boolean hasReplicaIn(int object, int domain) {
+    GroupState group = state.groups.get(object);
+    return group.findMemberInDomain(domain) != null || group.findCandidateInDomain(domain) != null;
+  }
+
   StaleItems getStaleItems() {
     return new StaleItems(state);
   }
@@ -224,19 +250,19 @@ public final class ClusterStateMachine {
     return new ClusterSnapshot(encodedState, summary, views, heads, standing);
   }
 
-  private void applyBlock(DomainBlock block) {
+  private void applyBlock(int blockIndex, DomainBlock block) {
     int domain = block.domain();
     suspicion.applyBlock(block);
     Payload payload = parsePayload(block);
     ordering.collectVotes(block, payload);
-    payload.getHeadersList().forEach(header -> checkpoints.applyReport(domain, header));
+    applyStatements(blockIndex, domain, payload);
+    payload.getHeaderMarkersList().forEach(marker -> ordering.applyMarker(domain, marker));
     payload
         .getComplaintReplicaIdsList()
         .forEach(replicaId -> complaints.applyComplaint(domain, replicaId));
     payload
         .getMissingBatchesList()
         .forEach(missing -> lostBatches.applyMissingBatch(domain, missing));
-    payload.getJoinsList().forEach(join -> joins.applyJoin(domain, join));
     payload
         .getResignedReplicaIdsList()
         .forEach(replicaId -> viewChanges.applyResignation(domain, replicaId));
@@ -255,6 +281,22 @@ public final class ClusterStateMachine {
     payload
         .getChangeFragmentsList()
         .forEach(fragment -> operatorChanges.applyFragment(domain, fragment));
+  }
+
+  private void applyStatements(int blockIndex, int domain, Payload payload) {
+    List<AcceptedRecord> accepted = state.changes.acceptedRecords;
+    for (CheckpointReport report : payload.getCheckpointReportsList()) {
+      if (checkpoints.applyReport(domain, report)) {
+        accepted.add(
+            new AcceptedRecord(blockIndex, BlockRecord.newBuilder().setReport(report).build()));
+      }
+    }
+    for (Join join : payload.getJoinsList()) {
+      if (joins.applyJoin(domain, join)) {
+        accepted.add(
+            new AcceptedRecord(blockIndex, BlockRecord.newBuilder().setJoin(join).build()));
+      }
+    }
   }
 
   private Payload parsePayload(DomainBlock block) {
@@ -312,6 +354,7 @@ public final class ClusterStateMachine {
     return new CommitEffects(
         update.build(),
         List.copyOf(changes.records),
+        List.copyOf(changes.acceptedRecords),
         checkpoint,
         update.hasMembership() ? update.getMembership() : null);
   }

@@ -15,6 +15,7 @@ import java.util.TreeSet;
 final class CommitChanges {
   final ClusterUpdate.Builder update = ClusterUpdate.newBuilder();
   final List<ManagementRecord> records = new ArrayList<>();
+  final List<AcceptedRecord> acceptedRecords = new ArrayList<>();
 
   /** By object, the members removed from each group whose view has changed. */
   final TreeMap<Integer, List<Removal>> viewChanges = new TreeMap<>();

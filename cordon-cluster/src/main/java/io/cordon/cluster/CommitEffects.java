@@ -15,5 +15,6 @@ import org.jspecify.annotations.Nullable;
 public record CommitEffects(
     ClusterUpdate update,
     List<ManagementRecord> records,
+    List<AcceptedRecord> acceptedRecords,
     boolean checkpoint,
     @Nullable Membership nextMembership) {}

@@ -4,17 +4,14 @@ import com.google.protobuf.ByteString;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Messages;
-import io.cordon.protocol.ResultHeaders;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.crypto.Ed25519;
 import io.cordon.protocol.proto.Checkpoint;
 import io.cordon.protocol.proto.ClusterUpdate;
 import io.cordon.protocol.proto.Genesis;
 import io.cordon.protocol.proto.Group;
-import io.cordon.protocol.proto.HeaderSignature;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.Payload;
-import io.cordon.protocol.proto.SignedHeader;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -90,7 +87,6 @@ public final class FaultWarmUp {
     }
   }
 
-  /** The start headers have no signature, so the few that the log verifies are rejected. */
   private void addJoins(Group group, List<Payload.Builder> payloads) {
     int object = group.getView().getObject();
     Checkpoint checkpoint = group.getCheckpointsList().getLast();
@@ -103,13 +99,7 @@ public final class FaultWarmUp {
           .setCheckpointHeight(checkpoint.getHeight())
           .setCheckpointStateRoot(checkpoint.getStateRoot())
           .setHeight(clusterState.getHead(object).getHeight())
-          .setStartHeader(
-              SignedHeader.newBuilder()
-                  .setHeader(ResultHeaders.createStartHeader(object, checkpoint))
-                  .setSignature(
-                      HeaderSignature.newBuilder()
-                          .setHost(candidate.getHost())
-                          .setReplicaId(candidate.getReplicaId())));
+          .setCheckpointOrderHash(checkpoint.getOrderHash());
     }
   }
 }

@@ -60,6 +60,7 @@ final class GroupState {
         GroupRecord.newBuilder()
             .setPlacement(placement)
             .setLostBatch(lostBatch)
+            .setContiguousHeight(checkpoints.contiguousHeight)
             .setViews(views)
             .setChain(chain.toRecord())
             .addAllTallies(tallies.toRecords())
@@ -176,7 +177,7 @@ final class GroupState {
     return height;
   }
 
-  /** Returns the checkpoints that candidates and new members keep listed, with repeats. */
+  /** Returns the checkpoints that candidates keep listed, with repeats. */
   List<Long> listPinnedHeights() {
     List<Long> heights = new ArrayList<>();
     for (CandidateRecord.Builder candidate : candidates) {
@@ -187,11 +188,7 @@ final class GroupState {
     if (!heights.isEmpty()) {
       heights.addAll(checkpoints.listJoinableHeights(Collections.min(heights)));
     }
-    for (MemberState member : members) {
-      if (member.startHeader != null) {
-        heights.add(member.startCheckpointHeight);
-      }
-    }
+
     return heights;
   }
 
@@ -200,6 +197,7 @@ final class GroupState {
         Group.newBuilder()
             .setView(getView())
             .setSettledHeight(checkpoints.getSettled().getHeight())
+            .addAllDisputedHeights(checkpoints.listDisputedHeights())
             .setUrgent(placement.getUrgent())
             .setLacksQuorum(placement.getLacksQuorum())
             .addAllCheckpoints(getListedCheckpoints());
@@ -219,9 +217,6 @@ final class GroupState {
       group.addReportedHeights(member.reportedHeight);
       if (member.copyId != 0) {
         group.addCopyBindingsBuilder().setReplicaId(member.id).setCopyId(member.copyId);
-      }
-      if (member.startHeader != null) {
-        group.addStartHeaders(member.startHeader);
       }
     }
     for (FormerMember former : formerMembers) {

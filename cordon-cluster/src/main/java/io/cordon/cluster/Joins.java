@@ -1,11 +1,12 @@
 package io.cordon.cluster;
 
 import io.cordon.cluster.proto.CandidateRecord;
-import io.cordon.cluster.proto.CertifiedCheckpoint;
-import io.cordon.protocol.ResultHeaders;
 import io.cordon.protocol.proto.Join;
 
-/** Validates the joins of candidates. */
+/**
+ * Decides whether a candidate's join shows a copy that may become a member. No dispute blocks a
+ * join.
+ */
 final class Joins {
   /** A candidate that is at the head sees it, and its join commits, within this many rounds. */
   private static final int JOIN_ROUNDS = 10;
@@ -16,60 +17,40 @@ final class Joins {
     this.state = state;
   }
 
-  void applyJoin(int domain, Join join) {
-    GroupState group = state.findGroupOfReplica(join.getReplicaId());
-    CandidateRecord.Builder candidate =
-        group == null ? null : group.findCandidate(join.getReplicaId(), domain);
-    if (group == null || candidate == null) {
-      return;
+  /** Returns whether the join, of a candidate of {@code domain}, was recorded and can admit it. */
+  boolean applyJoin(int domain, Join join) {
+    if (!(state.findGroupOfReplica(join.getReplicaId()) instanceof GroupState group)
+        || !(group.findCandidate(join.getReplicaId(), domain)
+            instanceof CandidateRecord.Builder candidate)) {
+      return false;
     }
     if (candidate.getCopyId() == 0 && join.getCopyId() != 0) {
       candidate.setCopyId(join.getCopyId());
       state.changes.markGroupChanged(group);
     }
-    if (join.getCopyId() == candidate.getCopyId() && isCaughtUp(group, join)) {
-      Candidates.recordJoin(state, group, candidate);
-      state.changes.placementRequired |=
-          Candidates.pinsCheckpoint(candidate) && !isReady(group, candidate);
-      candidate.setJoin(join);
+    if (join.getCopyId() != candidate.getCopyId() || !isCaughtUp(group, join)) {
+      return false;
     }
-  }
-
-  boolean isReady(GroupState group, CandidateRecord.Builder candidate) {
-    return candidate.hasJoin()
-        && isCaughtUp(group, candidate.getJoin())
-        && hasStartHeader(group, candidate)
-        && !isDisputed(group, candidate.getJoin().getCheckpointHeight());
-  }
-
-  /** The members have kept the state of a joinable checkpoint, so they can prove a lie from it. */
-  private static boolean hasStartHeader(GroupState group, CandidateRecord.Builder candidate) {
-    long height = candidate.getJoin().getCheckpointHeight();
-    return group.checkpoints.certified.get(height) instanceof CertifiedCheckpoint.Builder start
-        && group.checkpoints.listJoinableHeights(candidate.getPinnedHeight()).contains(height)
-        && candidate
-            .getJoin()
-            .getStartHeader()
-            .getHeader()
-            .equals(ResultHeaders.createStartHeader(group.object, start.getCheckpoint()));
+    Candidates.recordJoin(state, group, candidate);
+    state.changes.placementRequired |=
+        Candidates.pinsCheckpoint(candidate) && !isReady(group, candidate);
+    candidate.setJoin(join);
+    return isReady(group, candidate);
   }
 
   /**
-   * Returns whether a member has reported another root than a checkpoint up to {@code height}. A
-   * candidate that started there may hold a captured group's state, and would sign its results. The
-   * report need not be verified yet: its domain's block authenticates it.
+   * Members have the state of a listed checkpoint, so a proof against the candidate can start
+   * there.
    */
-  private static boolean isDisputed(GroupState group, long height) {
-    return group.checkpoints.pending.headMap(height, true).entrySet().stream()
-        .filter(pending -> group.checkpoints.certified.containsKey(pending.getKey()))
-        .anyMatch(
-            pending ->
-                pending.getValue().getReportsList().stream()
-                    .anyMatch(
-                        report ->
-                            group.findMember(report.getReplicaId()) != null
-                                && !group.checkpoints.isCertified(
-                                    pending.getKey(), report.getStateRoot())));
+  boolean isReady(GroupState group, CandidateRecord.Builder candidate) {
+    Join join = candidate.getJoin();
+    return candidate.hasJoin()
+        && isCaughtUp(group, join)
+        && group.getListedCheckpoints().stream()
+            .anyMatch(
+                listed ->
+                    listed.getHeight() == join.getCheckpointHeight()
+                        && listed.getOrderHash().equals(join.getCheckpointOrderHash()));
   }
 
   private boolean isCaughtUp(GroupState group, Join join) {

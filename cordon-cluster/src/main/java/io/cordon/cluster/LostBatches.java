@@ -95,6 +95,9 @@ final class LostBatches {
           checkpoints.voidCheckpoints(group, height);
           viewChanges.removeMembers(group, _ -> true, Cause.CAUSE_CHECKPOINT_VOIDED);
           ordering.orderAbandonment(group, height);
+          // No replica reports the heights from the lost one to the abandonment.
+          group.checkpoints.pending.tailMap(height).clear();
+          group.chain.checkpointRequired = true;
         });
   }
 

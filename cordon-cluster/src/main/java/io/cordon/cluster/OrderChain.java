@@ -8,6 +8,7 @@ import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.OrderHead;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** An object's order head and its recent heights. */
 final class OrderChain {
   private static final int CHECKPOINT_FLAG = 1;
+  private static final int MARKER_FLAG = 16;
   private static final int AUTHENTICATED_FLAG = 2;
 
   long lastCheckpointHeight;
@@ -37,6 +39,7 @@ final class OrderChain {
     this.object = object;
     height = record.getFirstHeight() - 1;
     orderHash = record.getPreviousOrderHash();
+    Iterator<ByteString> markedDigests = record.getMarkedHeaderDigestsList().iterator();
     long logTimeMs = 0;
     for (int i = 0; i < record.getBatchDigestsCount(); i++) {
       logTimeMs += record.getLogTimeIncrementsMs(i);
@@ -47,6 +50,8 @@ final class OrderChain {
               .setView(record.getViews(i))
               .setBatchDigest(record.getBatchDigests(i))
               .setAbandonedHeight(record.getAbandonedHeights(i))
+              .setMarkedHeaderDigest(
+                  (flags & MARKER_FLAG) == 0 ? ByteString.EMPTY : markedDigests.next())
               .setLogTimeMs(logTimeMs)
               .setConfigDigest(configs.getDigest(record.getConfigVersions(i)))
               .setAuthenticated((flags & AUTHENTICATED_FLAG) != 0)
@@ -88,8 +93,12 @@ final class OrderChain {
           .addVoterMasks(batch.voterMask)
           .addFlags(
               (batch.checkpoint ? CHECKPOINT_FLAG : 0)
+                  | (batch.markedHeaderDigest.isEmpty() ? 0 : MARKER_FLAG)
                   | (batch.authenticated ? AUTHENTICATED_FLAG : 0));
       logTimeMs = batch.logTimeMs;
+      if (!batch.markedHeaderDigest.isEmpty()) {
+        record.addMarkedHeaderDigests(batch.markedHeaderDigest);
+      }
     }
     lastHeightByConfig.forEach(
         (version, lastHeight) ->

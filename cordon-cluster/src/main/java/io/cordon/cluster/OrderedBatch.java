@@ -15,6 +15,7 @@ final class OrderedBatch {
   final long logTimeMs;
   final long abandonedHeight;
   final int batchKib;
+  final ByteString markedHeaderDigest;
   final boolean checkpoint;
   final boolean authenticated;
   final long configVersion;
@@ -35,6 +36,7 @@ final class OrderedBatch {
     this.logTimeMs = entry.getLogTimeMs();
     this.abandonedHeight = entry.getAbandonedHeight();
     this.batchKib = entry.getBatchKib();
+    this.markedHeaderDigest = entry.getMarkedHeaderDigest();
     this.checkpoint = entry.getCheckpoint();
     this.authenticated = entry.getAuthenticated();
     this.configDigest = entry.getConfigDigest();
@@ -56,6 +58,7 @@ final class OrderedBatch {
         .setConfigDigest(configDigest)
         .setCheckpoint(checkpoint)
         .setAbandonedHeight(abandonedHeight)
+        .setMarkedHeaderDigest(markedHeaderDigest)
         .setAuthenticated(authenticated)
         .build();
   }

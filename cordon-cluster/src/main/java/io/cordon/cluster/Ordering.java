@@ -3,8 +3,10 @@ package io.cordon.cluster;
 import io.cordon.cluster.proto.PendingCheckpoint;
 import io.cordon.protocol.Batches;
 import io.cordon.protocol.MessageDigests;
+import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.Checkpoint;
+import io.cordon.protocol.proto.HeaderMarker;
 import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.OrderHead;
 import io.cordon.protocol.proto.Payload;
@@ -173,6 +175,19 @@ final class Ordering {
     orderEmptyBatch(group, OrderEntry.newBuilder().setAbandonedHeight(height));
   }
 
+  /** Orders an entry that marks a header, at most once in {@code suspicionMs} for each member. */
+  void applyMarker(int domain, HeaderMarker marker) {
+    if (state.findGroupOfReplica(marker.getReplicaId()) instanceof GroupState group
+        && group.findMember(marker.getReplicaId(), domain) instanceof MemberState member
+        && state.getActiveMs() >= member.nextMarkerMs
+        && marker.getHeaderDigest().size() == Digests.DIGEST_BYTES
+        && hasRoomForCheckpoint(group)) {
+      member.nextMarkerMs = state.getActiveMs() + state.timeouts.suspicionMs;
+      orderEmptyBatch(
+          group, OrderEntry.newBuilder().setMarkedHeaderDigest(marker.getHeaderDigest()));
+    }
+  }
+
   private void orderEmptyBatch(GroupState group, OrderEntry.Builder entry) {
     Batch emptyBatch = Batch.newBuilder().setObject(group.object).build();
     entry.setBatchDigest(MessageDigests.hashBatch(emptyBatch));
@@ -227,7 +242,6 @@ final class Ordering {
     group.checkpoints.pending.put(
         head.getHeight(),
         PendingCheckpoint.newBuilder()
-            .setQuorum(group.getQuorum())
             .setCheckpoint(
                 Checkpoint.newBuilder()
                     .setHeight(head.getHeight())

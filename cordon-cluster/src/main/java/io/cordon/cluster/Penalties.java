@@ -21,7 +21,7 @@ final class Penalties {
   private Penalties() {}
 
   static void recordRemoval(ClusterState state, GroupState group, MemberState member, Cause cause) {
-    if (Demand.isDisplaceable(member)) {
+    if (Demand.isDisplaceable(member) || cause == Cause.CAUSE_EXPIRED) {
       addOffences(state, group, member.domain, INELIGIBLE_OFFENCE_COUNT);
     } else if (cause == Cause.CAUSE_RESIGNED || cause == Cause.CAUSE_HOST_SILENT) {
       addOffences(state, group, member.domain, 1);

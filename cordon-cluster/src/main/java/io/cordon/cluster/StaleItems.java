@@ -1,7 +1,7 @@
 package io.cordon.cluster;
 
 import io.cordon.protocol.crypto.Digests;
-import io.cordon.protocol.proto.SignedHeader;
+import io.cordon.protocol.proto.CheckpointReport;
 import io.cordon.protocol.proto.Vote;
 
 /**
@@ -19,7 +19,7 @@ final class StaleItems {
   boolean isStale(Object item) {
     return switch (item) {
       case Vote vote -> isStaleVote(vote);
-      case SignedHeader header -> isStaleHeader(header);
+      case CheckpointReport report -> isStaleReport(report);
       default -> false;
     };
   }
@@ -36,9 +36,9 @@ final class StaleItems {
             && group.chain.findByDigest(vote.getBatchDigest()) != null);
   }
 
-  private boolean isStaleHeader(SignedHeader header) {
-    return !(state.findGroup(header.getHeader().getObject()) instanceof GroupState group
-        && group.findMember(header.getSignature().getReplicaId()) instanceof MemberState member
-        && header.getHeader().getHeight() > member.reportedHeight);
+  private boolean isStaleReport(CheckpointReport report) {
+    return !(state.findGroupOfReplica(report.getReplicaId()) instanceof GroupState group
+        && group.findMember(report.getReplicaId()) instanceof MemberState member
+        && report.getHeight() > member.reportedHeight);
   }
 }

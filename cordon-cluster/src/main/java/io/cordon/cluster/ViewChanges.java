@@ -143,8 +143,7 @@ final class ViewChanges {
                 .setMember(member.toBuilder().setJoinHeight(group.chain.getHeight()))
                 .setVoterBit(Long.numberOfTrailingZeros(~usedBits))
                 .setCopyId(candidate.getCopyId())
-                .setStartHeader(candidate.getJoin().getStartHeader())
-                .setStartCheckpointHeight(candidate.getJoin().getCheckpointHeight())
+                .setReportedHeight(candidate.getJoin().getCheckpointHeight())
                 .build()));
     state.changes.markViewChanged(group);
   }

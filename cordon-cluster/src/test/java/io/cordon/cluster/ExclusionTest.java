@@ -88,8 +88,8 @@ class ExclusionTest {
     assertThat(driver.records).noneMatch(ManagementRecord::hasCheckpointVoided);
     addRefutations(outsiders.subList(7, 8), proof);
     assertThat(driver.getLatestCheckpoint(0)).isEqualTo(start);
-    assertThat(driver.getRemovalCauses())
-        .containsExactly(Cause.CAUSE_RESIGNED, Cause.CAUSE_CHECKPOINT_VOIDED);
+    assertThat(driver.getMembers(0)).containsExactly(members.getLast());
+    assertThat(driver.getRemovalCauses().subList(1, 7)).containsOnly(Cause.CAUSE_CHECKPOINT_VOIDED);
   }
 
   @Test
@@ -107,14 +107,24 @@ class ExclusionTest {
   }
 
   @Test
-  void noCandidateJoinsFromACheckpointThatAMemberDisputes() {
-    certifyWrongCheckpoint();
+  void duringADisputeACandidateJoinsFromTheLastUndisputedCheckpointAndOutlastsTheVoiding() {
+    Checkpoint wrong = certifyWrongCheckpoint();
     driver
         .getPayload(members.get(5).getDomain())
         .addResignedReplicaIds(members.get(5).getReplicaId());
-    driver.runFor(3_000);
-    assertThat(driver.getMembers(0)).hasSize(6);
-    assertThat(driver.clusterState.getGroup(0).getCandidatesList()).isNotEmpty();
+    driver.runFor(1_000);
+    assertThat(driver.clusterState.getGroup(0).getDisputedHeightsList())
+        .contains(wrong.getHeight());
+    assertThat(driver.getMembers(0)).hasSize(7).doesNotContain(members.get(5));
+    Member successor = driver.getMembers(0).getLast();
+
+    members.subList(0, 4).forEach(member -> driver.addCorroborations(outsiders, member.getHost()));
+    driver.runFor(1_000);
+    assertThat(driver.records).noneMatch(ManagementRecord::hasCheckpointVoided);
+    driver.addCorroborations(outsiders, members.get(4).getHost());
+    driver.runFor(1_000);
+    assertThat(driver.records).anyMatch(ManagementRecord::hasCheckpointVoided);
+    assertThat(driver.getMembers(0)).hasSize(7).contains(successor);
   }
 
   @Test
@@ -131,28 +141,36 @@ class ExclusionTest {
   }
 
   @Test
-  void oneLiarVoidsNothingAndGetsItsSignedHeaderPublished() {
-    driver.lyingDomains.add(members.getFirst().getDomain());
+  void anUnprovenDissentVoidsNothingAndLapsesAfterTwentySeconds() {
+    Member liar = members.getFirst();
+    driver.lyingDomains.add(liar.getDomain());
     driver.orderBatch(0);
-    driver.applyCommit();
-    assertThat(driver.effects.update().getGroups(0).getHeadersList())
-        .contains(driver.signHeader(members.getFirst(), 2, LogDriver.WRONG_ROOT));
-    driver.runFor(30_000);
-    assertThat(driver.getLatestCheckpoint(0).getHeight()).isEqualTo(2);
+    driver.runFor(19_900);
+    driver.lyingDomains.clear();
+    assertThat(driver.clusterState.getGroup(0).getDisputedHeightsList()).containsExactly(2L);
+    assertThat(driver.machine.isCurrentRecord(liar.getReplicaId(), 2)).isTrue();
     assertThat(driver.records).hasSize(LogDriver.INITIAL_RECORD_COUNT);
+
+    driver.runFor(300);
+    assertThat(driver.clusterState.getGroup(0).getDisputedHeightsList()).isEmpty();
+    driver.runFor(5_000);
+    assertThat(driver.getMemberDomains(0)).hasSize(7).doesNotContain(liar.getDomain());
+    assertThat(driver.getPurgatoryHosts()).isEmpty();
+    assertThat(driver.records).noneMatch(ManagementRecord::hasCheckpointVoided);
   }
 
   @Test
-  void aNewMemberThatDissentsWithoutLeavingEvidenceIsSuspected() {
-    Member member = members.getLast();
-    driver.getPayload(member.getDomain()).addResignedReplicaIds(member.getReplicaId());
-    driver.runFor(5_000);
-    driver
-        .getPayload(members.getFirst().getDomain())
-        .addResignedReplicaIds(members.getFirst().getReplicaId());
-    driver.lyingDomains.add(members.getFirst().getDomain());
-    driver.runFor(25_000);
-    assertThat(driver.getPurgatoryHosts()).containsExactly(members.getFirst().getHost());
+  void reportsOfExcludedDomainsDoNotCountTowardAQuorum() {
+    driver.lyingDomains.addAll(driver.getMemberDomains(0).subList(0, 5));
+    driver.stallingDomains.addAll(outsiders);
+    driver.stallingDomains.add(members.get(4).getDomain());
+    driver.orderBatch(0);
+    driver.addCorroborations(outsiders, members.getFirst().getHost());
+    driver.runFor(300);
+    driver.stallingDomains.remove(members.get(4).getDomain());
+    driver.runFor(300);
+    assertThat(driver.clusterState.getGroup(0).getReportedHeightsList()).containsOnly(2L);
+    assertThat(driver.getLatestCheckpoint(0).getHeight()).isOne();
   }
 
   private Checkpoint certifyWrongCheckpoint() {

@@ -30,7 +30,15 @@ class FaultWarmUpTest {
     assertThat(clusterState.getRoster().getEpoch()).isEqualTo(epoch);
     assertThat(
             IntStream.range(0, objectCount)
-                .map(object -> clusterState.getGroup(object).getStartHeadersCount())
+                .map(
+                    object ->
+                        (int)
+                            clusterState.getGroup(object).getView().getMembersList().stream()
+                                .filter(
+                                    member ->
+                                        member.getReplicaId()
+                                            > ReplicaIds.createReplicaId(object, replicaCount))
+                                .count())
                 .sum())
         .isGreaterThanOrEqualTo(minJoinCount);
   }

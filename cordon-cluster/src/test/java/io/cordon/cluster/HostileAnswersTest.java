@@ -2,10 +2,11 @@ package io.cordon.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Checkpoint;
+import io.cordon.protocol.proto.CheckpointReport;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.Member;
-import io.cordon.protocol.proto.SignedHeader;
 import io.cordon.protocol.proto.WrongRoot;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -47,31 +48,75 @@ class HostileAnswersTest {
   }
 
   @Test
-  void aCheckpointHeaderThatNamesAnotherHostIsNoAnswer() {
+  void aReportCountsOnlyFromItsDomainInTheRealOrderAndFromThePreviousRoot() {
     driver.stallingDomains.add(hostile.getDomain());
-    driver.orderBatch(0);
-    SignedHeader.Builder header = driver.signHeader(hostile, 2, LogDriver.CORRECT_ROOT).toBuilder();
-    header.getSignatureBuilder().setHost(correct.getHost());
-    driver.getPayload(hostile.getDomain()).addHeaders(header);
-    driver.runFor(5_000);
-    assertThat(driver.getPurgatoryHosts()).containsExactly(hostile.getHost());
+    orderCheckpoints(2);
+    CheckpointReport.Builder report = driver.createReport(hostile, 2, LogDriver.WRONG_ROOT);
+    CheckpointReport.Builder next = driver.createReport(hostile, 3, LogDriver.WRONG_ROOT);
+    assertThat(submitReport(correct, report)).isOne();
+    assertThat(submitReport(hostile, report.clone().setOrderHash(LogDriver.WRONG_ROOT))).isOne();
+    assertThat(submitReport(hostile, report.clone().setStartStateRoot(LogDriver.WRONG_ROOT)))
+        .isOne();
+    assertThat(submitReport(hostile, report.clone().setStartHeight(0).clearStartStateRoot()))
+        .isOne();
+    assertThat(submitReport(hostile, next.clone().setStartStateRoot(LogDriver.CORRECT_ROOT)))
+        .isOne();
+    assertThat(submitReport(hostile, report)).isEqualTo(2);
+    assertThat(submitReport(hostile, next.clone().setStartStateRoot(LogDriver.CORRECT_ROOT)))
+        .isEqualTo(2);
+    assertThat(submitReport(hostile, next)).isEqualTo(3);
   }
 
   @Test
-  void aHeightThatNobodyReportsCannotPinCheckpointsWithoutBound() {
+  void aDissenterThatResignsStaysDisputedAndKeepsTheStartOfItsProofListed() {
+    Checkpoint start = driver.getLatestCheckpoint(0);
+    driver.lyingDomains.add(hostile.getDomain());
+    orderCheckpoints(1);
+    driver.lyingDomains.clear();
+    driver.getPayload(hostile.getDomain()).addResignedReplicaIds(hostile.getReplicaId());
+    orderCheckpoints(10);
+    assertThat(driver.getMembers(0)).hasSize(7).doesNotContain(hostile);
+    assertThat(driver.clusterState.getGroup(0).getDisputedHeightsList()).containsExactly(2L);
+    assertThat(driver.clusterState.getGroup(0).getCheckpointsList()).contains(start);
+    assertThat(driver.machine.isCurrentRecord(hostile.getReplicaId(), 2)).isTrue();
+  }
+
+  @Test
+  void settlingWaitsForAMemberUntilAMajorityComplains() {
+    Checkpoint start = driver.getLatestCheckpoint(0);
+    driver.stallingDomains.addAll(outsiders);
+    driver.stallingDomains.add(hostile.getDomain());
+    orderCheckpoints(4);
+    driver.addComplaints(hostile, 11);
+    driver.runFor(200);
+    assertThat(driver.clusterState.getGroup(0).getCheckpointsList()).contains(start);
+    driver.addComplaints(hostile, 13);
+    driver.runFor(200);
+    assertThat(driver.clusterState.getGroup(0).getCheckpointsList()).doesNotContain(start);
+
+    driver.stallingDomains.remove(hostile.getDomain());
+    orderCheckpoints(1);
+    assertThat(driver.clusterState.getGroup(0).getReportedHeightsList())
+        .hasSize(7)
+        .containsOnly(6L);
+  }
+
+  /** Returns the hostile member's reported height after a block of the domain of {@code sender}. */
+  private long submitReport(Member sender, CheckpointReport.Builder report) {
+    driver.getPayload(sender.getDomain()).addCheckpointReports(report);
+    driver.applyCommit();
+    return Views.getReportedHeight(driver.clusterState.getGroup(0), hostile.getReplicaId());
+  }
+
+  @Test
+  void aMemberThatNeverReportsCannotPinCheckpointsWithoutBound() {
     driver.checksRestore = false;
-    driver.stallingDomains.addAll(driver.getMemberDomains(0));
+    driver.stallingDomains.add(hostile.getDomain());
     driver.commitIntervalMs = 500;
     for (int step = 0; step < 1_400; step++) {
-      long height = driver.clusterState.getHead(0).getHeight();
-      for (Member member : height > 2 ? members : List.<Member>of()) {
-        driver
-            .getPayload(member.getDomain())
-            .addHeaders(driver.signHeader(member, height, LogDriver.CORRECT_ROOT));
-      }
       driver.orderBatch(0);
     }
-    assertThat(driver.clusterState.getGroup(0).getCheckpointsCount()).isBetween(400, 520);
+    assertThat(driver.clusterState.getGroup(0).getCheckpointsCount()).isBetween(200, 260);
   }
 
   private WrongRoot certifyUndisputedWrongRoot() {

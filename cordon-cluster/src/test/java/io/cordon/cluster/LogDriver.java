@@ -10,13 +10,13 @@ import io.cordon.protocol.Limits;
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.PayloadSection;
-import io.cordon.protocol.ResultHeaders;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.Cause;
 import io.cordon.protocol.proto.Checkpoint;
+import io.cordon.protocol.proto.CheckpointReport;
 import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.GroupUpdate;
 import io.cordon.protocol.proto.Join;
@@ -27,8 +27,6 @@ import io.cordon.protocol.proto.Parameters;
 import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.proto.PurgatoryEntry;
 import io.cordon.protocol.proto.Removal;
-import io.cordon.protocol.proto.ResultHeader;
-import io.cordon.protocol.proto.SignedHeader;
 import io.cordon.protocol.proto.SignedRequest;
 import io.cordon.protocol.proto.Vote;
 import java.util.ArrayList;
@@ -37,6 +35,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
@@ -67,7 +66,7 @@ final class LogDriver {
   /** Domains that send blocks but report no checkpoint and never join. */
   final Set<Integer> stallingDomains = new HashSet<>();
 
-  /** Domains whose headers have the wrong root. */
+  /** Domains whose reports have the wrong root. */
   final Set<Integer> lyingDomains = new HashSet<>();
 
   final Map<Integer, Long> roundLags = new HashMap<>();
@@ -86,6 +85,7 @@ final class LogDriver {
   private final Map<Long, Long> placedTimes = new HashMap<>();
   private final Map<Integer, TreeSet<Long>> checkpointHeights = new HashMap<>();
   private final BitSet hostsThatKeepMembers = new BitSet();
+  private final Map<Long, Map<Long, ByteString>> reportedRoots = new HashMap<>();
   private ClusterStateMachine restored;
   private long commitIndex;
 
@@ -216,27 +216,23 @@ final class LogDriver {
         .orElseThrow();
   }
 
-  SignedHeader signHeader(Member member, long height, ByteString stateRoot) {
+  /** Returns the report that continues from the member's previous one, or from its join. */
+  CheckpointReport.Builder createReport(Member member, long height, ByteString stateRoot) {
     int object = ReplicaIds.getObject(member.getReplicaId());
-    OrderEntry entry = findEntry(object, height);
-    ResultHeader header =
-        ResultHeader.newBuilder()
-            .setObject(object)
-            .setView(entry.getView())
-            .setHeight(height)
-            .setOrderHash(MessageDigests.hashOrderEntry(entry))
-            .setStateRoot(stateRoot)
-            .setResultsRoot(CORRECT_ROOT)
-            .build();
-    return signHeader(member, header);
-  }
-
-  private SignedHeader signHeader(Member member, ResultHeader header) {
-    return ResultHeaders.signHeaders(
-            cluster.createHostSigner(member.getHost()),
-            member.getHost(),
-            List.of(new ResultHeaders.Unsigned(member.getReplicaId(), header)))
-        .getFirst();
+    long startHeight = Objects.requireNonNullElse(getCheckpointHeights(object).lower(height), 0L);
+    Map<Long, ByteString> roots =
+        reportedRoots.computeIfAbsent(member.getReplicaId(), _ -> new HashMap<>());
+    clusterState.getGroup(object).getCheckpointsList().stream()
+        .filter(listed -> listed.getHeight() == startHeight)
+        .forEach(listed -> roots.putIfAbsent(startHeight, listed.getStateRoot()));
+    roots.put(height, stateRoot);
+    return CheckpointReport.newBuilder()
+        .setReplicaId(member.getReplicaId())
+        .setHeight(height)
+        .setOrderHash(MessageDigests.hashOrderEntry(findEntry(object, height)))
+        .setStateRoot(stateRoot)
+        .setStartHeight(startHeight)
+        .setStartStateRoot(roots.getOrDefault(startHeight, CORRECT_ROOT));
   }
 
   void runFor(long durationMs) {
@@ -339,8 +335,9 @@ final class LogDriver {
         for (long height :
             getCheckpointHeights(group.getView().getObject())
                 .tailSet(Views.getReportedHeight(group, member.getReplicaId()), false)) {
-          if (payload.getHeadersCount() < machine.getQuota(PayloadSection.HEADERS)) {
-            payload.addHeaders(signHeader(member, height, root));
+          if (payload.getCheckpointReportsCount()
+              < machine.getQuota(PayloadSection.CHECKPOINT_REPORTS)) {
+            payload.addCheckpointReports(createReport(member, height, root));
           }
         }
       }
@@ -353,7 +350,9 @@ final class LogDriver {
 
   private void recordEntry(OrderEntry entry) {
     entries.add(entry);
-    if (entry.getCheckpoint()) {
+    if (entry.getAbandonedHeight() != 0) {
+      getCheckpointHeights(entry.getObject()).tailSet(entry.getAbandonedHeight()).clear();
+    } else if (entry.getCheckpoint()) {
       getCheckpointHeights(entry.getObject()).add(entry.getHeight());
     }
   }
@@ -372,14 +371,13 @@ final class LogDriver {
   }
 
   Join.Builder createJoin(int object, Member candidate) {
+    Checkpoint start = Views.getLastUndisputed(clusterState.getGroup(object));
     return Join.newBuilder()
         .setReplicaId(candidate.getReplicaId())
         .setCopyId(candidate.getReplicaId())
-        .setStartHeader(
-            signHeader(
-                candidate, ResultHeaders.createStartHeader(object, getLatestCheckpoint(object))))
-        .setCheckpointHeight(getLatestCheckpoint(object).getHeight())
-        .setCheckpointStateRoot(getLatestCheckpoint(object).getStateRoot())
+        .setCheckpointHeight(start.getHeight())
+        .setCheckpointOrderHash(start.getOrderHash())
+        .setCheckpointStateRoot(start.getStateRoot())
         .setHeight(clusterState.getHead(object).getHeight());
   }
 }

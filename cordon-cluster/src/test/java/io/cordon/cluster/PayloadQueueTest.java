@@ -96,7 +96,8 @@ class PayloadQueueTest {
     driver.addVotes(tallied, List.of(first));
     driver.applyCommit();
     Payload.Builder backlog =
-        Payload.newBuilder().addHeaders(driver.signHeader(first, 1, LogDriver.CORRECT_ROOT));
+        Payload.newBuilder()
+            .addCheckpointReports(driver.createReport(first, 1, LogDriver.CORRECT_ROOT));
     Stream.of(ordered, tallied, waiting)
         .forEach(batch -> backlog.addVotes(LogDriver.createVote(batch, first)));
     queue.addPayload(0, createVotes(1, 500).build());
@@ -106,7 +107,7 @@ class PayloadQueueTest {
     Payload payload = takePayload();
     assertThat(PackedVotes.listVotes(payload))
         .containsExactly(LogDriver.createVote(waiting, first));
-    assertThat(payload.getHeadersList()).isEmpty();
+    assertThat(payload.getCheckpointReportsList()).isEmpty();
   }
 
   private Payload takePayload() throws InvalidMessageException {

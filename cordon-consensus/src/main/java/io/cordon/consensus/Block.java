@@ -311,6 +311,10 @@ final class Block {
     return timestampMs;
   }
 
+  ByteString getContent() {
+    return getParts().message().getContent();
+  }
+
   ByteString getPayload() {
     return getParts().content().getPayload();
   }

@@ -1,6 +1,7 @@
 package io.cordon.consensus;
 
 import com.google.protobuf.ByteString;
+import io.cordon.protocol.proto.SignedBlockHeader;
 import java.util.List;
 
 /**
@@ -17,6 +18,14 @@ public record Commit(long index, long logTimeMs, List<Block> blocks) {
    * @param timestampMs the author's clock, which is untrusted
    * @param twin whether another block of this domain and round was committed earlier; the payload
    *     is then empty
+   * @param content the bytes that the signed header covers, which include the payload
    */
-  public record Block(int domain, long round, long timestampMs, boolean twin, ByteString payload) {}
+  public record Block(
+      int domain,
+      long round,
+      long timestampMs,
+      boolean twin,
+      ByteString payload,
+      SignedBlockHeader signedHeader,
+      ByteString content) {}
 }

@@ -122,7 +122,13 @@ final class Committer {
   private static Commit.Block describeBlock(Block block, boolean twin) {
     ByteString payload = twin ? ByteString.EMPTY : block.getPayload();
     return new Commit.Block(
-        block.getDomain(), block.getRound(), block.getTimestampMs(), twin, payload);
+        block.getDomain(),
+        block.getRound(),
+        block.getTimestampMs(),
+        twin,
+        payload,
+        block.getSignedHeader(),
+        block.getContent());
   }
 
   /** At most f of at least 2f + 1 values are hostile, so the median lies between correct ones. */

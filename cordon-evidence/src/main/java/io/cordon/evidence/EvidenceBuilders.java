@@ -36,7 +36,8 @@ public final class EvidenceBuilders {
    * Builds the evidence from the heads of all objects.
    *
    * @param heads the leaves of the certificate's heads root
-   * @param entries from the header's height to the object's head, both included
+   * @param entries from the header's height, or the entry that marks it, to the object's head, both
+   *     included
    */
   public static Evidence buildOrderContradiction(
       SignedHeader header,

@@ -16,10 +16,12 @@ import io.cordon.protocol.Roster;
 import io.cordon.protocol.crypto.MerkleTree;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.BlockHeader;
+import io.cordon.protocol.proto.BlockRecord;
 import io.cordon.protocol.proto.CommitStatement;
 import io.cordon.protocol.proto.ConflictingHeaders;
 import io.cordon.protocol.proto.Corroboration;
 import io.cordon.protocol.proto.Evidence;
+import io.cordon.protocol.proto.HeaderSignature;
 import io.cordon.protocol.proto.OrderContradiction;
 import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.OrderHead;
@@ -85,35 +87,45 @@ public final class EvidenceVerifier {
   }
 
   /**
-   * Returns the host that valid {@code evidence} accuses. If two hosts signed twin blocks and one
-   * has been removed, it is that one: a retired key must not exclude the domain's remaining hosts.
+   * Returns the host that valid {@code evidence} accuses. If it has two signers and one has been
+   * removed, it is that one: a retired key must not exclude the domain's remaining hosts.
    */
   static int getAccusedHost(Evidence evidence, Roster roster) {
-    return switch (evidence.getKindCase()) {
-      case TWIN_BLOCKS -> {
-        int secondHost = evidence.getTwinBlocks().getSecond().getHost();
-        yield roster.isKnownHost(secondHost) && roster.getHost(secondHost).getRemoved()
-            ? secondHost
-            : evidence.getTwinBlocks().getFirst().getHost();
-      }
-      case CONFLICTING_HEADERS ->
-          evidence.getConflictingHeaders().getFirst().getSignature().getHost();
-      case ORDER_CONTRADICTION ->
-          evidence.getOrderContradiction().getHeader().getSignature().getHost();
-      case WRONG_EXECUTION -> evidence.getWrongExecution().getDisputed().getSignature().getHost();
-      case KIND_NOT_SET -> -1;
-    };
+    List<Integer> signers = listSigners(evidence);
+    return roster.isKnownHost(signers.getLast()) && roster.getHost(signers.getLast()).getRemoved()
+        ? signers.getLast()
+        : signers.getFirst();
   }
 
   /** Returns the claim that {@code evidence} supports, without its digest or a wrong root. */
-  static Corroboration.Builder createClaim(Evidence evidence, Roster roster) {
+  public static Corroboration.Builder createClaim(Evidence evidence, Roster roster) {
     Corroboration.Builder claim =
         Corroboration.newBuilder().setAccusedHost(getAccusedHost(evidence, roster));
-    TwinBlocks twins = evidence.getTwinBlocks();
-    if (twins.getFirst().getHost() != twins.getSecond().getHost()) {
-      claim.setSecondHost(twins.getSecond().getHost());
+    List<Integer> signers = listSigners(evidence);
+    if (!signers.getFirst().equals(signers.getLast())) {
+      claim.setSecondHost(signers.getLast());
     }
     return claim;
+  }
+
+  /** Checks that a host of the block's domain signed a block that includes the record. */
+  public void verifyRecord(BlockRecord record, EpochChain chain)
+      throws InvalidMessageException, UndecidedException {
+    verifyBlockSignature(record.getBlock(), chain);
+    BlockRecords.verifyInclusion(record);
+  }
+
+  private static List<Integer> listSigners(Evidence evidence) {
+    TwinBlocks twins = evidence.getTwinBlocks();
+    return switch (evidence.getKindCase()) {
+      case TWIN_BLOCKS -> List.of(twins.getFirst().getHost(), twins.getSecond().getHost());
+      case CONFLICTING_HEADERS ->
+          List.of(evidence.getConflictingHeaders().getFirst().getSignature().getHost());
+      case ORDER_CONTRADICTION ->
+          List.of(evidence.getOrderContradiction().getHeader().getSignature().getHost());
+      case WRONG_EXECUTION -> ExecutionDispute.listSigners(evidence.getWrongExecution());
+      case KIND_NOT_SET -> List.of(-1);
+    };
   }
 
   private void verifyTwinBlocks(TwinBlocks twins, EpochChain chain)
@@ -125,16 +137,21 @@ public final class EvidenceVerifier {
       throw new InvalidMessageException(
           "blocks are not different contents for one epoch, round, domain and boot id");
     }
-    Roster roster = getEpochRoster(chain, first.getEpoch());
-    for (SignedBlockHeader block : List.of(twins.getFirst(), twins.getSecond())) {
-      int host = block.getHost();
-      if (!roster.isActiveHost(host) || roster.getDomainOf(host) != first.getDomain()) {
-        throw new InvalidMessageException(
-            "host %d is not in domain %d in epoch %d", host, first.getDomain(), first.getEpoch());
-      }
-      ByteString blockId = MessageDigests.hashBlockHeader(block.getHeader());
-      cluster.verifyHostSignature(roster, host, Purpose.BLOCK, blockId, block.getSignature());
+    verifyBlockSignature(twins.getFirst(), chain);
+    verifyBlockSignature(twins.getSecond(), chain);
+  }
+
+  private void verifyBlockSignature(SignedBlockHeader block, EpochChain chain)
+      throws InvalidMessageException, UndecidedException {
+    BlockHeader header = block.getHeader();
+    Roster roster = getEpochRoster(chain, header.getEpoch());
+    int host = block.getHost();
+    if (!roster.isActiveHost(host) || roster.getDomainOf(host) != header.getDomain()) {
+      throw new InvalidMessageException(
+          "host %d is not in domain %d in epoch %d", host, header.getDomain(), header.getEpoch());
     }
+    ByteString blockId = MessageDigests.hashBlockHeader(header);
+    cluster.verifyHostSignature(roster, host, Purpose.BLOCK, blockId, block.getSignature());
   }
 
   private void verifyConflict(ConflictingHeaders conflict, EpochChain chain)
@@ -164,7 +181,11 @@ public final class EvidenceVerifier {
         statement.getSummary().getHeadsRoot());
     OrderChains.verifyChain(evidence.getEntriesList(), head);
     OrderEntry entry = evidence.getEntries(0);
-    if (entry.getObject() != header.getObject() || entry.getHeight() != header.getHeight()) {
+    boolean marked =
+        entry.getHeight() < header.getHeight()
+            && entry.getMarkedHeaderDigest().equals(MessageDigests.hashResultHeader(header));
+    if (entry.getObject() != header.getObject()
+        || (entry.getHeight() != header.getHeight() && !marked)) {
       throw new InvalidMessageException(
           "the first entry is not height %d of object %d", header.getHeight(), header.getObject());
     }
@@ -187,18 +208,40 @@ public final class EvidenceVerifier {
       checkSameReplica(execution.getStart(), execution.getDisputed());
       verifySignature(execution.getStart(), chain);
     }
-    verifySignature(execution.getDisputed(), chain);
+    if (execution.hasDisputedReport()) {
+      verifyRecord(execution.getDisputedReport(), chain);
+    } else {
+      verifySignature(execution.getDisputed(), chain);
+      if (execution.hasStartRecord()) {
+        verifyStartRecord(
+            execution.getStartRecord(), execution.getDisputed().getSignature(), chain);
+      }
+    }
     BatchExecutor executor =
         new BatchExecutor(executionCluster, new RequestAuthenticator(executionCluster));
     return verifyExecution(cluster, new Replayer(executor, resolver), evidence, meter);
   }
 
-  /** Checks everything about a wrong execution except the signatures of its headers. */
+  /** A replica id is bound to one copy, and a copy changes only by execution. */
+  private void verifyStartRecord(BlockRecord start, HeaderSignature disputed, EpochChain chain)
+      throws InvalidMessageException, UndecidedException {
+    if (BlockRecords.getReplicaId(start) != disputed.getReplicaId()
+        || start.getBlock().getHeader().getDomain()
+            != chain.getRoster().getDomainOf(disputed.getHost())) {
+      throw new InvalidMessageException(
+          "the start record and the header are not of one domain and replica id");
+    }
+    verifyRecord(start, chain);
+  }
+
+  /** Checks everything about a wrong execution except who made its statements. */
   static @Nullable WrongRoot verifyExecution(
       ClusterIdentity cluster, Replayer replayer, Evidence evidence, WorkMeter meter)
       throws InvalidMessageException, UndecidedException {
     WrongExecution execution = evidence.getWrongExecution();
-    checkDisputable(execution.getDisputed().getHeader());
+    if (!execution.hasDisputedReport()) {
+      checkDisputable(execution.getDisputed().getHeader());
+    }
     ExecutionDispute dispute = new ExecutionDispute(cluster, execution);
     List<ExecutionInput> inputs = dispute.verifyInputs();
     WrongRoot wrongRoot = dispute.describeWrongRoot();
@@ -206,14 +249,18 @@ public final class EvidenceVerifier {
         ObjectState.decodeProof(wrongRoot.getStartStateRoot(), execution.getStateProof());
     long unitLimit = EvidenceLimits.getExecutionUnitLimit(evidence.getSerializedSize());
     ResultHeader expected = replayer.replayHeights(state, inputs, unitLimit, meter);
-    if (expected.equals(execution.getDisputed().getHeader())) {
-      throw new InvalidMessageException("the header of height %d is correct", expected.getHeight());
+    boolean rootCorrect = expected.getStateRoot().equals(wrongRoot.getStateRoot());
+    if (execution.hasDisputedReport()
+        ? rootCorrect
+        : expected.equals(execution.getDisputed().getHeader())) {
+      throw new InvalidMessageException(
+          "the statement of height %d is correct", expected.getHeight());
     }
-    return expected.getStateRoot().equals(wrongRoot.getStateRoot()) ? null : wrongRoot;
+    return rootCorrect ? null : wrongRoot;
   }
 
   /** Two replicas of one correct host can differ, if one started from a captured group's state. */
-  static void checkSameReplica(SignedHeader first, SignedHeader second)
+  private static void checkSameReplica(SignedHeader first, SignedHeader second)
       throws InvalidMessageException {
     if (first.getSignature().getHost() != second.getSignature().getHost()
         || first.getSignature().getReplicaId() != second.getSignature().getReplicaId()

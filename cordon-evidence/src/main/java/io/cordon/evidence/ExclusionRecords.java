@@ -28,7 +28,7 @@ public final class ExclusionRecords {
     for (int epoch = 1; epoch <= changes.size(); epoch++) {
       if (listsEvidence(chain.getRoster(epoch), domain, digest)) {
         return VerifiableRecord.newBuilder()
-            .setFormatVersion(Limits.RECORD_FORMAT_VERSION)
+            .setFormatVersion(Limits.EXCLUSION_FORMAT_VERSION)
             .addAllEpochs(changes.subList(0, epoch))
             .setExclusion(ExclusionRecord.newBuilder().setDomain(domain).setEvidence(evidence))
             .build();

@@ -6,6 +6,8 @@ import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.proto.Batch;
+import io.cordon.protocol.proto.Checkpoint;
+import io.cordon.protocol.proto.CheckpointReport;
 import io.cordon.protocol.proto.ExecutionConfig;
 import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.OrderHead;
@@ -16,17 +18,29 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** What the builder, the accuser and the verifier must agree on about a {@link WrongExecution}. */
 final class ExecutionDispute {
   private final ClusterIdentity cluster;
   private final WrongExecution evidence;
-  private final ResultHeader disputed;
 
   ExecutionDispute(ClusterIdentity cluster, WrongExecution evidence) {
     this.cluster = cluster;
     this.evidence = evidence;
-    this.disputed = evidence.getDisputed().getHeader();
+  }
+
+  /**
+   * Returns the signer of the disputed statement, then that of the start record if there is one.
+   */
+  static List<Integer> listSigners(WrongExecution evidence) {
+    int host =
+        evidence.hasDisputedReport()
+            ? evidence.getDisputedReport().getBlock().getHost()
+            : evidence.getDisputed().getSignature().getHost();
+    return evidence.hasStartRecord()
+        ? List.of(host, evidence.getStartRecord().getBlock().getHost())
+        : List.of(host);
   }
 
   /**
@@ -35,14 +49,25 @@ final class ExecutionDispute {
    * that others signed: a correct replica may have started from another one.
    */
   WrongRoot describeWrongRoot() {
+    if (evidence.hasDisputedReport()) {
+      CheckpointReport report = evidence.getDisputedReport().getReport();
+      return WrongRoot.newBuilder()
+          .setObject(evidence.getEntriesCount() == 0 ? 0 : evidence.getEntries(0).getObject())
+          .setHeight(report.getHeight())
+          .setStateRoot(report.getStateRoot())
+          .setOrderHash(report.getOrderHash())
+          .setStartHeight(report.getStartHeight())
+          .setStartStateRoot(report.getStartStateRoot())
+          .build();
+    }
+    ResultHeader disputed = evidence.getDisputed().getHeader();
     WrongRoot.Builder wrongRoot =
         WrongRoot.newBuilder()
             .setObject(disputed.getObject())
             .setHeight(disputed.getHeight())
             .setStateRoot(disputed.getStateRoot())
             .setOrderHash(disputed.getOrderHash());
-    if (evidence.hasStart()) {
-      ResultHeader start = evidence.getStart().getHeader();
+    if (findStatedStart() instanceof Checkpoint start) {
       wrongRoot.setStartHeight(start.getHeight()).setStartStateRoot(start.getStateRoot());
     } else if (disputed.getHeight() == 1 && cluster.isKnownObject(disputed.getObject())) {
       wrongRoot.setStartStateRoot(
@@ -56,12 +81,14 @@ final class ExecutionDispute {
   }
 
   /**
-   * Returns the inputs of each height, after checking that the disputed header's order hash binds
-   * them all. The order needs no certificate: the accused signed that it executed this one.
+   * Returns the inputs of each height, after checking that the disputed order hash binds them all.
+   * The order needs no certificate: the accused signed that it executed this one.
    */
   List<ExecutionInput> verifyInputs() throws InvalidMessageException {
     List<OrderEntry> entries = evidence.getEntriesList();
-    long heightCount = disputed.getHeight() - describeWrongRoot().getStartHeight();
+    checkStatements();
+    WrongRoot disputed = describeWrongRoot();
+    long heightCount = disputed.getHeight() - disputed.getStartHeight();
     if (entries.size() != heightCount || evidence.getBatchesCount() != heightCount) {
       throw new InvalidMessageException(
           "evidence has %d entries and %d batches for %d heights",
@@ -80,15 +107,43 @@ final class ExecutionDispute {
             .setOrderHash(disputed.getOrderHash())
             .build());
     ByteString startOrderHash = entries.getFirst().getPreviousOrderHash();
-    if (evidence.hasStart()
-        && !evidence.getStart().getHeader().getOrderHash().equals(startOrderHash)) {
-      throw new InvalidMessageException("the start header is of another order than the entries");
+    // A join without an order hash can be of a copy that the log did not bind to the replica id.
+    if (findStatedStart() instanceof Checkpoint start
+        && (startOrderHash.isEmpty() || !start.getOrderHash().equals(startOrderHash))) {
+      throw new InvalidMessageException("the start is of another order than the entries");
     }
-    // A start header can precede an abandoned height, whose batch a correct replica never executes.
+    // A start can precede an abandoned height, whose batch a correct replica never executes.
     if (entries.stream().anyMatch(entry -> entry.getAbandonedHeight() != 0)) {
       throw new InvalidMessageException("the entries include an abandonment");
     }
     return matchInputs(entries);
+  }
+
+  private void checkStatements() throws InvalidMessageException {
+    boolean valid =
+        evidence.hasDisputedReport()
+            ? evidence.getDisputedReport().hasReport()
+                && !evidence.hasDisputed()
+                && findStatedStart() == null
+            : !(evidence.hasStart() && evidence.hasStartRecord());
+    if (!valid) {
+      throw new InvalidMessageException(
+          "evidence must have one report, or one header with at most one start");
+    }
+  }
+
+  private @Nullable Checkpoint findStatedStart() {
+    if (evidence.hasStart()) {
+      ResultHeader start = evidence.getStart().getHeader();
+      return Checkpoint.newBuilder()
+          .setHeight(start.getHeight())
+          .setOrderHash(start.getOrderHash())
+          .setStateRoot(start.getStateRoot())
+          .build();
+    }
+    return evidence.hasStartRecord()
+        ? BlockRecords.getStatedCheckpoint(evidence.getStartRecord())
+        : null;
   }
 
   private List<ExecutionInput> matchInputs(List<OrderEntry> entries)

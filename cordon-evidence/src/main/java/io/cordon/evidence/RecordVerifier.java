@@ -13,7 +13,9 @@ import io.cordon.protocol.proto.Corroborator;
 import io.cordon.protocol.proto.Evidence;
 import io.cordon.protocol.proto.Exclusion;
 import io.cordon.protocol.proto.VerifiableRecord;
+import io.cordon.protocol.proto.WrongExecution;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * Verifies exclusion records offline, from the genesis file. Changing any byte of a valid file
@@ -31,10 +33,12 @@ public final class RecordVerifier {
   /** Decodes a record of any kind, and checks its version and that its encoding is canonical. */
   public static VerifiableRecord parseRecord(ByteString file) throws InvalidMessageException {
     VerifiableRecord record = Messages.parseMessage(VerifiableRecord.parser(), file);
-    if (record.getFormatVersion() != Limits.RECORD_FORMAT_VERSION) {
+    int minVersion = getMinFormatVersion(record.getExclusion().getEvidence());
+    int maxVersion =
+        record.hasExclusion() ? Limits.EXCLUSION_FORMAT_VERSION : Limits.RECORD_FORMAT_VERSION;
+    if (record.getFormatVersion() < minVersion || record.getFormatVersion() > maxVersion) {
       throw new InvalidMessageException(
-          "record has format_version %d, expected %d",
-          record.getFormatVersion(), Limits.RECORD_FORMAT_VERSION);
+          "record has format_version %d, expected %d", record.getFormatVersion(), maxVersion);
     }
     if (!record.toByteString().equals(file)) {
       throw new InvalidMessageException("record has unknown fields or is not canonically encoded");
@@ -106,5 +110,17 @@ public final class RecordVerifier {
           "exclusion has %d corroborating domains, expected %d",
           domainCount, roster.getMaxFaulty() + 1);
     }
+  }
+
+  /** Version 1 has no block records, and its entries no batch size and no marked header. */
+  private static int getMinFormatVersion(Evidence evidence) {
+    WrongExecution execution = evidence.getWrongExecution();
+    boolean hasNewField =
+        Stream.concat(
+                execution.getEntriesList().stream(),
+                evidence.getOrderContradiction().getEntriesList().stream())
+            .anyMatch(
+                entry -> entry.getBatchKib() != 0 || !entry.getMarkedHeaderDigest().isEmpty());
+    return hasNewField || execution.hasStartRecord() || execution.hasDisputedReport() ? 2 : 1;
   }
 }

@@ -8,13 +8,11 @@ import io.cordon.execution.ServiceResolver;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.proto.Evidence;
-import io.cordon.protocol.proto.SignedHeader;
 import io.cordon.protocol.proto.WrongExecution;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** Builds {@link WrongExecution} evidence by executing again. It is thread-safe. */
 public final class WrongExecutionBuilder {
@@ -27,25 +25,18 @@ public final class WrongExecutionBuilder {
   }
 
   /**
-   * Returns evidence that passes every check of a verifier, if the headers' signatures are valid.
+   * Returns evidence that passes every check of a verifier, if the statements are authentic.
    *
-   * @param start an earlier header of the accused replica, or null to cover one height
-   * @param startState the state of {@code start}, or else the one before the disputed height
+   * @param statements only the disputed header or report, and any start
+   * @param startState the state at the start, or else the one before the disputed height
    * @param inputs the heights after the start, up to the disputed one
    * @throws InvalidMessageException if the arguments prove nothing, or exceed {@link
    *     EvidenceLimits}
    */
   public Evidence buildEvidence(
-      @Nullable SignedHeader start,
-      SignedHeader disputed,
-      ObjectState startState,
-      List<ExecutionInput> inputs)
+      WrongExecution statements, ObjectState startState, List<ExecutionInput> inputs)
       throws InvalidMessageException {
-    WrongExecution.Builder execution = WrongExecution.newBuilder().setDisputed(disputed);
-    if (start != null) {
-      EvidenceVerifier.checkSameReplica(start, disputed);
-      execution.setStart(start);
-    }
+    WrongExecution.Builder execution = statements.toBuilder();
     Set<ByteString> configDigests = new HashSet<>();
     for (ExecutionInput input : inputs) {
       execution.addEntries(input.entry()).addBatches(input.batch());

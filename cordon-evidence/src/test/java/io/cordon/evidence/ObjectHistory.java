@@ -23,6 +23,7 @@ import io.cordon.protocol.proto.ResultHeader;
 import io.cordon.protocol.proto.SignedBlockHeader;
 import io.cordon.protocol.proto.SignedHeader;
 import io.cordon.protocol.proto.StateSummary;
+import io.cordon.protocol.proto.WrongExecution;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -101,12 +102,14 @@ final class ObjectHistory {
       throws InvalidMessageException {
     int height = (int) lie.getHeight();
     int stateHeight = startHeight == 0 ? height - 1 : startHeight;
+    WrongExecution.Builder statements =
+        WrongExecution.newBuilder().setDisputed(signHeader(host, lie));
+    if (startHeight != 0) {
+      statements.setStart(signHeader(host, getHeader(startHeight)));
+    }
     return new WrongExecutionBuilder(executor, CounterService.RESOLVER)
         .buildEvidence(
-            startHeight == 0 ? null : signHeader(host, getHeader(startHeight)),
-            signHeader(host, lie),
-            states.get(stateHeight),
-            inputs.subList(stateHeight, height));
+            statements.build(), states.get(stateHeight), inputs.subList(stateHeight, height));
   }
 
   /** Proves that the host signed another state root at height 4, starting from height 2. */

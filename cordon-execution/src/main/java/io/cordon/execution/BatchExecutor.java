@@ -5,6 +5,7 @@ import static io.cordon.protocol.Invariants.checkInvariant;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.cordon.api.Service;
+import io.cordon.protocol.Batches;
 import io.cordon.protocol.ClientDirectory;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.InvalidMessageException;
@@ -58,7 +59,10 @@ public final class BatchExecutor {
         entry.getObject());
     BatchRun run = new BatchRun(state, entry, clients, service);
     List<Result> results = new ArrayList<>(batch.getRequestsCount());
-    for (SignedRequest request : batch.getRequestsList()) {
+    // The log limits the sizes that votes name, so a larger batch must not add to the work or to a
+    // proof.
+    boolean oversized = entry.getBatchKib() != 0 && Batches.getSizeKib(batch) > entry.getBatchKib();
+    for (SignedRequest request : oversized ? List.<SignedRequest>of() : batch.getRequestsList()) {
       ByteString digest = MessageDigests.hashRequest(request.getRequest());
       results.add(
           run.executeRequest(request, digest, results.size()).setRequestDigest(digest).build());

@@ -20,6 +20,7 @@ import io.cordon.protocol.proto.Result;
 import io.cordon.protocol.proto.ResultStatus;
 import io.cordon.protocol.proto.Role;
 import io.cordon.protocol.proto.SignedRequest;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -182,5 +183,23 @@ class BatchExecutorTest {
                 .getBytes(UTF_8);
     assertThat(harness.executeRequest(harness.createRequest("a")).getPayload().toStringUtf8())
         .isEqualTo("[1, true, false, 2]");
+  }
+
+  @Test
+  void aBatchThatIsLargerThanItsEntrySaysExecutesAsEmpty() {
+    ExecutorHarness object = new ExecutorHarness();
+    object.script =
+        (context, _) ->
+            ExecutorHarness.incrementCounter(context, "counter".getBytes(StandardCharsets.UTF_8));
+    List<SignedRequest> requests =
+        List.of(
+            object.cluster.signRequest(
+                object.createRequest("a").setPayload(ByteString.copyFrom(new byte[1024])).build()));
+    object.batchKib = 1;
+    assertThat(object.executeBatch(requests).results()).isEmpty();
+    assertThat(object.getCounter()).isZero();
+    object.batchKib = 2;
+    assertThat(object.executeBatch(requests).results()).hasSize(1);
+    assertThat(object.getCounter()).isOne();
   }
 }

@@ -28,6 +28,7 @@ final class ExecutorHarness {
   long logTimeMs = START_MS;
   long height;
   boolean authenticated;
+  int batchKib;
   BiFunction<ServiceContext, byte[], byte[]> script = ExecutorHarness::incrementCounter;
 
   static byte[] incrementCounter(ServiceContext context, byte[] key) {
@@ -60,6 +61,7 @@ final class ExecutorHarness {
     OrderEntry entry =
         OrderEntry.newBuilder()
             .setHeight(height)
+            .setBatchKib(batchKib)
             .setAuthenticated(authenticated)
             .setLogTimeMs(logTimeMs)
             .setBatchDigest(MessageDigests.hashBatch(batch))

@@ -58,7 +58,7 @@ final class FeedCursor {
       if (objects.get(object)) {
         filtered.addGroups(group);
       } else if (broadcast) {
-        filtered.addGroups(group.toBuilder().clearEntries().clearHeaders());
+        filtered.addGroups(group.toBuilder().clearEntries());
       }
     }
     return filtered.build();

@@ -28,8 +28,7 @@ final class FeedMessages {
 
   static FeedMessage parseMessage(ClusterIdentity cluster, ByteString bytes)
       throws InvalidMessageException {
-    // The feed repeats whatever the log published, unverified headers included. An object limit
-    // would let another domain make it undecodable.
+    // Other domains influence the size of an update, so an object limit could make it undecodable.
     FeedMessage message = Messages.parseMessage(FeedMessage.parser(), bytes, Integer.MAX_VALUE);
     for (int object : message.getHeartbeat().getObjectsList()) {
       checkIndex("object", object, cluster.getObjectCount());

@@ -6,12 +6,14 @@ import io.cordon.evidence.EvidenceRelay;
 import io.cordon.execution.ServiceResolver;
 import io.cordon.node.proto.FeedMessage;
 import io.cordon.node.proto.HistoryMessage;
+import io.cordon.node.records.RecordExchange;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
+import io.cordon.protocol.proto.BlockRecord;
 import io.cordon.protocol.proto.CertifiedState;
 import io.cordon.protocol.proto.ClientMessage;
 import io.cordon.protocol.proto.ClusterUpdate;
@@ -19,6 +21,7 @@ import io.cordon.protocol.proto.Evidence;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.OrderQuery;
 import io.cordon.protocol.proto.Payload;
+import io.cordon.protocol.proto.RecordQuery;
 import io.cordon.protocol.proto.ReplicaStatus;
 import io.cordon.protocol.proto.StateQuery;
 import io.cordon.protocol.runtime.Channel;
@@ -52,6 +55,7 @@ public final class Node implements EventHandler {
   private final ReplicaHost replicas;
   private final ServiceResolver services;
   private final EvidenceRepair evidenceRepair;
+  private final RecordExchange records;
   private final DrainController drain;
   private final QueryHandler queries;
   private final LongConsumer invalidMessageCounter;
@@ -82,6 +86,7 @@ public final class Node implements EventHandler {
             feed::submitPayload);
     replicas = new ReplicaHost(context, clusterState, services, initialStates, wiring);
     this.services = services;
+    records = new RecordExchange(context, standby::getChain, standby.archive, services);
     evidenceRepair = new EvidenceRepair(context.environment(), standby, relay);
     drain = new DrainController(context, clusterState, standby, this::isReady, feed::submitPayload);
     DataQueries dataQueries =
@@ -141,7 +146,10 @@ public final class Node implements EventHandler {
         case REQUEST ->
             replicas.onRequest(connection, call.getCallId(), call.getRequest(), call.getTags());
         case SESSION_KEY -> replicas.onSessionKey(call.getSessionKey());
-        case RECEIPT_SAMPLE -> replicas.onReceiptSample(connection, call.getReceiptSample());
+        case RECEIPT_SAMPLE ->
+            replicas.onReceiptSample(connection, call.getReceiptSample(), call.getSampleAgeMs());
+        case RECEIPT_AUDIT ->
+            replicas.onReceiptAudit(connection, call.getCallId(), call.getReceiptAudit());
         default -> queries.answerCall(connection, call);
       }
     } catch (InvalidMessageException e) {
@@ -236,6 +244,8 @@ public final class Node implements EventHandler {
     switch (message.getKindCase()) {
       case EVIDENCE_DIGEST -> evidenceRepair.onRequest(host, message.getEvidenceDigest());
       case EVIDENCE -> evidenceRepair.onEvidence(message.getEvidence());
+      case RECORD_REQUEST -> records.onRequest(host, message.getRecordRequest());
+      case RECORD_REPLY -> records.onReply(host, message.getRecordReply());
       default -> standby.onHistoryMessage(host, message);
     }
   }
@@ -320,6 +330,11 @@ public final class Node implements EventHandler {
     @Override
     public boolean isAccusing(int domain) {
       return relay.isAccusing(domain);
+    }
+
+    @Override
+    public void fetchRecords(RecordQuery query, boolean retry, Consumer<BlockRecord> callback) {
+      records.fetchRecords(query, /* askOtherDomain= */ retry, callback);
     }
 
     @Override

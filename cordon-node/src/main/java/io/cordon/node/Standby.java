@@ -17,6 +17,7 @@ import io.cordon.evidence.EvidenceBuilders;
 import io.cordon.node.proto.Heartbeat;
 import io.cordon.node.proto.HistoryMessage;
 import io.cordon.node.proto.LinkedRecord;
+import io.cordon.node.records.RecordArchive;
 import io.cordon.protocol.EpochChain;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.LocalClusterState;
@@ -50,6 +51,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Standby implements LogApplication {
   private static final long REPORT_INTERVAL_MS = 200;
+  private static final long ARCHIVE_SWEEP_MS = 1_000;
+
+  final RecordArchive archive;
 
   private final HostContext context;
   private final Environment environment;
@@ -76,6 +80,7 @@ final class Standby implements LogApplication {
     this.clusterState = clusterState;
     this.accuser = accuser;
     stateMachine = new ClusterStateMachine(context.cluster());
+    archive = new RecordArchive(context.domain());
     payloads = new PayloadQueue();
     feed =
         new FeedPublisher(environment, () -> stateMachine.createFullUpdate(), this::forecastBlocks);
@@ -95,6 +100,9 @@ final class Standby implements LogApplication {
     history.appendRecords(stateMachine.getInitialRecords());
     log.start();
     historyRepair.start();
+    environment.scheduleRepeating(
+        ARCHIVE_SWEEP_MS,
+        () -> archive.removeExpired(stateMachine, environment.getMonotonicTimeMs()));
     environment
         .getMetrics()
         .registerGauge(
@@ -197,6 +205,7 @@ final class Standby implements LogApplication {
             .toList();
     CommitEffects effects = stateMachine.applyCommit(commit.index(), commit.logTimeMs(), blocks);
     history.appendRecords(effects.records());
+    archive.addRecords(commit, effects.acceptedRecords());
     feed.publishUpdate(effects.update());
     return new CommitOutcome(effects.checkpoint(), effects.nextMembership());
   }
@@ -244,7 +253,8 @@ final class Standby implements LogApplication {
   }
 
   private void queuePayload(int host, Payload payload) {
-    if (validator) {
+    // A report in a block is evidence against this domain, so a retired key must not submit one.
+    if (validator && getRoster().isActiveHost(host)) {
       payloads.addPayload(host, payload);
       log.onPayloadAvailable();
     }

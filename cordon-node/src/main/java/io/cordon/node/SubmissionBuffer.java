@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
- * Limits how often a host sends votes and headers to its validator. A packet costs the validator
+ * Limits how often a host sends votes and reports to its validator. A packet costs the validator
  * more than the votes in it, and they leave it only once a round, so they are sent just before its
  * next block. A submission after a pause, and one with any other item, is sent at once.
  */
@@ -94,7 +94,8 @@ final class SubmissionBuffer {
   }
 
   private static boolean isUrgent(Payload payload) {
-    return payload.toBuilder().clearVotes().clearHeaders().build().getSerializedSize() > 0;
+    return payload.toBuilder().clearVotes().clearCheckpointReports().build().getSerializedSize()
+        > 0;
   }
 
   /** Drops the votes that have expired meanwhile, because their batches may be deleted. */

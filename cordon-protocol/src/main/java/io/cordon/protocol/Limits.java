@@ -6,6 +6,7 @@ import io.cordon.protocol.proto.Parameters;
 public final class Limits {
   public static final int GENESIS_FORMAT_VERSION = 1;
   public static final int RECORD_FORMAT_VERSION = 1;
+  public static final int EXCLUSION_FORMAT_VERSION = 2;
   public static final int STATE_PROOF_FORMAT_VERSION = 1;
   public static final int MIN_PROTOCOL_VERSION = 2;
   public static final int MAX_PROTOCOL_VERSION = 2;
@@ -16,6 +17,11 @@ public final class Limits {
   public static final int MAX_HOSTS = 4096;
   public static final int MAX_OBJECTS = 4096;
   public static final int MAX_REPLICA_COUNT = 64;
+
+  /** For this long after a height, a member keeps all that a proof against a receipt needs. */
+  public static final long AUDIT_WINDOW_MS = 15_000;
+
+  public static final int MAX_AUDITED_HEADERS = 512;
   public static final int MAX_REQUEST_ID_BYTES = 32;
   public static final int MAX_REQUEST_PAYLOAD_BYTES = 16 << 10;
   public static final int MAX_RESULT_PAYLOAD_BYTES = 16 << 10;

@@ -18,6 +18,7 @@ import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.OrderHead;
 import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.Result;
+import io.cordon.protocol.proto.ResultHeader;
 import io.cordon.protocol.proto.Standing;
 import java.util.List;
 
@@ -44,6 +45,10 @@ public final class MessageDigests {
 
   public static ByteString hashResult(Result result) {
     return Digests.computeDigest(Purpose.RESULT, result);
+  }
+
+  public static ByteString hashResultHeader(ResultHeader header) {
+    return Digests.computeDigest(Purpose.UNSIGNED_HEADER, header);
   }
 
   public static ByteString hashConfig(ExecutionConfig config) {

@@ -49,7 +49,7 @@ public final class PayloadLimits {
               Math.max(configuredVoteQuota, domainReplicaCount * meanGroupSize / 2),
               section.getMinQuota(),
               MAX_VOTE_QUOTA);
-      case HEADERS, JOINS ->
+      case CHECKPOINT_REPORTS, JOINS ->
           Math.clamp(domainReplicaCount / REPORT_ROUNDS, section.getMinQuota(), MAX_REPORT_QUOTA);
       default -> section.getMinQuota();
     };

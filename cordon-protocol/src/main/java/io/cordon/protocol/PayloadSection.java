@@ -7,8 +7,9 @@ import io.cordon.protocol.proto.Payload;
 /** The kinds of record in a block's {@link Payload}, each with its quota and its largest size. */
 public enum PayloadSection {
   VOTES(Payload.VOTES_FIELD_NUMBER, 192, 60),
-  HEADERS(Payload.HEADERS_FIELD_NUMBER, 16, 640),
-  JOINS(Payload.JOINS_FIELD_NUMBER, 16, 720),
+  CHECKPOINT_REPORTS(Payload.CHECKPOINT_REPORTS_FIELD_NUMBER, 16, 135),
+  HEADER_MARKERS(Payload.HEADER_MARKERS_FIELD_NUMBER, 1, 45),
+  JOINS(Payload.JOINS_FIELD_NUMBER, 16, 111),
   RESIGNATIONS(Payload.RESIGNED_REPLICA_IDS_FIELD_NUMBER, 32, 10),
   COMPLAINTS(Payload.COMPLAINT_REPLICA_IDS_FIELD_NUMBER, 128, 10),
   MISSING_BATCHES(Payload.MISSING_BATCHES_FIELD_NUMBER, 8, 22),

@@ -5,7 +5,6 @@ import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.MerkleTree;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.crypto.Signer;
-import io.cordon.protocol.proto.Checkpoint;
 import io.cordon.protocol.proto.HeaderSignature;
 import io.cordon.protocol.proto.ResultHeader;
 import io.cordon.protocol.proto.SignedHeader;
@@ -33,17 +32,6 @@ public final class ResultHeaders {
 
   public ResultHeaders(ClusterIdentity cluster) {
     this.cluster = cluster;
-  }
-
-  /** Returns the header by which a joining replica states that it has the checkpoint's state. */
-  public static ResultHeader createStartHeader(int object, Checkpoint checkpoint) {
-    return ResultHeader.newBuilder()
-        .setObject(object)
-        .setView(checkpoint.getView())
-        .setHeight(checkpoint.getHeight())
-        .setOrderHash(checkpoint.getOrderHash())
-        .setStateRoot(checkpoint.getStateRoot())
-        .build();
   }
 
   /** A start header claims no execution: no receipt can use it, and it cannot be disputed. */

@@ -1,5 +1,6 @@
 package io.cordon.protocol;
 
+import io.cordon.protocol.proto.Checkpoint;
 import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.View;
@@ -50,5 +51,16 @@ public final class Views {
   public static long getReportedHeight(Group group, long replicaId) {
     List<Member> members = group.getView().getMembersList();
     return group.getReportedHeights(members.indexOf(findByReplicaId(members, replicaId)));
+  }
+
+  /** Returns the newest listed checkpoint below every disputed height. A new copy starts there. */
+  public static Checkpoint getLastUndisputed(Group group) {
+    return group.getCheckpointsList().reversed().stream()
+        .filter(
+            item ->
+                group.getDisputedHeightsCount() == 0
+                    || item.getHeight() < group.getDisputedHeights(0))
+        .findFirst()
+        .orElse(group.getCheckpoints(0));
   }
 }

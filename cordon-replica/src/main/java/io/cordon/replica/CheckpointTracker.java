@@ -2,15 +2,15 @@ package io.cordon.replica;
 
 import com.google.protobuf.ByteString;
 import io.cordon.execution.ObjectState;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.Checkpoint;
 import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.ResultHeader;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +25,15 @@ final class CheckpointTracker {
   private static final long PIN_IDLE_MS = 5_000;
   private static final long MAX_PIN_MS = 120_000;
 
+  /** Each sample keeps a state version in memory, and a proof replays from the nearest one. */
+  private static final long SAMPLE_INTERVAL_MS = Limits.AUDIT_WINDOW_MS / 3;
+
+  /**
+   * The oldest listed checkpoint at one time. A proof against a later receipt starts at or above
+   * it.
+   */
+  private record Sample(long height, long timeMs) {}
+
   /** One peer's claim on the checkpoint that it is fetching. */
   private record Pin(long height, long createdAtMs, long usedAtMs) {}
 
@@ -32,7 +41,7 @@ final class CheckpointTracker {
   private final OrderLog order;
   private final TreeMap<Long, ObjectState> states = new TreeMap<>();
   private final Map<Integer, Pin> pinsByHost = new HashMap<>();
-  private NavigableSet<Long> proofStartHeights = new TreeSet<>();
+  private final ArrayDeque<Sample> auditSamples = new ArrayDeque<>();
   private @Nullable Checkpoint lastAgreed;
   private @Nullable Checkpoint firstDisputed;
 
@@ -121,15 +130,27 @@ final class CheckpointTracker {
     }
   }
 
-  /** Keeps the states at {@code heights}, from which proofs of wrong execution would start. */
-  void setProofStartHeights(NavigableSet<Long> heights) {
-    proofStartHeights = heights;
+  /**
+   * Keeps a state below each height of the last {@link Limits#AUDIT_WINDOW_MS}, and drops older
+   * ones.
+   */
+  void retainAuditedStates(long nowMs) {
+    if (role.isMember()
+        && (auditSamples.isEmpty() || nowMs - auditSamples.getLast().timeMs() >= SAMPLE_INTERVAL_MS)
+        && states.ceilingKey(role.getGroup().getCheckpoints(0).getHeight())
+            instanceof Long height) {
+      auditSamples.addLast(new Sample(height, nowMs));
+    }
+    if (auditSamples.removeIf(
+        sample -> nowMs - sample.timeMs() > Limits.AUDIT_WINDOW_MS + SAMPLE_INTERVAL_MS)) {
+      dropStates();
+    }
   }
 
   /** Returns the lowest height whose successors a proof or a peer that fetches a state needs. */
   long getLowestPinnedHeight() {
     return Math.min(
-        proofStartHeights.isEmpty() ? Long.MAX_VALUE : proofStartHeights.first(),
+        auditSamples.stream().mapToLong(Sample::height).min().orElse(Long.MAX_VALUE),
         pinsByHost.values().stream().mapToLong(Pin::height).min().orElse(Long.MAX_VALUE));
   }
 
@@ -159,7 +180,7 @@ final class CheckpointTracker {
 
   private boolean isListedOrPinned(long height) {
     return role.getGroup().getCheckpointsList().stream().anyMatch(c -> c.getHeight() == height)
-        || proofStartHeights.contains(height)
+        || auditSamples.stream().anyMatch(sample -> sample.height() == height)
         || pinsByHost.values().stream().anyMatch(pin -> pin.height() == height);
   }
 }

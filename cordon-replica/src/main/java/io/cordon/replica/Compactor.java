@@ -65,6 +65,7 @@ final class Compactor {
 
   void compactCopy() {
     checkpoints.expirePins(context.getNowMs());
+    checkpoints.retainAuditedStates(context.getNowMs());
     if (order.isComplete()) {
       long marginMs = role.isRetired() ? RETIRED_EXPIRY_MARGIN_MS : 0;
       batches.deleteExpired(context.clusterState.getLogTimeMs() - marginMs);

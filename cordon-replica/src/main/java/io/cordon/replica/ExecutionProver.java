@@ -3,34 +3,37 @@ package io.cordon.replica;
 import io.cordon.evidence.ExecutionInput;
 import io.cordon.execution.ObjectState;
 import io.cordon.protocol.InvalidMessageException;
-import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.Evidence;
-import io.cordon.protocol.proto.SignedHeader;
+import io.cordon.protocol.proto.WrongExecution;
 import io.cordon.replica.ExecutionPipeline.Step;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Builds wrong-execution evidence, from a start state that it recomputes from a checkpoint. */
+/**
+ * Builds and submits wrong-execution evidence, from a start state that it recomputes from a
+ * checkpoint.
+ */
 final class ExecutionProver {
+  private static final Logger LOG = LoggerFactory.getLogger(ExecutionProver.class);
   private static final int MAX_REPLAYED_HEIGHTS = 8192;
 
-  /** The outcome of an attempt. */
-  sealed interface Outcome {}
+  /** Bounds the execution that one host causes with statements that cannot be proven. */
+  private static final long ATTEMPT_INTERVAL_MS = 5_000;
 
-  record Proven(Evidence evidence) implements Outcome {}
-
-  /** One of the headers does not have a valid signature. */
-  record Forged(SignedHeader header) implements Outcome {}
-
-  /** The range is too large for evidence, or proves nothing. */
-  record Unproven() implements Outcome {}
+  /** Each kind of proof has its own interval, so a failed one delays no other kind. */
+  private record Attempt(int host, boolean hasStartRecord, boolean hasReport) {}
 
   private final ReplicaContext context;
   private final ExecutionPipeline execution;
   private final CheckpointTracker checkpoints;
+  private final Set<Attempt> recentAttempts = new HashSet<>();
+  private boolean stopped;
 
   ExecutionProver(
       ReplicaContext context, ExecutionPipeline execution, CheckpointTracker checkpoints) {
@@ -44,24 +47,29 @@ final class ExecutionProver {
     return checkpoints.findFloorState(height) != null;
   }
 
+  /** A late callback must not start a proof: the batches may be deleted. */
+  void stopProofs() {
+    stopped = true;
+  }
+
   /**
-   * Tries to prove {@code disputed} wrong from {@code start}, or without it from the preceding
-   * height. The callback does not run if the queue overflows.
+   * Accuses {@code host} if the heights after {@code startHeight} refute its authentic {@code
+   * statements}.
    */
-  void proveHeader(
-      @Nullable SignedHeader start, SignedHeader disputed, Consumer<Outcome> callback) {
-    long lastHeight = disputed.getHeader().getHeight();
-    long startHeight = start == null ? lastHeight - 1 : start.getHeader().getHeight();
+  void proveStatement(int host, WrongExecution statements, long startHeight, long lastHeight) {
     Map.Entry<Long, ObjectState> floor = checkpoints.findFloorState(startHeight);
-    if (floor == null || lastHeight - floor.getKey() > MAX_REPLAYED_HEIGHTS) {
-      callback.accept(new Unproven());
+    Attempt attempt =
+        new Attempt(host, statements.hasStartRecord(), statements.hasDisputedReport());
+    if (stopped
+        || floor == null
+        || lastHeight - floor.getKey() > MAX_REPLAYED_HEIGHTS
+        || recentAttempts.contains(attempt)) {
       return;
     }
     List<Step> replayedSteps = new ArrayList<>();
     List<ExecutionInput> inputs = new ArrayList<>();
     for (long height = floor.getKey() + 1; height <= lastHeight; height++) {
       if (!(execution.findStep(height) instanceof Step step)) {
-        callback.accept(new Unproven());
         return;
       } else if (height <= startHeight) {
         replayedSteps.add(step);
@@ -69,35 +77,29 @@ final class ExecutionProver {
         inputs.add(step.input());
       }
     }
-    Roster roster = context.clusterState.getRoster();
+    recentAttempts.add(attempt);
+    context.environment.schedule(ATTEMPT_INTERVAL_MS, () -> recentAttempts.remove(attempt));
     ObjectState floorState = floor.getValue();
     context.evidenceQueue.addJob(
-        disputed.getSignature().getHost(),
-        () -> {
-          for (SignedHeader header : start == null ? List.of(disputed) : List.of(start, disputed)) {
-            if (!context.isValidDisputedHeader(roster, header)) {
-              return new Forged(header);
-            }
-          }
-          ObjectState state = floorState;
-          for (Step step : replayedSteps) {
-            state = step.executeBatch(state).state();
-          }
-          return buildEvidence(start, disputed, state, inputs);
-        },
-        callback);
+        host,
+        () -> buildEvidence(statements, floorState, replayedSteps, inputs),
+        evidence -> evidence.ifPresent(context::submitAccusation));
   }
 
-  private Outcome buildEvidence(
-      @Nullable SignedHeader start,
-      SignedHeader disputed,
-      ObjectState startState,
+  private Optional<Evidence> buildEvidence(
+      WrongExecution statements,
+      ObjectState floorState,
+      List<Step> replayedSteps,
       List<ExecutionInput> inputs) {
+    ObjectState state = floorState;
+    for (Step step : replayedSteps) {
+      state = step.executeBatch(state).state();
+    }
     try {
-      return new Proven(
-          context.wrongExecutionBuilder.buildEvidence(start, disputed, startState, inputs));
+      return Optional.of(context.wrongExecutionBuilder.buildEvidence(statements, state, inputs));
     } catch (InvalidMessageException e) {
-      return new Unproven();
+      LOG.warn("A differing result or report gives no evidence: {}", e.getMessage());
+      return Optional.empty();
     }
   }
 }

@@ -1,6 +1,5 @@
 package io.cordon.replica;
 
-import io.cordon.protocol.ResultHeaders;
 import io.cordon.protocol.proto.ResultHeader;
 import io.cordon.protocol.proto.SignedHeader;
 import java.util.ArrayList;
@@ -14,13 +13,9 @@ import java.util.TreeMap;
  * reached waits, within a quota for its source.
  */
 final class HeaderInbox {
-  /** The source of headers from the feed. A peer's source is its host index. */
-  static final int LOG_SOURCE = -1;
-
-  static final int CLIENT_SOURCE = -2;
 
   private static final int MAX_WAITING_PER_SOURCE = 256;
-  private static final int MAX_WAITING_FROM_LOG = 8192;
+
   private static final long MAX_WAIT_MS = 10_000;
 
   private record WaitingHeader(int source, SignedHeader header, long receivedAtMs) {}
@@ -47,16 +42,14 @@ final class HeaderInbox {
   }
 
   void acceptHeader(int source, SignedHeader header) {
-    if (ResultHeaders.isStartHeader(header.getHeader())) {
-      return;
-    }
+
     long height = header.getHeader().getHeight();
     if (height <= getComparableHeight()) {
       compareHeader(source, header);
       return;
     }
-    int quota = source == LOG_SOURCE ? MAX_WAITING_FROM_LOG : MAX_WAITING_PER_SOURCE;
-    if (waitingCounts.getOrDefault(source, 0) < quota) {
+
+    if (waitingCounts.getOrDefault(source, 0) < MAX_WAITING_PER_SOURCE) {
       waitingCounts.merge(source, 1, Integer::sum);
       waitingHeaders
           .computeIfAbsent(height, _ -> new ArrayList<>())
@@ -103,14 +96,11 @@ final class HeaderInbox {
     if (!(order.findHeader(height) instanceof ResultHeader own)) {
       return;
     }
-    if (source == LOG_SOURCE) {
-      disputes.recordPublished(header);
-    }
+
     if (!own.equals(header.getHeader())) {
       disputes.reportHeader(source, header);
-    } else if (source != CLIENT_SOURCE
-        && proposer.findCollector(order.getPosition(height).entry)
-            instanceof SignatureCollector collector) {
+    } else if (proposer.findCollector(order.getPosition(height).entry)
+        instanceof SignatureCollector collector) {
       collector.addUnverified(header, source);
     }
   }

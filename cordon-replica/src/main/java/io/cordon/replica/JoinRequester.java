@@ -1,14 +1,14 @@
 package io.cordon.replica;
 
-import io.cordon.protocol.ResultHeaders;
 import io.cordon.protocol.proto.Checkpoint;
 import io.cordon.protocol.proto.Join;
 
 /**
  * Asks for a candidate to join once it has caught up and a crash would not lose its copy.
  *
- * <p>The first request binds the id to the copy, and only later ones have a start header. Otherwise
- * one copy's start header and another copy's results could be evidence against a correct host.
+ * <p>The first request binds the id to the copy, and only later ones have the checkpoint's order
+ * hash. Otherwise one copy's join and another copy's results could be evidence against a correct
+ * host.
  */
 final class JoinRequester {
   private static final long REPEAT_INTERVAL_MS = 200;
@@ -27,7 +27,7 @@ final class JoinRequester {
   private long syncedReplicaId;
   private long nextRequestMs = Long.MIN_VALUE;
   private boolean requestedAsSpare;
-  private boolean requestedWithHeader;
+  private boolean requestedAsBound;
 
   JoinRequester(
       ReplicaContext context,
@@ -47,11 +47,11 @@ final class JoinRequester {
     if (!role.isCandidate()
         || (context.getNowMs() < nextRequestMs
             && requestedAsSpare == role.isSpare()
-            && requestedWithHeader == needsStartHeader())
+            && requestedAsBound == role.isBound())
         || !loader.isRecoverable()
         || !execution.isCaughtUp()
         || execution.getLagMs() > MAX_JOIN_LAG_MS
-        || checkpoints.getFirstDisputed() != null
+        || !canReportOwnRoots()
         || !(checkpoints.getLastAgreed() instanceof Checkpoint checkpoint)
         || !context.environment.getLogStorage().isWritable()) {
       return;
@@ -59,7 +59,7 @@ final class JoinRequester {
     long replicaId = role.getReplicaId();
     if (syncedReplicaId == replicaId) {
       requestedAsSpare = role.isSpare();
-      requestedWithHeader = needsStartHeader();
+      requestedAsBound = role.isBound();
       nextRequestMs =
           context.getNowMs() + (requestedAsSpare ? SPARE_REPEAT_INTERVAL_MS : REPEAT_INTERVAL_MS);
       submitJoin(checkpoint);
@@ -82,8 +82,12 @@ final class JoinRequester {
     requestJoin();
   }
 
-  private boolean needsStartHeader() {
-    return !role.isSpare() && role.isBound();
+  /**
+   * A member can dissent only from a checkpoint that is not settled. A candidate refutes any other.
+   */
+  private boolean canReportOwnRoots() {
+    return !(checkpoints.getFirstDisputed() instanceof Checkpoint disputed)
+        || role.getGroup().getDisputedHeightsList().contains(disputed.getHeight());
   }
 
   private void submitJoin(Checkpoint checkpoint) {
@@ -94,13 +98,9 @@ final class JoinRequester {
             .setCheckpointHeight(checkpoint.getHeight())
             .setCheckpointStateRoot(checkpoint.getStateRoot())
             .setHeight(execution.getExecutedHeight());
-    if (needsStartHeader()) {
-      context.signer.signHeader(
-          role.getReplicaId(),
-          ResultHeaders.createStartHeader(role.getObject(), checkpoint),
-          signed -> context.outbox.getPayload().addJoins(join.setStartHeader(signed)));
-    } else {
-      context.outbox.getPayload().addJoins(join);
+    if (role.isBound()) {
+      join.setCheckpointOrderHash(checkpoint.getOrderHash());
     }
+    context.outbox.getPayload().addJoins(join);
   }
 }

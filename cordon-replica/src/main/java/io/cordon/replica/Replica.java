@@ -39,6 +39,7 @@ final class Replica implements ExecutionPipeline.Listener {
   final BaseStateLoader loader;
   final Proposer proposer;
   final HeaderInbox headers;
+  final HeaderDisputes headerDisputes;
   final HistoryFetcher fetcher;
   final Responder responder;
   private final CheckpointReporter reporter;
@@ -48,7 +49,7 @@ final class Replica implements ExecutionPipeline.Listener {
   private final Asker asker;
   private final OverdueReports overdueReports;
   private final JoinRequester joiner;
-  private final HeaderDisputes headerDisputes;
+  private final ExecutionProver prover;
   private final CheckpointDispute checkpointDispute;
   private final Compactor compactor;
   private final Checkpoint base;
@@ -77,16 +78,16 @@ final class Replica implements ExecutionPipeline.Listener {
     voter = new Voter(context, role, batches, execution);
     proposer = new Proposer(context, role, batches, execution, voter);
     fetcher = new HistoryFetcher(context, role, order, batches);
-    reporter = new CheckpointReporter(context, role);
+    reporter = new CheckpointReporter(context, role, order, base);
     ProbeAdapter adapter = new ProbeAdapter(context, this, voter);
     responder = new Responder(context.probes, adapter);
     asker = new Asker(context.probes, adapter, context.metrics.probeRequests);
     overdueReports = new OverdueReports(context.cluster.getParameters());
     joiner = new JoinRequester(context, role, execution, checkpoints, loader);
-    ExecutionProver prover = new ExecutionProver(context, execution, checkpoints);
-    HeaderArchive archive = new HeaderArchive();
-    headerDisputes = new HeaderDisputes(context, role, order, checkpoints, prover, archive);
-    checkpointDispute = new CheckpointDispute(context, role, checkpoints, prover, archive);
+    prover = new ExecutionProver(context, execution, checkpoints);
+
+    headerDisputes = new HeaderDisputes(context, role, order, prover);
+    checkpointDispute = new CheckpointDispute(context, role, checkpoints, reporter, prover);
     headers = new HeaderInbox(context, order, execution, proposer, headerDisputes);
     compactor =
         new Compactor(context, role, order, batches, checkpoints, snapshots, base.getHeight());
@@ -97,9 +98,6 @@ final class Replica implements ExecutionPipeline.Listener {
     order.acceptTrusted(update.getHead(), update.getEntriesList());
     update.getEntriesList().forEach(proposer::recordOrdered);
     proposer.scheduleProposal();
-    for (SignedHeader header : update.getHeadersList()) {
-      headers.acceptHeader(HeaderInbox.LOG_SOURCE, header);
-    }
     loader.addSources();
     advanceCopy();
   }
@@ -216,8 +214,7 @@ final class Replica implements ExecutionPipeline.Listener {
     loader.stopLoading();
     execution.stopExecution();
     snapshots.stopWork();
-    checkpointDispute.stopDispute();
-    headerDisputes.stopDisputes();
+    prover.stopProofs();
   }
 
   /**

@@ -8,6 +8,7 @@ import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.ResultHeaders;
 import io.cordon.protocol.Roster;
+import io.cordon.protocol.proto.Evidence;
 import io.cordon.protocol.proto.SignedHeader;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.DomainLimiter;
@@ -138,6 +139,19 @@ final class ReplicaContext {
   /** As {@link #isValidHeader}, but counts toward the cost of sanctions. */
   boolean isValidDisputedHeader(Roster roster, SignedHeader header) {
     return disputedHeaders.isValidHeader(roster, header);
+  }
+
+  /** Returns whether evidence against {@code host} would add to what this host distributes. */
+  boolean canAccuse(int host) {
+    Roster roster = clusterState.getRoster();
+    return host != localHost
+        && roster.isActiveHost(host)
+        && !outputs.isAccusing(roster.getDomainOf(host));
+  }
+
+  void submitAccusation(Evidence evidence) {
+    metrics.accusations.accept(1);
+    outputs.submitAccusation(evidence);
   }
 
   private ComputeQueue createQueue(String name, int capacity, int maxTasks, int taskCost) {

@@ -8,15 +8,20 @@ import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.SourceLimiter;
+import io.cordon.protocol.proto.AuditResult;
 import io.cordon.protocol.proto.BackupChunk;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.ClusterUpdate;
+import io.cordon.protocol.proto.HeaderReference;
 import io.cordon.protocol.proto.HeaderSignature;
+import io.cordon.protocol.proto.ManagerMessage;
 import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.OrderStatus;
 import io.cordon.protocol.proto.Receipt;
+import io.cordon.protocol.proto.ReceiptAudit;
 import io.cordon.protocol.proto.ReplicaStatus;
 import io.cordon.protocol.proto.RequestTags;
+import io.cordon.protocol.proto.ResultHeader;
 import io.cordon.protocol.proto.SessionKey;
 import io.cordon.protocol.proto.SignedHeader;
 import io.cordon.protocol.proto.SignedRequest;
@@ -43,6 +48,7 @@ public final class ReplicaHost {
   private final RequestIntake intake;
   private final TransferServer transferServer;
   private final Witness witness;
+  private final long startTimeMs;
   private final SourceLimiter sampleLimiter = new SourceLimiter(/* tokensPerSecond= */ 1024);
 
   public ReplicaHost(
@@ -54,6 +60,7 @@ public final class ReplicaHost {
     context = new ReplicaContext(host, clusterState, services, initialStates, outputs);
     replicas = new ReplicaSet(context);
     intake = new RequestIntake(context, replicas);
+    startTimeMs = context.getNowMs();
     transferServer = new TransferServer(context, replicas);
     witness =
         new Witness(
@@ -126,17 +133,49 @@ public final class ReplicaHost {
   }
 
   /** Compares the headers of an untrusted receipt with this host's own. */
-  public void onReceiptSample(ClientConnection connection, Receipt receipt) {
+  public void onReceiptSample(ClientConnection connection, Receipt receipt, int ageMs) {
     int signatureCount = receipt.getSignaturesCount();
     if (signatureCount > Limits.MAX_REPLICA_COUNT
         || !sampleLimiter.tryAcquire(connection.getId(), signatureCount, context.getNowMs())) {
       return;
     }
     for (HeaderSignature signature : receipt.getSignaturesList()) {
+      SignedHeader header =
+          SignedHeader.newBuilder().setHeader(receipt.getHeader()).setSignature(signature).build();
+      boolean precedesStart = context.getNowMs() - ageMs < startTimeMs;
       routeHeader(
-          HeaderInbox.CLIENT_SOURCE,
-          SignedHeader.newBuilder().setHeader(receipt.getHeader()).setSignature(signature).build());
+          header,
+          copy ->
+              copy.headerDisputes.reportReceiptHeader(connection.getId(), header, precedesStart));
     }
+  }
+
+  /** Tells a client which of its receipts' headers equal this host's own. */
+  public void onReceiptAudit(ClientConnection connection, long callId, ReceiptAudit audit)
+      throws InvalidMessageException {
+    if (audit.getHeadersCount() > Limits.MAX_AUDITED_HEADERS) {
+      throw new InvalidMessageException(
+          "audit has %d headers, limit %d", audit.getHeadersCount(), Limits.MAX_AUDITED_HEADERS);
+    }
+    AuditResult.Builder result = AuditResult.newBuilder();
+    for (HeaderReference reference : audit.getHeadersList()) {
+      if (replicas.getCopies(reference.getObject()).stream()
+          .anyMatch(
+              copy ->
+                  copy.order.findHeader(reference.getHeight()) instanceof ResultHeader own
+                      && MessageDigests.hashResultHeader(own)
+                          .equals(reference.getHeaderDigest()))) {
+        result.addConfirmedDigests(reference.getHeaderDigest());
+      } else {
+        result.addUnconfirmedDigests(reference.getHeaderDigest());
+      }
+    }
+    connection.send(
+        ManagerMessage.newBuilder()
+            .setCallId(callId)
+            .setAuditResult(result)
+            .build()
+            .toByteString());
   }
 
   /**
@@ -174,19 +213,19 @@ public final class ReplicaHost {
     }
     for (SignedHeader header : message.getHeadersList()) {
       if (header.getSignature().getHost() == host) {
-        routeHeader(host, header);
+        routeHeader(header, copy -> copy.headers.acceptHeader(host, header));
       }
     }
   }
 
-  private void routeHeader(int source, SignedHeader header) {
+  private void routeHeader(SignedHeader header, Consumer<Replica> handler) {
     if (header.getSerializedSize() > Limits.MAX_SIGNED_HEADER_BYTES) {
       context.metrics.rejectedItems.accept(1);
       return;
     }
     for (Replica copy : replicas.getCopies(header.getHeader().getObject())) {
       if (copy.role.isRecentPeer(header.getSignature().getHost())) {
-        copy.headers.acceptHeader(source, header);
+        handler.accept(copy);
       }
     }
   }
@@ -197,7 +236,9 @@ public final class ReplicaHost {
     }
     message.getRequestsList().forEach(request -> witness.acceptRequest(host, request));
     message.getAnswersList().forEach(answer -> witness.acceptAnswer(host, answer));
-    message.getRelayedHeadersList().forEach(header -> routeHeader(host, header));
+    message
+        .getRelayedHeadersList()
+        .forEach(header -> routeHeader(header, copy -> copy.headers.acceptHeader(host, header)));
     handleTransferMessage(
         host, TransferMessage.newBuilder().addAllBatches(message.getRelayedBatchesList()).build());
     for (Demand demand : message.getDemandsList()) {

@@ -1,9 +1,11 @@
 package io.cordon.replica;
 
+import io.cordon.protocol.proto.BlockRecord;
 import io.cordon.protocol.proto.CertifiedState;
 import io.cordon.protocol.proto.Evidence;
 import io.cordon.protocol.proto.OrderQuery;
 import io.cordon.protocol.proto.Payload;
+import io.cordon.protocol.proto.RecordQuery;
 import java.util.function.Consumer;
 
 /** What the replicas of a host need from the host's other cores. */
@@ -33,4 +35,10 @@ public interface ReplicaOutputs {
 
   /** Requests the latest certified state with its order heads. The callback may never run. */
   void fetchCertifiedState(Consumer<CertifiedState> callback);
+
+  /**
+   * Requests authentic block records, from more standbys with {@code retry}. The callback runs for
+   * each that arrives.
+   */
+  void fetchRecords(RecordQuery query, boolean retry, Consumer<BlockRecord> callback);
 }

@@ -241,7 +241,7 @@ final class ReplicaSet {
             .max(Comparator.comparingLong(copy -> copy.execution.getExecutedHeight()))
             .orElse(null);
     if (reusable == null) {
-      createCopy(update, replicaId, group.getCheckpointsList().getLast(), /* maySign= */ false);
+      createCopy(update, replicaId, Views.getLastUndisputed(group), /* maySign= */ false);
     } else {
       LOG.info("Replica {} of object {} reuses a retired copy", replicaId, object);
       reusable.role.rebindId(replicaId, context.clusterState.getCommitIndex());
@@ -300,7 +300,7 @@ final class ReplicaSet {
       } else {
         deleteCopy(copy, failure);
       }
-      Checkpoint latest = role.getLatestCheckpoint();
+      Checkpoint latest = Views.getLastUndisputed(role.getGroup());
       createCopy(createHeadUpdate(object), replicaId, latest, /* maySign= */ false);
     } else {
       role.resignId();

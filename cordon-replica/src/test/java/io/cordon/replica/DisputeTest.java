@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.cordon.evidence.Verdict;
 import io.cordon.fixtures.Latency;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.ResultHeaders;
 import io.cordon.protocol.proto.Checkpoint;
 import io.cordon.protocol.proto.Evidence;
@@ -41,36 +42,18 @@ class DisputeTest {
     harness.lyingHosts.add(6);
     harness.runLoad(0, 1_000);
     assertThat(harness.verifyAccusations(3)).extracting(Verdict::accusedHost).containsOnly(6);
-    assertThat(getEvidence(3).getWrongExecution().hasStart()).isTrue();
+    assertThat(getEvidence(3).getWrongExecution().hasDisputedReport()).isTrue();
   }
 
   @Test
-  void liarThatHasSignedNoCorrectRootForSecondsIsChallengedAndStillProven() {
-    harness.runLoad(0, 1_500);
-    harness.blockChannel(6, Channel.REPLICA);
-    long[] firstSignedHeight = {Long.MAX_VALUE};
-    harness.log.filter =
-        (host, payload) -> {
-          if (host != 6) {
-            return true;
-          }
-          for (SignedHeader header : payload.getHeadersList()) {
-            SignedHeader.Builder posted = header.toBuilder();
-            if (header.getHeader().getHeight() < firstSignedHeight[0]) {
-              posted.getSignatureBuilder().setSignature(WRONG_DIGEST);
-            }
-            harness.group.applyHeader(posted.build());
-          }
-          return false;
-        };
-    harness.runLoad(0, 6_000);
-    assertThat(harness.getMetric(3, "replica_challenges")).isPositive();
-    assertThat(harness.accusations).isEmpty();
-    // From this height on, the liar's previous root is wrong too.
-    firstSignedHeight[0] = harness.group.entries.size() + 5;
-    harness.lyingHosts.add(6);
-    harness.runLoad(0, 3_000);
-    assertThat(harness.verifyAccusations(3)).extracting(Verdict::accusedHost).containsOnly(6);
+  void receiptWithAWrongPreviousRootIsProvenFromAReportThroughoutTheAuditWindow() {
+    harness.runLoad(0, 21_500);
+    SignedHeader wrong =
+        harness.signHeader(6, getNextHeader().setPreviousStateRoot(WRONG_DIGEST).build());
+    harness.runLoad(0, Limits.AUDIT_WINDOW_MS - 500);
+    harness.sendSample(1, createReceipt(wrong), /* ageMs= */ 0);
+    assertAccused(1, 6, Evidence.KindCase.WRONG_EXECUTION);
+    assertThat(getEvidence(1).getWrongExecution().getStartRecord().hasReport()).isTrue();
   }
 
   @Test
@@ -78,12 +61,7 @@ class DisputeTest {
     harness.runLoad(0, 500);
     SignedHeader wrong =
         harness.signHeader(6, getNextHeader().setResultsRoot(WRONG_DIGEST).build());
-    harness.sendSample(
-        1,
-        Receipt.newBuilder()
-            .setHeader(wrong.getHeader())
-            .addSignatures(wrong.getSignature())
-            .build());
+    harness.sendSample(1, createReceipt(wrong), /* ageMs= */ 0);
     assertAccused(1, 6, Evidence.KindCase.WRONG_EXECUTION);
   }
 
@@ -116,16 +94,15 @@ class DisputeTest {
   }
 
   @Test
-  void headerWithoutProofIsChallengedAndTheAnswerConflictsWithIt() {
+  void receiptFromBeforeTheProcessStartedIsNotComparedWithTheOrder() {
     harness.runLoad(0, 500);
-    harness.removeMember(6);
-    harness.group.addCandidate(7);
-    harness.waitForJoin(7, 400);
-    harness.group.startHeaders.clear();
-    ResultHeader wrong = getNextHeader().setPreviousStateRoot(WRONG_DIGEST).build();
-    sendHeader(7, harness.signHeader(7, wrong));
-    assertAccused(0, 7, Evidence.KindCase.CONFLICTING_HEADERS);
-    assertThat(harness.getMetric(0, "replica_challenges")).isPositive();
+    Receipt receipt =
+        createReceipt(harness.signHeader(6, getNextHeader().setOrderHash(WRONG_DIGEST).build()));
+    harness.sendSample(1, receipt, /* ageMs= */ 5_000);
+    harness.cluster.runForMs(1_000);
+    assertThat(harness.accusations).isEmpty();
+    harness.sendSample(1, receipt, /* ageMs= */ 1_000);
+    assertAccused(1, 6, Evidence.KindCase.ORDER_CONTRADICTION);
   }
 
   @Test
@@ -139,13 +116,12 @@ class DisputeTest {
         7, harness.signHeader(7, getNextHeader().setPreviousStateRoot(WRONG_DIGEST).build()));
 
     assertAccused(0, 7, Evidence.KindCase.WRONG_EXECUTION);
-    assertThat(getEvidence(0).getWrongExecution().getStart())
-        .isEqualTo(harness.group.startHeaders.getFirst());
-    assertThat(harness.getMetric(0, "replica_challenges")).isZero();
+    assertThat(getEvidence(0).getWrongExecution().getStartRecord().getJoin())
+        .isEqualTo(harness.group.joins.getFirst());
   }
 
   @Test
-  void candidateSignsNoStartHeaderBeforeTheLogHasBoundItsCopy() {
+  void candidateNamesNoOrderHashBeforeTheLogHasBoundItsCopy() {
     harness.runLoad(0, 500);
     harness.removeMember(6);
     List<Join> joins = new ArrayList<>();
@@ -154,7 +130,7 @@ class DisputeTest {
     harness.group.addCandidate(7);
     harness.cluster.runForMs(2_000);
 
-    assertThat(joins).isNotEmpty().noneMatch(Join::hasStartHeader);
+    assertThat(joins).isNotEmpty().allMatch(join -> join.getCheckpointOrderHash().isEmpty());
   }
 
   @Test
@@ -223,6 +199,8 @@ class DisputeTest {
   private Checkpoint captureGroup() {
     harness.runLoad(1, 1_500);
     Checkpoint agreed = harness.group.checkpoints.getLast();
+    // The log keeps the settled checkpoint listed during a dispute.
+    harness.group.listedCheckpointCount = Integer.MAX_VALUE;
     harness.lyingHosts.addAll(List.of(1, 2, 3, 4, 5, 6));
     harness.runLoad(1, 1_000);
     return agreed;
@@ -274,5 +252,12 @@ class DisputeTest {
         .extracting(Verdict::accusedHost)
         .containsExactly(accused);
     assertThat(getEvidence(accuser).getKindCase()).isEqualTo(kind);
+  }
+
+  private static Receipt createReceipt(SignedHeader signed) {
+    return Receipt.newBuilder()
+        .setHeader(signed.getHeader())
+        .addSignatures(signed.getSignature())
+        .build();
   }
 }

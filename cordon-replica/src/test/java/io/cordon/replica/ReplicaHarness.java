@@ -19,6 +19,7 @@ import io.cordon.protocol.ResultHeaders;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.MerkleTree;
+import io.cordon.protocol.proto.BlockRecord;
 import io.cordon.protocol.proto.CertifiedState;
 import io.cordon.protocol.proto.Evidence;
 import io.cordon.protocol.proto.HeaderSignature;
@@ -27,6 +28,7 @@ import io.cordon.protocol.proto.OrderQuery;
 import io.cordon.protocol.proto.OrderStatus;
 import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.proto.Receipt;
+import io.cordon.protocol.proto.RecordQuery;
 import io.cordon.protocol.proto.ReplicaStatus;
 import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.RequestTags;
@@ -147,8 +149,8 @@ final class ReplicaHarness {
     return sendRequest(host, createRequest(0, 0, ""));
   }
 
-  void sendSample(int host, Receipt receipt) {
-    getReplicas(host).onReceiptSample(new RecordingConnection(0), receipt);
+  void sendSample(int host, Receipt receipt, int ageMs) {
+    getReplicas(host).onReceiptSample(new RecordingConnection(0), receipt, ageMs);
   }
 
   void sendMessage(int sender, int receiver, Channel channel, Message message) {
@@ -294,6 +296,11 @@ final class ReplicaHarness {
     @Override
     public boolean isAccusing(int domain) {
       return false;
+    }
+
+    @Override
+    public void fetchRecords(RecordQuery query, boolean retry, Consumer<BlockRecord> callback) {
+      getHost(host).getEnvironment().schedule(1, () -> log.findRecords(query).forEach(callback));
     }
 
     @Override

@@ -7,6 +7,7 @@ import io.cordon.fixtures.Latency;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.fixtures.SimulatedNetwork;
 import io.cordon.fixtures.SimulatedStorage;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.ClusterUpdate;
 import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.runtime.StorageKey;
@@ -22,7 +23,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class RestartTest {
   /** Enough load for a snapshot, and for the history before it to be deleted. */
-  private static final long COMPACTION_MS = Compactor.MIN_RETENTION_MS + 5_000;
+  private static final long COMPACTION_MS = Limits.AUDIT_WINDOW_MS + 10_000;
+
+  /** The listed checkpoints, and four older ones that cover the audit window. */
+  private static final int MAX_STATE_VERSIONS = 8;
 
   private ReplicaHarness harness = new ReplicaHarness(4);
 
@@ -66,7 +70,8 @@ class RestartTest {
     assertThat(countLogKeys()).isLessThan(earlierCount * 11 / 10);
     assertThat(harness.getHost(1).getSnapshotStorage().listKeys(Table.REPLICA_SNAPSHOTS))
         .hasSize(1);
-    assertThat(harness.getMetric(1, "replica_state_versions")).isLessThanOrEqualTo(4);
+    assertThat(harness.getMetric(1, "replica_state_versions"))
+        .isLessThanOrEqualTo(MAX_STATE_VERSIONS);
   }
 
   @Test
@@ -74,9 +79,10 @@ class RestartTest {
     harness.runLoad(0, COMPACTION_MS);
     int earlierCount = countLogKeys();
     harness.removeMember(3);
-    harness.runLoad(0, StartHeaders.FORMER_MEMBER_RETENTION_MS + 2_000);
+    harness.runLoad(0, 2 * Limits.AUDIT_WINDOW_MS + 2_000);
     assertThat(countLogKeys()).isLessThan(earlierCount * 12 / 10);
-    assertThat(harness.getMetric(1, "replica_state_versions")).isLessThanOrEqualTo(4);
+    assertThat(harness.getMetric(1, "replica_state_versions"))
+        .isLessThanOrEqualTo(MAX_STATE_VERSIONS);
   }
 
   @Test
@@ -205,26 +211,30 @@ class RestartTest {
     harness.log.hostsWithoutFeed.clear();
     harness.runLoad(0, 1_500);
     assertThat(harness.log.resignedIds).containsExactly(replicaId);
-    assertThat(harness.listPayloads(7)).allMatch(p -> p.getVotesCount() + p.getHeadersCount() == 0);
+    assertThat(harness.listPayloads(7))
+        .allMatch(p -> p.getVotesCount() + p.getCheckpointReportsCount() == 0);
   }
 
   @Test
   void checkpointThatIsCertifiedLateCausesNoReplay() {
     harness.runLoad(0, 1_500);
     long lastHeight = harness.group.entries.size() + 60L;
-    harness.log.filter = (host, payload) -> payload.getHeadersCount() == 0;
+    harness.log.filter = (host, payload) -> payload.getCheckpointReportsCount() == 0;
     harness.runLoad(0, 25_000);
     long executedCount = harness.getMetric(1, "replica_executed_batches");
     List<Payload> withheld =
         harness.log.submissions.stream().map(ScriptedLog.Submission::payload).toList();
     harness.log.filter =
         (host, payload) ->
-            payload.getHeadersList().stream()
-                .allMatch(h -> h.getHeader().getHeight() <= lastHeight);
+            payload.getCheckpointReportsList().stream()
+                .allMatch(report -> report.getHeight() <= lastHeight);
     withheld.forEach(
         payload ->
             harness.log.submitPayload(
-                0, Payload.newBuilder().addAllHeaders(payload.getHeadersList()).build()));
+                0,
+                Payload.newBuilder()
+                    .addAllCheckpointReports(payload.getCheckpointReportsList())
+                    .build()));
     int checkpointCount = harness.group.checkpoints.size();
     harness.cluster.runForMs(1_000);
     assertThat(harness.group.checkpoints).hasSizeGreaterThan(checkpointCount);
@@ -298,7 +308,8 @@ class RestartTest {
     harness.log.submissions.clear();
     harness.getHost(3).restart();
     harness.waitUntil(() -> harness.log.resignedIds.contains(oldId), 3_500);
-    assertThat(harness.listPayloads(3)).allMatch(p -> p.getVotesCount() + p.getHeadersCount() == 0);
+    assertThat(harness.listPayloads(3))
+        .allMatch(p -> p.getVotesCount() + p.getCheckpointReportsCount() == 0);
     harness.group.addCandidate(3);
     harness.waitForJoin(3, 1_000);
     assertThat(harness.incrementCounter(3)).isEqualTo(count + 1);

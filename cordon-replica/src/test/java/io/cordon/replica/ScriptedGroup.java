@@ -6,6 +6,7 @@ import io.cordon.protocol.Limits;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Checkpoint;
+import io.cordon.protocol.proto.CheckpointReport;
 import io.cordon.protocol.proto.CopyBinding;
 import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.GroupUpdate;
@@ -15,12 +16,11 @@ import io.cordon.protocol.proto.ObjectQuery;
 import io.cordon.protocol.proto.ObjectStatus;
 import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.OrderHead;
-import io.cordon.protocol.proto.ResultHeader;
-import io.cordon.protocol.proto.SignedHeader;
 import io.cordon.protocol.proto.View;
 import io.cordon.protocol.proto.Vote;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,7 +32,10 @@ final class ScriptedGroup {
 
   final List<OrderEntry> entries = new ArrayList<>();
   final List<Checkpoint> checkpoints = new ArrayList<>();
-  final List<SignedHeader> startHeaders = new ArrayList<>();
+  final List<Join> joins = new ArrayList<>();
+  final Set<CheckpointReport> reports = new LinkedHashSet<>();
+  final Map<Long, Integer> hostsByReplica = new HashMap<>();
+  final Set<Long> disputedHeights = new TreeSet<>();
   int listedCheckpointCount = 3;
   boolean acceptsJoins = true;
 
@@ -44,7 +47,7 @@ final class ScriptedGroup {
   private final List<CopyBinding> copyBindings = new ArrayList<>();
   private final Map<ByteString, Set<Long>> voters = new HashMap<>();
   private final Map<ByteString, Long> orderedHeights = new HashMap<>();
-  private final Map<ResultHeader, Set<Long>> reporters = new HashMap<>();
+  private final Map<Long, Map<ByteString, Set<Long>>> reporters = new HashMap<>();
   private final Map<Long, Long> reportedHeights = new HashMap<>();
   private GroupUpdate.Builder update = GroupUpdate.newBuilder();
   private long nextReplicaNumber = 1;
@@ -129,22 +132,24 @@ final class ScriptedGroup {
     }
   }
 
-  void applyHeader(SignedHeader signed) {
-    ResultHeader header = signed.getHeader();
-    long replicaId = signed.getSignature().getReplicaId();
-    update.addHeaders(signed);
-    reportedHeights.merge(replicaId, header.getHeight(), Math::max);
-    Set<Long> ids = reporters.computeIfAbsent(header, _ -> new TreeSet<>());
-    if (ids.add(replicaId)
+  void applyReport(CheckpointReport report) {
+    long height = report.getHeight();
+    reports.add(report);
+    reportedHeights.merge(report.getReplicaId(), height, Math::max);
+    Map<ByteString, Set<Long>> idsByRoot = reporters.computeIfAbsent(height, _ -> new HashMap<>());
+    Set<Long> ids = idsByRoot.computeIfAbsent(report.getStateRoot(), _ -> new TreeSet<>());
+    if (idsByRoot.size() > 1) {
+      disputedHeights.add(height);
+    }
+    if (ids.add(report.getReplicaId())
         && ids.size() == Views.getQuorum(getView())
-        && entries.get((int) header.getHeight() - 1).getCheckpoint()
-        && header.getHeight() > checkpoints.getLast().getHeight()) {
+        && height > checkpoints.getLast().getHeight()) {
       checkpoints.add(
           Checkpoint.newBuilder()
-              .setHeight(header.getHeight())
-              .setView(header.getView())
-              .setOrderHash(header.getOrderHash())
-              .setStateRoot(header.getStateRoot())
+              .setHeight(height)
+              .setView(entries.get((int) height - 1).getView())
+              .setOrderHash(report.getOrderHash())
+              .setStateRoot(report.getStateRoot())
               .build());
     }
   }
@@ -164,11 +169,11 @@ final class ScriptedGroup {
               .build());
     }
     if (acceptsJoins
-        && join.hasStartHeader()
+        && !join.getCheckpointOrderHash().isEmpty()
         && certified
         && Views.findByReplicaId(candidates, join.getReplicaId()) instanceof Member candidate) {
       candidates.remove(candidate);
-      startHeaders.add(join.getStartHeader());
+      joins.add(join);
       view.addMembers(candidate.toBuilder().setJoinHeight(entries.size()));
       view.setNumber(view.getNumber() + 1);
     }
@@ -256,7 +261,7 @@ final class ScriptedGroup {
         .setSettledHeight(getSettledHeight())
         .addAllCandidates(candidates)
         .addAllCopyBindings(copyBindings)
-        .addAllStartHeaders(startHeaders)
+        .addAllDisputedHeights(disputedHeights)
         .addAllFormerMembers(formerMembers)
         .addAllCheckpoints(checkpoints.subList(first, checkpoints.size()))
         .addAllReportedHeights(view.getMembersList().stream().map(this::getReportedHeight).toList())
@@ -292,6 +297,7 @@ final class ScriptedGroup {
   }
 
   private Member createMember(int host) {
+    hostsByReplica.put(object * 1000L + nextReplicaNumber, host);
     return Member.newBuilder()
         .setReplicaId(object * 1000L + nextReplicaNumber++)
         .setHost(host)

@@ -1,11 +1,15 @@
 package io.cordon.replica;
 
+import io.cordon.evidence.BlockRecords;
+import io.cordon.fixtures.SignedRecords;
 import io.cordon.fixtures.SimulatedCluster;
 import io.cordon.fixtures.SimulatedHost;
+import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.Attestation;
+import io.cordon.protocol.proto.BlockRecord;
 import io.cordon.protocol.proto.CertifiedState;
 import io.cordon.protocol.proto.ClusterUpdate;
 import io.cordon.protocol.proto.CommitCertificate;
@@ -16,6 +20,7 @@ import io.cordon.protocol.proto.OrderHead;
 import io.cordon.protocol.proto.OrderQuery;
 import io.cordon.protocol.proto.OrderStatus;
 import io.cordon.protocol.proto.Payload;
+import io.cordon.protocol.proto.RecordQuery;
 import io.cordon.protocol.proto.StateSummary;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -23,6 +28,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 
 /** Stands for consensus, the cluster state and the feed: it commits a payload after four rounds. */
 final class ScriptedLog {
@@ -114,6 +120,26 @@ final class ScriptedLog {
     return CertifiedState.newBuilder().setCertificate(certificate).addAllHeads(heads).build();
   }
 
+  List<BlockRecord> findRecords(RecordQuery query) {
+    ScriptedGroup group = groups.get(query.getObject());
+    TestCluster keys = cluster.getTestCluster();
+    List<BlockRecord> records =
+        Stream.concat(
+                group.joins.stream()
+                    .map(
+                        join ->
+                            SignedRecords.signJoin(
+                                keys, group.hostsByReplica.get(join.getReplicaId()), join)),
+                group.reports.stream()
+                    .map(
+                        report ->
+                            SignedRecords.signReport(
+                                keys, group.hostsByReplica.get(report.getReplicaId()), report)))
+            .filter(record -> BlockRecords.matchesQuery(record, query))
+            .toList();
+    return query.getReplicaId() == 0 || records.isEmpty() ? records : List.of(records.getLast());
+  }
+
   private void commitRound() {
     cluster.getScheduler().scheduleMs(roundIntervalMs, this::commitRound);
     if (halted) {
@@ -160,7 +186,9 @@ final class ScriptedLog {
 
   private void applyPayload(Payload payload) {
     payload.getVotesList().forEach(vote -> getGroupOf(vote.getReplicaId()).applyVote(vote));
-    payload.getHeadersList().forEach(h -> groups.get(h.getHeader().getObject()).applyHeader(h));
+    payload
+        .getCheckpointReportsList()
+        .forEach(report -> getGroupOf(report.getReplicaId()).applyReport(report));
     payload.getJoinsList().forEach(join -> getGroupOf(join.getReplicaId()).applyJoin(join));
     for (long replicaId : payload.getResignedReplicaIdsList()) {
       if (!resignedIds.contains(replicaId)) {

@@ -22,7 +22,7 @@ public final class Behaviors {
               "equivocate", EquivocateBehavior::new, "twin_blocks", "conflicting_headers"),
           defineBehavior("fork", ForkBehavior::new, "writes_discarded", "batch_variants"),
           defineBehavior(
-              "covert-fork", CovertForkBehavior::new, "writes_discarded", "signatures_invalidated"),
+              "covert-fork", CovertForkBehavior::new, "writes_discarded", "headers_withheld"),
           defineBehavior(
               "withhold-replies",
               WithholdRepliesBehavior::new,

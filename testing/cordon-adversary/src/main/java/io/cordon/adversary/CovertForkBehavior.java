@@ -1,25 +1,21 @@
 package io.cordon.adversary;
 
 import com.google.protobuf.ByteString;
+import io.cordon.adversary.Behavior.PeerMessageSink;
 import io.cordon.execution.ServiceResolver;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.proto.ManagerMessage;
 import io.cordon.protocol.proto.OrderEntry;
-import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.proto.ResultHeader;
-import io.cordon.protocol.proto.SignedHeader;
 import io.cordon.protocol.runtime.Channel;
 import java.util.function.Consumer;
 
 /**
- * Certifies the state of a {@link ForkedService} and tries to leave no evidence. A proof needs a
- * signed header with a correct root from the log, so the host posts no more of them: its earlier
- * checkpoint headers have invalid signatures, and it accepts purgatory instead of answering a
- * challenge for one. It withholds its first wrong headers, whose previous root can still be
- * correct.
+ * Certifies the state of a {@link ForkedService} and tries to leave no evidence. Correct members
+ * get none of its wrong headers, and clients only those whose previous root is wrong too.
  */
 record CovertForkBehavior(AttackContext attack) implements Behavior {
-  /** The log has dropped the last validly signed checkpoint, and no challenge is overdue yet. */
+  /** Lets the compromised hosts catch up first. */
   private static final long FORK_DELAY_MS = 2_300;
 
   /** By then the previous root of a header is wrong too. */
@@ -32,14 +28,10 @@ record CovertForkBehavior(AttackContext attack) implements Behavior {
 
   @Override
   public void sendToPeer(int host, Channel channel, ByteString message, PeerMessageSink next) {
-    if (channel == Channel.SUBMISSION) {
-      Payload original = Frames.parsePayload(message);
-      Payload.Builder altered = original.toBuilder().clearHeaders();
-      original.getHeadersList().forEach(header -> addHeader(altered, header));
-      next.acceptMessage(host, channel, altered.build().toByteString());
-    } else if (channel == Channel.REPLICA
+    if (channel == Channel.REPLICA
         && attack.isCorrectHost(host)
         && attack.getView().getLogTimeMs() >= getForkTimeMs()) {
+      attack.countAction("headers_withheld", Frames.parseReplicaMessage(message).getHeadersCount());
       next.acceptMessage(
           host,
           channel,
@@ -56,18 +48,6 @@ record CovertForkBehavior(AttackContext attack) implements Behavior {
     long logTimeMs = getLogTimeMs(reply.getReceipt().getHeader());
     if (!reply.hasReceipt() || logTimeMs < getForkTimeMs() || isDiverged(logTimeMs)) {
       next.accept(message);
-    }
-  }
-
-  private void addHeader(Payload.Builder payload, SignedHeader signed) {
-    ResultHeader header = signed.getHeader();
-    if (isDiverged(getLogTimeMs(header))) {
-      payload.addHeaders(signed);
-    } else if (getLogTimeMs(header) < getForkTimeMs()) {
-      attack.countAction("signatures_invalidated", 1);
-      payload.addHeaders(Frames.invalidateSignature(signed));
-    } else {
-      attack.countAction("headers_withheld", 1);
     }
   }
 

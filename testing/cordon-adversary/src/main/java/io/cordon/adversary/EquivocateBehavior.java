@@ -1,6 +1,7 @@
 package io.cordon.adversary;
 
 import com.google.protobuf.ByteString;
+import io.cordon.adversary.Behavior.PeerMessageSink;
 import io.cordon.consensus.proto.BlockContent;
 import io.cordon.consensus.proto.ConsensusMessage;
 import io.cordon.consensus.proto.EncodedBlock;
@@ -45,8 +46,6 @@ final class EquivocateBehavior implements Behavior {
     }
     if (channel == Channel.REPLICA) {
       Frames.parseReplicaMessage(message).getHeadersList().forEach(this::sendConflictingHeaders);
-    } else if (channel == Channel.SUBMISSION) {
-      Frames.parsePayload(message).getHeadersList().forEach(this::sendConflictingHeaders);
     }
     next.acceptMessage(host, channel, message);
   }
@@ -73,7 +72,7 @@ final class EquivocateBehavior implements Behavior {
     return altered.build().toByteString();
   }
 
-  /** A wrong previous root rules out re-execution, so only the conflict itself is evidence. */
+  /** With a wrong previous root, a proof needs the replica's last report or join. */
   private void sendConflictingHeaders(SignedHeader original) {
     for (Member member : attack.listCorrectMembers(original.getHeader().getObject())) {
       ResultHeader variant =

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.cordon.consensus.proto.BlockContent;
 import io.cordon.consensus.proto.EncodedBlock;
 import io.cordon.evidence.EvidenceBuilders;
+import io.cordon.evidence.EvidenceVerifier;
 import io.cordon.evidence.proto.ClaimedEvidence;
 import io.cordon.evidence.proto.Offer;
 import io.cordon.evidence.proto.OfferReply;
@@ -17,6 +18,7 @@ import io.cordon.protocol.crypto.MerkleTree;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.Attestation;
 import io.cordon.protocol.proto.Batch;
+import io.cordon.protocol.proto.BlockRecord;
 import io.cordon.protocol.proto.CommitCertificate;
 import io.cordon.protocol.proto.Corroboration;
 import io.cordon.protocol.proto.Evidence;
@@ -58,8 +60,7 @@ final class EvidenceForger {
             .filter(receiverFilter::test)
             .toList();
     Corroboration claim =
-        Corroboration.newBuilder()
-            .setAccusedHost(getVictim(evidence))
+        EvidenceVerifier.createClaim(evidence, attack.getView().getRoster())
             .setEvidenceDigest(MessageDigests.hashEvidence(evidence))
             .build();
     deliveries.put(
@@ -95,15 +96,34 @@ final class EvidenceForger {
     }
   }
 
-  private static int getVictim(Evidence evidence) {
-    return switch (evidence.getKindCase()) {
-      case TWIN_BLOCKS, KIND_NOT_SET -> evidence.getTwinBlocks().getFirst().getHost();
-      case CONFLICTING_HEADERS ->
-          evidence.getConflictingHeaders().getFirst().getSignature().getHost();
-      case ORDER_CONTRADICTION ->
-          evidence.getOrderContradiction().getHeader().getSignature().getHost();
-      case WRONG_EXECUTION -> evidence.getWrongExecution().getDisputed().getSignature().getHost();
-    };
+  /** Disputes a real report as it is, or with a root that its block does not have. */
+  private Evidence forgeReportEvidence(int proofBytes) {
+    List<BlockRecord> records = attack.drawElements(attack.observations().listCorrectReports(), 1);
+    if (records.isEmpty()) {
+      return forgeTwinBlocks();
+    }
+    BlockRecord.Builder record = records.getFirst().toBuilder();
+    if (attack.getRandom().nextBoolean()) {
+      record.getReportBuilder().setStateRoot(drawDigest());
+    }
+    WrongExecution.Builder execution =
+        WrongExecution.newBuilder()
+            .setDisputedReport(record)
+            .addConfigs(attack.getView().getClients().getConfig())
+            .setStateProof(attack.drawBytes(proofBytes));
+    ByteString orderHash = record.getReport().getOrderHash();
+    while (attack.observations().findEntry(orderHash) instanceof OrderEntry entry
+        && entry.getHeight() > record.getReport().getStartHeight()) {
+      execution
+          .addEntries(0, entry)
+          .addBatches(
+              0,
+              Objects.requireNonNullElse(
+                  attack.observations().findBatch(entry.getBatchDigest()),
+                  Batch.getDefaultInstance()));
+      orderHash = entry.getPreviousOrderHash();
+    }
+    return Evidence.newBuilder().setWrongExecution(execution).build();
   }
 
   private Evidence forgeTwinBlocks() {
@@ -139,8 +159,8 @@ final class EvidenceForger {
   private Evidence forgeHeaderEvidence(int proofBytes) {
     List<SignedHeader> headers =
         attack.drawElements(attack.observations().listCorrectHeaders(), Integer.MAX_VALUE);
-    if (headers.isEmpty()) {
-      return forgeTwinBlocks();
+    if (headers.isEmpty() || attack.getRandom().nextInt(4) == 0) {
+      return forgeReportEvidence(proofBytes);
     }
     SignedHeader real = headers.getFirst();
     long replicaId = real.getSignature().getReplicaId();

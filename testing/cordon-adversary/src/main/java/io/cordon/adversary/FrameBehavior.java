@@ -1,10 +1,12 @@
 package io.cordon.adversary;
 
 import com.google.protobuf.ByteString;
+import io.cordon.adversary.Behavior.PeerMessageSink;
 import io.cordon.cluster.ReplicaIds;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.proto.Checkpoint;
+import io.cordon.protocol.proto.CheckpointReport;
 import io.cordon.protocol.proto.Corroboration;
 import io.cordon.protocol.proto.ManagerMessage;
 import io.cordon.protocol.proto.Member;
@@ -19,7 +21,7 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Attributes offences to correct members: forged evidence, wrong checkpoint headers in their names
+ * Attributes offences to correct members: forged evidence, wrong reports and headers in their names
  * in the log, to their peers and in receipts, and refutations of their correct checkpoints.
  */
 final class FrameBehavior implements Behavior {
@@ -54,13 +56,13 @@ final class FrameBehavior implements Behavior {
     next.acceptMessage(host, channel, message);
   }
 
-  /** The forged checkpoint headers leave with the host's own, before those of the victims. */
+  /** The forged reports leave with the host's own, before those of the victims. */
   @Override
   public void sendToPeer(int host, Channel channel, ByteString message, PeerMessageSink next) {
     if (channel == Channel.SUBMISSION) {
-      Frames.parsePayload(message).getHeadersList().stream()
+      Frames.parsePayload(message).getCheckpointReportsList().stream()
           .limit(1)
-          .forEach(own -> forgeHeaders(own.getHeader()));
+          .forEach(this::forgeStatements);
     }
     next.acceptMessage(host, channel, message);
   }
@@ -80,18 +82,28 @@ final class FrameBehavior implements Behavior {
     next.accept(reply.build().toByteString());
   }
 
-  private void forgeHeaders(ResultHeader real) {
+  private void forgeStatements(CheckpointReport real) {
+    ByteString wrongRoot = Frames.flipLastBit(real.getStateRoot());
     ResultHeader wrong =
-        real.toBuilder().setStateRoot(Frames.flipLastBit(real.getStateRoot())).build();
-    List<Member> victims = attack.listCorrectMembers(real.getObject());
+        ResultHeader.newBuilder()
+            .setObject(ReplicaIds.getObject(real.getReplicaId()))
+            .setHeight(real.getHeight())
+            .setOrderHash(real.getOrderHash())
+            .setStateRoot(wrongRoot)
+            .setResultsRoot(wrongRoot)
+            .build();
+    Payload.Builder payload = Payload.newBuilder();
+    List<Member> victims = attack.listCorrectMembers(wrong.getObject());
     List<SignedHeader> forged = new ArrayList<>();
     for (Member victim : attack.drawElements(victims, 2)) {
       SignedHeader.Builder signed = attack.signHeader(victim.getReplicaId(), wrong).toBuilder();
       signed.getSignatureBuilder().setHost(victim.getHost());
       forged.add(signed.build());
+      payload.addCheckpointReports(
+          real.toBuilder().setReplicaId(victim.getReplicaId()).setStateRoot(wrongRoot));
     }
     attack.countAction("checkpoint_headers_forged", forged.size());
-    attack.submitPayload(Payload.newBuilder().addAllHeaders(forged));
+    attack.submitPayload(payload);
     ByteString frame = ReplicaMessage.newBuilder().addAllHeaders(forged).build().toByteString();
     victims.forEach(member -> attack.sendMessage(member.getHost(), Channel.REPLICA, frame));
   }

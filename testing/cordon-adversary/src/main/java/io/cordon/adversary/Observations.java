@@ -1,6 +1,9 @@
 package io.cordon.adversary;
 
 import com.google.protobuf.ByteString;
+import io.cordon.adversary.Behavior.PeerMessageSink;
+import io.cordon.consensus.Commit;
+import io.cordon.consensus.CommitOutcome;
 import io.cordon.consensus.LogApplication;
 import io.cordon.consensus.proto.ConsensusMessage;
 import io.cordon.consensus.proto.EncodedBlock;
@@ -12,14 +15,18 @@ import io.cordon.protocol.LruCache;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.proto.Batch;
+import io.cordon.protocol.proto.BlockRecord;
+import io.cordon.protocol.proto.CheckpointReport;
 import io.cordon.protocol.proto.ClusterUpdate;
 import io.cordon.protocol.proto.CommitCertificate;
 import io.cordon.protocol.proto.GroupUpdate;
 import io.cordon.protocol.proto.OrderEntry;
+import io.cordon.protocol.proto.PayloadExcerpt;
 import io.cordon.protocol.proto.SignedBlockHeader;
 import io.cordon.protocol.proto.SignedHeader;
 import io.cordon.protocol.proto.SignedRequest;
 import io.cordon.protocol.runtime.Channel;
+import io.cordon.replica.proto.ReplicaMessage;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
@@ -32,6 +39,7 @@ final class Observations implements Behavior {
 
   private final Coalition coalition;
   private final ArrayDeque<SignedHeader> correctHeaders = new ArrayDeque<>();
+  private final ArrayDeque<BlockRecord> correctReports = new ArrayDeque<>();
   private final ArrayDeque<SignedBlockHeader> correctBlocks = new ArrayDeque<>();
   private final LruCache<ByteString, Batch> batchesByDigest = new LruCache<>(16 * MAX_ITEMS);
   private final LruCache<ByteString, OrderEntry> entriesByOrderHash =
@@ -66,7 +74,9 @@ final class Observations implements Behavior {
         update.getGroupsList().forEach(this::recordUpdate);
       }
     } else if (channel == Channel.REPLICA && !coalition.containsHost(host)) {
-      Frames.parseReplicaMessage(message).getBatchesList().forEach(this::recordBatch);
+      ReplicaMessage decoded = Frames.parseReplicaMessage(message);
+      decoded.getBatchesList().forEach(this::recordBatch);
+      decoded.getHeadersList().forEach(header -> appendItem(correctHeaders, header));
     } else if (channel == Channel.CONSENSUS && !coalition.containsHost(host)) {
       ConsensusMessage decoded = Frames.parseConsensusMessage(message);
       progress = decoded.getProgress();
@@ -85,6 +95,12 @@ final class Observations implements Behavior {
   @Override
   public LogApplication wrapApplication(LogApplication application) {
     return new ForwardingLogApplication(application) {
+      @Override
+      public CommitOutcome applyCommit(Commit commit) {
+        commit.blocks().forEach(Observations.this::recordReports);
+        return super.applyCommit(commit);
+      }
+
       @Override
       public void onCertified(CommitCertificate latest) {
         certificate = latest;
@@ -134,9 +150,24 @@ final class Observations implements Behavior {
     update
         .getEntriesList()
         .forEach(entry -> entriesByOrderHash.put(MessageDigests.hashOrderEntry(entry), entry));
-    for (SignedHeader header : update.getHeadersList()) {
-      if (!coalition.containsHost(header.getSignature().getHost())) {
-        appendItem(correctHeaders, header);
+  }
+
+  List<BlockRecord> listCorrectReports() {
+    return List.copyOf(correctReports);
+  }
+
+  private void recordReports(Commit.Block block) {
+    if (!coalition.containsHost(block.signedHeader().getHost())) {
+      for (CheckpointReport report :
+          Messages.parseTrusted(PayloadExcerpt.parser(), block.payload())
+              .getCheckpointReportsList()) {
+        appendItem(
+            correctReports,
+            BlockRecord.newBuilder()
+                .setBlock(block.signedHeader())
+                .setContent(block.content())
+                .setReport(report)
+                .build());
       }
     }
   }

@@ -1,7 +1,6 @@
 package io.cordon.adversary;
 
 import io.cordon.cluster.ReplicaIds;
-import io.cordon.protocol.ResultHeaders;
 import io.cordon.protocol.proto.Checkpoint;
 import io.cordon.protocol.proto.DrainRequest;
 import io.cordon.protocol.proto.HostReport;
@@ -80,9 +79,7 @@ final class SteerPlacementBehavior implements Behavior {
     Checkpoint checkpoint = attack.getView().getGroup(object).getCheckpointsList().getLast();
     return Join.newBuilder()
         .setReplicaId(candidate.getReplicaId())
-        .setStartHeader(
-            attack.signHeader(
-                candidate.getReplicaId(), ResultHeaders.createStartHeader(object, checkpoint)))
+        .setCheckpointOrderHash(checkpoint.getOrderHash())
         .setCheckpointHeight(checkpoint.getHeight())
         .setCheckpointStateRoot(checkpoint.getStateRoot())
         .setHeight(attack.getView().getHead(object).getHeight())

@@ -1,6 +1,7 @@
 package io.cordon.adversary;
 
 import com.google.protobuf.ByteString;
+import io.cordon.adversary.Behavior.PeerMessageSink;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Messages;
@@ -9,6 +10,7 @@ import io.cordon.protocol.Views;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.MerkleTree;
 import io.cordon.protocol.crypto.Purpose;
+import io.cordon.protocol.proto.CheckpointReport;
 import io.cordon.protocol.proto.HeaderSignature;
 import io.cordon.protocol.proto.ManagerMessage;
 import io.cordon.protocol.proto.Member;
@@ -26,9 +28,9 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * Signs wrong results. Correct hosts and the log get headers with wrong roots, the same from every
- * colluder. Clients get an altered result, signed with every key of the group that the coalition
- * has, so the receipt verifies if the group is captured.
+ * Signs wrong results. Correct hosts get headers, and the log reports, with wrong roots, the same
+ * from every colluder. Clients get an altered result, signed with every key of the group that the
+ * coalition has, so the receipt verifies if the group is captured.
  *
  * <p>The node inside executes correctly; {@link ForkBehavior} has a wrong state.
  */
@@ -49,9 +51,10 @@ final class WrongReplyBehavior implements Behavior {
           channel,
           original.toBuilder().clearHeaders().addAllHeaders(headers).build().toByteString());
     } else if (channel == Channel.SUBMISSION) {
-      Payload original = Frames.parsePayload(message);
-      Payload.Builder forged = original.toBuilder().clearHeaders();
-      forged.addAllHeaders(forgeHeaders(original.getHeadersList()));
+      Payload.Builder forged = Frames.parsePayload(message).toBuilder();
+      for (CheckpointReport.Builder report : forged.getCheckpointReportsBuilderList()) {
+        report.setStateRoot(Digests.computeDigest(Purpose.RESULT, report.getStateRoot()));
+      }
       next.acceptMessage(host, channel, forged.build().toByteString());
     } else {
       next.acceptMessage(host, channel, message);

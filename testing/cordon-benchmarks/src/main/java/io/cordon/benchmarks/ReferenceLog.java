@@ -7,21 +7,19 @@ import io.cordon.cluster.DomainBlock;
 import io.cordon.cluster.PayloadQueue;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.MessageDigests;
-import io.cordon.protocol.ResultHeaders;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Ed25519;
+import io.cordon.protocol.proto.CheckpointReport;
 import io.cordon.protocol.proto.GroupUpdate;
-import io.cordon.protocol.proto.HeaderSignature;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.Payload;
-import io.cordon.protocol.proto.ResultHeader;
-import io.cordon.protocol.proto.SignedHeader;
 import io.cordon.protocol.proto.View;
 import io.cordon.protocol.proto.Vote;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 
 /**
@@ -38,6 +36,7 @@ public final class ReferenceLog {
   private static final int BATCH_LIFETIME_MS = 3_750;
   private static final long START_TIME_MS = 1_800_000_000_000L;
 
+  private final Map<Integer, CheckpointReport.Builder> lastReports = new HashMap<>();
   private final TestCluster cluster =
       TestCluster.newBuilder()
           .setDomains(DOMAIN_COUNT, 10)
@@ -49,7 +48,6 @@ public final class ReferenceLog {
       stateMachine.getInitialRecords().stream().map(r -> r.getViewChange().getView()).toList();
   private final List<PayloadQueue> queues = new ArrayList<>();
   private final SplittableRandom random = new SplittableRandom(1);
-  private final HeaderSignature signatureTemplate = createSignatureTemplate();
   private CommitEffects lastEffects;
   private long commitIndex;
   private int nextObject;
@@ -95,7 +93,7 @@ public final class ReferenceLog {
       entryCount += group.getEntriesCount();
       group.getEntriesList().stream()
           .filter(OrderEntry::getCheckpoint)
-          .forEach(this::submitHeaders);
+          .forEach(this::submitReports);
     }
     if (entryCount != BATCHES_PER_ROUND) {
       throw new IllegalStateException(
@@ -113,36 +111,19 @@ public final class ReferenceLog {
     }
   }
 
-  private void submitHeaders(OrderEntry entry) {
-    ResultHeader header =
-        ResultHeader.newBuilder()
-            .setObject(entry.getObject())
-            .setView(entry.getView())
-            .setHeight(entry.getHeight())
-            .setOrderHash(MessageDigests.hashOrderEntry(entry))
-            .setPreviousStateRoot(createDigest())
-            .setStateRoot(createDigest())
-            .setResultsRoot(createDigest())
-            .build();
+  private void submitReports(OrderEntry entry) {
+    CheckpointReport.Builder report =
+        lastReports.computeIfAbsent(entry.getObject(), _ -> CheckpointReport.newBuilder());
+    report.setStartHeight(report.getHeight()).setStartStateRoot(report.getStateRoot());
+    report
+        .setHeight(entry.getHeight())
+        .setOrderHash(MessageDigests.hashOrderEntry(entry))
+        .setStateRoot(createDigest());
     for (Member member : views.get(entry.getObject()).getMembersList()) {
-      HeaderSignature.Builder signature =
-          signatureTemplate.toBuilder()
-              .setHost(member.getHost())
-              .setReplicaId(member.getReplicaId());
       submitPayload(
           member,
-          Payload.newBuilder()
-              .addHeaders(SignedHeader.newBuilder().setHeader(header).setSignature(signature)));
+          Payload.newBuilder().addCheckpointReports(report.setReplicaId(member.getReplicaId())));
     }
-  }
-
-  /** The log verifies no header that agrees with the others, so only the size is realistic. */
-  private HeaderSignature createSignatureTemplate() {
-    var unsigned = new ResultHeaders.Unsigned(1, ResultHeader.getDefaultInstance());
-    return ResultHeaders.signHeaders(
-            cluster.createHostSigner(0), 0, Collections.nCopies(4, unsigned))
-        .getFirst()
-        .getSignature();
   }
 
   private void submitPayload(Member member, Payload.Builder payload) {

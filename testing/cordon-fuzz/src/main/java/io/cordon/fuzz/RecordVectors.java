@@ -59,6 +59,7 @@ final class RecordVectors {
     addEquivocationVectors();
     addContradictionVectors();
     addExecutionVectors();
+    vectors.addAll(new Version2Vectors(samples, twoEpochs).vectors);
   }
 
   void writeFiles(Path directory) throws IOException {

@@ -45,6 +45,7 @@ import io.cordon.protocol.proto.SignedHeader;
 import io.cordon.protocol.proto.StateSummary;
 import io.cordon.protocol.proto.VerifiableRecord;
 import io.cordon.protocol.proto.View;
+import io.cordon.protocol.proto.WrongExecution;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -140,14 +141,23 @@ final class SampleRecords {
   }
 
   Evidence proveContradiction(ResultHeader.Builder header) {
+    return proveContradiction(
+        header,
+        inputs.subList((int) header.getHeight() - 1, 3).stream()
+            .map(ExecutionInput::entry)
+            .toList());
+  }
+
+  /** Certifies the last of {@code entries} as the head. */
+  Evidence proveContradiction(ResultHeader.Builder header, List<OrderEntry> entries) {
     List<OrderHead> heads =
         List.of(
             OrderHead.getDefaultInstance(),
             OrderHead.newBuilder().setObject(1).build(),
             OrderHead.newBuilder()
                 .setObject(OBJECT)
-                .setHeight(3)
-                .setOrderHash(getHeader(3).getOrderHash())
+                .setHeight(entries.getLast().getHeight())
+                .setOrderHash(MessageDigests.hashOrderEntry(entries.getLast()))
                 .build());
     StateSummary.Builder summary =
         StateSummary.newBuilder().setHeadsRoot(MessageDigests.buildHeadsTree(heads).getRoot());
@@ -155,17 +165,20 @@ final class SampleRecords {
         signHeader(ACCUSED_HOST, header),
         certifySummary(keys.getRoster(), summary),
         heads,
-        inputs.subList((int) header.getHeight() - 1, 3).stream()
-            .map(ExecutionInput::entry)
-            .toList());
+        entries);
   }
 
   Evidence proveWrongExecution(boolean hasStart) throws InvalidMessageException {
     int startHeight = hasStart ? 1 : 2;
+    WrongExecution.Builder statements =
+        WrongExecution.newBuilder()
+            .setDisputed(signHeader(ACCUSED_HOST, getHeader(3).setStateRoot(OTHER_DIGEST)));
+    if (hasStart) {
+      statements.setStart(signHeader(ACCUSED_HOST, getHeader(startHeight)));
+    }
     return new WrongExecutionBuilder(executor, SERVICES)
         .buildEvidence(
-            hasStart ? signHeader(ACCUSED_HOST, getHeader(startHeight)) : null,
-            signHeader(ACCUSED_HOST, getHeader(3).setStateRoot(OTHER_DIGEST)),
+            statements.build(),
             outputs.get(startHeight - 1).state(),
             inputs.subList(startHeight, 3));
   }

@@ -4,23 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.cordon.adversary.Behavior;
+import io.cordon.adversary.Behavior.PeerMessageSink;
 import io.cordon.protocol.Messages;
-import io.cordon.protocol.ResultHeaders;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.Payload;
-import io.cordon.protocol.proto.ResultHeader;
-import io.cordon.protocol.proto.SignedHeader;
 import io.cordon.protocol.runtime.Channel;
-import io.cordon.protocol.runtime.HostContext;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class NewMemberLieTest {
   @Test
-  void threeMembersThatRejoinAndLieFromTheirFirstHeaderAreExcluded() {
+  void threeMembersThatRejoinAndLieFromTheirFirstReportAreExcluded() {
     CoreLogging.disableLogging();
     Scenario attack = new Attack("silent", 10, 1, 7, List.of(3), false, 1).createScenario();
     Scenario scenario =
@@ -38,7 +35,6 @@ class NewMemberLieTest {
     simulation.addBehavior(
         host ->
             new RejoiningLiar(
-                host,
                 Views.findByHost(
                     simulation.getClusterState().getGroup(0).getView().getMembersList(),
                     host.host())));
@@ -61,32 +57,28 @@ class NewMemberLieTest {
         .doesNotContainKey("purgatory_change");
   }
 
-  /** Resigns its first replica. All later headers have invented roots, and reach only the log. */
-  private record RejoiningLiar(HostContext context, Member firstReplica) implements Behavior {
+  /** Resigns its first replica. All later reports have invented roots, and peers get no header. */
+  private record RejoiningLiar(Member firstReplica) implements Behavior {
     @Override
     public void sendToPeer(int host, Channel channel, ByteString message, PeerMessageSink next) {
       if (channel == Channel.SUBMISSION) {
         Payload original = Messages.parseTrusted(Payload.parser(), message);
         Payload.Builder altered =
-            original.toBuilder().clearHeaders().addResignedReplicaIds(firstReplica.getReplicaId());
-        original.getHeadersList().stream()
-            .filter(header -> header.getSignature().getReplicaId() != firstReplica.getReplicaId())
-            .forEach(header -> altered.addHeaders(inventRoots(header)));
+            original.toBuilder()
+                .clearCheckpointReports()
+                .addResignedReplicaIds(firstReplica.getReplicaId());
+        original.getCheckpointReportsList().stream()
+            .filter(report -> report.getReplicaId() != firstReplica.getReplicaId())
+            .forEach(
+                report ->
+                    altered.addCheckpointReports(
+                        report.toBuilder()
+                            .setStateRoot(
+                                Digests.computeDigest(Purpose.RESULT, report.getStateRoot()))));
         next.acceptMessage(host, channel, altered.build().toByteString());
       } else if (channel != Channel.REPLICA) {
         next.acceptMessage(host, channel, message);
       }
-    }
-
-    private SignedHeader inventRoots(SignedHeader signed) {
-      ByteString root = Digests.computeDigest(Purpose.RESULT, signed.getHeader().getStateRoot());
-      ResultHeader header =
-          signed.getHeader().toBuilder().setPreviousStateRoot(root).setStateRoot(root).build();
-      return ResultHeaders.signHeaders(
-              context.signer(),
-              context.host(),
-              List.of(new ResultHeaders.Unsigned(signed.getSignature().getReplicaId(), header)))
-          .getFirst();
     }
   }
 }

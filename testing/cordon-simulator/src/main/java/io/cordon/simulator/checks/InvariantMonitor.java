@@ -182,7 +182,7 @@ public final class InvariantMonitor {
   private void checkPayload(int sender, Payload payload) {
     VoteChecker votes = Objects.requireNonNull(voteCheckers.get(sender));
     payload.getVotesList().forEach(votes::checkVote);
-    payload.getHeadersList().forEach(header -> signatures.checkHeader(sender, header));
+    payload.getCheckpointReportsList().forEach(report -> signatures.checkReport(sender, report));
     for (Join join : payload.getJoinsList()) {
       votes.checkJoin(join);
       management.markReady(join.getReplicaId());

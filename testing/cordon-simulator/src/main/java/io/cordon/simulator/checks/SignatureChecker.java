@@ -1,10 +1,12 @@
 package io.cordon.simulator.checks;
 
 import com.google.protobuf.ByteString;
+import io.cordon.cluster.ReplicaIds;
 import io.cordon.consensus.proto.EncodedBlock;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.BlockHeader;
+import io.cordon.protocol.proto.CheckpointReport;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.ResultHeader;
 import io.cordon.protocol.proto.SignedHeader;
@@ -14,7 +16,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 
-/** Checks that correct hosts never sign two blocks for one round, or a wrong result header. */
+/**
+ * Checks that correct hosts never sign two blocks for one round, a wrong result header or a wrong
+ * report.
+ */
 final class SignatureChecker {
   private record Slot(long epoch, long round, int domain) {}
 
@@ -25,6 +30,8 @@ final class SignatureChecker {
   private final IntPredicate domainLostState;
   private final Map<Slot, List<BlockHeader>> blocks = new HashMap<>();
   private final Map<Height, ResultHeader> headers = new HashMap<>();
+
+  private final Map<CheckpointReport, ByteString> rootsByInput = new HashMap<>();
 
   SignatureChecker(
       ObjectHistories histories, IntPredicate correctDomain, IntPredicate domainLostState) {
@@ -87,6 +94,30 @@ final class SignatureChecker {
         headers.computeIfAbsent(height, _ -> header).equals(header),
         "%s has another header at %s than a correct host signed earlier",
         source,
+        height);
+  }
+
+  /**
+   * Checks that correct hosts report the real order, and one root for each start and order hash.
+   */
+  void checkReport(int host, CheckpointReport report) {
+    Height height = new Height(ReplicaIds.getObject(report.getReplicaId()), report.getHeight());
+    Invariant.ONE_BATCH_PER_HEIGHT.checkCondition(
+        histories.findPosition(height.object, height.height)
+                instanceof ObjectHistories.Position position
+            && position.orderHash().equals(report.getOrderHash()),
+        "host %d reported another order at %s",
+        host,
+        height);
+    CheckpointReport input = report.toBuilder().clearReplicaId().clearStateRoot().build();
+    Invariant.ONE_HEADER_PER_HEIGHT.checkCondition(
+        rootsByInput
+                .computeIfAbsent(input, _ -> report.getStateRoot())
+                .equals(report.getStateRoot())
+            && !(headers.get(height) instanceof ResultHeader header
+                && !header.getStateRoot().equals(report.getStateRoot())),
+        "host %d reported another root at %s than a correct host stated earlier",
+        host,
         height);
   }
 }

@@ -3,7 +3,6 @@ package io.cordon.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.protocol.Limits;
-import io.cordon.protocol.proto.Checkpoint;
 import io.cordon.protocol.proto.CopyBinding;
 import io.cordon.protocol.proto.Join;
 import io.cordon.protocol.proto.Member;
@@ -12,24 +11,20 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class StartHeaderTest {
+class JoinsTest {
   private final LogDriver driver =
       LogDriver.startGroup(
           13, 1, 7, Limits.DEFAULT_PARAMETERS.toBuilder().setSpareCount(0).build());
 
   @Test
-  void onlyAJoinOfTheBoundCopyWithTheCheckpointsStartHeaderAdmits() {
+  void onlyAJoinOfTheBoundCopyWithTheCheckpointsOrderHashAndRootAdmits() {
     Member candidate = createVacancies(1).getFirst();
-    Join.Builder wrongRoot = driver.createJoin(0, candidate);
-    wrongRoot.getStartHeaderBuilder().getHeaderBuilder().setStateRoot(LogDriver.WRONG_ROOT);
-    Join.Builder otherSigner = driver.createJoin(0, candidate);
-    otherSigner.getStartHeaderBuilder().getSignatureBuilder().setReplicaId(1);
 
     for (Join.Builder join :
         List.of(
-            driver.createJoin(0, candidate).clearStartHeader(),
-            wrongRoot,
-            otherSigner,
+            driver.createJoin(0, candidate).clearCheckpointOrderHash(),
+            driver.createJoin(0, candidate).setCheckpointStateRoot(LogDriver.WRONG_ROOT),
+            driver.createJoin(0, candidate).setCheckpointOrderHash(LogDriver.WRONG_ROOT),
             driver.createJoin(0, candidate).setCopyId(1))) {
       submitJoin(candidate, join);
       assertThat(driver.getMembers(0)).hasSize(6);
@@ -56,21 +51,27 @@ class StartHeaderTest {
   }
 
   @Test
-  void theStartStaysListedUntilTheMemberHasReportedTwoSettledCheckpoints() {
+  void aJoinStaysArchivedUntilItsMemberHasReportedALaterCheckpoint() {
     Member candidate = createVacancies(1).getFirst();
-    Checkpoint start = driver.getLatestCheckpoint(0);
     Join.Builder join = driver.createJoin(0, candidate);
     orderCheckpoints(2);
+    driver.stallingDomains.add(candidate.getDomain());
     submitJoin(candidate, join.setHeight(driver.clusterState.getHead(0).getHeight()));
+    assertThat(driver.effects.acceptedRecords())
+        .extracting(accepted -> accepted.record().getJoin())
+        .containsExactly(join.build());
 
-    orderCheckpoints(1);
-    assertThat(driver.clusterState.getGroup(0).getStartHeadersList())
-        .containsExactly(join.getStartHeader());
-    assertThat(driver.clusterState.getGroup(0).getCheckpointsList()).contains(start);
-
-    orderCheckpoints(1);
-    assertThat(driver.clusterState.getGroup(0).getStartHeadersList()).isEmpty();
-    assertThat(driver.clusterState.getGroup(0).getCheckpointsList()).doesNotContain(start);
+    orderCheckpoints(2);
+    assertThat(driver.machine.isCurrentRecord(join.getReplicaId(), join.getCheckpointHeight()))
+        .isTrue();
+    driver.stallingDomains.clear();
+    driver.applyCommit();
+    assertThat(driver.machine.isCurrentRecord(join.getReplicaId(), join.getCheckpointHeight()))
+        .isFalse();
+    assertThat(
+            driver.machine.isCurrentRecord(
+                join.getReplicaId(), driver.getLatestCheckpoint(0).getHeight()))
+        .isTrue();
   }
 
   private List<Member> createVacancies(int vacancyCount) {
@@ -78,12 +79,6 @@ class StartHeaderTest {
     driver.silentDomains.addAll(driver.getMemberDomains(0).subList(0, vacancyCount));
     driver.runFor(4_500);
     return driver.clusterState.getGroup(0).getCandidatesList();
-  }
-
-  private Join.Builder createForgedJoin(Member candidate) {
-    Join.Builder join = driver.createJoin(0, candidate);
-    join.getStartHeaderBuilder().getSignatureBuilder().clearSignature();
-    return join;
   }
 
   private void submitJoin(Member candidate, Join.Builder join) {

@@ -1,0 +1,96 @@
+package io.cordon.node.records;
+
+import io.cordon.cluster.AcceptedRecord;
+import io.cordon.cluster.ClusterStateMachine;
+import io.cordon.cluster.ReplicaIds;
+import io.cordon.consensus.Commit;
+import io.cordon.evidence.BlockRecords;
+import io.cordon.protocol.Limits;
+import io.cordon.protocol.Roster;
+import io.cordon.protocol.proto.BlockRecord;
+import io.cordon.protocol.proto.RecordQuery;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * A standby's copies of the blocks whose reports and joins evidence may need. It is in memory only:
+ * every standby has the current records, so a host whose own standbys have restarted asks others.
+ */
+public final class RecordArchive {
+  static final int MAX_REPLY_RECORDS = 8;
+
+  private static final class Entry {
+    final BlockRecord record;
+    long expiryMs = Long.MAX_VALUE;
+
+    Entry(BlockRecord record) {
+      this.record = record;
+    }
+  }
+
+  private final int domain;
+
+  /** By replica id, in order of object, and by height. Records of one block share its content. */
+  private final TreeMap<Long, TreeMap<Long, Entry>> entries =
+      new TreeMap<>(
+          Comparator.comparing(ReplicaIds::getObject).thenComparing(Comparator.naturalOrder()));
+
+  public RecordArchive(int domain) {
+    this.domain = domain;
+  }
+
+  public void addRecords(Commit commit, List<AcceptedRecord> records) {
+    for (AcceptedRecord accepted : records) {
+      Commit.Block block = commit.blocks().get(accepted.blockIndex());
+      BlockRecord record =
+          accepted.record().toBuilder()
+              .setBlock(block.signedHeader())
+              .setContent(block.content())
+              .build();
+      entries
+          .computeIfAbsent(BlockRecords.getReplicaId(record), _ -> new TreeMap<>())
+          .put(BlockRecords.getStatedCheckpoint(record).getHeight(), new Entry(record));
+    }
+  }
+
+  /**
+   * Removes the records that are no longer current. A domain that has a replica of the object keeps
+   * them for {@link Limits#AUDIT_WINDOW_MS} more, as starts of proofs against receipts.
+   */
+  public void removeExpired(ClusterStateMachine stateMachine, long nowMs) {
+    entries.forEach(
+        (replicaId, byHeight) -> {
+          byHeight.forEach(
+              (height, entry) -> {
+                if (entry.expiryMs == Long.MAX_VALUE
+                    && !stateMachine.isCurrentRecord(replicaId, height)) {
+                  boolean audited =
+                      stateMachine.hasReplicaIn(ReplicaIds.getObject(replicaId), domain);
+                  entry.expiryMs = nowMs + (audited ? Limits.AUDIT_WINDOW_MS : 0);
+                }
+              });
+          byHeight.values().removeIf(entry -> nowMs >= entry.expiryMs);
+        });
+    entries.values().removeIf(Map::isEmpty);
+  }
+
+  /** Records of excluded domains come last, because they can only refute a checkpoint. */
+  List<BlockRecord> findRecords(RecordQuery query, Roster roster) {
+    if (query.getReplicaId() != 0) {
+      var lower =
+          entries.getOrDefault(query.getReplicaId(), new TreeMap<>()).lowerEntry(query.getHeight());
+      return lower == null ? List.of() : List.of(lower.getValue().record);
+    }
+    return entries.tailMap(ReplicaIds.createReplicaId(query.getObject(), 0)).entrySet().stream()
+        .takeWhile(replica -> ReplicaIds.getObject(replica.getKey()) == query.getObject())
+        .flatMap(replica -> Stream.ofNullable(replica.getValue().get(query.getHeight())))
+        .map(entry -> entry.record)
+        .filter(record -> BlockRecords.matchesQuery(record, query))
+        .sorted(Comparator.comparing(record -> !roster.isActiveHost(record.getBlock().getHost())))
+        .limit(MAX_REPLY_RECORDS)
+        .toList();
+  }
+}
