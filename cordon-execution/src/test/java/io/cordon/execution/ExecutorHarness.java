@@ -31,6 +31,7 @@ final class ExecutorHarness {
   long height;
   boolean authenticated;
   OptionalLong retentionMs = OptionalLong.empty();
+  int batchKib;
   BiFunction<ServiceContext, byte[], byte[]> script = ExecutorHarness::incrementCounter;
 
   static byte[] incrementCounter(ServiceContext context, byte[] key) {
@@ -63,6 +64,7 @@ final class ExecutorHarness {
     OrderEntry entry =
         OrderEntry.newBuilder()
             .setHeight(height)
+            .setBatchKib(batchKib)
             .setAuthenticated(authenticated)
             .setLogTimeMs(logTimeMs)
             .setBatchDigest(MessageDigests.hashBatch(batch))
