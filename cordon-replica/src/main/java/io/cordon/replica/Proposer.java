@@ -164,11 +164,15 @@ final class Proposer {
     pendingBatches.values().forEach(pending -> pending.restartWait(context));
   }
 
-  /** Returns the stalled batches that are not ordered, by digest and oldest first. */
+  /**
+   * Returns the stalled batches that are neither ordered nor about to expire, by digest and oldest
+   * first.
+   */
   Map<ByteString, Batch> listStalledBatches() {
     Map<ByteString, Batch> stalledBatches = new LinkedHashMap<>();
     for (PendingBatch pending : unorderedBatches.values()) {
-      if (pending.stalled) {
+      if (pending.stalled
+          && pending.stored.expiryMs > context.clusterState.getLogTimeMs() + RENEWAL_MS) {
         stalledBatches.put(pending.getDigest(), pending.batch);
       }
     }
