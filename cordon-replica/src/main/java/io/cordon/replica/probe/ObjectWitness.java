@@ -121,6 +121,12 @@ final class ObjectWitness {
     handoversByReplica.keySet().removeIf(id -> context.findReplica(object, id) == null);
     handoversByReplica.values().forEach(item -> item.discardSettled(status.getSettledHeight()));
     handoversByReplica.forEach(this::demandBatches);
+    // This precedes the requests, so that none can continue an item whose tally was evicted.
+    for (MemberStatus member : status.getMembersList()) {
+      if (probesByReplica.get(member.getMember().getReplicaId()) instanceof Probe probe) {
+        probe.removeObsoleteItems(status, member);
+      }
+    }
     queriedRequests.forEach((host, request) -> applyRequest(host, request, status));
     queriedRequests.clear();
 
@@ -132,9 +138,6 @@ final class ObjectWitness {
       boolean late =
           handoversByReplica.values().stream().anyMatch(item -> item.isVoterLate(replicaId));
       if (probes.get(replicaId) instanceof Probe probe) {
-        probe.removeObsoleteItems(status, member);
-        probe.removeVotes(
-            batch -> !DemandRules.isVoteRequired(batch, status, member, clock.getNow().round()));
         sendDemand(member.getMember(), probe.takeDemand());
         late |= probe.isLate(getExcusedHeight(replicaId));
         if (!probe.isEmpty()) {

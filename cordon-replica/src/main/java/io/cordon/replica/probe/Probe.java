@@ -47,11 +47,16 @@ final class Probe {
     return headers.size() < MAX_HEADERS && !headers.containsKey(height);
   }
 
+  /** A later reservation continues a late item, whose own would lapse. */
   boolean canAddVote(ProbedBatch batch) {
+    if (votes.get(getDigest(batch)) instanceof VoteItem item) {
+      return clock.isRecordLate(item.start())
+          && batch.getReservation().getReservation().getFirstRound()
+              > item.batch().getReservation().getReservation().getFirstRound();
+    }
     return votes.size() < MAX_VOTES
         && votes.values().stream().filter(item -> !clock.isRecordLate(item.start())).count()
-            < MAX_NEW_VOTES
-        && !votes.containsKey(getDigest(batch));
+            < MAX_NEW_VOTES;
   }
 
   boolean canAddReport() {
@@ -68,7 +73,9 @@ final class Probe {
     }
     for (ProbedBatch batch : demand.getBatchesList()) {
       if (canAddVote(batch)) {
-        votes.put(getDigest(batch), new VoteItem(clock.getNow(), batch));
+        votes.compute(
+            getDigest(batch),
+            (_, item) -> new VoteItem(item == null ? clock.getNow() : item.start(), batch));
         unsent.addBatches(batch);
       }
     }
@@ -100,8 +107,13 @@ final class Probe {
     headers.remove(height);
   }
 
-  /** Removes the report that the log has, and the headers that the member need not keep. */
+  /**
+   * Removes the votes and the report that the log has, and the headers that the member need not
+   * keep.
+   */
   void removeObsoleteItems(ObjectStatus status, MemberStatus member) {
+    removeVotes(
+        batch -> !DemandRules.isVoteRequired(batch, status, member, clock.getNow().round()));
     headers.headMap(status.getOldestListedHeight()).clear();
     if (Math.max(member.getReportedHeight(), status.getSettledHeight()) >= reportHeight) {
       reportStart = null;
