@@ -8,13 +8,13 @@ import io.cordon.cli.backup.JsonLines;
 import io.cordon.cli.setup.ServiceSpec;
 import io.cordon.execution.ObjectState;
 import io.cordon.execution.OfflineObject;
+import io.cordon.execution.ServiceFailures;
 import io.cordon.manager.ServiceJar;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.files.InvalidFileException;
 import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.Result;
-import io.cordon.protocol.proto.ResultStatus;
 import io.cordon.protocol.proto.Role;
 import io.cordon.protocol.proto.ServiceVersion;
 import java.io.IOException;
@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -52,11 +53,10 @@ public final class DeterminismCheck {
           "-Dfile.encoding=ISO-8859-1");
 
   private record Step(
-      int lineNumber,
-      OfflineObject.Call call,
-      ObjectState startState,
-      Result result,
-      String outcome) {}
+      int lineNumber, OfflineObject.Call call, ObjectState startState, Outcome outcome) {}
+
+  /** {@code digest} covers the result and the state root. */
+  private record Outcome(String digest, ObjectState state, Optional<String> failure) {}
 
   private final Path jarFile;
   private final Path requestsFile;
@@ -95,11 +95,9 @@ public final class DeterminismCheck {
                   START_TIME_MS + steps.size() * TIME_STEP_MS,
                   ByteString.copyFrom(request.payload()));
           ObjectState startState = states.getOrDefault(object, ObjectState.EMPTY);
-          OfflineObject execution = new OfflineObject(startState);
-          Result result = execution.executeCall(jar.getService(), call);
-          states.put(object, execution.commitState());
-          steps.add(
-              new Step(lineNumber, call, startState, result, describeOutcome(result, execution)));
+          Outcome outcome = executeCall(jar.getService(), call, startState);
+          states.put(object, outcome.state());
+          steps.add(new Step(lineNumber, call, startState, outcome));
         });
     if (steps.isEmpty()) {
       throw new InvalidFileException(requestsFile, "has no requests");
@@ -116,18 +114,24 @@ public final class DeterminismCheck {
       settings.put(arguments[i], arguments[i + 1]);
     }
     new DeterminismCheck(Path.of(arguments[0]), Path.of(arguments[1]), settings)
-        .steps.forEach(step -> System.out.println(OUTCOME_PREFIX + step.outcome()));
+        .steps.forEach(step -> System.out.println(OUTCOME_PREFIX + step.outcome().digest()));
   }
 
   int getRequestCount() {
     return steps.size();
   }
 
-  /** Returns how many requests threw or exceeded their budget, and so tested little. */
-  long countFailedRequests() {
+  /** Describes each request that threw or exceeded its budget. */
+  List<String> listFailures() {
     return steps.stream()
-        .filter(step -> step.result().getStatus() != ResultStatus.RESULT_STATUS_EXECUTED)
-        .count();
+        .flatMap(
+            step ->
+                step
+                    .outcome()
+                    .failure()
+                    .map(failure -> "line " + step.lineNumber() + ": " + failure)
+                    .stream())
+        .toList();
   }
 
   /** Returns the first difference of each further run. */
@@ -148,11 +152,7 @@ public final class DeterminismCheck {
               .map(
                   step ->
                       CompletableFuture.supplyAsync(
-                          () -> {
-                            OfflineObject execution = new OfflineObject(step.startState());
-                            return describeOutcome(
-                                execution.executeCall(service, step.call()), execution);
-                          },
+                          () -> executeCall(service, step.call(), step.startState()).digest(),
                           executor))
               .toList();
       return outcomes.reversed().stream().map(CompletableFuture::join).toList();
@@ -199,7 +199,8 @@ public final class DeterminismCheck {
 
   private void compareOutcomes(String runName, List<String> outcomes, List<String> differences) {
     IntStream.range(0, steps.size())
-        .filter(i -> i >= outcomes.size() || !outcomes.get(i).equals(steps.get(i).outcome()))
+        .filter(
+            i -> i >= outcomes.size() || !outcomes.get(i).equals(steps.get(i).outcome().digest()))
         .findFirst()
         .ifPresent(
             i ->
@@ -208,8 +209,17 @@ public final class DeterminismCheck {
                         .formatted(steps.get(i).lineNumber(), runName)));
   }
 
-  private static String describeOutcome(Result result, OfflineObject execution) {
-    return Digests.formatHex(
-        MessageDigests.hashResult(result).concat(execution.commitState().getRoot()));
+  private static Outcome executeCall(
+      Service service, OfflineObject.Call call, ObjectState startState) {
+    OfflineObject execution = new OfflineObject(startState);
+    try {
+      Result result = execution.executeCall(service, call);
+      ObjectState state = execution.commitState();
+      String digest = Digests.formatHex(MessageDigests.hashResult(result).concat(state.getRoot()));
+      return new Outcome(digest, state, execution.getLastFailure());
+    } catch (VirtualMachineError | LinkageError e) {
+      String failure = ServiceFailures.describeFailure(e) + ", which would stop the object";
+      return new Outcome("none", startState, Optional.of(failure));
+    }
   }
 }

@@ -1,5 +1,6 @@
 package io.cordon.cli;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cordon.gateway.Json;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -21,7 +22,7 @@ final class ServiceCommand {
   @Command(
       name = "check",
       description =
-          "Test a service jar for nondeterminism on sample requests. Exits 1 on a difference.")
+          "Test a service jar on sample requests. Exits 1 if one throws or is nondeterministic.")
   static final class Check implements Callable<Integer> {
     @Option(
         names = "--jar",
@@ -45,18 +46,23 @@ final class ServiceCommand {
     public Integer call() throws IOException, InterruptedException {
       DeterminismCheck check = new DeterminismCheck(jarFile, requestsFile, settings);
       List<String> differences = check.listDifferences();
+      List<String> failures = check.listFailures();
       List<String> lines = new ArrayList<>();
+      failures.forEach(failure -> lines.add("FAILED: " + failure));
       differences.forEach(difference -> lines.add("NONDETERMINISTIC: " + difference));
       lines.add(
           "%d requests, of which %d threw or exceeded their budget; %d runs differ from the first."
-              .formatted(check.getRequestCount(), check.countFailedRequests(), differences.size()));
+              .formatted(check.getRequestCount(), failures.size(), differences.size()));
       output.printReport(
           Json.createObject()
               .put("request_count", check.getRequestCount())
-              .put("failed_request_count", check.countFailedRequests())
+              .put("failed_request_count", failures.size())
+              .<ObjectNode>set("failures", Json.convertToTree(failures))
               .set("differences", Json.convertToTree(differences)),
           lines);
-      return differences.isEmpty() ? CordonCommand.EXIT_SUCCESS : CordonCommand.EXIT_FAILURE;
+      return differences.isEmpty() && failures.isEmpty()
+          ? CordonCommand.EXIT_SUCCESS
+          : CordonCommand.EXIT_FAILURE;
     }
   }
 }

@@ -4,10 +4,15 @@ import static io.cordon.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ServiceCheckTest {
   @TempDir Path directory;
@@ -32,6 +37,57 @@ class ServiceCheckTest {
                 .output())
         .contains("another JVM")
         .doesNotContain("reverse order");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      NumberFormatException  | false | Long.parseLong(new String(name));
+      StepLimitError         | false | while (name != null) try { while (name != null) {} } catch (Throwable e) {}
+      StepLimitError         | false | long[] values = new long[Integer.MAX_VALUE - 8];
+      ForbiddenCallException | false | System.exit(3);
+      ForbiddenCallException | false | java.util.function.LongSupplier clock = System::nanoTime;
+      MissingClassException  | false | class Missing {} new Missing();
+      InternalError          | true  | if (name != null) throw new InternalError(new String(name));
+      OutOfMemoryError       | true  | while (name != null) name = ByteBuffer.allocate(1 << 20).array();
+      """)
+  void aFailureIsNamedWithItsLocationAndWithoutRequestData(
+      String failureClass, boolean stopsObject, String statement) throws IOException {
+    Path jar =
+        CounterJars.buildJar(
+            directory.resolve("a.jar"),
+            "computeStep(name)",
+            "static long computeStep(byte[] name) { " + statement + " return 1; }");
+    try (FileSystem entries = FileSystems.newFileSystem(jar)) {
+      Files.deleteIfExists(entries.getPath("example/CounterService$1Missing.class"));
+    }
+    Path requests =
+        Files.writeString(
+            directory.resolve("requests.jsonl"), "{\"counter\":\"secret\"}\n".repeat(2));
+    assertThat(new DeterminismCheck(jar, requests, Map.of()).listFailures())
+        .hasSize(2)
+        .allSatisfy(
+            failure ->
+                assertThat(failure)
+                    .contains(failureClass + " at example.CounterService.computeStep(")
+                    .doesNotContain("secret"))
+        .allMatch(failure -> failure.contains("would stop the object") == stopsObject);
+  }
+
+  @Test
+  void aServiceThatThrowsFailsTheCheck() throws IOException {
+    assertThat(checkService("1 / count", "").assertExitCode(1).output())
+        .contains("FAILED: line 1: java.lang.ArithmeticException");
+  }
+
+  @Test
+  void theStepsOfAClassInitializerAreNotChargedToTheRequestThatRunsIt() throws IOException {
+    checkService(
+            "new byte[5_000_000].length + Table.BYTES.length",
+            "static class Table { static final byte[] BYTES = new byte[5_000_000]; }")
+        .assertExitCode(0);
   }
 
   @Test

@@ -75,7 +75,13 @@ public final class BatchExecutor {
             .setStateRoot(newState.getRoot())
             .setResultsRoot(resultsTree.getRoot())
             .build();
-    return new ExecutedBatch(newState, List.copyOf(results), resultsTree, header, run.usedUnits);
+    return new ExecutedBatch(
+        newState,
+        List.copyOf(results),
+        resultsTree,
+        header,
+        run.usedUnits,
+        List.copyOf(run.failures));
   }
 
   /** The mutable part of one call of {@link #executeBatch}. */
@@ -84,6 +90,7 @@ public final class BatchExecutor {
     private final OrderEntry entry;
     private final ClientDirectory clients;
     private final Service service;
+    private final List<String> failures = new ArrayList<>();
     private long usedUnits;
 
     BatchRun(ObjectState startState, OrderEntry entry, ClientDirectory clients, Service service) {
@@ -148,6 +155,7 @@ public final class BatchExecutor {
               state.getHorizonMs());
       Result.Builder result = setPosition(call.invokeService(service, request.getPayload()), index);
       usedUnits += call.getUsedUnits();
+      call.describeFailure().ifPresent(failures::add);
       state.putEntry(
           key, new Entry(result.setRequestDigest(payloadHash).build().toByteArray(), expiresAtMs));
       return result;

@@ -11,10 +11,12 @@ import java.util.List;
  * @param results one for each request of the batch, in order
  * @param resultsTree gives the paths from the results to the header's results root
  * @param usedUnits the work done, as {@link ExecutionLimits} measures it
+ * @param failures the class and location of each exception of the service, for this host's log
  */
 public record ExecutedBatch(
     ObjectState state,
     List<Result> results,
     MerkleTree resultsTree,
     ResultHeader header,
-    long usedUnits) {}
+    long usedUnits,
+    List<String> failures) {}

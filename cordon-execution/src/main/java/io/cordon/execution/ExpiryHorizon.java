@@ -28,7 +28,8 @@ public final class ExpiryHorizon {
     try {
       OptionalLong retentionMs = service.getRetentionMs(settings);
       return retentionMs.orElse(0) < 0 ? OptionalLong.of(0) : retentionMs;
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | Error e) {
+      ServiceCall.rethrowLocalFailure(e);
       return OptionalLong.of(Long.MAX_VALUE);
     }
   }

@@ -6,6 +6,7 @@ import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.Result;
 import io.cordon.protocol.proto.ServiceVersion;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /**
@@ -26,6 +27,7 @@ public final class OfflineObject {
 
   private BatchState pending;
   private int pendingCount;
+  private Optional<String> lastFailure = Optional.empty();
   private OptionalLong lastDeletionTimeMs = OptionalLong.empty();
 
   public OfflineObject(ObjectState state) {
@@ -46,6 +48,7 @@ public final class OfflineObject {
             call.objectCount(),
             call.logTimeMs() - retentionMs);
     Result result = serviceCall.invokeService(service, call.payload()).build();
+    lastFailure = serviceCall.describeFailure();
     lastDeletionTimeMs =
         serviceCall.listWrites().stream()
             .mapToLong(write -> computeDeletionTimeMs(write, retentionMs))
@@ -69,6 +72,11 @@ public final class OfflineObject {
         write.expiresAtMs() == Entry.ABSENT.expiresAtMs()
             || write.expiresAtMs() > Entry.NEVER_EXPIRES - retentionMs;
     return permanent ? Entry.NEVER_EXPIRES : write.expiresAtMs() + retentionMs;
+  }
+
+  /** Returns the class and location of what the last call threw, if it failed. */
+  public Optional<String> getLastFailure() {
+    return lastFailure;
   }
 
   /** Returns the state after all calls so far. */

@@ -29,7 +29,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class ServiceCall implements ServiceContext {
   private static final int OPERATION_UNITS = 64;
-  private static final int MAX_CAUSE_DEPTH = 16;
 
   private static final Map<Role, String> ROLE_NAMES = new EnumMap<>(Role.class);
 
@@ -51,6 +50,7 @@ final class ServiceCall implements ServiceContext {
   private final NavigableMap<KeyHash, Entry> writes = new TreeMap<>();
   private long usedUnits;
   private @Nullable Throwable failure;
+  private @Nullable Throwable thrownByService;
 
   ServiceCall(
       BatchState state,
@@ -83,6 +83,7 @@ final class ServiceCall implements ServiceContext {
       }
     } catch (Throwable thrown) {
       rethrowLocalFailure(thrown);
+      thrownByService = thrown;
       if (failure == null) {
         failure = thrown;
       }
@@ -103,15 +104,20 @@ final class ServiceCall implements ServiceContext {
     return writes.values();
   }
 
+  /** Returns the class and location of what ended the call, if it failed. */
+  Optional<String> describeFailure() {
+    return Optional.ofNullable(thrownByService != null ? thrownByService : failure)
+        .map(ServiceFailures::describeFailure);
+  }
+
   /** Can exceed the request's budget by the access that crossed it. */
   long getUsedUnits() {
     return usedUnits;
   }
 
   /** Throws what describes this host or this proof, and not the request, even if it is wrapped. */
-  private static void rethrowLocalFailure(@Nullable Throwable thrown) {
-    Throwable cause = thrown;
-    for (int depth = 0; cause != null && depth < MAX_CAUSE_DEPTH; depth++) {
+  static void rethrowLocalFailure(@Nullable Throwable thrown) {
+    for (Throwable cause : ServiceFailures.listCauses(thrown)) {
       if (cause instanceof MissingStateException missingState) {
         throw missingState;
       }
@@ -119,7 +125,6 @@ final class ServiceCall implements ServiceContext {
           || (cause instanceof VirtualMachineError && !(cause instanceof StackOverflowError))) {
         throw (Error) cause;
       }
-      cause = cause.getCause();
     }
   }
 

@@ -5,6 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.ByteString;
 import io.cordon.api.Service;
 import io.cordon.api.ServiceCodec;
+import io.cordon.manager.containment.CallMeter;
+import io.cordon.manager.containment.ClassInstrumenter;
+import io.cordon.manager.containment.MeteredService;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.files.DurableFiles;
 import io.cordon.protocol.files.InvalidFileException;
@@ -17,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
@@ -39,9 +43,13 @@ public final class ServiceJar {
   private ServiceJar(Path file, byte[] content) throws IOException, ReflectiveOperationException {
     this.file = file;
     digest = ByteString.copyFrom(Digests.createSha256().digest(content));
-    Loader loader = new Loader(readEntries(content));
-    services = loader.createProviders(Service.class);
-    codecs = loader.createProviders(ServiceCodec.class);
+    Map<String, byte[]> entries = readEntries(content);
+    Loader loader = new Loader(entries, /* instrumented= */ true);
+    services =
+        CallMeter.meterCall(() -> loader.createProviders(Service.class)).stream()
+            .<Service>map(MeteredService::new)
+            .toList();
+    codecs = new Loader(entries, /* instrumented= */ false).createProviders(ServiceCodec.class);
   }
 
   /** Loads the jar in a new class loader, and instantiates its services and codecs. */
@@ -55,8 +63,10 @@ public final class ServiceJar {
         throw new IOException("it is larger than " + MAX_BYTES + " bytes");
       }
       jar = new ServiceJar(file, Files.readAllBytes(file));
-    } catch (IOException | ReflectiveOperationException | LinkageError | RuntimeException e) {
-      throw new InvalidFileException(file, "cannot be loaded as a service jar: " + e);
+    } catch (IOException | ReflectiveOperationException | Error | RuntimeException e) {
+      throw new InvalidFileException(
+          file,
+          "cannot be loaded as a service jar: " + Objects.requireNonNullElse(e.getCause(), e));
     }
     if (jar.services.size() != 1) {
       throw new InvalidFileException(
@@ -113,21 +123,25 @@ public final class ServiceJar {
   private static final class Loader extends ClassLoader {
     private final Map<String, byte[]> entries;
 
-    Loader(Map<String, byte[]> entries) {
+    private final @Nullable ClassInstrumenter instrumenter;
+
+    Loader(Map<String, byte[]> entries, boolean instrumented) {
       super(getPlatformClassLoader());
+      instrumenter = instrumented ? new ClassInstrumenter(this::getResourceAsStream) : null;
       this.entries = entries;
     }
 
     @Override
     protected Class<?> findClass(String name) throws ClassNotFoundException {
-      if (name.startsWith(API_PREFIX)) {
-        return Service.class.getClassLoader().loadClass(name);
+      if (name.startsWith(API_PREFIX) || name.equals(CallMeter.class.getName())) {
+        return CallMeter.class.getClassLoader().loadClass(name);
       }
       byte[] bytes = entries.get(name.replace('.', '/') + ".class");
       if (bytes == null) {
         throw new ClassNotFoundException(name);
       }
-      return defineClass(name, bytes, 0, bytes.length);
+      byte[] code = instrumenter == null ? bytes : instrumenter.instrumentClass(bytes);
+      return defineClass(name, code, 0, code.length);
     }
 
     @Override

@@ -5,6 +5,7 @@ import io.cordon.evidence.ExecutionInput;
 import io.cordon.execution.BatchExecutor;
 import io.cordon.execution.ExecutedBatch;
 import io.cordon.execution.ObjectState;
+import io.cordon.execution.ServiceFailures;
 import io.cordon.protocol.ClientDirectory;
 import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.ResultHeader;
@@ -12,9 +13,10 @@ import io.cordon.replica.BatchStore.StoredBatch;
 import io.cordon.replica.OrderLog.Position;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Executes one copy's heights in order, one task at a time, and releases their headers for signing.
@@ -29,7 +31,6 @@ final class ExecutionPipeline {
 
   static final int FAULT_TICKS = (int) (2_500 / ReplicaContext.TICK_MS);
 
-  private static final Logger LOG = LoggerFactory.getLogger(ExecutionPipeline.class);
   private static final int MAX_TASK_HEIGHTS = 64;
   private static final int MAX_TASK_REQUESTS = 512;
 
@@ -50,6 +51,28 @@ final class ExecutionPipeline {
     }
   }
 
+  /** Consecutive heights on a worker. The event loop can take the outcomes of a task that hangs. */
+  private static final class Task {
+    final Queue<ExecutedBatch> outcomes = new ConcurrentLinkedQueue<>();
+    int tickCount;
+    @Nullable OrderEntry hungEntry;
+
+    /** Returns the failure of this host, such as a lack of memory, that ended the task early. */
+    Optional<String> executeSteps(ObjectState startState, List<Step> steps) {
+      ObjectState state = startState;
+      try {
+        for (Step step : steps) {
+          ExecutedBatch executed = step.executeBatch(state);
+          outcomes.add(executed);
+          state = executed.state();
+        }
+        return Optional.empty();
+      } catch (VirtualMachineError | LinkageError e) {
+        return Optional.of(ServiceFailures.describeFailure(e));
+      }
+    }
+  }
+
   private final ReplicaContext context;
   private final OrderLog order;
   private final BatchStore batches;
@@ -63,8 +86,8 @@ final class ExecutionPipeline {
   /** The ordered height when the chain last became complete, or -1 while it is not. */
   private long catchUpHeight = -1;
 
-  private boolean running;
-  private int runningTicks;
+  private @Nullable Task task;
+  private boolean failed;
   private boolean stopped;
 
   ExecutionPipeline(
@@ -104,18 +127,22 @@ final class ExecutionPipeline {
       return;
     }
     releaseHeaders();
-    if (!running) {
+    if (task == null && !failed) {
       startTask(state);
     }
   }
 
   void handleTick() {
-    if (running && ++runningTicks == FAULT_TICKS) {
-      LOG.error(
-          "Object {} is faulted: execution after height {} does not return",
-          order.getPosition(executedHeight + 1).entry.getObject(),
-          executedHeight);
-      context.signer.recordExecutionEnd();
+    if (task != null && ++task.tickCount >= FAULT_TICKS) {
+      if (task.tickCount == FAULT_TICKS) {
+        context.signer.recordExecutionEnd();
+      }
+      acceptOutcomes(task);
+      if (task.hungEntry == null
+          && order.findPosition(executedHeight + 1) instanceof Position next) {
+        task.hungEntry = next.entry;
+        context.serviceFaults.addHungEntry(next.entry);
+      }
     }
     advanceExecution();
   }
@@ -158,9 +185,14 @@ final class ExecutionPipeline {
     return releasedHeight;
   }
 
-  /** Returns whether a task has not returned in time. The fault ends if it returns after all. */
+  /**
+   * Returns whether the service has failed on this host or hangs. A hang ends if the call returns.
+   */
   boolean isFaulted() {
-    return runningTicks >= FAULT_TICKS;
+    return failed
+        || (order.findPosition(executedHeight + 1) instanceof Position next
+            && context.serviceFaults.isHung(next.entry))
+        || (task != null && task.tickCount >= FAULT_TICKS);
   }
 
   /** Returns how far execution is behind the order, in time. */
@@ -186,7 +218,8 @@ final class ExecutionPipeline {
     int requestCount = 0;
     while (steps.size() < MAX_TASK_HEIGHTS
         && requestCount < MAX_TASK_REQUESTS
-        && findStep(executedHeight + steps.size() + 1) instanceof Step step) {
+        && findStep(executedHeight + steps.size() + 1) instanceof Step step
+        && !context.serviceFaults.isHung(step.input().entry())) {
       steps.add(step);
       requestCount += step.input().batch().getRequestsCount();
     }
@@ -196,40 +229,44 @@ final class ExecutionPipeline {
     if (steps.stream().anyMatch(step -> needsSync(step.input().entry()))) {
       requestSync(executedHeight + steps.size());
     }
-    running = true;
+    Task started = new Task();
+    task = started;
     context.signer.recordExecutionStart();
-    context.environment.compute(() -> executeSteps(startState, steps), this::finishTask);
+    context.environment.compute(
+        () -> started.executeSteps(startState, steps), failure -> finishTask(started, failure));
   }
 
-  private static List<ExecutedBatch> executeSteps(ObjectState startState, List<Step> steps) {
-    List<ExecutedBatch> outcomes = new ArrayList<>(steps.size());
-    for (Step step : steps) {
-      outcomes.add(step.executeBatch(outcomes.isEmpty() ? startState : outcomes.getLast().state()));
-    }
-    return outcomes;
-  }
-
-  private void finishTask(List<ExecutedBatch> outcomes) {
-    if (!isFaulted()) {
+  private void finishTask(Task finished, Optional<String> failure) {
+    task = null;
+    if (finished.tickCount < FAULT_TICKS) {
       context.signer.recordExecutionEnd();
+    } else if (finished.hungEntry != null) {
+      context.serviceFaults.removeHungEntry(finished.hungEntry);
     }
-    running = false;
-    runningTicks = 0;
     if (stopped) {
       return;
     }
-    for (ExecutedBatch executed : outcomes) {
+    acceptOutcomes(finished);
+    if (failure.isPresent()) {
+      failed = true;
+      context.serviceFaults.reportFault(order.getPosition(executedHeight + 1).entry, failure.get());
+    }
+    advanceExecution();
+    listener.handleProgress();
+  }
+
+  private void acceptOutcomes(Task source) {
+    while (source.outcomes.poll() instanceof ExecutedBatch executed) {
       Position position = order.getPosition(++executedHeight);
       position.header = executed.header();
       state = executed.state();
       if (batches.findBatch(position.entry.getBatchDigest()) instanceof StoredBatch stored) {
         batches.evictFromCache(stored);
       }
+      context.metrics.executedBatches.accept(1);
+      context.serviceFaults.reportRejections(position.entry, executed.failures());
       listener.handleExecuted(position.entry, executed);
     }
-    context.metrics.executedBatches.accept(outcomes.size());
-    advanceExecution();
-    listener.handleProgress();
   }
 
   private boolean needsSync(OrderEntry entry) {

@@ -36,6 +36,7 @@ final class ReplicaContext {
   final AdmissionWindow admissionWindow;
   final RoundSchedule schedule = new RoundSchedule(this);
   final HeaderSigner signer;
+  final ServiceFaults serviceFaults;
   final TransferPacer transferPacer;
   final ReplicaMetrics metrics;
   final DomainLimiter disputeLimiter =
@@ -101,6 +102,7 @@ final class ReplicaContext {
             "1 while a shortage of processor time limits the unanswered calls",
             () -> admissionWindow.isLimited() ? 1 : 0);
     signer = new HeaderSigner(host);
+    serviceFaults = new ServiceFaults(host.environment());
     transferPacer = new TransferPacer(environment);
     metrics = new ReplicaMetrics(environment.getMetrics());
     resultHeaders = new ResultHeaders(cluster);
