@@ -2,12 +2,16 @@
 rule_files: [../examples/monitoring/alerts.yml]
 evaluation_interval: 15s
 tests:
-  - name: one host can neither raise nor hide an alert about the cluster
+  - name: one domain, with any number of hosts and series, can neither raise nor hide an alert about the cluster
     interval: 1m
     input_series:
-      - {series: 'cordon_excluded_domains{instance="a"}', values: 0 1}
-      - {series: 'cordon_excluded_domains{instance="b"}', values: 0 1}
-      - {series: 'cordon_excluded_domains{instance="liar"}', values: 9 0}
+      - {series: 'cordon_excluded_domains{domain="a",instance="a"}', values: 0 1}
+      - {series: 'cordon_excluded_domains{domain="b",instance="b"}', values: 0 1}
+      - {series: 'cordon_excluded_domains{domain="liar",instance="liar"}', values: 9 0}
+      - {series: 'cordon_excluded_domains{domain="liar",instance="liar",copy="1"}', values: 9 0}
+      - {series: 'cordon_excluded_domains{domain="liar",instance="liar",copy="2"}', values: 9 0}
+      - {series: 'cordon_excluded_domains{domain="liar",instance="liar-2"}', values: 9 0}
+      - {series: 'cordon_excluded_domains{domain="liar",instance="liar-3"}', values: 9 0}
     alert_rule_test:
       - {eval_time: 30s, alertname: CordonDomainExcluded, exp_alerts: []}
       - eval_time: 1m
@@ -18,16 +22,16 @@ tests:
   - name: a host that is cut off is told apart from a stalled log
     interval: 2m
     input_series:
-      - {series: 'cordon_commit_age_milliseconds{instance="a"}', values: 20 60000}
-      - {series: 'cordon_commit_age_milliseconds{instance="b"}', values: 20 60000}
-      - {series: 'cordon_commit_age_milliseconds{instance="c"}', values: 60000 60000}
-      - {series: 'cordon_ready{instance="a"}', values: 1 0}
-      - {series: 'cordon_ready{instance="c"}', values: 0 0}
+      - {series: 'cordon_commit_age_milliseconds{domain="a",instance="a"}', values: 20 60000}
+      - {series: 'cordon_commit_age_milliseconds{domain="b",instance="b"}', values: 20 60000}
+      - {series: 'cordon_commit_age_milliseconds{domain="c",instance="c"}', values: 60000 60000}
+      - {series: 'cordon_ready{domain="a",instance="a"}', values: 1 0}
+      - {series: 'cordon_ready{domain="c",instance="c"}', values: 0 0}
     promql_expr_test:
       - expr: ALERTS{alertstate="firing"}
         eval_time: 90s
         exp_samples:
-          - {value: 1, labels: 'ALERTS{alertname="CordonHostNotReady",alertstate="firing",instance="c",severity="warning"}'}
+          - {value: 1, labels: 'ALERTS{alertname="CordonHostNotReady",alertstate="firing",domain="c",instance="c",severity="warning"}'}
       - expr: ALERTS{alertstate="firing"}
         eval_time: 3m
         exp_samples:

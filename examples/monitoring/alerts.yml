@@ -1,35 +1,36 @@
 # docs/runbook.md has a row for each alert. The rules assume one cluster, in the job "cordon".
 #
 # Every host reports the cluster's state, and a compromised one can lie. The cluster-wide rules
-# therefore take the median, which a minority of hosts can neither raise nor hide.
+# therefore take one value for each host, one for each domain, and the median of the domains, which a
+# minority of domains can neither raise nor hide. The scrape configuration must set the label "domain".
 groups:
   - name: cordon-cluster
     rules:
       - alert: CordonLogStalled
-        expr: quantile(0.5, cordon_commit_age_milliseconds) > 5000
+        expr: quantile(0.5, quantile by (domain) (0.5, max by (domain, instance) (cordon_commit_age_milliseconds))) > 5000
         for: 15s
         labels: {severity: critical}
         annotations: {summary: "The log commits nothing, so every object refuses requests."}
       - alert: CordonObjectWithoutQuorum
-        expr: quantile(0.5, cordon_objects_without_quorum) > 0
+        expr: quantile(0.5, quantile by (domain) (0.5, max by (domain, instance) (cordon_objects_without_quorum))) > 0
         for: 30s
         labels: {severity: critical}
         annotations: {summary: "{{ $value }} objects refuse requests."}
       - alert: CordonObjectDegraded
-        expr: quantile(0.5, cordon_degraded_objects) > 0
+        expr: quantile(0.5, quantile by (domain) (0.5, max by (domain, instance) (cordon_degraded_objects))) > 0
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} objects lack a member."}
       - alert: CordonDomainExcluded
-        expr: quantile(0.5, cordon_excluded_domains) > 0
+        expr: quantile(0.5, quantile by (domain) (0.5, max by (domain, instance) (cordon_excluded_domains))) > 0
         labels: {severity: critical}
         annotations: {summary: "{{ $value }} domains are excluded for proven misbehaviour."}
       - alert: CordonExclusionAlarm
-        expr: quantile(0.5, cordon_exclusion_alarm) > 0
+        expr: quantile(0.5, quantile by (domain) (0.5, max by (domain, instance) (cordon_exclusion_alarm))) > 0
         labels: {severity: critical}
         annotations: {summary: "More domains are proven faulty than the cluster tolerates."}
       - alert: CordonHostsInPurgatory
-        expr: quantile(0.5, cordon_purgatory_hosts) > 0
+        expr: quantile(0.5, quantile by (domain) (0.5, max by (domain, instance) (cordon_purgatory_hosts))) > 0
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} hosts are in purgatory."}
@@ -41,7 +42,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} does not answer."}
       - alert: CordonHostNotReady
-        expr: cordon_ready == 0 and on() quantile(0.5, cordon_commit_age_milliseconds) <= 5000
+        expr: cordon_ready == 0 and on() quantile(0.5, quantile by (domain) (0.5, max by (domain, instance) (cordon_commit_age_milliseconds))) <= 5000
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} does not serve, although the log runs."}

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -67,10 +68,22 @@ final class BackupCommand implements Callable<Integer> {
       BackupDirectory backup = new BackupDirectory(client.getCluster(), outputDirectory);
       BackupDownloader downloader = new BackupDownloader(client, key, timeoutMs, allowsStale);
       BackupReport report = new BackupReport(output, objects);
+      List<Integer> failedObjects = new ArrayList<>();
       for (int object : objects) {
-        ObjectBackup downloaded = downloader.downloadObject(object);
+        ObjectBackup downloaded;
+        try {
+          downloaded = downloader.downloadObject(object);
+        } catch (IOException e) {
+          output.printProgress(String.valueOf(e.getMessage()));
+          failedObjects.add(object);
+          continue;
+        }
         backup.writeObject(downloaded);
         report.addObject(downloaded);
+      }
+      if (!failedObjects.isEmpty()) {
+        throw new IOException(
+            "the backup in " + outputDirectory + " lacks objects " + failedObjects);
       }
       report.printSummary("Wrote " + outputDirectory);
       return CordonCommand.EXIT_SUCCESS;

@@ -1,16 +1,23 @@
 package io.cordon.cli;
 
+import io.cordon.client.ClientKey;
 import io.cordon.client.ClientOptions;
 import io.cordon.client.CordonClient;
 import io.cordon.gateway.Access;
+import io.cordon.gateway.Callers;
 import io.cordon.gateway.Gateway;
 import io.cordon.gateway.GatewayBackend;
+import io.cordon.gateway.SecretFiles;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -32,11 +39,14 @@ final class GatewayCommand implements Callable<Integer> {
   @Option(
       names = "--listen",
       paramLabel = "HOST:PORT",
-      description =
-          "Default: ${DEFAULT-VALUE}. An address other than loopback needs a token and TLS.")
+      description = "Default: ${DEFAULT-VALUE}. An address other than loopback needs TLS.")
   String listenAddress = "127.0.0.1:8080";
 
-  @Option(names = "--token-file", paramLabel = "FILE", description = "Require this bearer token.")
+  @Option(
+      names = "--token-file",
+      paramLabel = "FILE",
+      description =
+          "The bearer token that callers must send. An absent file is created. Default: the key file, with .token in place of .key.")
   @Nullable Path tokenFile;
 
   @Option(
@@ -51,18 +61,31 @@ final class GatewayCommand implements Callable<Integer> {
       description = "The password of --tls-keystore.")
   @Nullable Path passwordFile;
 
+  @Option(
+      names = "--allowed-host",
+      paramLabel = "NAME",
+      description =
+          "Without TLS, accept this Host header besides loopback names, as from a local proxy.")
+  List<String> hostNames = new ArrayList<>();
+
   @Spec CommandSpec command;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     InetSocketAddress address = parseAddress();
-    Access access = readAccess();
-    access.checkAddress(address);
+    SSLContext tls = readTlsContext();
+    Access.checkAddress(address, tls);
+    hostNames.add(address.getHostString());
     Gateway.Settings settings = keyOptions.getSettings();
     try (CordonClient client = genesis.connectClient(ClientOptions.DEFAULTS)) {
       ActiveCodec codec = new ActiveCodec(client, services.createCatalog(genesis.file));
-      GatewayBackend backend =
-          GatewayBackend.createForClient(client, client.loadKey(keyOptions.keyFile));
+      GatewayBackend backend = GatewayBackend.createForClient(client);
+      ClientKey key = client.loadKey(keyOptions.keyFile);
+      Access access =
+          new Access(
+              new Callers(Map.of(SecretFiles.readOrCreateToken(getTokenFile()), key)),
+              tls,
+              hostNames);
       client.startTracking();
       Gateway gateway;
       try {
@@ -75,22 +98,29 @@ final class GatewayCommand implements Callable<Integer> {
           .commandLine()
           .getOut()
           .printf(
-              "Listening on %s://%s:%d%n",
-              access.getScheme(), address.getHostString(), gateway.getAddress().getPort());
+              "Listening on %s://%s:%d%nCallers send 'Authorization: Bearer TOKEN', with the token in %s%n",
+              access.getScheme(),
+              address.getHostString(),
+              gateway.getAddress().getPort(),
+              getTokenFile());
       codec.followUpgrades();
     }
     return CordonCommand.EXIT_SUCCESS;
   }
 
-  private Access readAccess() throws IOException {
+  private Path getTokenFile() {
+    return tokenFile != null
+        ? tokenFile
+        : Path.of(keyOptions.keyFile.toString().replaceFirst("\\.key$", "") + ".token");
+  }
+
+  private @Nullable SSLContext readTlsContext() throws IOException {
     if ((keyStoreFile == null) != (passwordFile == null)) {
       throw new IllegalArgumentException("--tls-keystore and --tls-password-file go together");
     }
-    Access access =
-        tokenFile == null ? Access.LOOPBACK_ONLY : Access.LOOPBACK_ONLY.withToken(tokenFile);
     return keyStoreFile == null || passwordFile == null
-        ? access
-        : access.withTls(keyStoreFile, passwordFile);
+        ? null
+        : Access.readTlsContext(keyStoreFile, passwordFile);
   }
 
   private InetSocketAddress parseAddress() {

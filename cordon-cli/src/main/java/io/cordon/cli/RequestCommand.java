@@ -69,17 +69,19 @@ final class RequestCommand implements Callable<Integer> {
                 settings.timeoutMs(), idempotencyKey, settings.retentionMs());
     try (CordonClient client = genesis.connectClient()) {
       ServiceCodec codec = new ActiveCodec(client, services.createCatalog(genesis.file));
-      GatewayBackend backend =
-          GatewayBackend.createForClient(client, client.loadKey(keyOptions.keyFile));
+      GatewayBackend backend = GatewayBackend.createForClient(client);
       return switch (backend.submitRequest(
-          codec.encodeRequest(Json.convertToMap(request)), options)) {
+          client.loadKey(keyOptions.keyFile),
+          codec.encodeRequest(Json.convertToMap(request)),
+          options)) {
         case Outcome.Certified certified ->
             printResponse(ReceiptJson.formatResponse(codec, request, certified, true));
         case Outcome.Refused refused ->
             printProblem(
                 Problem.classifyRefusal(refused), "Refused, not executed", refused.reason());
         case Outcome.Unknown unknown ->
-            printProblem(Problem.OUTCOME_UNKNOWN, "Unknown, may have executed", unknown.reason());
+            printProblem(
+                Problem.classifyUnknown(unknown), "Unknown, may have executed", unknown.reason());
       };
     }
   }

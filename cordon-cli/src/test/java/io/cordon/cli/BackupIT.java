@@ -5,6 +5,7 @@ import static io.cordon.cli.OperatedCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.cordon.client.CordonClient;
 import io.cordon.manager.StateFile;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -92,6 +93,12 @@ class BackupIT {
           return !groups.isEmpty()
               && groups.valueStream().allMatch(group -> group.path("members").isEmpty());
         });
+    try (CordonClient client = cluster.connectClient()) {
+      client.startTracking();
+      waitUntil(
+          "the client reports the lost object",
+          () -> client.findNotReadyReason().orElse("").contains("object 0 has fewer members"));
+    }
     runCommand(restore, cluster.genesis, backup, change).assertExitCode(0);
     for (Path host : hosts) {
       for (int object = 0; object < 2; object++) {

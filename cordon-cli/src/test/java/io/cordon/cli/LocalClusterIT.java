@@ -4,10 +4,14 @@ import static io.cordon.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cordon.client.ClientOptions;
+import io.cordon.client.CordonClient;
+import io.cordon.gateway.GatewayBackend;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -81,7 +85,17 @@ class LocalClusterIT {
     }
     runCommand("change submit --genesis %s %s", genesis, change).assertExitCode(0);
     assertThat(runCommand(request, genesis, key, "c", REGISTER).assertExitCode(1).output())
-        .contains("NOT_AUTHENTIC");
+        .contains("key-revoked", "is revoked");
+    try (CordonClient client =
+        CordonClient.connect(genesis, ClientOptions.DEFAULTS.withThreadCount(1))) {
+      client.waitUntilServing(60_000);
+      GatewayBackend backend = GatewayBackend.createForClient(client);
+      assertThat(backend.findNotReadyReason(List.of(client.loadKey(key))))
+          .contains("every client key of the gateway is revoked");
+      assertThat(
+              backend.findNotReadyReason(List.of(client.loadKey(directory.resolve("auditor.key")))))
+          .isEmpty();
+    }
     runCommand("audit --genesis %s", genesis).assertExitCode(0);
     assertThat(
             runCommand("audit --genesis %s --key %s", genesis, directory.resolve("backup.key"))

@@ -61,6 +61,7 @@ public final class CordonClient implements AutoCloseable {
       new LogTimeEstimator(
           System::currentTimeMillis, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
   private final ClusterQueries queries;
+  private final Revocations revocations;
   private final Semaphore pendingPermits;
   private final byte[] requestIdPrefix = new byte[RANDOM_ID_PREFIX_BYTES];
   private final AtomicLong requestCount = new AtomicLong();
@@ -80,6 +81,7 @@ public final class CordonClient implements AutoCloseable {
       loops.add(new ClientLoop(cluster, options, verifier, session, logTime, workers));
     }
     queries = new ClusterQueries(cluster, logTime, loops.getFirst()::callHost);
+    revocations = new Revocations(cluster, queries);
   }
 
   /** Returns at once; connections are opened when they are needed. */
@@ -168,9 +170,29 @@ public final class CordonClient implements AutoCloseable {
           new Outcome.Refused(
               Outcome.RefusalCause.CLIENT_UNAVAILABLE, "the client has too many pending requests"));
     }
+    long startNs = System.nanoTime();
     CompletableFuture<Outcome> future = new CompletableFuture<>();
     Consumer<Outcome> callback =
         outcome -> {
+          if (outcome instanceof Outcome.Unknown unknown
+              && unknown.rejection() instanceof Outcome.Rejection rejection) {
+            var _ =
+                future.completeOnTimeout(
+                    outcome,
+                    options.timeoutMs()
+                        - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs),
+                    TimeUnit.MILLISECONDS);
+            Thread.startVirtualThread(
+                () -> {
+                  try {
+                    future.complete(
+                        revocations.explainRejection(key, unknown, rejection.historyLength()));
+                  } finally {
+                    pendingPermits.release();
+                  }
+                });
+            return;
+          }
           pendingPermits.release();
           future.complete(outcome);
         };
@@ -245,6 +267,14 @@ public final class CordonClient implements AutoCloseable {
   /** Returns why the client would not send requests now, without any call to the cluster. */
   public Optional<String> findNotReadyReason() {
     return Optional.ofNullable(loops.getFirst().findNotReadyReason());
+  }
+
+  /**
+   * Returns whether the certified history revokes or replaces {@code key}. It asks the cluster at
+   * most every 2 s.
+   */
+  public boolean isRevoked(ClientKey key) {
+    return revocations.isRevoked(key);
   }
 
   /** Returns when the log runs and every object has a quorum of members that say they serve. */

@@ -15,11 +15,17 @@ public record History(VerifiedState state, List<ManagementRecord> records) {
     NavigableMap<Integer, Client> clients = new TreeMap<>();
     genesis.getClientsList().forEach(client -> clients.put(client.getId(), client));
     records.stream()
-        .map(ManagementRecord::getOperatorChange)
-        .filter(outcome -> outcome.getError().isEmpty())
-        .flatMap(outcome -> outcome.getChange().getChange().getActionsList().stream())
-        .filter(OperatorAction::hasPutClient)
-        .forEach(action -> clients.put(action.getPutClient().getId(), action.getPutClient()));
+        .flatMap(record -> listChangedClients(record).stream())
+        .forEach(client -> clients.put(client.getId(), client));
     return clients;
+  }
+
+  static List<Client> listChangedClients(ManagementRecord record) {
+    return record.getOperatorChange().getError().isEmpty()
+        ? record.getOperatorChange().getChange().getChange().getActionsList().stream()
+            .filter(OperatorAction::hasPutClient)
+            .map(OperatorAction::getPutClient)
+            .toList()
+        : List.of();
   }
 }

@@ -5,6 +5,7 @@ import io.cordon.protocol.proto.Result;
 import io.cordon.protocol.proto.SignedRequest;
 import io.cordon.protocol.proto.VerifiableRecord;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a client knows about a request when it stops trying. */
 public sealed interface Outcome {
@@ -44,7 +45,23 @@ public sealed interface Outcome {
   record Refused(RefusalCause cause, String reason) implements Outcome {}
 
   /** The request may have executed, or may still execute until its deadline. */
-  record Unknown(String reason) implements Outcome {}
+  record Unknown(String reason, @Nullable Rejection rejection) implements Outcome {
+    public Unknown(String reason) {
+      this(reason, null);
+    }
+
+    /** Returns whether a retry with the same key is certain to fail. */
+    public boolean isKeyRevoked() {
+      return rejection != null && rejection.keyRevoked();
+    }
+  }
+
+  /**
+   * A quorum of members rejected the request, without a certificate.
+   *
+   * @param historyLength of the management history that was certified before the request was sent
+   */
+  record Rejection(long historyLength, boolean keyRevoked) {}
 
   /** Why a request certainly did not execute. */
   enum RefusalCause {
@@ -57,6 +74,8 @@ public sealed interface Outcome {
     /** Certified: the request id was used before with another payload. */
     REQUEST_ID_REUSED,
     /** Certified: the service threw or exceeded its budget, and its writes were discarded. */
-    SERVICE_FAILED
+    SERVICE_FAILED,
+    /** Certified: the key was revoked or replaced before the request was sent. */
+    KEY_REVOKED
   }
 }

@@ -1,68 +1,57 @@
 package io.cordon.gateway;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.sun.net.httpserver.HttpServer;
-import com.sun.net.httpserver.HttpsConfigurator;
-import com.sun.net.httpserver.HttpsServer;
 import io.cordon.protocol.files.InvalidFileException;
-import io.cordon.protocol.files.TextFiles;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermission;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
-import java.security.MessageDigest;
+import java.security.KeyStoreException;
+import java.util.Collections;
+import java.util.List;
 import java.util.regex.Pattern;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Who may use a gateway. Every caller acts as its client key, so an address other than loopback
- * needs both a token and TLS.
+ * Who may use a gateway, and how.
+ *
+ * @param tls null for plain HTTP, which is for loopback only
+ * @param hostNames names besides loopback's that a Host header may have in plain HTTP
  */
-public final class Access {
-  /** Plain HTTP for any local process. */
-  public static final Access LOOPBACK_ONLY = new Access(null, null);
+public record Access(Callers callers, @Nullable SSLContext tls, List<String> hostNames) {
+  private static final Pattern LOOPBACK_HOST =
+      Pattern.compile("(?i)localhost|127(\\.\\d{1,3}){3}|\\[::1]");
+  private static final Pattern PORT_SUFFIX = Pattern.compile(":\\d*$");
 
-  private static final Pattern TOKEN = Pattern.compile("[A-Za-z0-9._~+/=-]{32,512}");
-  private static final String SCHEME = "Bearer ";
-  private static final int MAX_SECRET_FILE_BYTES = 4096;
-
-  private final byte @Nullable [] token;
-  private final @Nullable SSLContext tls;
-
-  private Access(byte @Nullable [] token, @Nullable SSLContext tls) {
-    this.token = token;
-    this.tls = tls;
-  }
-
-  /** Requires the token in {@code file} as {@code Authorization: Bearer}. */
-  public Access withToken(Path file) throws IOException {
-    String text = readSecret(file).strip();
-    if (!TOKEN.matcher(text).matches()) {
-      throw new InvalidFileException(
-          file, "is not a token of 32 to 512 base64 or hex characters; use 'openssl rand -hex 32'");
-    }
-    return new Access(text.getBytes(UTF_8), tls);
-  }
-
-  /** Serves HTTPS with the key and certificate of a PKCS #12 file. */
-  public Access withTls(Path keyStoreFile, Path passwordFile) throws IOException {
-    char[] password = readSecret(passwordFile).lines().findFirst().orElse("").toCharArray();
+  /** Reads the key and certificate of a PKCS #12 file. */
+  public static SSLContext readTlsContext(Path keyStoreFile, Path passwordFile) throws IOException {
+    char[] password =
+        SecretFiles.readSecret(passwordFile).lines().findFirst().orElse("").toCharArray();
     try {
+      KeyStore store = KeyStore.getInstance(keyStoreFile.toFile(), password);
+      checkPrivateKey(store);
       KeyManagerFactory keys =
           KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
-      keys.init(KeyStore.getInstance(keyStoreFile.toFile(), password), password);
+      keys.init(store, password);
       SSLContext context = SSLContext.getInstance("TLS");
       context.init(keys.getKeyManagers(), null, null);
-      return new Access(token, context);
+      return context;
     } catch (GeneralSecurityException | IOException e) {
       throw new InvalidFileException(
-          keyStoreFile, "cannot be read as a PKCS #12 file: " + e.getMessage());
+          keyStoreFile, "is not a usable PKCS #12 file: " + e.getMessage());
+    }
+  }
+
+  /**
+   * Throws {@link IllegalArgumentException} if tokens and requests would cross a network
+   * unencrypted.
+   */
+  public static void checkAddress(InetSocketAddress address, @Nullable SSLContext tls) {
+    if (!address.getAddress().isLoopbackAddress() && tls == null) {
+      throw new IllegalArgumentException(
+          address.getHostString() + " is not a loopback address, so it needs --tls-keystore");
     }
   }
 
@@ -70,42 +59,20 @@ public final class Access {
     return tls == null ? "http" : "https";
   }
 
-  /**
-   * Throws {@link IllegalArgumentException} if other machines could use a gateway on {@code
-   * address}.
-   */
-  public void checkAddress(InetSocketAddress address) {
-    if (!address.getAddress().isLoopbackAddress() && (token == null || tls == null)) {
-      throw new IllegalArgumentException(
-          address.getHostString()
-              + " is not a loopback address, so it needs --token-file and --tls-keystore");
-    }
+  /** Refuses DNS rebinding. With TLS, the caller has checked the name against the certificate. */
+  boolean isAllowedHost(String header) {
+    String name = PORT_SUFFIX.matcher(header).replaceFirst("");
+    return tls != null
+        || LOOPBACK_HOST.matcher(name).matches()
+        || hostNames.stream().anyMatch(name::equalsIgnoreCase);
   }
 
-  HttpServer createServer(InetSocketAddress address, int backlog) throws IOException {
-    checkAddress(address);
-    if (tls == null) {
-      return HttpServer.create(address, backlog);
+  private static void checkPrivateKey(KeyStore store) throws KeyStoreException {
+    for (String alias : Collections.list(store.aliases())) {
+      if (store.getCertificateChain(alias) != null) {
+        return;
+      }
     }
-    HttpsServer server = HttpsServer.create(address, backlog);
-    server.setHttpsConfigurator(new HttpsConfigurator(tls));
-    return server;
-  }
-
-  /** The comparison takes the same time wherever the token differs. */
-  boolean isAuthorized(@Nullable String header) {
-    return token == null
-        || (header != null
-            && header.regionMatches(true, 0, SCHEME, 0, SCHEME.length())
-            && MessageDigest.isEqual(
-                header.substring(SCHEME.length()).strip().getBytes(UTF_8), token));
-  }
-
-  private static String readSecret(Path file) throws IOException {
-    String text = TextFiles.readText(file, MAX_SECRET_FILE_BYTES);
-    if (Files.getPosixFilePermissions(file).contains(PosixFilePermission.OTHERS_READ)) {
-      throw new InvalidFileException(file, "is readable by all users; run chmod 600 on it");
-    }
-    return text;
+    throw new KeyStoreException("it has no private key with a certificate");
   }
 }

@@ -1,48 +1,42 @@
 package io.cordon.gateway;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
 import io.cordon.api.EncodedRequest;
 import io.cordon.api.ServiceCodec;
+import io.cordon.client.ClientKey;
 import io.cordon.client.Outcome;
 import io.cordon.client.RequestOptions;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The HTTP server. Whoever its {@link Access} admits acts as its client key. */
+/** The HTTP API. A caller acts as the client key of its token. */
 public final class Gateway implements AutoCloseable {
-  static final int MAX_BODY_BYTES = 64 << 10;
+  static final int MAX_BODY_BYTES = HttpServer.MAX_BODY_BYTES;
   static final int MAX_IDEMPOTENCY_KEY_LENGTH = 255;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Gateway.class);
   private static final int MAX_CONNECTIONS = 4096;
-  private static final int TRANSFER_TIMEOUT_SECONDS = 60;
+
   private static final String JSON_TYPE = "application/json";
 
   /** One element of the comma-separated list in a Prefer header (RFC 7240). */
   private static final Pattern MINIMAL_PREFERENCE =
       Pattern.compile("(?i)(^|,)\\s*return\\s*=\\s*\"?minimal\"?\\s*($|[,;])");
-
-  static {
-    // The JDK's server reads its limits from system properties, once.
-    System.setProperty("sun.net.httpserver.nodelay", "true");
-    System.setProperty("jdk.httpserver.maxConnections", String.valueOf(MAX_CONNECTIONS));
-    System.setProperty("sun.net.httpserver.maxIdleConnections", String.valueOf(MAX_CONNECTIONS));
-    System.setProperty("sun.net.httpserver.maxReqHeaderSize", String.valueOf(MAX_BODY_BYTES));
-    System.setProperty("sun.net.httpserver.maxReqTime", String.valueOf(TRANSFER_TIMEOUT_SECONDS));
-    System.setProperty("sun.net.httpserver.maxRspTime", String.valueOf(TRANSFER_TIMEOUT_SECONDS));
-  }
 
   /**
    * Timing of forwarded requests.
@@ -56,7 +50,6 @@ public final class Gateway implements AutoCloseable {
   private final Settings settings;
   private final Access access;
   private final HttpServer server;
-  private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
 
   /** Starts serving on {@code address}. */
   public Gateway(
@@ -70,10 +63,8 @@ public final class Gateway implements AutoCloseable {
     this.backend = backend;
     this.codec = codec;
     this.settings = settings;
-    server = access.createServer(address, MAX_CONNECTIONS);
-    server.createContext("/", this::handleExchange);
-    server.setExecutor(executor);
-    server.start();
+    Access.checkAddress(address, access.tls());
+    server = new HttpServer(address, access.tls(), MAX_CONNECTIONS, this::handleRequest);
   }
 
   public InetSocketAddress getAddress() {
@@ -83,92 +74,92 @@ public final class Gateway implements AutoCloseable {
   /** Stops accepting connections and lets the requests in progress finish. */
   @Override
   public void close() {
-    server.stop((int) TimeUnit.MILLISECONDS.toSeconds(settings.timeoutMs()) + 1);
-    executor.close();
+    server.close();
   }
 
-  private void handleExchange(HttpExchange exchange) throws IOException {
+  private FullHttpResponse handleRequest(HttpRequest request, byte[] body) {
+    if (request.decoderResult().isFailure()) {
+      return createProblem(Problem.INVALID_REQUEST, "the request is not valid HTTP");
+    }
+    if (!request.headers().getAll("Host").stream().allMatch(access::isAllowedHost)) {
+      return createProblem(Problem.UNKNOWN_HOST, "see the gateway's --allowed-host");
+    }
     try {
-      routeExchange(exchange);
-    } catch (RuntimeException e) {
+      return routeRequest(request, body);
+    } catch (URISyntaxException e) {
+      return createProblem(Problem.INVALID_REQUEST, "the request target is not a URI");
+    } catch (RuntimeException | IOException e) {
       LOGGER.error("request failed", e);
-      sendProblem(exchange, Problem.INTERNAL_ERROR, "see the gateway's log");
-    } finally {
-      exchange.close();
+      return createProblem(Problem.INTERNAL_ERROR, "see the gateway's log");
     }
   }
 
-  private void routeExchange(HttpExchange exchange) throws IOException {
-    String path = exchange.getRequestURI().getPath();
+  private FullHttpResponse routeRequest(HttpRequest request, byte[] body)
+      throws IOException, URISyntaxException {
+    String path = String.valueOf(new URI(request.uri()).getPath());
     List<String> allowedMethods =
         path.equals("/v1/requests") ? List.of("POST") : List.of("GET", "HEAD");
     if (!List.of("/v1/requests", "/livez", "/readyz", "/openapi.yaml").contains(path)) {
-      sendProblem(exchange, Problem.NOT_FOUND, "requests go to POST /v1/requests");
-    } else if (!allowedMethods.contains(exchange.getRequestMethod())) {
-      exchange.getResponseHeaders().set("Allow", String.join(", ", allowedMethods));
-      sendProblem(exchange, Problem.METHOD_NOT_ALLOWED, "use " + allowedMethods.getFirst());
+      return createProblem(Problem.NOT_FOUND, "requests go to POST /v1/requests");
+    } else if (!allowedMethods.contains(request.method().name())) {
+      FullHttpResponse response =
+          createProblem(Problem.METHOD_NOT_ALLOWED, "use " + allowedMethods.getFirst());
+      response.headers().set("Allow", String.join(", ", allowedMethods));
+      return response;
     } else if (path.equals("/v1/requests")) {
-      handleRequest(exchange);
+      return forwardRequest(request.headers(), body);
     } else if (path.equals("/openapi.yaml")) {
       try (InputStream description = Gateway.class.getResourceAsStream("openapi.yaml")) {
-        sendBody(exchange, 200, "application/yaml", description.readAllBytes());
-      }
-    } else {
-      Optional<String> reason =
-          path.equals("/readyz") ? backend.findNotReadyReason() : Optional.empty();
-      if (reason.isPresent()) {
-        sendProblem(exchange, Problem.UNAVAILABLE, reason.get());
-      } else {
-        sendBody(
-            exchange, 200, JSON_TYPE, Json.encodeTree(Json.createObject().put("status", "ok")));
+        return createResponse(200, "application/yaml", description.readAllBytes());
       }
     }
+    Optional<String> reason =
+        path.equals("/readyz")
+            ? backend.findNotReadyReason(access.callers().listKeys())
+            : Optional.empty();
+    return reason.isPresent()
+        ? createProblem(Problem.UNAVAILABLE, reason.get())
+        : createResponse(200, JSON_TYPE, Json.encodeTree(Json.createObject().put("status", "ok")));
   }
 
-  private void handleRequest(HttpExchange exchange) throws IOException {
-    if (!access.isAuthorized(exchange.getRequestHeaders().getFirst("Authorization"))) {
-      exchange.getResponseHeaders().set("WWW-Authenticate", "Bearer");
-      sendProblem(exchange, Problem.UNAUTHORIZED, "the bearer token is missing or wrong");
-      return;
+  private FullHttpResponse forwardRequest(HttpHeaders headers, byte[] body) {
+    ClientKey key = access.callers().findKey(headers.get("Authorization")).orElse(null);
+    if (key == null) {
+      return createProblem(Problem.UNAUTHORIZED, "the bearer token is missing or wrong");
     }
-    // Browsers add this header to every POST, so a web page cannot use a gateway on localhost.
-    if (exchange.getRequestHeaders().containsKey("Origin")) {
-      sendProblem(exchange, Problem.BROWSER_REQUEST, "the request has an Origin header");
-      return;
+    // Browsers add this header to every POST.
+    if (headers.contains("Origin")) {
+      return createProblem(Problem.BROWSER_REQUEST, "the request has an Origin header");
     }
-    byte[] body = exchange.getRequestBody().readNBytes(MAX_BODY_BYTES + 1);
     if (body.length > MAX_BODY_BYTES) {
-      sendProblem(exchange, Problem.REQUEST_TOO_LARGE, "the limit is " + MAX_BODY_BYTES + " bytes");
-      return;
+      return createProblem(Problem.REQUEST_TOO_LARGE, "the limit is " + MAX_BODY_BYTES + " bytes");
     }
     ObjectNode request;
     EncodedRequest encoded;
     RequestOptions options;
     try {
-      options = readOptions(exchange.getRequestHeaders().get("Idempotency-Key"));
+      options = readOptions(headers.getAll("Idempotency-Key"));
       request = Json.parseObject(body);
       encoded = codec.encodeRequest(Json.convertToMap(request));
     } catch (IllegalArgumentException e) {
-      sendProblem(exchange, Problem.INVALID_REQUEST, String.valueOf(e.getMessage()));
-      return;
+      return createProblem(Problem.INVALID_REQUEST, String.valueOf(e.getMessage()));
     }
-    switch (backend.submitRequest(encoded, options)) {
+    return switch (backend.submitRequest(key, encoded, options)) {
       case Outcome.Certified certified -> {
         boolean minimal =
-            exchange.getRequestHeaders().getOrDefault("Prefer", List.of()).stream()
-                .anyMatch(MINIMAL_PREFERENCE.asPredicate());
+            headers.getAll("Prefer").stream().anyMatch(MINIMAL_PREFERENCE.asPredicate());
         ObjectNode response = ReceiptJson.formatResponse(codec, request, certified, !minimal);
-        sendBody(exchange, 200, JSON_TYPE, Json.encodeTree(response));
+        yield createResponse(200, JSON_TYPE, Json.encodeTree(response));
       }
       case Outcome.Refused refused ->
-          sendProblem(exchange, Problem.classifyRefusal(refused), refused.reason());
+          createProblem(Problem.classifyRefusal(refused), refused.reason());
       case Outcome.Unknown unknown ->
-          sendProblem(exchange, Problem.OUTCOME_UNKNOWN, unknown.reason());
-    }
+          createProblem(Problem.classifyUnknown(unknown), unknown.reason());
+    };
   }
 
-  private RequestOptions readOptions(@Nullable List<String> idempotencyKeys) {
-    if (idempotencyKeys == null) {
+  private RequestOptions readOptions(List<String> idempotencyKeys) {
+    if (idempotencyKeys.isEmpty()) {
       return new RequestOptions(settings.timeoutMs());
     }
     // The header is specified as a quoted string, and most callers omit the quotes.
@@ -181,25 +172,27 @@ public final class Gateway implements AutoCloseable {
     return RequestOptions.createIdempotent(settings.timeoutMs(), key, settings.retentionMs());
   }
 
-  private static void sendProblem(HttpExchange exchange, Problem problem, String detail)
-      throws IOException {
-    if (problem == Problem.UNAVAILABLE) {
-      exchange.getResponseHeaders().set("Retry-After", "1");
-    }
+  private static FullHttpResponse createProblem(Problem problem, String detail) {
     byte[] body = Json.encodeTree(problem.formatProblem(detail));
-    sendBody(exchange, problem.getStatus(), "application/problem+json", body);
+    FullHttpResponse response =
+        createResponse(problem.getStatus(), "application/problem+json", body);
+    if (problem == Problem.UNAVAILABLE) {
+      response.headers().set("Retry-After", "1");
+    } else if (problem == Problem.UNAUTHORIZED) {
+      response.headers().set("WWW-Authenticate", "Bearer");
+    }
+    return response;
   }
 
-  private static void sendBody(HttpExchange exchange, int status, String contentType, byte[] body)
-      throws IOException {
-    exchange.getResponseHeaders().set("Content-Type", contentType);
-    exchange.getResponseHeaders().set("Cache-Control", "no-store");
-    exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
-    if (exchange.getRequestMethod().equals("HEAD")) {
-      exchange.sendResponseHeaders(status, -1);
-      return;
-    }
-    exchange.sendResponseHeaders(status, body.length);
-    exchange.getResponseBody().write(body);
+  private static FullHttpResponse createResponse(int status, String contentType, byte[] body) {
+    FullHttpResponse response =
+        new DefaultFullHttpResponse(
+            HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status), Unpooled.wrappedBuffer(body));
+    response
+        .headers()
+        .set("Content-Type", contentType)
+        .set("Cache-Control", "no-store")
+        .set("X-Content-Type-Options", "nosniff");
+    return response;
   }
 }

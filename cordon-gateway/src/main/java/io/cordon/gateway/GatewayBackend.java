@@ -5,28 +5,34 @@ import io.cordon.client.ClientKey;
 import io.cordon.client.CordonClient;
 import io.cordon.client.Outcome;
 import io.cordon.client.RequestOptions;
+import java.util.Collection;
 import java.util.Optional;
 
 /** What the HTTP layer needs from a cluster. */
 public interface GatewayBackend {
   /** Blocks until the request has an outcome. */
-  Outcome submitRequest(EncodedRequest request, RequestOptions options);
+  Outcome submitRequest(ClientKey key, EncodedRequest request, RequestOptions options);
 
-  /** Returns why requests cannot be served now, or nothing if they can. */
-  Optional<String> findNotReadyReason();
+  /** Returns why an object cannot serve or none of {@code keys} is accepted, or else nothing. */
+  Optional<String> findNotReadyReason(Collection<ClientKey> keys);
 
-  /** Returns the backend that signs every request with {@code key}. */
-  static GatewayBackend createForClient(CordonClient client, ClientKey key) {
+  static GatewayBackend createForClient(CordonClient client) {
     return new GatewayBackend() {
       @Override
-      public Outcome submitRequest(EncodedRequest request, RequestOptions options) {
+      public Outcome submitRequest(ClientKey key, EncodedRequest request, RequestOptions options) {
         int object = request.getObjectIndex(client.getCluster().getObjectCount());
         return client.submitRequest(key, object, request.payload(), options).join();
       }
 
       @Override
-      public Optional<String> findNotReadyReason() {
-        return client.findNotReadyReason();
+      public Optional<String> findNotReadyReason(Collection<ClientKey> keys) {
+        return client
+            .findNotReadyReason()
+            .or(
+                () ->
+                    keys.stream().allMatch(client::isRevoked)
+                        ? Optional.of("every client key of the gateway is revoked")
+                        : Optional.empty());
       }
     };
   }

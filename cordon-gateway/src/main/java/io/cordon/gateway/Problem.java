@@ -9,6 +9,9 @@ public enum Problem {
   INVALID_REQUEST(400, "The request is malformed"),
   UNAUTHORIZED(401, "The caller is not authenticated"),
   BROWSER_REQUEST(403, "Requests from web pages are not accepted"),
+  UNKNOWN_HOST(403, "The Host header does not name this gateway"),
+  KEY_REVOKED(403, "The client key is revoked"),
+  KEY_REVOKED_CONCURRENTLY(403, "The client key was revoked at about the time of the request"),
   NOT_FOUND(404, "There is no such resource"),
   METHOD_NOT_ALLOWED(405, "The resource does not support the method"),
   REQUEST_TOO_LARGE(413, "The request is too large"),
@@ -32,7 +35,12 @@ public enum Problem {
       case CLIENT_UNAVAILABLE, CLUSTER_UNAVAILABLE -> UNAVAILABLE;
       case REQUEST_ID_REUSED -> IDEMPOTENCY_KEY_REUSED;
       case SERVICE_FAILED -> SERVICE_FAILED;
+      case KEY_REVOKED -> KEY_REVOKED;
     };
+  }
+
+  public static Problem classifyUnknown(Outcome.Unknown unknown) {
+    return unknown.isKeyRevoked() ? KEY_REVOKED_CONCURRENTLY : OUTCOME_UNKNOWN;
   }
 
   public int getStatus() {
@@ -45,6 +53,8 @@ public enum Problem {
         .put("title", title)
         .put("status", status)
         .put("detail", detail)
-        .put("may_have_executed", this == OUTCOME_UNKNOWN || this == INTERNAL_ERROR);
+        .put(
+            "may_have_executed",
+            this == OUTCOME_UNKNOWN || this == INTERNAL_ERROR || this == KEY_REVOKED_CONCURRENTLY);
   }
 }

@@ -10,7 +10,7 @@ paths:
     post:
       operationId: submitRequest
       summary: Execute one request
-      security: [{}, {token: []}]
+      security: [{token: []}]
       parameters:
         - name: Idempotency-Key
           in: header
@@ -33,7 +33,7 @@ paths:
               schema: {$ref: "#/components/schemas/Response"}
         "400": {$ref: "#/components/responses/Problem", description: Malformed JSON or header.}
         "401": {$ref: "#/components/responses/Problem", description: The bearer token is missing or wrong.}
-        "403": {$ref: "#/components/responses/Problem", description: The request has an Origin header.}
+        "403": {$ref: "#/components/responses/Problem", description: "An Origin header, an unknown Host or a revoked key."}
         "413": {$ref: "#/components/responses/Problem", description: The body exceeds 64 KiB.}
         "422": {$ref: "#/components/responses/Problem", description: The key was used with another body.}
         "500": {$ref: "#/components/responses/Problem", description: The service or the gateway failed.}
@@ -48,7 +48,7 @@ paths:
     get:
       operationId: getReadiness
       responses:
-        "200": {description: The gateway holds a certified state within the view window.}
+        "200": {description: A recent certified state gives every object a quorum and lists the key.}
         "503": {$ref: "#/components/responses/Problem"}
   /openapi.yaml:
     get:
@@ -57,7 +57,7 @@ paths:
         "200": {description: This document.}
 components:
   securitySchemes:
-    token: {type: http, scheme: bearer, description: Required if the gateway has --token-file.}
+    token: {type: http, scheme: bearer, description: The content of the gateway's token file.}
   responses:
     Problem:
       description: RFC 9457 problem details.

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
 import io.cordon.api.EncodedRequest;
 import io.cordon.api.ServiceCodec;
+import io.cordon.client.ClientKey;
 import io.cordon.client.Outcome;
 import io.cordon.client.ReceiptRecords;
 import io.cordon.client.RequestOptions;
@@ -18,8 +19,13 @@ import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.VerifiableRecord;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -27,9 +33,13 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.security.KeyStore;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
@@ -44,6 +54,9 @@ import org.junit.jupiter.api.io.TempDir;
 class GatewayTest implements GatewayBackend {
   private static final String BODY = "{\"op\":\"get\",\"prescription_id\":\"RX-1\"}";
 
+  private static final String TOKEN = "a".repeat(32);
+  private static final String OTHER_TOKEN = "b".repeat(32);
+
   private final TestCluster cluster = TestCluster.newBuilder().build();
   private final ScriptedAuthority authority = new ScriptedAuthority(cluster);
   private final ServiceCodec codec = ServiceCodec.loadCodec("prescriptions");
@@ -51,6 +64,9 @@ class GatewayTest implements GatewayBackend {
   private final List<RequestOptions> submissions = new CopyOnWriteArrayList<>();
   private volatile @Nullable Outcome scriptedOutcome;
   private volatile Optional<String> notReadyReason = Optional.empty();
+  private final Callers callers =
+      new Callers(Map.of(TOKEN, createKey(0), OTHER_TOKEN, createKey(1)));
+  private final List<Integer> submittingClientIds = new CopyOnWriteArrayList<>();
   private Gateway gateway;
 
   @BeforeEach
@@ -61,7 +77,7 @@ class GatewayTest implements GatewayBackend {
             this,
             codec,
             new Gateway.Settings(1_000, 60_000),
-            Access.LOOPBACK_ONLY);
+            new Access(callers, null, List.of("proxy.test")));
   }
 
   @AfterEach
@@ -110,17 +126,11 @@ class GatewayTest implements GatewayBackend {
                 secret.toString())
             .start();
     assertThat(keytool.waitFor()).isZero();
-    Access access = Access.LOOPBACK_ONLY.withToken(secret).withTls(keyStore, secret);
+    Access access = new Access(callers, Access.readTlsContext(keyStore, secret), List.of());
     InetSocketAddress wildcard = new InetSocketAddress(0);
-    access.checkAddress(wildcard);
-    for (Access partial :
-        List.of(
-            Access.LOOPBACK_ONLY,
-            Access.LOOPBACK_ONLY.withToken(secret),
-            Access.LOOPBACK_ONLY.withTls(keyStore, secret))) {
-      assertThatThrownBy(() -> partial.checkAddress(wildcard))
-          .hasMessageContaining("not a loopback address");
-    }
+    Access.checkAddress(wildcard, access.tls());
+    assertThatThrownBy(() -> Access.checkAddress(wildcard, null))
+        .hasMessageContaining("not a loopback address");
 
     gateway.close();
     gateway =
@@ -145,6 +155,86 @@ class GatewayTest implements GatewayBackend {
       assertThat(submissions).isEmpty();
       request.setHeader("Authorization", "bearer " + "a".repeat(32));
       parseBody(https.send(request.build(), HttpResponse.BodyHandlers.ofString()), 200);
+    }
+  }
+
+  @Test
+  void aKeyStoreWithoutAPrivateKeyIsRefused(@TempDir Path directory) throws Exception {
+    Path password = directory.resolve("password");
+    Path file = directory.resolve("empty.p12");
+    KeyStore store = KeyStore.getInstance("PKCS12");
+    store.load(null, null);
+    try (OutputStream output = Files.newOutputStream(file)) {
+      store.store(output, SecretFiles.readOrCreateToken(password).toCharArray());
+    }
+    assertThatThrownBy(() -> Access.readTlsContext(file, password))
+        .hasMessageContaining("no private key");
+  }
+
+  @Test
+  void aGeneratedTokenIsOwnerOnlyAndSurvivesARestart(@TempDir Path directory) throws IOException {
+    Path file = directory.resolve("token");
+    assertThat(SecretFiles.readOrCreateToken(file))
+        .isEqualTo(SecretFiles.readOrCreateToken(file))
+        .isNotEqualTo(SecretFiles.readOrCreateToken(directory.resolve("other")));
+    assertThat(Files.getPosixFilePermissions(file))
+        .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+  }
+
+  @Test
+  void onLoopbackATokenIsRequiredAndSelectsTheKey() throws IOException {
+    assertThat(sendRawPost("localhost", "", BODY)).startsWith("HTTP/1.1 401");
+    assertThat(sendRawPost("LOCALHOST:8080", OTHER_TOKEN, BODY)).startsWith("HTTP/1.1 200");
+    assertThat(sendRawPost("proxy.test", TOKEN, BODY)).startsWith("HTTP/1.1 200");
+    assertThat(submittingClientIds).containsExactly(1, 0);
+  }
+
+  @Test
+  void anotherHostMalformedHttpAndMalformedUtf8AreRefused() throws IOException {
+    for (String host : List.of("other.test", "localhost.other.test", "127.0.0.1.other.test:80")) {
+      assertThat(sendRawPost(host, TOKEN, BODY)).contains("HTTP/1.1 403", "unknown-host");
+    }
+    for (String bytes : List.of("\u00c0\u00b1", "\u00e0\u0080\u00b1", "\u00e9")) {
+      assertThat(sendRawPost("[::1]:80", TOKEN, BODY.replace("1", bytes)))
+          .contains("HTTP/1.1 400", "not UTF-8");
+    }
+    assertThat(sendRaw(gateway.getAddress(), "not http\r\n\r\n")).contains("HTTP/1.1 400");
+    assertThat(submissions).isEmpty();
+  }
+
+  @Test
+  void pipelinedRequestsAreAnsweredInOrder() throws IOException {
+    assertThat(
+            sendRaw(
+                gateway.getAddress(),
+                "GET /a HTTP/1.1\r\n\r\nPUT /livez HTTP/1.1\r\n\r\nGET /livez HTTP/1.0\r\n\r\n"))
+        .containsSubsequence("HTTP/1.1 404", "HTTP/1.1 405", "HTTP/1.1 200");
+  }
+
+  @Test
+  void idleConnectionsAndIncompleteRequestsCannotBlockANewConnection() throws IOException {
+    List<Socket> sockets = new ArrayList<>();
+    try (HttpServer server =
+        new HttpServer(
+            new InetSocketAddress("127.0.0.1", 0),
+            null,
+            8,
+            (_, _) -> new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK))) {
+      for (String prefix :
+          List.of("", "GET /rea", "POST / HTTP/1.1\r\nContent-Length: 9\r\n\r\n{")) {
+        for (int index = 0; index < 20; index++) {
+          sockets.add(new Socket(server.getAddress().getAddress(), server.getAddress().getPort()));
+          sockets.getLast().getOutputStream().write(prefix.getBytes(StandardCharsets.UTF_8));
+        }
+        assertThat(sendRaw(server.getAddress(), "GET /readyz HTTP/1.0\r\n\r\n"))
+            .startsWith("HTTP/1.1 200");
+      }
+      sockets.getFirst().setSoTimeout(30_000);
+      assertThat(sockets.getFirst().getInputStream().read()).isEqualTo(-1);
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
     }
   }
 
@@ -233,7 +323,8 @@ class GatewayTest implements GatewayBackend {
   }
 
   @Override
-  public Outcome submitRequest(EncodedRequest encoded, RequestOptions options) {
+  public Outcome submitRequest(ClientKey key, EncodedRequest encoded, RequestOptions options) {
+    submittingClientIds.add(key.clientId());
     submissions.add(options);
     if (scriptedOutcome != null) {
       return scriptedOutcome;
@@ -252,7 +343,7 @@ class GatewayTest implements GatewayBackend {
   }
 
   @Override
-  public Optional<String> findNotReadyReason() {
+  public Optional<String> findNotReadyReason(Collection<ClientKey> keys) {
     return notReadyReason;
   }
 
@@ -265,7 +356,9 @@ class GatewayTest implements GatewayBackend {
 
   private HttpResponse<String> sendPost(String body, String... header) throws Exception {
     HttpRequest.Builder request =
-        createRequest("/v1/requests").POST(HttpRequest.BodyPublishers.ofString(body));
+        createRequest("/v1/requests")
+            .header("Authorization", "Bearer " + TOKEN)
+            .POST(HttpRequest.BodyPublishers.ofString(body));
     return http.send(
         (header.length == 0 ? request : request.headers(header)).build(),
         HttpResponse.BodyHandlers.ofString());
@@ -290,5 +383,32 @@ class GatewayTest implements GatewayBackend {
     assertThat(parseBody(response, status).get("may_have_executed").booleanValue())
         .isEqualTo(mayHaveExecuted);
     assertThat(response.headers().firstValue("Content-Type")).contains("application/problem+json");
+  }
+
+  private ClientKey createKey(int clientId) {
+    return new ClientKey(
+        clientId, cluster.getIdentity().createSigner(ByteString.copyFrom(new byte[32])));
+  }
+
+  private String sendRawPost(String host, String token, String body) throws IOException {
+    return sendRaw(
+        gateway.getAddress(),
+        String.join(
+            "\r\n",
+            "POST /v1/requests HTTP/1.0",
+            "Host: " + host,
+            "Authorization: Bearer " + token,
+            "Content-Length: " + body.length(),
+            "",
+            body));
+  }
+
+  /** Sends each character as one byte, and reads until the server closes the connection. */
+  private static String sendRaw(InetSocketAddress address, String request) throws IOException {
+    try (Socket socket = new Socket(address.getAddress(), address.getPort())) {
+      socket.setSoTimeout(30_000);
+      socket.getOutputStream().write(request.getBytes(StandardCharsets.ISO_8859_1));
+      return new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    }
   }
 }

@@ -95,6 +95,12 @@ class ReleaseIT {
             directory.resolve("cordon.service"),
             Files.readString(installation.resolve("systemd/cordon.service"))
                 .replace("/opt/cordon/bin/cordon", launcher.toString()));
+    assertThat(
+            findMatches(
+                "(?m)^((?:StateDirectory|ReadWritePaths|ProtectSystem)=.*)",
+                Files.readString(unit)))
+        .as("the only writable directory, which must not hold the configuration")
+        .containsExactly("StateDirectory=cordon/host/data", "ProtectSystem=strict");
     assertThat(runProgram(directory, analyzer, "verify", unit)).doesNotContain("cordon.service");
     runProgram(directory, analyzer, "security", "--offline=true", "--threshold=20", unit);
   }
@@ -155,13 +161,13 @@ class ReleaseIT {
                   Json.parseObject(line.getBytes(UTF_8)).path("hosts").asText().equals("d03-h00"));
       for (String name : List.of("d00-h00", "d01-h00", "d02-h00", "d03-h00", "gateway")) {
         assertThat(cluster.readLog(name))
-            .doesNotContain(MARKER, HexFormat.of().formatHex(MARKER.getBytes(UTF_8)));
+            .doesNotContain(MARKER, token, HexFormat.of().formatHex(MARKER.getBytes(UTF_8)));
       }
     }
   }
 
   /** Sends a valid, a denied, an invalid and a malformed request through a gateway. */
-  private static void sendMarkedRequests(InstalledCluster cluster) throws Exception {
+  private void sendMarkedRequests(InstalledCluster cluster) throws Exception {
     String address;
     try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
       address = "127.0.0.1:" + socket.getLocalPort();
@@ -174,6 +180,8 @@ class ReleaseIT {
         "--genesis=genesis.json",
         "--key=clients/client-0000.key",
         "--listen=" + address);
+    waitForText(() -> cluster.readLog("gateway"), "Listening");
+    String token = Files.readString(directory.resolve("clients/client-0000.token")).strip();
     String register =
         """
         {"op":"register","prescription_id":"$","patient_id":"$","drug_code":"$","fills":1,
@@ -189,6 +197,7 @@ class ReleaseIT {
     for (List<String> requestAndAnswer : cases) {
       HttpRequest.Builder request =
           HttpRequest.newBuilder(URI.create("http://" + address + "/v1/requests"))
+              .header("Authorization", "Bearer " + token)
               .header("Idempotency-Key", MARKER + requestAndAnswer.getLast())
               .POST(
                   HttpRequest.BodyPublishers.ofString(

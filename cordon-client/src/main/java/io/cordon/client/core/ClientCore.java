@@ -115,9 +115,9 @@ public final class ClientCore {
     return tracker.getState();
   }
 
-  /** Returns null if there is a certified state within the view window. */
+  /** Returns null if a certified state within the view window gives every object a quorum. */
   public @Nullable String findNotReadyReason() {
-    return tracker.findStaleReason();
+    return tracker.findNotReadyReason();
   }
 
   /** Calls {@code callback} exactly once, possibly before returning. */
@@ -284,6 +284,7 @@ public final class ClientCore {
     }
     pending.lastError = "";
     pending.firstSendLogTimeMs = tracker.getLogTimeMs();
+    pending.firstSendHistoryLength = state.getStatement().getSummary().getHistoryLength();
     sendRequest(pending, proposers.selectFirstHost(view, nowMs), nowMs);
   }
 
@@ -383,8 +384,7 @@ public final class ClientCore {
     int quorumSize = Views.getQuorum(getCurrentState().getView(pending.getObject()));
     if (attempt.rejected
         && pending.attempts.stream().filter(other -> other.rejected).count() >= quorumSize) {
-      String reason = quorumSize + " members rejected the request: " + pending.lastError;
-      completeRequest(pending, new Outcome.Unknown(reason));
+      completeRequest(pending, pending.createRejection(quorumSize));
     }
     advanceRequest(pending, environment.getMonotonicTimeMs());
   }

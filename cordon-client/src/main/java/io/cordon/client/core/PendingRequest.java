@@ -51,6 +51,7 @@ final class PendingRequest {
 
   @Nullable Attempt lastAttempt;
   long firstSendLogTimeMs;
+  long firstSendHistoryLength;
   int pass;
   boolean completed;
   String lastError = "";
@@ -105,5 +106,11 @@ final class PendingRequest {
   Outcome createFailure(Outcome.RefusalCause cause, String reason) {
     String detail = lastError.isEmpty() ? reason : reason + ": " + lastError;
     return attempts.isEmpty() ? new Outcome.Refused(cause, detail) : new Outcome.Unknown(detail);
+  }
+
+  Outcome createRejection(int memberCount) {
+    return new Outcome.Unknown(
+        memberCount + " members rejected the request: " + lastError,
+        new Outcome.Rejection(firstSendHistoryLength, false));
   }
 }

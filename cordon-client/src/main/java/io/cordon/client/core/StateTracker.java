@@ -5,6 +5,7 @@ import io.cordon.client.VerifiedState;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Roster;
+import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.CertifiedState;
 import io.cordon.protocol.proto.ClientMessage;
 import io.cordon.protocol.proto.ManagerMessage;
@@ -79,6 +80,19 @@ final class StateTracker {
 
   long getLogTimeMs() {
     return environment.getLogTimeEstimator().getLogTimeMs();
+  }
+
+  @Nullable String findNotReadyReason() {
+    String staleReason = findStaleReason();
+    if (state == null || staleReason != null) {
+      return staleReason;
+    }
+    for (int object = 0; object < state.getObjectCount(); object++) {
+      if (!Views.hasQuorum(state.getView(object))) {
+        return "object " + object + " has fewer members than its quorum";
+      }
+    }
+    return null;
   }
 
   void start() {

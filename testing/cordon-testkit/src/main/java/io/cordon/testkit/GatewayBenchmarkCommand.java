@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
@@ -64,6 +65,13 @@ final class GatewayBenchmarkCommand implements Callable<Integer> {
   int port;
 
   @Option(
+      names = "--token-file",
+      required = true,
+      paramLabel = "FILE",
+      description = "The gateway's bearer token.")
+  Path tokenFile;
+
+  @Option(
       names = "--concurrency",
       split = ",",
       paramLabel = "N",
@@ -80,6 +88,7 @@ final class GatewayBenchmarkCommand implements Callable<Integer> {
     System.setProperty("http.maxConnections", String.valueOf(Collections.max(callerCounts)));
     try (CordonClient client = CordonClient.connect(genesisFile, ClientOptions.DEFAULTS)) {
       ClientKey key = client.loadKey(keyFile);
+      String token = Files.readString(tokenFile).strip();
       for (int callerCount : callerCounts) {
         measureSender(
             "client",
@@ -96,17 +105,18 @@ final class GatewayBenchmarkCommand implements Callable<Integer> {
                       .join()
                   instanceof Outcome.Certified;
             });
-        measureSender("gateway", callerCount, this::postRequest);
+        measureSender("gateway", callerCount, id -> postRequest(token, id));
       }
     }
     return 0;
   }
 
-  private boolean postRequest(String prescriptionId) throws IOException {
+  private boolean postRequest(String token, String prescriptionId) throws IOException {
     HttpURLConnection connection =
         (HttpURLConnection)
             URI.create("http://127.0.0.1:" + port + "/v1/requests").toURL().openConnection();
     connection.setDoOutput(true);
+    connection.setRequestProperty("Authorization", "Bearer " + token);
     connection.getOutputStream().write(BODY.formatted(prescriptionId).getBytes(UTF_8));
     try (InputStream response = connection.getInputStream()) {
       return new String(response.readAllBytes(), UTF_8).contains("REGISTERED");
