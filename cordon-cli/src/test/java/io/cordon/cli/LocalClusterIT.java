@@ -86,21 +86,25 @@ class LocalClusterIT {
     runCommand("change submit --genesis %s %s", genesis, change).assertExitCode(0);
     assertThat(runCommand(request, genesis, key, "c", REGISTER).assertExitCode(1).output())
         .contains("key-revoked", "is revoked");
-    try (CordonClient client =
-        CordonClient.connect(genesis, ClientOptions.DEFAULTS.withThreadCount(1))) {
-      client.waitUntilServing(60_000);
-      GatewayBackend backend = GatewayBackend.createForClient(client);
-      assertThat(backend.findNotReadyReason(List.of(client.loadKey(key))))
-          .contains("every client key of the gateway is revoked");
-      assertThat(
-              backend.findNotReadyReason(List.of(client.loadKey(directory.resolve("auditor.key")))))
-          .isEmpty();
-    }
+    checkGatewayReadiness(genesis, key);
     runCommand("audit --genesis %s", genesis).assertExitCode(0);
     assertThat(
             runCommand("audit --genesis %s --key %s", genesis, directory.resolve("backup.key"))
                 .assertExitCode(2)
                 .error())
         .contains("lacks the audit role");
+  }
+
+  private void checkGatewayReadiness(Path genesis, Path revokedKey) throws IOException {
+    try (CordonClient client =
+        CordonClient.connect(genesis, ClientOptions.DEFAULTS.withThreadCount(1))) {
+      client.waitUntilServing(60_000);
+      GatewayBackend backend = GatewayBackend.createForClient(client);
+      assertThat(backend.findNotReadyReason(List.of(client.loadKey(revokedKey))))
+          .contains("every client key of the gateway is revoked");
+      assertThat(
+              backend.findNotReadyReason(List.of(client.loadKey(directory.resolve("auditor.key")))))
+          .isEmpty();
+    }
   }
 }

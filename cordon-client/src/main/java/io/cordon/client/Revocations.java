@@ -43,7 +43,10 @@ final class Revocations {
     if (sequence.isEmpty()) {
       return outcome;
     }
-    String reason = "the key of client " + key.clientId() + " is revoked; do not retry with it";
+    String reason =
+        "the key of client "
+            + key.clientId()
+            + " is revoked, replaced or of another cluster; do not retry with it";
     return sequence.getAsLong() < historyLength
         ? new Outcome.Refused(Outcome.RefusalCause.KEY_REVOKED, reason)
         : new Outcome.Unknown(reason, new Outcome.Rejection(historyLength, true));
@@ -60,6 +63,11 @@ final class Revocations {
       }
     }
     KeyChange change = changesByClient.get(key.clientId());
+    if (change == null
+        && Integer.compareUnsigned(key.clientId(), cluster.getGenesis().getClientsCount()) < 0) {
+      // The genesis file of a restored cluster has the revocations of its predecessor.
+      change = new KeyChange(cluster.getGenesis().getClients(key.clientId()), -1);
+    }
     return change == null || acceptsKey(change.client(), key)
         ? OptionalLong.empty()
         : OptionalLong.of(change.sequence());

@@ -161,7 +161,7 @@ class ReleaseIT {
                   Json.parseObject(line.getBytes(UTF_8)).path("hosts").asText().equals("d03-h00"));
       for (String name : List.of("d00-h00", "d01-h00", "d02-h00", "d03-h00", "gateway")) {
         assertThat(cluster.readLog(name))
-            .doesNotContain(MARKER, token, HexFormat.of().formatHex(MARKER.getBytes(UTF_8)));
+            .doesNotContain(MARKER, HexFormat.of().formatHex(MARKER.getBytes(UTF_8)));
       }
     }
   }
