@@ -23,7 +23,8 @@ class WithheldBatchesTest {
     ReplicaHarness harness =
         new ReplicaHarness(
             ReplicaHarness.createBuilder(7).setDomains(40, 1), _ -> InitialStateSource.NONE, 3);
-    harness.cluster.getNetwork().enableBudgets();
+    harness.cluster.getNetwork().enableHostSchedulers();
+    harness.getHost(FETCHING_HOST).restart();
     harness
         .cluster
         .getNetwork()
@@ -50,7 +51,7 @@ class WithheldBatchesTest {
     }
 
     assertThat(harness.getMetric(FETCHING_HOST, "replica_fetched_batches")).isGreaterThan(100);
-    assertThat(harness.getHost(FETCHING_HOST).getEnvironment().countDelayedMessages()).isPositive();
+    assertThat(harness.getMetric(FETCHING_HOST, "scheduler_repair_cost_us")).isPositive();
   }
 
   private static void sendLargeRequests(ReplicaHarness harness) {

@@ -68,7 +68,7 @@ public final class Simulation {
   public Simulation(Scenario scenario, TraceOptions traceOptions) {
     this.scenario = scenario;
     cluster = new SimulatedCluster(scenario.cluster(), scenario.seed());
-    cluster.getNetwork().enableBudgets();
+    cluster.getNetwork().enableHostSchedulers();
     random = cluster.createRandom();
     trace = new Trace(cluster, traceOptions);
     faults =
@@ -117,7 +117,7 @@ public final class Simulation {
     Roster roster = getClusterState().getRoster();
     counts.put(
         "excluded_domains", (long) roster.getDomainCount() - roster.getActiveDomains().size());
-    counts.put("delayed_messages", countDelayedMessages());
+    counts.put("excess_traffic_us", sumExcessTrafficUs());
     counts.put("requests_certified", (long) workload.getCertifiedCount());
     counts.put("requests_failed", (long) workload.getFailedCount());
     return new RunResult(scenario.seed(), failure, trace.getFingerprint(), counts);
@@ -153,9 +153,9 @@ public final class Simulation {
         "%d requests failed",
         workload.getFailedCount());
     Invariant.STABLE_WITHOUT_FAULTS.checkCondition(
-        !scenario.isFaultFree() || countDelayedMessages() == 0,
-        "%d messages of correct hosts waited for a traffic budget",
-        countDelayedMessages());
+        !scenario.isFaultFree() || sumExcessTrafficUs() == 0,
+        "correct hosts sent %d us of traffic above their allowances",
+        sumExcessTrafficUs());
   }
 
   /** From now on every replacement must meet its deadline. */
@@ -268,10 +268,10 @@ public final class Simulation {
     }
   }
 
-  private long countDelayedMessages() {
+  private long sumExcessTrafficUs() {
     return cluster.getHosts().stream()
         .filter(SimulatedHost::isRunning)
-        .mapToLong(host -> host.getEnvironment().countDelayedMessages())
+        .mapToLong(host -> host.getEnvironment().getMetrics().getValue("scheduler_excess_cost_us"))
         .sum();
   }
 }

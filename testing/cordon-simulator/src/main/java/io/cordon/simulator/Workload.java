@@ -28,6 +28,9 @@ final class Workload {
   private static final long DEADLINE_MS = 10_000;
   private static final long RETRY_DELAY_MS = 200;
 
+  /** A load with a shorter mean gap is steady, because idle periods would dominate its rate. */
+  private static final long MIN_INTERMITTENT_GAP_US = 30_000;
+
   /** How one request of the load ended. */
   record Completion(int object, long sendTimeMs, long endTimeMs, boolean certified) {}
 
@@ -107,7 +110,8 @@ final class Workload {
 
   private void scheduleRequest(double meanGapUs) {
     // A rare long gap leaves the objects idle.
-    double gapUs = random.nextInt(200) == 0 ? 3e6 : 2 * meanGapUs;
+    double gapUs =
+        random.nextInt(200) == 0 && meanGapUs >= MIN_INTERMITTENT_GAP_US ? 3e6 : 2 * meanGapUs;
     scheduler.scheduleUs(
         (long) random.nextDouble(gapUs),
         () -> {
