@@ -22,9 +22,9 @@ tests:
   - name: a host that is cut off is told apart from a stalled log
     interval: 2m
     input_series:
-      - {series: 'cordon_commit_age_milliseconds{domain="a",instance="a"}', values: 20 60000}
-      - {series: 'cordon_commit_age_milliseconds{domain="b",instance="b"}', values: 20 60000}
-      - {series: 'cordon_commit_age_milliseconds{domain="c",instance="c"}', values: 60000 60000}
+      - {series: 'cordon_commit_age_seconds{domain="a",instance="a"}', values: 0.02 60}
+      - {series: 'cordon_commit_age_seconds{domain="b",instance="b"}', values: 0.02 60}
+      - {series: 'cordon_commit_age_seconds{domain="c",instance="c"}', values: 60 60}
       - {series: 'cordon_ready{domain="a",instance="a"}', values: 1 0}
       - {series: 'cordon_ready{domain="c",instance="c"}', values: 0 0}
     promql_expr_test:

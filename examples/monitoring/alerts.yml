@@ -7,7 +7,7 @@ groups:
   - name: cordon-cluster
     rules:
       - alert: CordonLogStalled
-        expr: quantile(0.5, quantile by (domain) (0.5, max by (domain, instance) (cordon_commit_age_milliseconds))) > 5000
+        expr: quantile(0.5, quantile by (domain) (0.5, max by (domain, instance) (cordon_commit_age_seconds))) > 5
         for: 15s
         labels: {severity: critical}
         annotations: {summary: "The log commits nothing, so every object refuses requests."}
@@ -42,7 +42,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} does not answer."}
       - alert: CordonHostNotReady
-        expr: cordon_ready == 0 and on() quantile(0.5, quantile by (domain) (0.5, max by (domain, instance) (cordon_commit_age_milliseconds))) <= 5000
+        expr: cordon_ready == 0 and on() quantile(0.5, quantile by (domain) (0.5, max by (domain, instance) (cordon_commit_age_seconds))) <= 5
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} does not serve, although the log runs."}
@@ -56,7 +56,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The validator of {{ $labels.domain }} keeps changing."}
       - alert: CordonHostOverloaded
-        expr: rate(cordon_event_loop_delay_ms_total[2m]) > 200
+        expr: rate(cordon_event_loop_delay_seconds_total[2m]) > 0.2
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "The event loop of {{ $labels.instance }} is late 20% of the time."}

@@ -4,11 +4,13 @@ import com.google.protobuf.ByteString;
 import io.cordon.consensus.proto.Progress;
 import io.cordon.protocol.EpochChain;
 import io.cordon.protocol.Limits;
+import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.EpochChange;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.Environment;
 import io.cordon.protocol.runtime.HostContext;
 import io.cordon.protocol.runtime.Metrics;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -122,6 +124,19 @@ public final class ConsensusLog {
         log.getCurrent().committer.getLogTimeMs(),
         describeStall(),
         Collections.unmodifiableMap(silenceMsByDomain));
+  }
+
+  /**
+   * Returns, on a validator, the domains that take no part in the log. In a stall no domain creates
+   * blocks, but the running ones still send announcements.
+   */
+  public List<Integer> listMissingDomains() {
+    List<Integer> missingDomains = new ArrayList<>(getStatus().getSilentDomains());
+    Roster roster = log.getChain().getRoster();
+    if (roster.getActiveDomains().size() - missingDomains.size() < roster.getQuorum()) {
+      missingDomains.retainAll(peers.listUnreachableDomains());
+    }
+    return missingDomains;
   }
 
   Dag getDag() {

@@ -192,6 +192,13 @@ final class Peers {
     return validator != null && validator.ballot != 0 && isRecent(validator) ? validator : null;
   }
 
+  /** Returns the other active domains whose validator has not been heard recently. */
+  List<Integer> listUnreachableDomains() {
+    return log.getChain().getRoster().getActiveDomains().stream()
+        .filter(domain -> domain != context.domain() && findLiveValidator(domain) == null)
+        .toList();
+  }
+
   /** Returns the recently heard peers whose claimed progress satisfies {@code condition}. */
   List<Peer> findPeers(Predicate<Progress> condition) {
     List<Peer> matches = new ArrayList<>();

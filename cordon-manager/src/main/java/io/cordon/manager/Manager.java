@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.cordon.execution.ServiceResolver;
+import io.cordon.manager.status.StatusPage;
 import io.cordon.node.Node;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.runtime.Channel;

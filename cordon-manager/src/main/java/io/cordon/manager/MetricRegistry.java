@@ -1,5 +1,6 @@
 package io.cordon.manager;
 
+import io.cordon.protocol.runtime.DurationHistogram;
 import io.cordon.protocol.runtime.Metrics;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,8 +17,13 @@ import java.util.function.LongSupplier;
 final class MetricRegistry implements Metrics {
   record Sample(String name, String description, boolean counter, long value) {}
 
+  record Histogram(String name, String description, DurationHistogram durations) {}
+
+  record Snapshot(List<Sample> samples, List<Histogram> histograms) {}
+
   private record Metric(String description, boolean counter, LongSupplier value) {}
 
+  private final Map<String, Histogram> histograms = new ConcurrentHashMap<>();
   private final Map<String, LongAdder> counters = new ConcurrentHashMap<>();
   private final Map<String, Metric> metrics = new ConcurrentHashMap<>();
 
@@ -38,14 +44,28 @@ final class MetricRegistry implements Metrics {
     metrics.put(name, new Metric(description, false, value));
   }
 
+  @Override
+  public void registerHistogram(String name, String description, DurationHistogram histogram) {
+    histograms.put(name, new Histogram(name, description, histogram));
+  }
+
   /** Reads every metric. Call it on the event loop. */
-  List<Sample> collectSamples() {
+  Snapshot createSnapshot() {
     List<Sample> samples = new ArrayList<>();
     metrics.forEach(
         (name, metric) ->
             samples.add(
                 new Sample(
                     name, metric.description(), metric.counter(), metric.value().getAsLong())));
-    return samples;
+    return new Snapshot(
+        samples,
+        histograms.values().stream()
+            .map(
+                live ->
+                    new Histogram(
+                        live.name(),
+                        live.description(),
+                        new DurationHistogram().addAll(live.durations())))
+            .toList());
   }
 }

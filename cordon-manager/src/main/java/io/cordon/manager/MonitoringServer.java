@@ -1,5 +1,6 @@
 package io.cordon.manager;
 
+import io.cordon.manager.status.StatusPage;
 import io.cordon.node.ClusterOverview;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -12,7 +13,9 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -41,12 +44,13 @@ final class MonitoringServer implements AutoCloseable {
 
   private final HttpListener listener;
   private final LoopQuery<String> notReadyReason;
-  private final LoopQuery<List<MetricRegistry.Sample>> samples;
+  private final LoopQuery<MetricRegistry.Snapshot> samples;
   private final StatusPage statusPage;
   private final LoopQuery<Optional<ClusterOverview>> overview;
   private final Object pageLock = new Object();
-  private @Nullable Response page;
-  private long pageTimeNs;
+  private final Map<String, Response> pagesByPath = new HashMap<>();
+  private Optional<Optional<ClusterOverview>> pageState = Optional.empty();
+  private long pageTimeNs = System.nanoTime() - PAGE_LIFETIME_NS;
   private volatile boolean started;
   private @Nullable PrometheusExporter exporter;
 
@@ -65,7 +69,7 @@ final class MonitoringServer implements AutoCloseable {
     this.notReadyReason = new LoopQuery<>(loop, notReadyReason);
     this.statusPage = statusPage;
     this.overview = new LoopQuery<>(loop, overview);
-    this.samples = new LoopQuery<>(loop, metrics::collectSamples);
+    this.samples = new LoopQuery<>(loop, metrics::createSnapshot);
     listener = new HttpListener(address, this::handleRequest);
   }
 
@@ -94,9 +98,7 @@ final class MonitoringServer implements AutoCloseable {
         .set("Content-Security-Policy", StatusPage.SECURITY_POLICY)
         .set("X-Content-Type-Options", "nosniff")
         .set("Cache-Control", "no-store");
-    if (path.equals("/")) {
-      message.headers().set("Refresh", "3");
-    }
+
     return message;
   }
 
@@ -107,29 +109,41 @@ final class MonitoringServer implements AutoCloseable {
       return Response.createText(405, "expected GET or HEAD");
     }
     return switch (path) {
-      case "/" -> started ? getPageResponse() : STARTING;
+      case "/" -> getPageResponse(path);
+      case "/status.js" -> new Response(200, "text/javascript; charset=utf-8", StatusPage.SCRIPT);
       case "/livez" -> !started || notReadyReason.fetchValue().isPresent() ? OK : UNRESPONSIVE;
       case "/readyz" -> started ? createReadinessResponse() : STARTING;
       case "/metrics" -> createMetricsResponse();
-      default -> Response.createText(404, "expected /, /livez, /readyz or /metrics");
+      default ->
+          StatusPage.isDetailPath(path)
+              ? getPageResponse(path)
+              : Response.createText(
+                  404, "expected /, /hosts/N, /objects/N, /livez, /readyz or /metrics");
     };
   }
 
-  /** However many clients ask, the loop is queried and the page rendered once a second at most. */
-  private Response getPageResponse() {
+  /** However many clients ask, the loop is queried and a page rendered once a second at most. */
+  private Response getPageResponse(String path) {
+    if (!started) {
+      return STARTING;
+    }
     synchronized (pageLock) {
-      if (page == null || System.nanoTime() - pageTimeNs >= PAGE_LIFETIME_NS) {
-        page = overview.fetchValue().map(this::createPageResponse).orElse(UNRESPONSIVE);
+      if (System.nanoTime() - pageTimeNs >= PAGE_LIFETIME_NS) {
+        pageState = overview.fetchValue();
+        pagesByPath.clear();
         pageTimeNs = System.nanoTime();
       }
-      return page;
+      return pageState
+          .map(state -> pagesByPath.computeIfAbsent(path, _ -> createPageResponse(state, path)))
+          .orElse(UNRESPONSIVE);
     }
   }
 
-  private Response createPageResponse(Optional<ClusterOverview> state) {
+  private Response createPageResponse(Optional<ClusterOverview> state, String path) {
     return state
-        .map(value -> new Response(200, "text/html; charset=utf-8", statusPage.renderPage(value)))
-        .orElse(Response.createText(404, "this process has no cluster state"));
+        .flatMap(value -> statusPage.renderPage(value, path))
+        .map(html -> new Response(200, "text/html; charset=utf-8", html))
+        .orElse(Response.createText(404, "the cluster state has no such host or object"));
   }
 
   private Response createReadinessResponse() {
@@ -144,7 +158,12 @@ final class MonitoringServer implements AutoCloseable {
    * their previous values.
    */
   private Response createMetricsResponse() {
-    String text = getExporter().formatSamples(samples.fetchValue().orElse(List.of(NOT_READY)));
+    String text =
+        getExporter()
+            .formatSnapshot(
+                samples
+                    .fetchValue()
+                    .orElse(new MetricRegistry.Snapshot(List.of(NOT_READY), List.of())));
     return new Response(200, PrometheusExporter.CONTENT_TYPE, text);
   }
 

@@ -1,5 +1,6 @@
 package io.cordon.manager;
 
+import io.cordon.protocol.runtime.DurationHistogram;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -11,14 +12,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Formats samples and process statistics for Prometheus, off the event loop. */
 final class PrometheusExporter {
   static final String CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
+
+  /** Prometheus measures time in seconds. */
+  private static final Pattern TIME_UNIT_SUFFIX = Pattern.compile("_(ms|milliseconds|us)$");
 
   private static final Path PROCESS_STATUS = Path.of("/proc/self/status");
 
@@ -46,22 +51,40 @@ final class PrometheusExporter {
         .register(registry);
   }
 
-  synchronized String formatSamples(List<MetricRegistry.Sample> samples) {
-    for (MetricRegistry.Sample sample : samples) {
+  synchronized String formatSnapshot(MetricRegistry.Snapshot snapshot) {
+    for (MetricRegistry.Sample sample : snapshot.samples()) {
       valuesByName.computeIfAbsent(sample.name(), _ -> registerMeter(sample)).set(sample.value());
     }
-    return registry.scrape();
+    StringBuilder text = new StringBuilder(registry.scrape());
+    snapshot.histograms().forEach(histogram -> appendHistogram(text, histogram));
+    return text.toString();
+  }
+
+  /** Micrometer cannot export buckets that are counted elsewhere. */
+  private static void appendHistogram(StringBuilder text, MetricRegistry.Histogram histogram) {
+    String name = "cordon_" + histogram.name();
+    DurationHistogram durations = histogram.durations();
+    text.append("# HELP " + name + " " + histogram.description() + "\n");
+    text.append("# TYPE " + name + " histogram\n");
+    for (long boundMs : DurationHistogram.BOUNDS_MS) {
+      String bound = boundMs == Long.MAX_VALUE ? "+Inf" : Double.toString(boundMs / 1e3);
+      text.append(name + "_bucket{le=\"" + bound + "\"} " + durations.countUpTo(boundMs) + "\n");
+    }
+    text.append(name + "_sum " + durations.getSumMs() / 1e3 + "\n");
+    text.append(name + "_count " + durations.getCount() + "\n");
   }
 
   private AtomicLong registerMeter(MetricRegistry.Sample sample) {
     AtomicLong value = new AtomicLong();
-    String name = "cordon_" + sample.name();
+    Matcher unit = TIME_UNIT_SUFFIX.matcher(sample.name());
+    double divisor = !unit.find() ? 1 : unit.group().equals("_us") ? 1e6 : 1e3;
+    String name = "cordon_" + unit.replaceFirst("_seconds");
     if (sample.counter()) {
-      FunctionCounter.builder(name, value, AtomicLong::doubleValue)
+      FunctionCounter.builder(name, value, current -> current.get() / divisor)
           .description(sample.description())
           .register(registry);
     } else {
-      Gauge.builder(name, value, AtomicLong::doubleValue)
+      Gauge.builder(name, value, current -> current.get() / divisor)
           .description(sample.description())
           .register(registry);
     }

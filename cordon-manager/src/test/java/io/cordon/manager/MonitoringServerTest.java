@@ -2,10 +2,13 @@ package io.cordon.manager;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cordon.manager.status.StatusPage;
 import io.cordon.node.ClusterOverview;
 import io.cordon.protocol.proto.Host;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.Standing;
+import io.cordon.protocol.runtime.DurationHistogram;
+import io.cordon.replica.RequestSummary;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -13,6 +16,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -77,6 +81,9 @@ class MonitoringServerTest {
               List.of(),
               HostStatus.getDefaultInstance(),
               0,
+              0,
+              List.of(),
+              new RequestSummary(10_000, 0, 0, Map.of(), new DurationHistogram()),
               List.of(),
               List.of());
       try (MonitoringServer server =

@@ -4,12 +4,14 @@ import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.Standing;
+import io.cordon.replica.RequestSummary;
 import java.util.List;
 
 /**
  * An immutable copy of what one host knows about the cluster. It is not certified.
  *
  * @param groups indexed by object; empty until the first commit arrives
+ * @param missingDomains those that take no part in the log, as the domain's validator sees it
  * @param events the latest since the host started, newest first
  * @param recoveries the latest since the host started, newest first
  */
@@ -19,6 +21,9 @@ public record ClusterOverview(
     List<Group> groups,
     HostStatus status,
     long commitAgeMs,
+    long activeTimeMs,
+    List<Integer> missingDomains,
+    RequestSummary requests,
     List<Event> events,
     List<Recovery> recoveries) {
 
@@ -38,6 +43,8 @@ public record ClusterOverview(
     DRAIN_ENDED("drain ended", "hosts", false),
     QUORUM_LOST("quorum lost", "objects", true),
     QUORUM_RESTORED("quorum restored", "objects", false),
+    LOG_STALLED("log stalled", "domains", true),
+    LOG_RESUMED("log resumed", "duration", false),
     VALIDATOR_CHANGED("validator changed", "hosts", false),
     OPERATOR_CHANGE("operator change recorded", "sequences", false);
 
@@ -53,10 +60,11 @@ public record ClusterOverview(
   }
 
   /**
-   * A period of log time in which some group had fewer members than configured.
+   * A period of log time from the loss of a member until every group is full. It is 0 ms long if
+   * spares replace the members at once.
    *
    * @param domains the domains that lost replicas
-   * @param replicaCount the members that the degraded groups lost
+   * @param replicaCount the members that were lost
    */
   public record Recovery(
       long startTimeMs,

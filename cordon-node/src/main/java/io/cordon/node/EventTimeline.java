@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
@@ -46,6 +47,7 @@ final class EventTimeline {
   private Standing standing = Standing.getDefaultInstance();
   private boolean initialized;
   private int validatorHost = -1;
+  private OptionalLong stallStartMs = OptionalLong.empty();
   private long recoveryStartMs;
   private int lostReplicaCount;
 
@@ -58,6 +60,12 @@ final class EventTimeline {
 
   /** Call this after {@code update} is applied to the view. */
   void onUpdate(ClusterUpdate update) {
+    // The first commits after a stall can hold blocks from before it.
+    long gapMs = clusterState.getLogTimeMs() - stallStartMs.orElse(Long.MAX_VALUE);
+    if (gapMs >= Node.MAX_UPDATE_AGE_MS) {
+      stallStartMs = OptionalLong.empty();
+      addEvent(EventKind.LOG_RESUMED, List.of("after " + gapMs / 1_000 + " s"));
+    }
     if (update.hasMembership()) {
       compareMembership();
     }
@@ -79,13 +87,22 @@ final class EventTimeline {
     validatorHost = host;
   }
 
+  /** Reports that commits have stopped reaching this host. */
+  void onStall(List<Integer> missingDomains) {
+    if (clusterState.getCommitIndex() > 0) {
+      stallStartMs = OptionalLong.of(clusterState.getLogTimeMs());
+      List<String> names = missingDomains.stream().map(this::getDomainName).toList();
+      addEvent(EventKind.LOG_STALLED, names.isEmpty() ? List.of("unknown") : names);
+    }
+  }
+
   List<Event> listEvents() {
     return List.copyOf(events);
   }
 
   List<Recovery> listRecoveries() {
     List<Recovery> result = new ArrayList<>(recoveries);
-    if (!degradedObjects.isEmpty()) {
+    if (lostReplicaCount > 0) {
       result.addFirst(createRecovery());
     }
     return List.copyOf(result);
@@ -133,7 +150,15 @@ final class EventTimeline {
   }
 
   private void compareViews(ClusterUpdate update) {
-    boolean wasRecovering = !degradedObjects.isEmpty();
+    if (update.getFull()) {
+      // The host has missed commits, so it does not know when members left and joined.
+      Arrays.fill(views, View.getDefaultInstance());
+      recoveringDomains.clear();
+      lostReplicaCount = 0;
+    }
+    if (lostReplicaCount == 0) {
+      recoveryStartMs = clusterState.getLogTimeMs();
+    }
     BitSet previousWithoutQuorum = (BitSet) objectsWithoutQuorum.clone();
     for (GroupUpdate group : update.getGroupsList()) {
       if (group.hasGroup()) {
@@ -144,9 +169,7 @@ final class EventTimeline {
         EventKind.QUORUM_LOST, objectsWithoutQuorum, previousWithoutQuorum, Integer::toString);
     addDifference(
         EventKind.QUORUM_RESTORED, previousWithoutQuorum, objectsWithoutQuorum, Integer::toString);
-    if (!wasRecovering) {
-      recoveryStartMs = clusterState.getLogTimeMs();
-    } else if (degradedObjects.isEmpty()) {
+    if (lostReplicaCount > 0 && degradedObjects.isEmpty()) {
       finishRecovery();
     }
   }
@@ -156,13 +179,18 @@ final class EventTimeline {
     degradedObjects.set(object, degraded);
     objectsWithoutQuorum.set(object, !Views.hasQuorum(current));
     for (Member member : views[object].getMembersList()) {
-      if (degraded
-          && Views.findByReplicaId(current.getMembersList(), member.getReplicaId()) == null) {
+      if (Views.findByReplicaId(current.getMembersList(), member.getReplicaId()) == null
+          && (degraded || isConvicted(member.getHost()))) {
         lostReplicaCount++;
         recoveringDomains.set(member.getDomain());
       }
     }
     views[object] = current;
+  }
+
+  private boolean isConvicted(int host) {
+    return roster.getDomain(roster.getDomainOf(host)).hasExclusion()
+        || standing.getPurgatoryList().stream().anyMatch(entry -> entry.getHost() == host);
   }
 
   private void finishRecovery() {

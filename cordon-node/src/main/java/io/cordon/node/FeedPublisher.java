@@ -37,6 +37,7 @@ final class FeedPublisher {
 
   private final Map<Integer, FeedCursor> cursors = new TreeMap<>();
 
+  private List<Integer> missingDomains = List.of();
   private long commitIndex;
   private boolean validator;
   private long term;
@@ -56,6 +57,10 @@ final class FeedPublisher {
     validator = isValidator;
     term = environment.getRandom().nextLong();
     scheduleFlush();
+  }
+
+  void setMissingDomains(List<Integer> domains) {
+    missingDomains = domains;
   }
 
   void publishUpdate(ClusterUpdate update) {
@@ -115,7 +120,8 @@ final class FeedPublisher {
     if (page.getUpdatesCount() > 0 || idleMs >= FeedSubscriber.HEARTBEAT_INTERVAL_MS) {
       cursor.lastPageMs = nowMs;
       BlockForecast forecast = forecastSupplier.get();
-      page.setBlockDelayMs((int) forecast.delayMs())
+      page.addAllMissingDomains(missingDomains)
+          .setBlockDelayMs((int) forecast.delayMs())
           .setBlockIntervalMs((int) forecast.intervalMs());
       environment
           .getNetwork()

@@ -46,6 +46,7 @@ public final class Node implements EventHandler {
   private final LocalClusterState clusterState;
   private final EventTimeline timeline;
   private final ClockMonitor clockMonitor;
+  private final StallMonitor stallMonitor;
   private final Standby standby;
   private final FeedSubscriber feed;
   private final EvidenceRelay relay;
@@ -83,6 +84,7 @@ public final class Node implements EventHandler {
             feed::submitPayload);
     replicas = new ReplicaHost(context, clusterState, services, initialStates, wiring);
     this.services = services;
+    stallMonitor = new StallMonitor(context, feed::getUpdateAgeMs, timeline);
     evidenceRepair = new EvidenceRepair(context.environment(), standby, relay);
     drain = new DrainController(context, clusterState, standby, this::isReady, feed::submitPayload);
     DataQueries dataQueries =
@@ -111,6 +113,7 @@ public final class Node implements EventHandler {
     evidenceRepair.start();
     drain.start();
     clockMonitor.start();
+    stallMonitor.start();
   }
 
   @Override
@@ -199,6 +202,9 @@ public final class Node implements EventHandler {
             .toList(),
         getStatus(),
         feed.getUpdateAgeMs(),
+        clusterState.getActiveTimeMs(),
+        stallMonitor.listMissingDomains(),
+        replicas.createRequestSummary(),
         timeline.listEvents(),
         timeline.listRecoveries());
   }
@@ -267,6 +273,7 @@ public final class Node implements EventHandler {
 
   private void onFeedMessage(int host, FeedMessage message) throws InvalidMessageException {
     if (message.hasPage()) {
+      stallMonitor.onPage(message.getPage());
       feed.onPage(host, message.getPage());
     } else if (message.hasState()) {
       feed.onCertifiedState(message.getState());

@@ -275,6 +275,9 @@ final class Standby implements LogApplication {
     }
     long nowMs = environment.getMonotonicTimeMs();
     monitor.advanceTime(getRoster(), nowMs);
+    if (validator) {
+      feed.setMissingDomains(log.listMissingDomains());
+    }
     if (validator && clusterState.isInitialized() && nowMs >= nextReportMs) {
       List<HostReport> reports =
           monitor.createReports(getRoster(), clusterState.getStanding().getDownHostsList());

@@ -62,6 +62,20 @@ class EventTimelineTest {
   }
 
   @Test
+  void aMemberThatASpareReplacesInTheSameCommitIsCounted() {
+    applyUpdate(createViewUpdate(0, 1, 2, 4).setStanding(createPurgatory(3)));
+    assertThat(timeline.listRecoveries())
+        .containsExactly(new Recovery(100, 0, true, List.of("d03"), 1));
+  }
+
+  @Test
+  void aHostThatMissedTheConvictionReportsNoRecovery() {
+    applyUpdate(createViewUpdate(0, 1, 2).setFull(true));
+    applyUpdate(createViewUpdate(0, 1, 2, 4));
+    assertThat(timeline.listRecoveries()).isEmpty();
+  }
+
+  @Test
   void onlyTheLatestEntriesAreKept() {
     for (int index = 0; index < EventTimeline.MAX_EVENTS; index++) {
       applyUpdate(createViewUpdate(0, 1));

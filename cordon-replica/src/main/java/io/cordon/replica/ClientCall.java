@@ -13,6 +13,7 @@ import io.cordon.protocol.proto.RequestTags;
 import io.cordon.protocol.proto.SignedRequest;
 import io.cordon.protocol.runtime.ClientConnection;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A client request that this host has received and not yet answered. */
@@ -24,6 +25,7 @@ final class ClientCall {
   final SignedRequest request;
   private final long callId;
   private final RequestTags tags;
+  private final Consumer<ManagerMessage> replyRecorder;
 
   /** The digest of the configuration under which the request was found authentic. */
   @Nullable ByteString authenticConfigDigest;
@@ -35,7 +37,13 @@ final class ClientCall {
 
   private @Nullable AdmissionWindow window;
 
-  ClientCall(ClientConnection connection, long callId, SignedRequest request, RequestTags tags) {
+  ClientCall(
+      ClientConnection connection,
+      long callId,
+      SignedRequest request,
+      RequestTags tags,
+      Consumer<ManagerMessage> replyRecorder) {
+    this.replyRecorder = replyRecorder;
     this.connection = connection;
     this.callId = callId;
     this.request = request;
@@ -106,6 +114,8 @@ final class ClientCall {
       window.removeCall(reply.hasReceipt());
       window = null;
     }
-    connection.send(reply.setCallId(callId).build().toByteString());
+    ManagerMessage message = reply.setCallId(callId).build();
+    replyRecorder.accept(message);
+    connection.send(message.toByteString());
   }
 }

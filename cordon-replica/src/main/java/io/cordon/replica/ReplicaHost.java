@@ -39,6 +39,7 @@ public final class ReplicaHost {
   private final ReplicaContext context;
   private final ReplicaSet replicas;
   private final RequestIntake intake;
+  private final RequestStatistics requestStatistics;
   private final TransferServer transferServer;
   private final SourceLimiter sampleLimiter = new SourceLimiter(/* tokensPerSecond= */ 1024);
 
@@ -50,6 +51,7 @@ public final class ReplicaHost {
       ReplicaOutputs outputs) {
     context = new ReplicaContext(host, clusterState, services, initialStates, outputs);
     replicas = new ReplicaSet(context);
+    requestStatistics = new RequestStatistics(context.environment);
     intake = new RequestIntake(context, replicas);
     transferServer = new TransferServer(context, replicas);
   }
@@ -101,7 +103,8 @@ public final class ReplicaHost {
   /** Answers with a receipt or a refusal, or not at all if the outcome is unknown. */
   public void onRequest(
       ClientConnection connection, long callId, SignedRequest request, RequestTags tags) {
-    intake.acceptCall(new ClientCall(connection, callId, request, tags));
+    intake.acceptCall(
+        new ClientCall(connection, callId, request, tags, requestStatistics.startRequest()));
   }
 
   /** Keeps the key with which a client session tags its requests for this host. */
@@ -132,6 +135,10 @@ public final class ReplicaHost {
   }
 
   /** Returns one status for each local copy, retired ones included, in order of object. */
+  public RequestSummary createRequestSummary() {
+    return requestStatistics.createSummary();
+  }
+
   public List<ReplicaStatus> getStatuses() {
     return replicas.listCopies().stream().map(Replica::getStatus).toList();
   }

@@ -6,13 +6,18 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import org.openqa.selenium.Keys;
 import org.openqa.selenium.OutputType;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.interactions.Actions;
 
 /** Headless Chromium in a window of 1,280 by 1,200 pixels. */
 final class Browser implements AutoCloseable {
+  static final long PHONE_WIDTH = 375;
+
   private final ChromeDriver driver;
 
   Browser() {
@@ -42,6 +47,16 @@ final class Browser implements AutoCloseable {
 
   void openPage(String url) {
     driver.get(url);
+  }
+
+  void emulatePhone() {
+    driver.executeCdpCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", PHONE_WIDTH, "height", 800, "deviceScaleFactor", 1, "mobile", true));
+  }
+
+  void pressKeys(Keys... keys) {
+    new Actions(driver).sendKeys(keys).perform();
   }
 
   Object evaluateExpression(String expression) {

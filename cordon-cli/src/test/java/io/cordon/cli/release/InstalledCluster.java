@@ -44,7 +44,9 @@ final class InstalledCluster implements AutoCloseable {
   void startProcess(String name, Map<String, String> environment, Object... command)
       throws IOException {
     ProcessBuilder builder =
-        createProcess(directory, command).redirectOutput(directory.resolve(name + ".log").toFile());
+        createProcess(directory, command)
+            .redirectOutput(
+                ProcessBuilder.Redirect.appendTo(directory.resolve(name + ".log").toFile()));
     builder.environment().putAll(environment);
     builder.environment().put("CORDON_LOG_LEVEL", "debug");
     builder.environment().put("CORDON_JAVA_OPTIONS", "-Xmx512m -XX:TieredStopAtLevel=1");
@@ -56,6 +58,10 @@ final class InstalledCluster implements AutoCloseable {
     Process process = processes.remove(name);
     process.destroy();
     return process.waitFor();
+  }
+
+  void killProcess(String name) throws InterruptedException {
+    processes.remove(name).destroyForcibly().waitFor();
   }
 
   String readLog(String name) throws IOException {

@@ -7,7 +7,12 @@ import static io.cordon.cli.release.Programs.runProgram;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cordon.api.Service;
 import io.cordon.gateway.Json;
+import io.cordon.manager.HostDirectory;
+import io.cordon.manager.Manager;
+import io.cordon.node.Node;
+import io.cordon.prescriptions.PrescriptionService;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoopGroup;
@@ -18,17 +23,21 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.unix.DomainDatagramPacket;
 import io.netty.channel.unix.DomainSocketAddress;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
@@ -36,6 +45,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.Keys;
 
 /** Builds the release archive, and uses it outside the checkout. */
 @EnabledOnOs(OS.LINUX)
@@ -134,32 +144,50 @@ class ReleaseIT {
   }
 
   @Test
-  void statusPageFollowsAFailureAndAStallAndLogsHoldNoRequestData() throws Exception {
+  void statusPageFollowsAKillAStallAndAnExclusionAndLogsHoldNoRequestData() throws Exception {
+    AtomicBoolean compromised = new AtomicBoolean();
     try (Browser browser = new Browser();
-        InstalledCluster cluster = new InstalledCluster(launcher, directory)) {
-      for (int host = 0; host < 4; host++) {
+        InstalledCluster cluster = new InstalledCluster(launcher, directory);
+        Manager _ = startCompromisableManager(compromised)) {
+      for (int host = 0; host < 3; host++) {
         cluster.startManager(host, Map.of());
       }
-      waitForText(() -> readPage(browser, cluster), "Every object has all its members");
-      assertThat(browser.evaluateExpression("performance.getEntriesByType('resource').length"))
-          .isEqualTo(0L);
+      waitForText(() -> cluster.fetchPage(cluster.getUrl(0, "/")), "<html");
+      browser.openPage(cluster.getUrl(0, "/"));
+      waitForText(() -> readPage(browser), "Every object has all its members");
       sendMarkedRequests(cluster);
       waitForText(() -> cluster.fetchPage(cluster.getUrl(0, "/metrics")), "cordon_ready 1");
+      checkMetrics(cluster);
 
-      cluster.stopProcess("d03-h00");
-      waitForText(() -> readPage(browser, cluster), "purgatory entered: d03-h00");
-      waitForText(() -> readPage(browser, cluster), "No recent block from: d03");
-      cluster.stopProcess("d02-h00");
-      waitForText(() -> readPage(browser, cluster), "the log is stalled");
-      assertThat(readPage(browser, cluster))
-          .contains("ms so far")
-          .doesNotContain("No recent block");
+      browser.emulatePhone();
+      browser.evaluateExpression("document.querySelector('[href=\"/hosts/2\"]').focus()");
+      browser.evaluateExpression("scrollTo(0, 50)");
+      followKillAndStall(browser, cluster);
+      assertThat(browser.evaluateExpression("scrollY > 0")).isEqualTo(true);
+
+      compromised.set(true);
+      cluster.startProcess(
+          "request",
+          Map.of(),
+          launcher,
+          "request",
+          "--genesis=genesis.json",
+          "--key=clients/client-0000.key",
+          "--timeout=24",
+          "{\"op\":\"get\",\"prescription_id\":\"RX\"}");
+      waitForText(() -> readPage(browser), "domain excluded: d03");
+      browser.saveScreenshot(Path.of("target/status-page-exclusion.png"));
+      browser.pressKeys(Keys.TAB, Keys.ENTER);
+      waitForText(() -> readPage(browser), "Host d03-h00");
+      assertThat(browser.listTexts("td")).contains("excluded");
+      cluster.killProcess("d00-h00");
+      waitForText(() -> readPage(browser), "This manager does not answer");
 
       assertThat(cluster.readLog("d00-h00").lines().filter(line -> line.contains("purgatory")))
           .anyMatch(
               line ->
-                  Json.parseObject(line.getBytes(UTF_8)).path("hosts").asText().equals("d03-h00"));
-      for (String name : List.of("d00-h00", "d01-h00", "d02-h00", "d03-h00", "gateway")) {
+                  Json.parseObject(line.getBytes(UTF_8)).path("hosts").asText().equals("d02-h00"));
+      for (String name : List.of("d00-h00", "d01-h00", "d02-h00", "gateway")) {
         assertThat(cluster.readLog(name))
             .doesNotContain(MARKER, HexFormat.of().formatHex(MARKER.getBytes(UTF_8)));
       }
@@ -206,10 +234,55 @@ class ReleaseIT {
     }
   }
 
-  private static String readPage(Browser browser, InstalledCluster cluster) throws Exception {
-    waitForText(() -> cluster.fetchPage(cluster.getUrl(0, "/")), "<html");
-    browser.openPage(cluster.getUrl(0, "/"));
-    return browser.listTexts("body").getFirst();
+  private static void followKillAndStall(Browser browser, InstalledCluster cluster)
+      throws Exception {
+    cluster.killProcess("d02-h00");
+    waitForText(() -> readPage(browser), "purgatory entered: d02-h00");
+    waitForText(() -> readPage(browser), "would stop the log. Missing domains: d02.");
+    browser.saveScreenshot(Path.of("target/status-page-kill.png"));
+    cluster.killProcess("d01-h00");
+    waitForText(() -> readPage(browser), "log stalled: d01, d02");
+    assertThat(readPage(browser))
+        .contains("Not serving.", "the log is stalled", "Missing domains: d01, d02.", "ms so far");
+    browser.saveScreenshot(Path.of("target/status-page-stall.png"));
+    cluster.startManager(1, Map.of());
+    cluster.startManager(2, Map.of());
+    waitForText(() -> readPage(browser), "log resumed");
+  }
+
+  /** Runs d03-h00 in this process. Once {@code compromised} is set, it signs wrong results. */
+  private Manager startCompromisableManager(AtomicBoolean compromised) throws IOException {
+    HostDirectory host = HostDirectory.readDirectory(directory.resolve("hosts/d03-h00"));
+    Service correct = new PrescriptionService();
+    Service service =
+        (Service)
+            Proxy.newProxyInstance(
+                Service.class.getClassLoader(),
+                new Class<?>[] {Service.class},
+                (_, method, arguments) ->
+                    compromised.get() && method.getName().equals("execute")
+                        ? new byte[1]
+                        : method.invoke(correct, arguments));
+    return Manager.startManager(
+        host,
+        (context, _) -> new Node(context, _ -> Optional.of(service), host.getInitialStates()));
+  }
+
+  private void checkMetrics(InstalledCluster cluster) throws Exception {
+    List<String> pages = new ArrayList<>();
+    for (int host = 0; host < 4; host++) {
+      pages.add(cluster.fetchPage(cluster.getUrl(host, "/metrics")));
+    }
+    assertThat(String.join("", pages))
+        .containsPattern("cordon_request_duration_seconds_count [1-9]");
+    Files.writeString(directory.resolve("metrics.txt"), pages.getFirst());
+    runProgram(
+        directory, "sh", "-c", "\"$0\" check metrics < metrics.txt", findProgram("promtool"));
+  }
+
+  /** Reads the open page, which refreshes itself. */
+  private static String readPage(Browser browser) {
+    return String.join("", browser.listTexts("body"));
   }
 
   private static CompletableFuture<String> receiveDatagram(EventLoopGroup group, Path socket)

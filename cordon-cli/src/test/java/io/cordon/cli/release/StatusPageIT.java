@@ -3,7 +3,7 @@ package io.cordon.cli.release;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.fixtures.TestCluster;
-import io.cordon.manager.StatusPage;
+import io.cordon.manager.status.StatusPage;
 import io.cordon.node.ClusterOverview;
 import io.cordon.node.ClusterOverview.Event;
 import io.cordon.node.ClusterOverview.EventKind;
@@ -15,12 +15,16 @@ import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.Membership;
 import io.cordon.protocol.proto.PurgatoryEntry;
+import io.cordon.protocol.proto.RefusalReason;
 import io.cordon.protocol.proto.Standing;
 import io.cordon.protocol.proto.View;
+import io.cordon.protocol.runtime.DurationHistogram;
+import io.cordon.replica.RequestSummary;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -38,6 +42,11 @@ class StatusPageIT {
   private final Membership.Builder membership =
       TestCluster.newBuilder().setDomains(40, 10).build().getRoster().getMembership().toBuilder();
 
+  private String path = "/";
+  private List<Integer> missingDomains = List.of();
+  private RequestSummary requests =
+      new RequestSummary(10_000, 0, 0, Map.of(), new DurationHistogram());
+
   @Test
   void referenceClusterFitsOneScreenAndMarksEveryFault() throws IOException {
     openPage("juvelin", "", 20);
@@ -50,7 +59,8 @@ class StatusPageIT {
     assertThat(browser.listTexts("#objects .cell")).hasSize(300);
     assertThat(browser.listTexts("#objects .degraded")).containsExactly("8");
     assertThat(browser.listTexts("#objects .failed")).containsExactly("9");
-    assertThat(browser.listTexts("td")).contains("d39", "d01-h01", "1250 ms");
+    assertThat(browser.listTexts("td"))
+        .contains("d39", "d01-h01", "1250 ms", "2027-01-15 08:00:30 (in 30 s)");
     assertThat(
             browser.evaluateExpression(
                 "document.querySelector('#objects').getBoundingClientRect().bottom <= innerHeight"))
@@ -64,7 +74,7 @@ class StatusPageIT {
     membership.getHostsBuilderList().forEach(host -> host.setName(HOSTILE_NAME));
     openPage(HOSTILE_NAME, HOSTILE_NAME, 20);
     assertThat(browser.evaluateExpression("window.injected")).isNull();
-    assertThat(browser.listTexts("script, img, [onerror]")).isEmpty();
+    assertThat(browser.listTexts("script:not([src]), img, [onerror]")).isEmpty();
     assertThat(browser.evaluateExpression("document.title")).isEqualTo("Cordon: " + HOSTILE_NAME);
     assertThat(browser.listTexts("h3")).contains(HOSTILE_NAME);
     assertThat(browser.listTexts("td")).contains(HOSTILE_NAME);
@@ -81,6 +91,42 @@ class StatusPageIT {
     openPage("juvelin", "", 2_001);
     assertThat(browser.listTexts("#health").getFirst()).contains("the log is stalled");
     assertThat(browser.listTexts("#objects .cell")).hasSize(300);
+  }
+
+  @Test
+  void pageWarnsOnlyAtTheLastDomainFailureThatTheLogTolerates() throws IOException {
+    for (int missingCount : new int[] {11, 12}) {
+      missingDomains = IntStream.range(0, missingCount).boxed().toList();
+      openPage("juvelin", "", 20);
+      String notices = browser.listTexts("#notices").getFirst();
+      assertThat(notices).contains("Missing domains: d00, d01");
+      assertThat(notices.contains("would stop the log")).isEqualTo(missingCount == 12);
+    }
+  }
+
+  @Test
+  void everyPageFitsAPhoneAndReportsFailingRequests() throws IOException {
+    requests =
+        new RequestSummary(
+            10_000,
+            100,
+            85,
+            Map.of(RefusalReason.REFUSAL_REASON_OVERLOADED, 80L),
+            new DurationHistogram());
+    IntStream.range(0, 15)
+        .forEach(index -> requests.latency().addDuration(index == 0 ? 6_000 : 120));
+    browser.emulatePhone();
+    for (String pagePath : List.of("/hosts/11", "/objects/9", "/")) {
+      path = pagePath;
+      openPage("juvelin", "", 20);
+      browser.saveScreenshot(Path.of("target/status-page-phone" + path.replace('/', '-') + ".png"));
+      assertThat(browser.evaluateExpression("document.documentElement.scrollWidth"))
+          .isEqualTo(Browser.PHONE_WIDTH);
+      assertThat(browser.listTexts("strong"))
+          .contains("85% of the 100 requests to this host in the last 10 s failed.");
+    }
+    assertThat(browser.listTexts("dd"))
+        .containsExactly("10.0/s", "8.5/s", "8.0/s", "≤ 150 ms", "> 5000 ms");
   }
 
   private void assertFitsWindowWidth() {
@@ -103,17 +149,26 @@ class StatusPageIT {
         new ClusterOverview(
             new Roster(membership.build()),
             Standing.newBuilder()
-                .addPurgatory(PurgatoryEntry.newBuilder().setHost(11).setStartTimeMs(TIME_MS))
+                .addPurgatory(
+                    PurgatoryEntry.newBuilder()
+                        .setHost(11)
+                        .setStartTimeMs(TIME_MS)
+                        .setEndActiveMs(31_000))
                 .addDrainingHosts(52)
                 .addDownHosts(93)
                 .build(),
             IntStream.range(0, 300).mapToObj(StatusPageIT::createGroup).toList(),
             HostStatus.newBuilder().setLogTimeMs(TIME_MS).setNotReadyReason(notReadyReason).build(),
             commitAgeMs,
+            /* activeTimeMs= */ 1_000,
+            missingDomains,
+            requests,
             List.of(new Event(TIME_MS, EventKind.DOMAIN_EXCLUDED, excludedNames)),
             List.of(new Recovery(TIME_MS, 1250, true, excludedNames, 52)));
     String html =
-        new StatusPage(clusterName, membership.getHosts(0).getName()).renderPage(overview);
+        new StatusPage(clusterName, membership.getHosts(0).getName())
+            .renderPage(overview, path)
+            .orElseThrow();
     browser.openPage(
         Files.writeString(Files.createTempFile(directory, "page", ".html"), html)
             .toUri()

@@ -1,9 +1,11 @@
-package io.cordon.manager;
+package io.cordon.manager.status;
 
 import java.util.List;
 
 /** Builds HTML. Tag and attribute names are the caller's constants; all values are escaped. */
 final class HtmlWriter {
+  record Link(String text, String url) {}
+
   private final StringBuilder html;
 
   HtmlWriter(String trustedPrefix) {
@@ -27,13 +29,27 @@ final class HtmlWriter {
     addElement(tag, () -> appendEscaped(text), attributes);
   }
 
-  void addTable(List<String> headings, List<List<String>> rows) {
+  /** Adds a titled table whose cells are {@link Link}s or text. The keyboard can scroll it. */
+  void addSection(String title, List<String> headings, List<? extends List<?>> rows) {
     addElement(
-        "table",
+        "section",
         () -> {
-          addRow("th", headings);
-          rows.forEach(row -> addRow("td", row));
-        });
+          addText("h2", title);
+          if (rows.isEmpty()) {
+            addText("p", "None", "class", "note");
+          } else {
+            addElement(
+                "table",
+                () -> {
+                  addRow("th", headings);
+                  rows.forEach(row -> addRow("td", row));
+                });
+          }
+        },
+        "tabindex",
+        "0",
+        "aria-label",
+        title);
   }
 
   @Override
@@ -41,8 +57,16 @@ final class HtmlWriter {
     return html.toString();
   }
 
-  private void addRow(String cellTag, List<String> cells) {
-    addElement("tr", () -> cells.forEach(cell -> addText(cellTag, cell)));
+  private void addRow(String cellTag, List<?> cells) {
+    addElement("tr", () -> cells.forEach(cell -> addElement(cellTag, () -> addContent(cell))));
+  }
+
+  private void addContent(Object content) {
+    if (content instanceof Link link) {
+      addText("a", link.text(), "href", link.url());
+    } else {
+      appendEscaped(content.toString());
+    }
   }
 
   private void appendEscaped(String text) {

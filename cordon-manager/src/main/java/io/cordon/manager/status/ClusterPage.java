@@ -1,0 +1,241 @@
+package io.cordon.manager.status;
+
+import io.cordon.node.ClusterOverview;
+import io.cordon.protocol.Roster;
+import io.cordon.protocol.proto.Domain;
+import io.cordon.protocol.proto.Group;
+import io.cordon.protocol.proto.View;
+import io.cordon.protocol.runtime.DurationHistogram;
+import io.cordon.replica.RequestSummary;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** The main page: requests, domains, objects, sanctions and events. */
+final class ClusterPage {
+  /** In a larger cluster, a host's name is only in its tooltip and on its page. */
+  private static final int MAX_NAMED_HOSTS = 60;
+
+  private final HtmlWriter html;
+  private final PageModel model;
+  private final ClusterOverview overview;
+  private final Roster roster;
+
+  ClusterPage(HtmlWriter html, PageModel model) {
+    this.html = html;
+    this.model = model;
+    overview = model.overview;
+    roster = model.roster;
+  }
+
+  void writeCluster() {
+    html.addText(
+        "h2",
+        "Requests to this host in the last %d s"
+            .formatted(overview.requests().durationMs() / 1_000));
+    html.addElement("dl", this::addRequests, "id", "requests");
+    html.addText("p", formatRefusals(), "class", "note");
+    addDomains();
+    addObjects();
+    html.addElement("div", this::addTables, "id", "tables");
+  }
+
+  private void addRequests() {
+    RequestSummary requests = overview.requests();
+    addFigure("Answered", formatRate(requests.answeredCount()));
+    addFigure("Failed", formatRate(requests.failedCount()));
+    addFigure(
+        "Refused",
+        formatRate(requests.refusalCounts().values().stream().mapToLong(Long::longValue).sum()));
+    addFigure("Median latency", formatLatency(0.5));
+    addFigure("p99 latency", formatLatency(0.99));
+  }
+
+  private void addFigure(String name, String value) {
+    html.addElement(
+        "div",
+        () -> {
+          html.addText("dt", name, "class", "note");
+          html.addText("dd", value);
+        });
+  }
+
+  private String formatRate(long count) {
+    return String.format(Locale.ROOT, "%.1f/s", 1e3 * count / overview.requests().durationMs());
+  }
+
+  private String formatLatency(double quantile) {
+    DurationHistogram latency = overview.requests().latency();
+    if (latency.getCount() == 0) {
+      return "none";
+    }
+    long boundMs = latency.findQuantileBoundMs(quantile);
+    return boundMs == Long.MAX_VALUE
+        ? "> " + DurationHistogram.BOUNDS_MS.reversed().get(1) + " ms"
+        : "≤ " + boundMs + " ms";
+  }
+
+  private String formatRefusals() {
+    return overview.requests().refusalCounts().entrySet().stream()
+        .map(
+            entry ->
+                entry.getValue()
+                    + " refused as "
+                    + entry.getKey().name().replace("REFUSAL_REASON_", ""))
+        .collect(Collectors.joining(", "));
+  }
+
+  private void addDomains() {
+    html.addText(
+        "h2",
+        "Domains: %d active; the log needs %d"
+            .formatted(roster.getActiveDomains().size(), roster.getQuorum()));
+    html.addElement("div", this::addLegend, "id", "legend", "class", "cells");
+    html.addElement(
+        "div",
+        () ->
+            listDomains()
+                .forEach(d -> html.addElement("div", () -> addDomain(d), "class", "domain")),
+        "id",
+        "domains",
+        "class",
+        roster.getHostCount() <= MAX_NAMED_HOSTS ? "named" : "compact");
+  }
+
+  private void addObjects() {
+    html.addText(
+        "h2",
+        overview.groups().isEmpty()
+            ? "Objects: unknown until a commit arrives"
+            : "Objects: %d complete, %d degraded, %d without a quorum"
+                .formatted(
+                    model.countObjects("healthy"),
+                    model.countObjects("degraded"),
+                    model.countObjects("failed")));
+    html.addElement(
+        "div", () -> overview.groups().forEach(this::addObject), "id", "objects", "class", "cells");
+  }
+
+  private void addTables() {
+    html.addSection(
+        "Exclusions",
+        List.of("Since (UTC)", "Domain", "Corroborated by"),
+        listDomains()
+            .mapToObj(roster::getDomain)
+            .filter(Domain::hasExclusion)
+            .map(this::createExclusionRow)
+            .toList());
+    html.addSection(
+        "Purgatory",
+        List.of("Since (UTC)", "Host", "Domain", "Until (UTC)"),
+        overview.standing().getPurgatoryList().stream()
+            .map(
+                entry ->
+                    List.of(
+                        PageModel.formatTime(entry.getStartTimeMs()),
+                        model.createHostLink(entry.getHost()),
+                        model.getDomainName(entry.getHost()),
+                        model.formatPurgatoryEnd(entry)))
+            .toList());
+    html.addSection(
+        "Recoveries since this manager started",
+        List.of("Convicted (UTC)", "Domains", "Replicas", "Replaced after"),
+        overview.recoveries().stream().map(ClusterPage::createRecoveryRow).toList());
+    html.addSection(
+        "Events since this manager started",
+        List.of("Time (UTC)", "Event"),
+        overview.events().stream()
+            .map(
+                event ->
+                    List.of(
+                        PageModel.formatTime(event.logTimeMs()),
+                        event.kind().message + ": " + PageModel.formatNames(event.subjects())))
+            .toList());
+  }
+
+  private void addLegend() {
+    for (String state : List.of("active", "draining", "down", "purgatory", "excluded")) {
+      html.addText("span", state, "class", "cell " + state);
+    }
+    html.addText("span", "A cell is a host and its number of replicas.", "class", "cell note");
+  }
+
+  private void addDomain(int domain) {
+    boolean excluded = roster.getDomain(domain).hasExclusion();
+    boolean missing = model.listMissingDomains().contains(domain);
+    html.addText(
+        "h3",
+        roster.getDomain(domain).getName()
+            + (excluded ? " (excluded)" : missing ? " (missing)" : ""),
+        "class",
+        missing ? "missing" : "");
+    html.addElement(
+        "div",
+        () ->
+            IntStream.range(0, roster.getHostCount())
+                .filter(h -> roster.getDomainOf(h) == domain && !roster.getHost(h).getRemoved())
+                .forEach(host -> addHost(host, model.getHostState(host))),
+        "class",
+        "cells");
+  }
+
+  private void addHost(int host, String state) {
+    String name = roster.getHost(host).getName();
+    String tooltip =
+        "%s: %s, %d of %d replicas%s"
+            .formatted(
+                name,
+                state,
+                model.getReplicaCount(host),
+                roster.getHost(host).getCapacity(),
+                roster.isStandby(host) ? ", standby" : "");
+    String text =
+        (roster.getHostCount() <= MAX_NAMED_HOSTS ? name + ": " : "") + model.getReplicaCount(host);
+    addCell(text, state, tooltip, model.createHostLink(host));
+  }
+
+  private void addObject(Group group) {
+    View view = group.getView();
+    String tooltip =
+        "View %d, %d of %d members: %s%s"
+            .formatted(
+                view.getNumber(),
+                view.getMembersCount(),
+                view.getReplicaCount(),
+                model.formatHosts(view.getMembersList()),
+                group.getCandidatesCount() == 0
+                    ? ""
+                    : "; candidates: " + model.formatHosts(group.getCandidatesList()));
+    String text = Integer.toString(view.getObject());
+    addCell(
+        text, PageModel.classifyView(view), tooltip, PageModel.createObjectLink(view.getObject()));
+  }
+
+  private void addCell(String text, String state, String tooltip, HtmlWriter.Link link) {
+    html.addText("a", text, "href", link.url(), "class", "cell " + state, "title", tooltip);
+  }
+
+  private List<String> createExclusionRow(Domain domain) {
+    return List.of(
+        PageModel.formatTime(domain.getExclusion().getLogTimeMs()),
+        domain.getName(),
+        model.formatDomains(
+            domain.getExclusion().getCorroboratorsList().stream()
+                .map(corroborator -> corroborator.getDomain())
+                .toList()));
+  }
+
+  private static List<String> createRecoveryRow(ClusterOverview.Recovery recovery) {
+    return List.of(
+        PageModel.formatTime(recovery.startTimeMs()),
+        PageModel.formatNames(recovery.domains()),
+        Integer.toString(recovery.replicaCount()),
+        recovery.durationMs() + (recovery.complete() ? " ms" : " ms so far"));
+  }
+
+  private IntStream listDomains() {
+    return IntStream.range(0, roster.getDomainCount())
+        .filter(domain -> !roster.getDomain(domain).getRemoved());
+  }
+}

@@ -1,0 +1,120 @@
+package io.cordon.manager.status;
+
+import io.cordon.node.ClusterOverview;
+import io.cordon.protocol.Limits;
+import io.cordon.protocol.proto.HostStatus;
+import io.cordon.replica.RequestSummary;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** The banner and the notices at the top of every page. */
+final class HealthSummary {
+  /** Clients repeat a refused attempt elsewhere, so a smaller share fails few requests. */
+  private static final int DEGRADED_FAILURE_PERCENT = 5;
+
+  private static final int NOT_SERVING_FAILURE_PERCENT = 50;
+
+  /** {@code state} is the style class. */
+  private record Finding(String state, String text) {}
+
+  private final PageModel model;
+  private final ClusterOverview overview;
+  private final List<Finding> findings = new ArrayList<>();
+
+  HealthSummary(PageModel model) {
+    this.model = model;
+    overview = model.overview;
+    checkLog();
+    checkObjects();
+    checkRequests();
+    checkHost();
+    findings.sort(Comparator.comparing(finding -> !finding.state().equals("failed")));
+  }
+
+  /** The most severe finding is the banner. */
+  void writeSummary(HtmlWriter html) {
+    Finding banner =
+        findings.isEmpty()
+            ? new Finding("healthy", "Every object has all its members.")
+            : findings.getFirst();
+    String verdict = banner.state().equals("failed") ? "Not serving. " : "Serving. ";
+    html.addText(
+        "p", verdict + banner.text(), "id", "health", "class", banner.state(), "role", "status");
+    html.addElement(
+        "div",
+        () ->
+            findings.stream()
+                .skip(1)
+                .forEach(
+                    finding -> html.addElement("p", () -> html.addText("strong", finding.text()))),
+        "id",
+        "notices");
+  }
+
+  private void checkLog() {
+    List<Integer> missingDomains = model.listMissingDomains();
+    String missing =
+        missingDomains.isEmpty()
+            ? ""
+            : " Missing domains: " + model.formatDomains(missingDomains) + ".";
+    int toleratedCount =
+        model.roster.getActiveDomains().size() - missingDomains.size() - model.roster.getQuorum();
+    if (overview.isStalled()) {
+      addFinding(
+          "failed",
+          "No commit has reached this host for %d s: the log is stalled, or this host is cut off.%s Below is its last known state."
+              .formatted(overview.commitAgeMs() / 1_000, missing));
+    } else if (toleratedCount <= 0) {
+      addFinding("degraded", "The failure of one more domain would stop the log." + missing);
+    } else if (!missingDomains.isEmpty()) {
+      addFinding(
+          "degraded",
+          "Further domain failures that the log tolerates: " + toleratedCount + "." + missing);
+    }
+    if (overview.standing().getExclusionAlarm()) {
+      addFinding(
+          "degraded",
+          "Alarm: automatic exclusions are at their limit, and a further one is proven.");
+    }
+  }
+
+  private void checkObjects() {
+    long failedCount = model.countObjects("failed");
+    if (failedCount > 0) {
+      addFinding("failed", "Objects without a quorum, which refuse requests: " + failedCount);
+    }
+    long degradedCount = model.countObjects("degraded");
+    if (degradedCount > 0) {
+      addFinding("degraded", "Objects that lack a member: " + degradedCount);
+    }
+  }
+
+  private void checkRequests() {
+    RequestSummary requests = overview.requests();
+    long percent = 100 * requests.failedCount() / Math.max(1, requests.answeredCount());
+    if (percent >= DEGRADED_FAILURE_PERCENT) {
+      addFinding(
+          percent >= NOT_SERVING_FAILURE_PERCENT ? "failed" : "degraded",
+          "%d%% of the %d requests to this host in the last %d s failed."
+              .formatted(percent, requests.answeredCount(), requests.durationMs() / 1_000));
+    }
+  }
+
+  private void checkHost() {
+    HostStatus status = overview.status();
+    if (!status.getNotReadyReason().isEmpty()) {
+      addFinding("degraded", "This host is not ready: " + status.getNotReadyReason());
+    }
+    if (Math.abs(status.getClockOffsetMs()) > Limits.CLOCK_WARNING_OFFSET_MS) {
+      addFinding(
+          "degraded",
+          "This host's clock differs from log time by %d s."
+              .formatted(status.getClockOffsetMs() / 1_000));
+    }
+  }
+
+  private void addFinding(String state, String text) {
+    findings.add(new Finding(state, text));
+  }
+}

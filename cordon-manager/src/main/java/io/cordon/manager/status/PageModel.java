@@ -1,0 +1,113 @@
+package io.cordon.manager.status;
+
+import io.cordon.node.ClusterOverview;
+import io.cordon.protocol.Roster;
+import io.cordon.protocol.Views;
+import io.cordon.protocol.proto.Group;
+import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.PurgatoryEntry;
+import io.cordon.protocol.proto.View;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+
+/** A {@link ClusterOverview} with the names, states and links that all pages derive from it. */
+final class PageModel {
+  private static final int MAX_LISTED_NAMES = 14;
+
+  final ClusterOverview overview;
+  final Roster roster;
+  private final int[] replicaCounts;
+  private final String[] hostStates;
+
+  PageModel(ClusterOverview overview) {
+    this.overview = overview;
+    roster = overview.roster();
+    replicaCounts = new int[roster.getHostCount()];
+    for (Group group : overview.groups()) {
+      group.getView().getMembersList().forEach(member -> replicaCounts[member.getHost()]++);
+    }
+    hostStates = new String[roster.getHostCount()];
+    Arrays.fill(hostStates, "active");
+    overview.standing().getDownHostsList().forEach(host -> hostStates[host] = "down");
+    overview.standing().getDrainingHostsList().forEach(host -> hostStates[host] = "draining");
+    overview.standing().getPurgatoryList().forEach(e -> hostStates[e.getHost()] = "purgatory");
+  }
+
+  static String formatTime(long timeMs) {
+    return DateTimeFormatter.ofPattern("yyyy-MM-dd HH:mm:ss", Locale.ROOT)
+        .format(Instant.ofEpochMilli(timeMs).atOffset(ZoneOffset.UTC));
+  }
+
+  static String formatNames(List<String> names) {
+    return names.size() <= MAX_LISTED_NAMES
+        ? String.join(", ", names)
+        : String.join(", ", names.subList(0, MAX_LISTED_NAMES))
+            + " and %d more".formatted(names.size() - MAX_LISTED_NAMES);
+  }
+
+  static String classifyView(View view) {
+    if (!Views.hasQuorum(view)) {
+      return "failed";
+    }
+    return view.getMembersCount() < view.getReplicaCount() ? "degraded" : "healthy";
+  }
+
+  int getReplicaCount(int host) {
+    return replicaCounts[host];
+  }
+
+  /** Returns the state's name, which is also its style class. */
+  String getHostState(int host) {
+    return roster.getDomain(roster.getDomainOf(host)).hasExclusion()
+        ? "excluded"
+        : hostStates[host];
+  }
+
+  List<Integer> listMissingDomains() {
+    return overview.missingDomains().stream().filter(roster::isActiveDomain).toList();
+  }
+
+  /** Purgatory runs in active time, which a stall stops, so the end can move later. */
+  String formatPurgatoryEnd(PurgatoryEntry entry) {
+    long remainingMs = entry.getEndActiveMs() - overview.activeTimeMs();
+    if (remainingMs <= 0) {
+      return "when the host answers";
+    }
+    long remainingSeconds = Math.ceilDiv(remainingMs, 1_000);
+    return overview.isStalled()
+        ? remainingSeconds + " s after the log resumes"
+        : "%s (in %d s)"
+            .formatted(
+                formatTime(overview.status().getLogTimeMs() + remainingMs), remainingSeconds);
+  }
+
+  HtmlWriter.Link createHostLink(int host) {
+    return new HtmlWriter.Link(roster.getHost(host).getName(), "/hosts/" + host);
+  }
+
+  static HtmlWriter.Link createObjectLink(int object) {
+    return new HtmlWriter.Link("Object " + object, "/objects/" + object);
+  }
+
+  String getDomainName(int host) {
+    return roster.getDomain(roster.getDomainOf(host)).getName();
+  }
+
+  long countObjects(String state) {
+    return overview.groups().stream()
+        .filter(group -> classifyView(group.getView()).equals(state))
+        .count();
+  }
+
+  String formatHosts(List<Member> members) {
+    return formatNames(members.stream().map(m -> roster.getHost(m.getHost()).getName()).toList());
+  }
+
+  String formatDomains(List<Integer> domains) {
+    return formatNames(domains.stream().map(d -> roster.getDomain(d).getName()).toList());
+  }
+}
