@@ -51,6 +51,7 @@ public final class Node implements EventHandler {
   private final LocalClusterState clusterState;
   private final EventTimeline timeline;
   private final ClockMonitor clockMonitor;
+  private final StallMonitor stallMonitor;
   private final Standby standby;
   private final FeedSubscriber feed;
   private final EvidenceRelay relay;
@@ -90,6 +91,7 @@ public final class Node implements EventHandler {
     replicas = new ReplicaHost(context, clusterState, services, initialStates, wiring);
     this.services = services;
     records = new RecordExchange(context, standby::getChain, standby.archive, services);
+    stallMonitor = new StallMonitor(context, feed::getUpdateAgeMs, timeline);
     evidenceRepair = new EvidenceRepair(context.environment(), standby, relay);
     drain = new DrainController(context, clusterState, standby, this::isReady, feed::submitPayload);
     DataQueries dataQueries =
@@ -118,6 +120,7 @@ public final class Node implements EventHandler {
     evidenceRepair.start();
     drain.start();
     clockMonitor.start();
+    stallMonitor.start();
   }
 
   @Override
@@ -209,6 +212,9 @@ public final class Node implements EventHandler {
             .toList(),
         getStatus(),
         feed.getUpdateAgeMs(),
+        clusterState.getActiveTimeMs(),
+        stallMonitor.listMissingDomains(),
+        replicas.createRequestSummary(),
         timeline.listEvents(),
         timeline.listRecoveries());
   }
@@ -282,6 +288,7 @@ public final class Node implements EventHandler {
 
   private void onFeedMessage(int host, FeedMessage message) throws InvalidMessageException {
     if (message.hasPage()) {
+      stallMonitor.onPage(message.getPage());
       feed.onPage(host, message.getPage());
     } else if (message.hasState()) {
       feed.onCertifiedState(message.getState());

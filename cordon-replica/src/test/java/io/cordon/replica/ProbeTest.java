@@ -61,7 +61,9 @@ class ProbeTest {
     harness.log.filter =
         (host, payload) -> !withholdsVotes || host < 4 || payload.getVotesCount() == 0;
 
-    sendLoad(4_500);
+    // Stall 0.25 s, rotation 0.5 s, polls 0.2 s, bucket 3 s, and 0.5 s of allowance for each of two
+    // batch lifetimes.
+    sendLoad(5_000);
 
     IntStream.range(4, 7)
         .forEach(
