@@ -65,6 +65,11 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "The disk of {{ $labels.instance }} is slow."}
+      - alert: CordonHistoryConflict
+        expr: >-
+          cordon_consensus_conflicting_domains > 0 or increase(cordon_consensus_divergent_attestations_total[5m]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "Another domain reports a history that contradicts that of {{ $labels.instance }}."}
       - alert: CordonInvalidMessages
         expr: >-
           rate(cordon_consensus_invalid_messages_total[5m]) + rate(cordon_evidence_rejected_total[5m]) > 0.1

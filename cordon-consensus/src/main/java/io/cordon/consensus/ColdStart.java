@@ -196,6 +196,7 @@ final class ColdStart {
     Progress highest = Progress.getDefaultInstance();
     for (Map.Entry<Integer, Progress> answer : answers.entrySet()) {
       if (roster.isActiveDomain(answer.getKey())
+          && log.getCurrent().committer.getTimelines().containsId(answer.getValue().getTimelineId())
           && !Peers.isAhead(answer.getValue(), log.getProgress(), 0)) {
         answerCount++;
         highest = Peers.isAhead(answer.getValue(), highest, 0) ? answer.getValue() : highest;

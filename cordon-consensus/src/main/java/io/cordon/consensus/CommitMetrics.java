@@ -4,7 +4,7 @@ import io.cordon.protocol.runtime.HostContext;
 import io.cordon.protocol.runtime.Metrics;
 import java.util.function.LongConsumer;
 
-/** Counts how long commits take. */
+/** Counts how long commits take, and the attestations that contradict them. */
 final class CommitMetrics {
   /** An indirect decision needs the certificates of an anchor three rounds later. */
   private static final int INDIRECT_LAG_ROUNDS = 5;
@@ -14,6 +14,7 @@ final class CommitMetrics {
   private final LongConsumer lateCommitCounter;
   private final LongConsumer ownBlockCounter;
   private final LongConsumer ownLatencyCounter;
+  private final LongConsumer divergenceCounter;
 
   CommitMetrics(HostContext context, LogClock clock) {
     this.clock = clock;
@@ -27,6 +28,14 @@ final class CommitMetrics {
     ownLatencyCounter =
         metrics.registerCounter(
             "consensus_own_block_latency_ms", "Time from their creation to their commit");
+    divergenceCounter =
+        metrics.registerCounter(
+            "consensus_divergent_attestations",
+            "Attestations of a state that this host did not compute");
+  }
+
+  LongConsumer getDivergenceCounter() {
+    return divergenceCounter;
   }
 
   void recordCommit(Commit commit, Committer committer) {

@@ -34,6 +34,7 @@ final class Committer {
 
   private final Dag dag;
   private final AnchorSchedule schedule;
+  private final Timelines timelines;
   private final long[] tipRounds;
   private final ByteString[] tipIds;
   private long commitIndex;
@@ -45,6 +46,7 @@ final class Committer {
   Committer(Roster roster, ConsensusState state) {
     dag = new Dag(roster, computeGarbageRound(state.getRound()));
     schedule = new AnchorSchedule(roster, state);
+    timelines = new Timelines(state.getTimelineState());
     tipRounds = new long[roster.getDomainCount()];
     tipIds = new ByteString[roster.getDomainCount()];
     Arrays.fill(tipIds, ByteString.EMPTY);
@@ -110,6 +112,7 @@ final class Committer {
     }
     for (Vertex vertex : history) {
       blocks.add(describeBlock(vertex.block, false));
+      timelines.recordBlock(vertex.block, commitIndex + 1, dag.getRoster().getMaxFaulty());
       if (vertex.getRound() > tipRounds[vertex.getDomain()]) {
         tipRounds[vertex.getDomain()] = vertex.getRound();
         tipIds[vertex.getDomain()] = vertex.block.getKey().id();
@@ -143,7 +146,8 @@ final class Committer {
             .setEpoch(dag.getRoster().getEpoch())
             .setCommitIndex(commitIndex)
             .setLogTimeMs(logTimeMs)
-            .setRound(committedRound);
+            .setRound(committedRound)
+            .setTimelineState(timelines.getState());
     for (int domain = 0; domain < tipRounds.length; domain++) {
       state.addTips(CommittedTip.newBuilder().setRound(tipRounds[domain]).setId(tipIds[domain]));
     }
@@ -157,6 +161,10 @@ final class Committer {
 
   AnchorSchedule getSchedule() {
     return schedule;
+  }
+
+  Timelines getTimelines() {
+    return timelines;
   }
 
   long getCommitIndex() {

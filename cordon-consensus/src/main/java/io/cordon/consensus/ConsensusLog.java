@@ -89,6 +89,19 @@ public final class ConsensusLog {
     return validator == null ? BlockForecast.IDLE : validator.forecastBlocks();
   }
 
+  public TimelinePosition getTimelinePosition() {
+    Committer committer = log.getCurrent().committer;
+    Timelines timelines = committer.getTimelines();
+    return new TimelinePosition(
+        timelines.getCurrentId(), timelines.getFirstCommitIndex(), committer.getCommitIndex());
+  }
+
+  /** Returns whether this validator waits for the other domains to confirm its stored commits. */
+  public boolean isColdStarting() {
+    return failover.getValidator() instanceof Validator validator
+        && validator.getColdStart() != null;
+  }
+
   /** Returns the validator of this domain, if this host is it or has heard it recently. */
   public OptionalInt getValidatorHost() {
     return failover.getValidatorHost();
@@ -176,6 +189,9 @@ public final class ConsensusLog {
   }
 
   private void onTick() {
+    if (handler.forkDetector.isHalting()) {
+      return;
+    }
     peers.onTick();
     failover.onTick();
     failover.advanceFailover();

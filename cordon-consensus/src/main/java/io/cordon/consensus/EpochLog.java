@@ -18,22 +18,29 @@ final class EpochLog {
   final CompactBlocks compactBlocks;
   final Certifier certifier;
 
+  private final CommitMetrics metrics;
   private long checkpointRound;
   private long payloadBytesSinceCheckpoint;
   private @Nullable LogCheckpoint finalCheckpoint;
 
   EpochLog(
-      HostContext context, Roster roster, ConsensusState state, BlockIntake.Listener listener) {
+      HostContext context,
+      Roster roster,
+      ConsensusState state,
+      BlockIntake.Listener listener,
+      CommitMetrics metrics) {
+    this.metrics = metrics;
     committer = new Committer(roster, state);
     dag = committer.getDag();
     intake = new BlockIntake(context, dag, listener);
     compactBlocks = new CompactBlocks(dag, intake);
-    certifier = new Certifier(context, roster);
+    certifier =
+        new Certifier(context, roster, state.getCommitIndex(), metrics.getDivergenceCounter());
     checkpointRound = state.getRound();
   }
 
   /** Applies the decided commits up to {@code lastIndex}, or to the one that ends the epoch. */
-  void applyCommits(LogApplication application, CommitMetrics metrics, long lastIndex) {
+  void applyCommits(LogApplication application, long lastIndex) {
     do {
       long startIndex = committer.getCommitIndex();
       while (finalCheckpoint == null && committer.getCommitIndex() < lastIndex) {
@@ -54,6 +61,7 @@ final class EpochLog {
     CommitOutcome outcome = application.applyCommit(commit);
     commit.blocks().forEach(block -> payloadBytesSinceCheckpoint += block.payload().size());
     if (outcome.checkpoint()
+        || commit.index() == committer.getTimelines().getFirstCommitIndex()
         || payloadBytesSinceCheckpoint >= MAX_CHECKPOINT_INTERVAL_BYTES
         || outcome.nextMembership() != null
         || committer.getCommittedRound() >= checkpointRound + MAX_CHECKPOINT_INTERVAL_ROUNDS) {

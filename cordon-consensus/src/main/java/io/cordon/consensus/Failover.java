@@ -367,12 +367,8 @@ final class Failover {
       expireElectionTimeout();
       Resignation resignation =
           Resignation.newBuilder().setBallot(acceptor.getPromisedBallot()).build();
-      for (int host : standbys) {
-        if (host != context.host()) {
-          peers.sendMessage(
-              host, Channel.FAILOVER, ConsensusMessage.newBuilder().setResignation(resignation));
-        }
-      }
+      peers.sendToOwnStandbys(
+          Channel.FAILOVER, ConsensusMessage.newBuilder().setResignation(resignation));
     }
   }
 

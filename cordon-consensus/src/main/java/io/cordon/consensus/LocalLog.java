@@ -1,7 +1,5 @@
 package io.cordon.consensus;
 
-import static io.cordon.protocol.Invariants.checkInvariant;
-
 import com.google.protobuf.ByteString;
 import io.cordon.consensus.proto.ConsensusState;
 import io.cordon.consensus.proto.Progress;
@@ -13,6 +11,7 @@ import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.CommitCertificate;
 import io.cordon.protocol.proto.EpochChange;
 import io.cordon.protocol.proto.Membership;
+import io.cordon.protocol.runtime.HistoryConflictException;
 import io.cordon.protocol.runtime.HostContext;
 import io.cordon.protocol.runtime.StorageKey;
 import java.util.ArrayDeque;
@@ -83,7 +82,8 @@ final class LocalLog implements BlockIntake.Listener {
     this.clock = new LogClock(context.environment(), context.cluster().getGenesis());
     this.metrics = new CommitMetrics(context, clock);
     this.chain = store.loadChain(context.cluster());
-    this.current = new EpochLog(context, getRoster(0), ConsensusState.getDefaultInstance(), this);
+    this.current =
+        new EpochLog(context, getRoster(0), ConsensusState.getDefaultInstance(), this, metrics);
   }
 
   long createTimestampMs() {
@@ -102,7 +102,7 @@ final class LocalLog implements BlockIntake.Listener {
       openEpoch(ConsensusState.getDefaultInstance());
     }
     do {
-      current.applyCommits(application, metrics, Long.MAX_VALUE);
+      current.applyCommits(application, Long.MAX_VALUE);
       reportCertificate();
     } while (tryEnterNextEpoch() || tryReplayRecord());
     updateProgress();
@@ -176,12 +176,28 @@ final class LocalLog implements BlockIntake.Listener {
 
   /** Continues from a verified snapshot, unless the log has reached it meanwhile. */
   void installSnapshot(Snapshot fetched) {
+    if (contradictsState(fetched.getManifest().getState())) {
+      throw new HistoryConflictException(describeConflict(fetched.getManifest().getState()));
+    }
     if (fetched.getManifest().getState().getCommitIndex() > current.committer.getCommitIndex()) {
       previousDag = null;
       restoreSnapshot(fetched);
       store.saveSnapshot(fetched);
       advanceLog();
     }
+  }
+
+  /** Returns whether {@code state} is of another history than the applied commits. */
+  boolean contradictsState(ConsensusState state) {
+    return current
+        .committer
+        .getTimelines()
+        .contradictsState(current.committer.getCommitIndex(), state);
+  }
+
+  String describeConflict(ConsensusState certified) {
+    return "certified commit %d is of another history than this host's commit %d"
+        .formatted(certified.getCommitIndex(), current.committer.getCommitIndex());
   }
 
   /** Returns whether the chain has the epoch in which the log continues after {@code state}. */
@@ -208,7 +224,7 @@ final class LocalLog implements BlockIntake.Listener {
   private void advanceLog() {
     long lastIndex = current.committer.getCommitIndex() + MAX_COMMITS_PER_SLICE;
     while (!sliceScheduled) {
-      current.applyCommits(application, metrics, lastIndex);
+      current.applyCommits(application, lastIndex);
       reportCertificate();
       if (current.committer.getCommitIndex() == lastIndex) {
         sliceScheduled = true;
@@ -241,6 +257,7 @@ final class LocalLog implements BlockIntake.Listener {
               .setEpoch(current.getEpoch())
               .setQuorumRound(current.dag.getQuorumRound())
               .setCommitIndex(current.committer.getCommitIndex())
+              .setTimelineId(current.committer.getTimelines().getCurrentId())
               .build();
       pruneBlocks();
     }
@@ -266,14 +283,21 @@ final class LocalLog implements BlockIntake.Listener {
               });
     } else if (nextMembership != null) {
       tryEndEpoch(checkpoint, nextMembership);
-    } else if (checkpoint.state.getRound()
-        >= getSnapshotRound() + (isOverMemoryLimit() ? 1 : SNAPSHOT_INTERVAL_ROUNDS)) {
+    } else if (isSnapshotDue(checkpoint.state)) {
       try {
         saveSnapshot(checkpoint.buildSnapshot(chain.minimizeCertificate(unverified)));
       } catch (InvalidMessageException _) {
         // Up to f signatures can be invalid. Each further attestation repeats the attempt.
       }
     }
+  }
+
+  /** The first snapshot of a timeline is due at once, because it is the proof of a fork. */
+  private boolean isSnapshotDue(ConsensusState state) {
+    long snapshotIndex = snapshot == null ? 0 : snapshot.getManifest().getState().getCommitIndex();
+    return snapshotIndex < new Timelines(state.getTimelineState()).getFirstCommitIndex()
+        || state.getRound()
+            >= getSnapshotRound() + (isOverMemoryLimit() ? 1 : SNAPSHOT_INTERVAL_ROUNDS);
   }
 
   /** Returns false if the epoch has ended already, or if too few attestations are valid yet. */
@@ -319,11 +343,11 @@ final class LocalLog implements BlockIntake.Listener {
     }
     CommitCertificate certificate =
         chain.getChanges().get((int) current.getEpoch()).getCertificate();
-    checkInvariant(
-        certificate.getStatement().equals(last.statement),
-        "commit %d differs from the certified end of epoch %d",
-        last.state.getCommitIndex(),
-        current.getEpoch());
+    if (!certificate.getStatement().equals(last.statement)) {
+      throw new HistoryConflictException(
+          "commit %d differs from the certified end of epoch %d"
+              .formatted(last.state.getCommitIndex(), current.getEpoch()));
+    }
     application.onCertified(certificate);
     previousDag = current.dag;
     saveSnapshot(last.buildSnapshot(certificate));
@@ -377,9 +401,10 @@ final class LocalLog implements BlockIntake.Listener {
                 .setEpoch(checkpoint.getEpoch() + 1)
                 .setCommitIndex(checkpoint.getCommitIndex())
                 .setLogTimeMs(checkpoint.getLogTimeMs())
+                .setTimelineState(checkpoint.getTimelineState())
                 .build()
             : checkpoint;
-    current = new EpochLog(context, getRoster(state.getEpoch()), state, this);
+    current = new EpochLog(context, getRoster(state.getEpoch()), state, this, metrics);
     recordsToReplay.clear();
     recordsToReplay.addAll(store.openEpoch(state.getEpoch()));
   }

@@ -36,6 +36,7 @@ final class MessageHandler {
   private final BlockFetcher fetcher;
   private final CatchUp catchUp;
   final LogServer server;
+  final ForkDetector forkDetector;
   private final LongConsumer rejectionCounter;
   private final long[] penaltyEndTimesMs = new long[Limits.MAX_HOSTS];
 
@@ -50,6 +51,7 @@ final class MessageHandler {
     this.fetcher = new BlockFetcher(context.environment(), log, peers);
     this.catchUp = new CatchUp(context, log, peers);
     this.server = new LogServer(context, log, peers);
+    this.forkDetector = new ForkDetector(context, log, peers);
     this.rejectionCounter =
         context
             .environment()
@@ -62,6 +64,7 @@ final class MessageHandler {
     long nowMs = context.environment().getMonotonicTimeMs();
     log.getCurrent().intake.discardExpired(nowMs);
     server.discardExpiredTransfers();
+    forkDetector.onTick();
     if (isWritable()) {
       catchUp.onTick();
       fetcher.scheduleRequests();
@@ -70,7 +73,7 @@ final class MessageHandler {
 
   void onMessage(int host, Channel channel, ByteString bytes) {
     Roster roster = log.getChain().getRoster();
-    if (!roster.isActiveHost(host)) {
+    if (!roster.isActiveHost(host) || forkDetector.isHalting()) {
       return;
     }
     int domain = roster.getDomainOf(host);
@@ -80,6 +83,10 @@ final class MessageHandler {
           channel == Channel.FAILOVER && domain == context.domain()
               ? Messages.parseAliased(ConsensusMessage.parser(), bytes)
               : Messages.parseMessage(ConsensusMessage.parser(), bytes);
+      if (forkDetector.isConflicting(message)) {
+        forkDetector.onConflict(host, domain, message);
+        return;
+      }
       boolean newValidator = peers.recordMessage(host, message);
       switch (channel) {
         case CONSENSUS -> onConsensusMessage(host, domain, message);
@@ -148,6 +155,9 @@ final class MessageHandler {
           BlockKey key = BlockKey.fromReference(message.getAnnouncement().getLatestBlock());
           fetcher.onAnnouncement(host, message.getProgress(), key);
         }
+      }
+      case HISTORY_CONFLICT -> {
+        // It has nothing that contradicts this host, or the fork detector would have taken it.
       }
       case COLD_START_QUERY -> {
         if (validator != null) {

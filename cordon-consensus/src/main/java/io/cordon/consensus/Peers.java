@@ -150,6 +150,16 @@ final class Peers {
     }
   }
 
+  /** Sends to the other standbys of this domain. */
+  void sendToOwnStandbys(Channel channel, ConsensusMessage.Builder message) {
+    ByteString encoded = encodeMessage(message);
+    for (int host : log.getChain().getRoster().getStandbys(context.domain())) {
+      if (host != context.host()) {
+        sendEncoded(host, channel, encoded);
+      }
+    }
+  }
+
   /** Sends to every standby of each other domain whose validator has not been heard recently. */
   void sendToSilentDomains(ConsensusMessage.Builder message) {
     ByteString encoded = encodeMessage(message);

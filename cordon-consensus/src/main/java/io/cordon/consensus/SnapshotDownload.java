@@ -23,15 +23,21 @@ final class SnapshotDownload {
   /** Verifies {@code manifest}. It certifies the size, so a server cannot prolong the download. */
   static SnapshotDownload startDownload(LocalLog log, SnapshotManifest manifest)
       throws InvalidMessageException {
+    if (!log.isCoveredByChain(manifest.getState())) {
+      throw new InvalidMessageException("snapshot ends an epoch but lacks the epoch change");
+    }
+    return new SnapshotDownload(verifyManifest(log, manifest));
+  }
+
+  /** Returns {@code manifest} with a minimal, verified certificate. */
+  static SnapshotManifest verifyManifest(LocalLog log, SnapshotManifest manifest)
+      throws InvalidMessageException {
     CommitCertificate certificate = log.getChain().minimizeCertificate(manifest.getCertificate());
     if (!Digests.computeDigest(Purpose.CONSENSUS_STATE, manifest.getState())
         .equals(certificate.getStatement().getConsensusDigest())) {
       throw new InvalidMessageException("consensus state does not match its certificate");
     }
-    if (!log.isCoveredByChain(manifest.getState())) {
-      throw new InvalidMessageException("snapshot ends an epoch but lacks the epoch change");
-    }
-    return new SnapshotDownload(manifest.toBuilder().setCertificate(certificate).build());
+    return manifest.toBuilder().setCertificate(certificate).build();
   }
 
   ChunkRequest createRequest() {

@@ -30,9 +30,10 @@ final class CommitTest {
 
   @Test
   void idleLogUsesTheIdleIntervalAndSpeedsUpForAPayload() {
-    LogCluster cluster = new LogCluster(4, 1, 2).startCluster();
-    cluster.payloadBytes = 0;
+    LogCluster cluster = new LogCluster(4, 1, 2);
     cluster.checkpointsEnabled = false;
+    cluster.startCluster();
+    cluster.payloadBytes = 0;
     cluster.runForMs(500);
     assertThat(cluster.countCommits(3_000)).isBetween(28L, 31L);
 

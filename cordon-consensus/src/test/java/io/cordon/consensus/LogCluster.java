@@ -38,6 +38,9 @@ final class LogCluster {
   /** Hosts that start with the operator's permission to resume after a loss of state. */
   final Set<Integer> resumingHosts = new HashSet<>();
 
+  /** Hosts whose snapshots differ from the others', like those of a build with other rules. */
+  final Set<Integer> divergentHosts = new HashSet<>();
+
   /** If set, it carries the messages between correct domains. */
   @Nullable LinkRates links;
 

@@ -121,6 +121,7 @@ final class TestHost implements EventHandler, LogApplication {
     return new ApplicationSnapshot(
         state,
         StateSummary.newBuilder()
+            .setHistoryLength(cluster.divergentHosts.contains(context.host()) ? 1 : 0)
             .setStateDigest(Digests.computeDigest(Purpose.CLUSTER_STATE, state))
             .setMembershipDigest(MessageDigests.hashMembership(cluster.getMembership(epoch)))
             .build());

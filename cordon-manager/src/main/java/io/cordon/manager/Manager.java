@@ -11,6 +11,7 @@ import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.ClientConnection;
 import io.cordon.protocol.runtime.Environment;
 import io.cordon.protocol.runtime.EventHandler;
+import io.cordon.protocol.runtime.HistoryConflictException;
 import io.cordon.protocol.runtime.HostContext;
 import io.cordon.protocol.runtime.Storage;
 import io.cordon.storage.DataDirectory;
@@ -20,6 +21,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -32,6 +34,9 @@ import sun.misc.Signal;
 /** One running manager: the sockets, stores and threads around a host's {@link EventHandler}. */
 public final class Manager implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Manager.class);
+
+  /** The systemd unit does not restart a manager that exits with this status. */
+  private static final int EXIT_HISTORY_CONFLICT = 3;
 
   private final HostDirectory directory;
   private final IoLoop ioLoop = new IoLoop("cordon-loop");
@@ -87,6 +92,15 @@ public final class Manager implements AutoCloseable {
       try {
         manager.getTermination().join();
       } catch (CompletionException e) {
+        if (e.getCause() instanceof HistoryConflictException conflict) {
+          LOG.atError()
+              .addKeyValue("reason", conflict.getMessage())
+              .addKeyValue(
+                  "action",
+                  "keep the data directory, and see Conflicting histories in docs/runbook.md")
+              .log("manager halted: conflicting histories");
+          Runtime.getRuntime().halt(EXIT_HISTORY_CONFLICT);
+        }
         LOG.error("manager crashed", e.getCause());
         Runtime.getRuntime().halt(1);
       }
@@ -165,7 +179,12 @@ public final class Manager implements AutoCloseable {
         "sanction_signature_verifications",
         "Signatures verified for disputes, challenges, evidence and epoch changes.",
         cluster::getSanctionVerificationCount);
-    DataDirectory.Stores stores = data.openStores(loop, metrics);
+    String owner =
+        "host "
+            + config.host()
+            + " of cluster "
+            + HexFormat.of().formatHex(cluster.getClusterId().toByteArray());
+    DataDirectory.Stores stores = data.openStores(owner, loop, metrics);
     Environment environment = new SystemEnvironment(loop, workers, transport, stores, metrics);
     HostContext context =
         new HostContext(

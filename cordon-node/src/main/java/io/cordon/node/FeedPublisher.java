@@ -1,6 +1,5 @@
 package io.cordon.node;
 
-import io.cordon.consensus.BlockForecast;
 import io.cordon.node.proto.FeedMessage;
 import io.cordon.node.proto.FeedPage;
 import io.cordon.node.proto.Heartbeat;
@@ -29,7 +28,7 @@ final class FeedPublisher {
   private final Environment environment;
   private final Supplier<ClusterUpdate> fullUpdateSupplier;
 
-  private final Supplier<BlockForecast> forecastSupplier;
+  private final Supplier<FeedPage.Builder> pageFactory;
   private final FeedBacklog backlog = new FeedBacklog();
 
   /** The updates of the backlog that the next flush sends, or that the current one has decoded. */
@@ -46,8 +45,8 @@ final class FeedPublisher {
   FeedPublisher(
       Environment environment,
       Supplier<ClusterUpdate> fullUpdateSupplier,
-      Supplier<BlockForecast> forecastSupplier) {
-    this.forecastSupplier = forecastSupplier;
+      Supplier<FeedPage.Builder> pageFactory) {
+    this.pageFactory = pageFactory;
     this.environment = environment;
     this.fullUpdateSupplier = fullUpdateSupplier;
   }
@@ -113,16 +112,13 @@ final class FeedPublisher {
 
   private void sendPage(FeedCursor cursor, long nowMs) {
     FeedPage.Builder page =
-        FeedPage.newBuilder().setTerm(term).setPreviousCommitIndex(cursor.sentIndex);
+        pageFactory.get().setTerm(term).setPreviousCommitIndex(cursor.sentIndex);
     long idleMs = nowMs - cursor.lastPageMs;
     addUpdates(page, cursor, idleMs >= TIME_UPDATE_INTERVAL_MS);
     // An empty page names the validator and reveals a lost page while the log is stalled.
     if (page.getUpdatesCount() > 0 || idleMs >= FeedSubscriber.HEARTBEAT_INTERVAL_MS) {
       cursor.lastPageMs = nowMs;
-      BlockForecast forecast = forecastSupplier.get();
-      page.addAllMissingDomains(missingDomains)
-          .setBlockDelayMs((int) forecast.delayMs())
-          .setBlockIntervalMs((int) forecast.intervalMs());
+      page.addAllMissingDomains(missingDomains);
       environment
           .getNetwork()
           .send(

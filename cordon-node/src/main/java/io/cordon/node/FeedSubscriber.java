@@ -1,6 +1,7 @@
 package io.cordon.node;
 
 import com.google.protobuf.ByteString;
+import io.cordon.consensus.TimelinePosition;
 import io.cordon.node.proto.FeedMessage;
 import io.cordon.node.proto.FeedPage;
 import io.cordon.node.proto.Heartbeat;
@@ -11,6 +12,7 @@ import io.cordon.protocol.proto.ClusterUpdate;
 import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.Environment;
+import io.cordon.protocol.runtime.HistoryConflictException;
 import io.cordon.protocol.runtime.HostContext;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -52,6 +54,8 @@ final class FeedSubscriber {
   private final Deque<Consumer<CertifiedState>> stateCallbacks = new ArrayDeque<>();
   private OptionalInt validatorHost = OptionalInt.empty();
   private long validatorTerm;
+  private TimelinePosition highestPosition = TimelinePosition.START;
+  private boolean historyConfirmed;
   private long lastUpdateMs;
   private long nextResendMs = Long.MIN_VALUE;
 
@@ -80,6 +84,14 @@ final class FeedSubscriber {
         HEARTBEAT_INTERVAL_MS, () -> sendHeartbeat(!clusterState.isInitialized()));
   }
 
+  /**
+   * Returns false from this host's start, and from a cold start of its validator, until the log is
+   * known to continue the commits that this host has seen.
+   */
+  boolean isHistoryConfirmed() {
+    return historyConfirmed;
+  }
+
   OptionalInt getValidatorHost() {
     return validatorHost;
   }
@@ -93,7 +105,11 @@ final class FeedSubscriber {
     return submissions.getSendDelayMs();
   }
 
+  /** Drops the payload unless {@link #isHistoryConfirmed}: items of a lost history are evidence. */
   void submitPayload(Payload payload) {
+    if (!historyConfirmed) {
+      return;
+    }
     if (validatorHost.equals(OptionalInt.of(context.host()))) {
       sendToValidator(Channel.SUBMISSION, payload.toByteString());
     } else {
@@ -122,11 +138,31 @@ final class FeedSubscriber {
         !validatorHost.equals(OptionalInt.of(sender)) || validatorTerm != page.getTerm();
     validatorHost = OptionalInt.of(sender);
     validatorTerm = page.getTerm();
+    boolean wasConfirmed = historyConfirmed;
+    checkHistory(page);
     submissions.setBlockTimes(page.getBlockDelayMs(), page.getBlockIntervalMs());
     applyUpdates(page);
-    if (clusterState.isInitialized() && validatorChanged) {
+    if (clusterState.isInitialized() && (validatorChanged || (historyConfirmed && !wasConfirmed))) {
       listener.onValidatorChanged();
     }
+  }
+
+  private void checkHistory(FeedPage page) {
+    TimelinePosition position =
+        new TimelinePosition(
+            page.getTimelineId(),
+            page.getTimelineFirstCommitIndex(),
+            page.getTimelineLastCommitIndex());
+    if (position.contradictsPosition(highestPosition)) {
+      throw new HistoryConflictException(
+          "the validator's commit %d is of another history than this host's commit %d"
+              .formatted(position.lastCommitIndex(), highestPosition.lastCommitIndex()));
+    }
+    boolean current = position.lastCommitIndex() >= highestPosition.lastCommitIndex();
+    if (current) {
+      highestPosition = position;
+    }
+    historyConfirmed = !page.getColdStart() && (historyConfirmed || current);
   }
 
   private void applyUpdates(FeedPage page) {

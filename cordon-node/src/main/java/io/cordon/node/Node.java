@@ -235,6 +235,9 @@ public final class Node implements EventHandler {
     if (feed.getUpdateAgeMs() > MAX_UPDATE_AGE_MS) {
       return "the last commit arrived " + feed.getUpdateAgeMs() + " ms ago";
     }
+    if (!feed.isHistoryConfirmed()) {
+      return "the other domains have not confirmed the stored commits yet";
+    }
     return "";
   }
 
@@ -332,8 +335,15 @@ public final class Node implements EventHandler {
     }
 
     @Override
+    public boolean isHistoryConfirmed() {
+      return feed.isHistoryConfirmed();
+    }
+
+    @Override
     public void submitAccusation(Evidence evidence) {
-      relay.submitAccusation(evidence);
+      if (isHistoryConfirmed()) {
+        relay.submitAccusation(evidence);
+      }
     }
 
     @Override

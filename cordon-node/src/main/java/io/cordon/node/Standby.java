@@ -13,7 +13,9 @@ import io.cordon.consensus.CommitOutcome;
 import io.cordon.consensus.ConsensusLog;
 import io.cordon.consensus.ConsensusStatus;
 import io.cordon.consensus.LogApplication;
+import io.cordon.consensus.TimelinePosition;
 import io.cordon.evidence.EvidenceBuilders;
+import io.cordon.node.proto.FeedPage;
 import io.cordon.node.proto.Heartbeat;
 import io.cordon.node.proto.HistoryMessage;
 import io.cordon.node.proto.LinkedRecord;
@@ -79,7 +81,7 @@ final class Standby implements LogApplication {
     stateMachine = new ClusterStateMachine(context.cluster());
     payloads = new PayloadQueue();
     feed =
-        new FeedPublisher(environment, () -> stateMachine.createFullUpdate(), this::forecastBlocks);
+        new FeedPublisher(environment, () -> stateMachine.createFullUpdate(), this::createFeedPage);
     monitor =
         new HostMonitor(
             context.cluster().getParameters(), context.domain(), environment.getMonotonicTimeMs());
@@ -258,8 +260,16 @@ final class Standby implements LogApplication {
     accuser.accept(EvidenceBuilders.buildTwinBlocks(first, second));
   }
 
-  private BlockForecast forecastBlocks() {
-    return log.forecastBlocks();
+  private FeedPage.Builder createFeedPage() {
+    BlockForecast forecast = log.forecastBlocks();
+    TimelinePosition position = log.getTimelinePosition();
+    return FeedPage.newBuilder()
+        .setBlockDelayMs((int) forecast.delayMs())
+        .setBlockIntervalMs((int) forecast.intervalMs())
+        .setColdStart(log.isColdStarting())
+        .setTimelineId(position.timelineId())
+        .setTimelineFirstCommitIndex(position.firstCommitIndex())
+        .setTimelineLastCommitIndex(position.lastCommitIndex());
   }
 
   private void queuePayload(int host, Payload payload) {

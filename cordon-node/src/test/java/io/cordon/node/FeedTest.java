@@ -3,11 +3,11 @@ package io.cordon.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.cordon.consensus.BlockForecast;
 import io.cordon.fixtures.NetworkConditions;
 import io.cordon.fixtures.SimulatedCluster;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.node.proto.FeedMessage;
+import io.cordon.node.proto.FeedPage;
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.proto.ClusterUpdate;
@@ -102,7 +102,7 @@ class FeedTest {
           new FeedPublisher(
               context.environment(),
               () -> ClusterUpdate.newBuilder().setFull(true).setCommitIndex(commitIndex).build(),
-              () -> BlockForecast.IDLE);
+              FeedPage::newBuilder);
       feed = new FeedSubscriber(context, clusterState, context.cluster()::getGenesisRoster, this);
     }
 

@@ -16,14 +16,16 @@ final class HeaderSigner {
   private static final long MAX_WAIT_MS = 2;
 
   private final HostContext host;
+  private final ReplicaOutputs outputs;
   private List<ResultHeaders.Unsigned> headers = new ArrayList<>();
   private List<Consumer<SignedHeader>> callbacks = new ArrayList<>();
   private int executionCount;
   private boolean flushDeferred;
   private boolean timerRunning;
 
-  HeaderSigner(HostContext host) {
+  HeaderSigner(HostContext host, ReplicaOutputs outputs) {
     this.host = host;
+    this.outputs = outputs;
   }
 
   void recordExecutionStart() {
@@ -35,7 +37,11 @@ final class HeaderSigner {
     scheduleFlush();
   }
 
+  /** Does nothing before {@link ReplicaOutputs#isHistoryConfirmed}, as if the header were lost. */
   void signHeader(long replicaId, ResultHeader header, Consumer<SignedHeader> callback) {
+    if (!outputs.isHistoryConfirmed()) {
+      return;
+    }
     headers.add(new ResultHeaders.Unsigned(replicaId, header));
     callbacks.add(callback);
     scheduleFlush();

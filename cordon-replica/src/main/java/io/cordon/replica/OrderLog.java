@@ -9,6 +9,7 @@ import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.OrderHead;
 import io.cordon.protocol.proto.ResultHeader;
 import io.cordon.protocol.runtime.Environment;
+import io.cordon.protocol.runtime.HistoryConflictException;
 import io.cordon.protocol.runtime.Storage;
 import io.cordon.protocol.runtime.StorageKey;
 import io.cordon.protocol.runtime.Table;
@@ -121,16 +122,27 @@ final class OrderLog {
         && detachedEntries.get(lastHeight + 1) instanceof OrderEntry entry
         && storage.isWritable()
         && positions.size() < MAX_POSITIONS) {
-      forked = !entry.getPreviousOrderHash().equals(lastOrderHash) || abandonsStoredBatch(entry);
+      checkOrderHash(entry.getObject(), lastHeight, lastOrderHash, entry.getPreviousOrderHash());
+      forked = abandonsStoredBatch(entry);
       if (!forked) {
         appendEntry(entry);
       }
     }
     if (head != null && findOrderHash(head.getHeight()) instanceof ByteString orderHash) {
-      forked |= !orderHash.equals(head.getOrderHash());
+      checkOrderHash(head.getObject(), head.getHeight(), orderHash, head.getOrderHash());
       if (!forked) {
         confirmedHeight = Math.max(confirmedHeight, head.getHeight());
       }
+    }
+  }
+
+  /** Both hashes come from commits, so they differ only if the log has forked. */
+  private static void checkOrderHash(
+      int object, long height, ByteString storedHash, ByteString feedHash) {
+    if (!storedHash.equals(feedHash)) {
+      throw new HistoryConflictException(
+          "the stored order of object %d contradicts the log at height %d"
+              .formatted(object, height));
     }
   }
 
@@ -212,7 +224,7 @@ final class OrderLog {
     return head != null && !forked && lastHeight >= head.getHeight();
   }
 
-  /** Returns whether the feed contradicts the stored chain, which makes the copy unusable. */
+  /** Returns whether the feed abandons a stored batch, which makes the copy unusable. */
   boolean isForked() {
     return forked;
   }

@@ -101,8 +101,8 @@ final class ReplicaContext {
             "replica_admission_limited",
             "1 while a shortage of processor time limits the unanswered calls",
             () -> admissionWindow.isLimited() ? 1 : 0);
-    signer = new HeaderSigner(host);
     serviceFaults = new ServiceFaults(host.environment());
+    signer = new HeaderSigner(host, outputs);
     transferPacer = new TransferPacer(environment);
     metrics = new ReplicaMetrics(environment.getMetrics());
     resultHeaders = new ResultHeaders(cluster);

@@ -19,6 +19,14 @@ public interface ReplicaOutputs {
    */
   long getSubmissionDelayMs();
 
+  /**
+   * Returns false from a start until the other domains are known to continue the stored history. If
+   * they have lost it, a header of it would be evidence against this host.
+   */
+  default boolean isHistoryConfirmed() {
+    return true;
+  }
+
   /** Distributes evidence that this host has built. */
   void submitAccusation(Evidence evidence);
 

@@ -2,10 +2,13 @@ package io.cordon.storage;
 
 import static io.cordon.protocol.Invariants.checkInvariant;
 
+import com.google.protobuf.ByteString;
 import io.cordon.protocol.files.DurableFiles;
 import io.cordon.protocol.files.InvalidFileException;
 import io.cordon.protocol.runtime.Metrics;
 import io.cordon.protocol.runtime.Storage;
+import io.cordon.protocol.runtime.StorageKey;
+import io.cordon.protocol.runtime.Table;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -33,6 +36,7 @@ public final class DataDirectory implements Closeable {
   private static final String LOCK_FILE = "lock";
   private static final String FIRST_START_FILE = "first-start";
   private static final String STORES_DIRECTORY = "stores";
+  private static final StorageKey OWNER_KEY = new StorageKey(Table.STORE_OWNER, 0, 0);
 
   /** Closing any descriptor of a file drops a process's POSIX lock, so it is opened only once. */
   private static final Set<Path> LOCKED_DIRECTORIES = ConcurrentHashMap.newKeySet();
@@ -86,10 +90,11 @@ public final class DataDirectory implements Closeable {
   /**
    * Recovers both stores. If either is damaged, both are moved aside and replaced by empty ones.
    *
+   * @param owner identifies the host and its cluster; the stores of another owner are refused
    * @param eventLoop runs callbacks; a task that throws must crash the host
    * @param metrics its counters must be thread-safe
    */
-  public Stores openStores(Executor eventLoop, Metrics metrics) throws IOException {
+  public Stores openStores(String owner, Executor eventLoop, Metrics metrics) throws IOException {
     checkInvariant(openLogs.isEmpty(), "the stores of %s are already open", directory);
     WriteAheadLog.Context context = new WriteAheadLog.Context(ChannelFile::new, eventLoop, metrics);
     Storage.Origin origin = Storage.Origin.EXISTING;
@@ -115,7 +120,16 @@ public final class DataDirectory implements Closeable {
       createStores();
       recoverStores(Storage.Origin.LOST, context);
     }
-    openLogs.forEach(WriteAheadLog::startThreads);
+    for (WriteAheadLog store : openLogs) {
+      checkOwner(store, owner);
+    }
+    for (WriteAheadLog store : openLogs) {
+      // A crash keeps a prefix of the writes, so a store without this first record has no other.
+      if (store.get(OWNER_KEY) == null) {
+        store.put(OWNER_KEY, ByteString.copyFromUtf8(owner));
+      }
+      store.startThreads();
+    }
     return new Stores(openLogs.getFirst(), openLogs.getLast());
   }
 
@@ -128,6 +142,15 @@ public final class DataDirectory implements Closeable {
       } finally {
         LOCKED_DIRECTORIES.remove(directory);
       }
+    }
+  }
+
+  private void checkOwner(Storage store, String owner) throws InvalidFileException {
+    if (store.get(OWNER_KEY) instanceof ByteString stored && !stored.toStringUtf8().equals(owner)) {
+      throw new InvalidFileException(
+          directory,
+          "holds the data of %s, but this is %s; nothing was changed. Use this host's own data directory, or an empty one"
+              .formatted(stored.toStringUtf8(), owner));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.cordon.storage;
 
+import io.cordon.protocol.files.InvalidFileException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One file of the log: a header, then groups. Ids are consecutive from {@link #FIRST_ID}. */
 final class Segment implements Closeable {
-  static final int FORMAT_VERSION = 2;
+  static final int FORMAT_VERSION = 3;
   static final int HEADER_BYTES = 40;
   static final long FIRST_ID = 1;
 
@@ -54,8 +55,10 @@ final class Segment implements Closeable {
       }
       int version = header.getInt();
       if (version != FORMAT_VERSION) {
-        throw new IOException(
-            "%s has format version %d, expected %d".formatted(path, version, FORMAT_VERSION));
+        throw new InvalidFileException(
+            path,
+            "has format version %d, expected %d; nothing was changed. To migrate, run the cluster with the release that wrote it and take a `cordon backup`, then create a new cluster with this release's `cordon restore cluster`; see docs/backup.md"
+                .formatted(version, FORMAT_VERSION));
       }
       long id = header.getLong();
       long salt = header.getLong();

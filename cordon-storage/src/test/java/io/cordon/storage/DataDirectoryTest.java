@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.cordon.protocol.files.InvalidFileException;
 import io.cordon.protocol.runtime.Storage;
 import io.cordon.protocol.runtime.Storage.Origin;
 import java.io.IOException;
@@ -70,17 +71,39 @@ class DataDirectoryTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 3})
+  @ValueSource(ints = {1, 2, 4})
   void otherFormatIsRefusedAndLeftInPlace(int version) throws IOException {
     startAndWrite(Origin.LOST);
     try (DiskFile file = new ChannelFile(getFirstSegment("log"))) {
       ByteBuffer header = file.readBytes(0, Segment.HEADER_BYTES).putInt(Long.BYTES, version);
       file.writeBytes(0, Checksums.appendChecksum(header.position(Segment.HEADER_BYTES - 4)));
     }
+    byte[] segmentBytes = Files.readAllBytes(getFirstSegment("log"));
     assertThatThrownBy(() -> startAndWrite(Origin.EXISTING))
-        .hasMessageContaining("format version " + version + ", expected 2");
+        .isInstanceOf(InvalidFileException.class)
+        .hasMessageContainingAll(
+            "format version " + version + ", expected 3",
+            "cordon backup",
+            "cordon restore cluster");
+    assertThat(getFirstSegment("log")).hasBinaryContent(segmentBytes);
     assertThat(listFiles(directory))
         .containsExactly(directory.resolve("lock"), directory.resolve("stores"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"stores", "stores/log", "stores/snapshots"})
+  void storeOfAnotherOwnerIsRefusedAndStaysUsable(String path, @TempDir Path foreign)
+      throws IOException {
+    startAndWrite(Origin.LOST);
+    startAndWrite(foreign, "host 1", Origin.LOST);
+    Files.move(directory.resolve(path), directory.resolve("replaced"));
+    Files.move(foreign.resolve(path), directory.resolve(path));
+
+    assertThatThrownBy(() -> startAndWrite(Origin.EXISTING))
+        .isInstanceOf(InvalidFileException.class)
+        .hasMessageContaining("holds the data of host 1, but this is host 0");
+    Files.move(directory.resolve(path), foreign.resolve(path));
+    startAndWrite(foreign, "host 1", Origin.EXISTING);
   }
 
   @Test
@@ -97,9 +120,14 @@ class DataDirectoryTest {
   }
 
   private void startAndWrite(Origin expectedOrigin) throws IOException {
+    startAndWrite(directory, "host 0", expectedOrigin);
+  }
+
+  private static void startAndWrite(Path directory, String owner, Origin expectedOrigin)
+      throws IOException {
     TestLoop loop = new TestLoop();
     try (DataDirectory data = DataDirectory.lockDirectory(directory)) {
-      DataDirectory.Stores stores = data.openStores(loop, loop);
+      DataDirectory.Stores stores = data.openStores(owner, loop, loop);
       for (Storage storage : List.of(stores.log(), stores.snapshots())) {
         assertThat(storage.getOrigin()).isEqualTo(expectedOrigin);
         assertThat(storage.get(createKey(0)))

@@ -2,9 +2,9 @@ package io.cordon.node;
 
 import io.cordon.benchmarks.ReferenceLog;
 import io.cordon.benchmarks.ReplicaLoad;
-import io.cordon.consensus.BlockForecast;
 import io.cordon.consensus.RetainedBlocks;
 import io.cordon.fixtures.SimulatedCluster;
+import io.cordon.node.proto.FeedPage;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.runtime.HostContext;
 import java.io.IOException;
@@ -64,7 +64,7 @@ public final class CollectorBenchmark {
         new FeedPublisher(
             validators.getFirst().environment(),
             log.getStateMachine()::createFullUpdate,
-            () -> BlockForecast.IDLE);
+            FeedPage::newBuilder);
     return () -> {
       blocks.addRound(log.createCommit());
       feed.publishUpdate(log.getLastEffects().update());

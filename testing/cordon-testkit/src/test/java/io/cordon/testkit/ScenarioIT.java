@@ -3,6 +3,9 @@ package io.cordon.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.TextFormat;
+import io.cordon.protocol.proto.ManagementRecord;
+import io.cordon.protocol.proto.View;
 import io.cordon.testkit.files.Json;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -78,14 +81,29 @@ class ScenarioIT {
   @Test
   void aHostRejoinsAfterAPauseAndWithAnOldDamagedOrEmptyDisk() throws Exception {
     runScenario(
-        "--domains 5 --objects 4 --replicas 4",
+        "--domains 5 --objects 4 --replicas 4,5 --parameter purgatory_ms=4000",
         """
         {"at_ms":500,"action":"pause","targets":["d00"],"duration_ms":1000}
+        {"at_ms":2999,"action":"await-ready","targets":["d00"]}
         {"at_ms":3000,"action":"restart","targets":["d01"],"disk":"old"}
+        {"at_ms":3001,"action":"await-ready","targets":["d01"]}
         {"at_ms":9000,"action":"restart","targets":["d01"],"disk":"damaged"}
+        {"at_ms":9001,"action":"await-ready","targets":["d01"]}
+        {"at_ms":14000,"action":"restart","targets":["d01"],"disk":"foreign"}
         {"at_ms":15000,"action":"restart","targets":["d01"],"disk":"empty"}
+        {"at_ms":15001,"action":"await-ready","targets":["d01"]}
         """,
         16);
+
+    // Object 1 has a member in every domain, so its view is full only if d01 has joined again.
+    View lastView = View.getDefaultInstance();
+    for (String line : Files.readAllLines(directory.resolve("out/management.txt"))) {
+      View view = TextFormat.parse(line, ManagementRecord.class).getViewChange().getView();
+      lastView = view.getObject() == 1 ? view : lastView;
+    }
+    assertThat(lastView.getMembersList())
+        .hasSize(5)
+        .anyMatch(member -> member.getHost() == 1 && member.getJoinHeight() > 0);
   }
 
   @Test

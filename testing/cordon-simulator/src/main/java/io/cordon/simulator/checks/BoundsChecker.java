@@ -57,7 +57,7 @@ public final class BoundsChecker {
 
   private static long getKeyLimit(Table table) {
     return switch (table) {
-      case CONSENSUS_STATE, CONSENSUS_SNAPSHOTS -> 1;
+      case CONSENSUS_STATE, STORE_OWNER, CONSENSUS_SNAPSHOTS -> 1;
       case CONSENSUS_EPOCHS, EVIDENCE, LISTED_EVIDENCE, REPLICA_STATE, REPLICA_SNAPSHOTS -> 100;
       case CONSENSUS_BLOCKS, MANAGEMENT_HISTORY -> 2_500;
       case REPLICA_BATCHES, REPLICA_ORDER -> 5_000;

@@ -25,7 +25,9 @@ public record Fault(
     HEAL,
     COMPROMISE,
     FILL_DISK,
-    LIMIT_CPU;
+    LIMIT_CPU,
+    /** No fault: it delays the rest of the schedule until the targets are ready. */
+    AWAIT_READY;
 
     /** Returns whether the fault ends by itself after {@code duration_ms}. */
     public boolean hasDuration() {
@@ -38,7 +40,9 @@ public record Fault(
     KEEP,
     EMPTY,
     OLD,
-    DAMAGED
+    DAMAGED,
+    /** The data of another host, which the manager must refuse. */
+    FOREIGN
   }
 
   public Fault shiftSchedule(double offsetMs) {

@@ -136,7 +136,7 @@ public final class RecoveryAnalysis {
       return false;
     }
     return switch (fault.action()) {
-      case HEAL -> false;
+      case HEAL, AWAIT_READY -> false;
       case COMPROMISE -> true;
       case RESTART ->
           cause == Cause.CAUSE_RESIGNED || (cause != Cause.CAUSE_EXCLUDED && !followsKill(applied));

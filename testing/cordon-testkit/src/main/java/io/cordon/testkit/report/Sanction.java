@@ -28,7 +28,8 @@ public record Sanction(long atMs, String host, @Nullable Integer object, String 
     Map<String, Long> faultTimesMs = new HashMap<>();
     for (AppliedFault applied : faults) {
       if (applied.fault().action() != Fault.Action.PAUSE
-          && applied.fault().action() != Fault.Action.HEAL) {
+          && applied.fault().action() != Fault.Action.HEAL
+          && applied.fault().action() != Fault.Action.AWAIT_READY) {
         long atMs = applied.getTimeMs() - RecoveryAnalysis.LOG_TIME_LAG_MS - startMs;
         history
             .getDomainsOf(applied.fault().hosts())

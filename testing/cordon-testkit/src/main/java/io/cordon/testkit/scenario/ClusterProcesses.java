@@ -11,19 +11,27 @@ import io.cordon.protocol.proto.Host;
 import io.cordon.testkit.files.Json;
 import io.cordon.testkit.load.HistoryClock;
 import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** The manager and adversary processes of a scenario. */
 final class ClusterProcesses implements AutoCloseable {
   private static final String ADVERSARY_MAIN_CLASS = "io.cordon.adversary.AdversaryMain";
+
+  private static final long START_TIMEOUT_MS = 60_000;
+  private static final int EXIT_INVALID_DIRECTORY = 2;
 
   /** A process that ended without being killed by the scenario. */
   record UnexpectedExit(LocalHost host, int exitCode) {}
@@ -86,6 +94,47 @@ final class ClusterProcesses implements AutoCloseable {
                       unexpectedExits.add(new UnexpectedExit(host, process.exitValue()));
                     }
                   });
+    }
+  }
+
+  /** Runs each stopped host's manager, which must refuse its directory. */
+  void checkStartIsRefused(List<LocalHost> targets) throws IOException, InterruptedException {
+    for (LocalHost host : targets) {
+      Process process =
+          launchProcess(host, ManagerLauncher.buildCommand(host.directory, jvmOptions));
+      if (!process.waitFor(START_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+          || process.exitValue() != EXIT_INVALID_DIRECTORY) {
+        throw new IOException(host.getName() + " did not refuse its data; see " + host.logFile);
+      }
+    }
+  }
+
+  /** Waits until {@code /readyz} of each target answers 200. */
+  static void waitUntilReady(List<LocalHost> targets) throws IOException, InterruptedException {
+    long deadlineNs = HistoryClock.addMillis(HistoryClock.getTimeNs(), START_TIMEOUT_MS);
+    try (HttpClient client = HttpClient.newBuilder().proxy(HttpClient.Builder.NO_PROXY).build()) {
+      for (LocalHost host : targets) {
+        while (!isReady(client, host)) {
+          if (HistoryClock.getTimeNs() > deadlineNs) {
+            throw new IOException(
+                "%s is not ready after %d ms; see %s"
+                    .formatted(host.getName(), START_TIMEOUT_MS, host.logFile));
+          }
+          Thread.sleep(100);
+        }
+      }
+    }
+  }
+
+  private static boolean isReady(HttpClient client, LocalHost host) throws InterruptedException {
+    HttpRequest request =
+        HttpRequest.newBuilder(host.getMetricsUri().resolve("readyz"))
+            .timeout(Duration.ofSeconds(5))
+            .build();
+    try {
+      return client.send(request, HttpResponse.BodyHandlers.discarding()).statusCode() == 200;
+    } catch (IOException _) {
+      return false;
     }
   }
 

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Applies a fault schedule, in order, on one thread. */
@@ -66,17 +67,25 @@ final class FaultInjector {
   }
 
   /**
-   * Copies the disks that {@code old} restarts need. A stopped process's files are a crash image.
+   * Copies, at one instant, the disks that restarts need. A stopped process's files are a crash
+   * image.
    */
   void copyOldDisks() throws IOException, InterruptedException {
     List<LocalHost> hosts =
-        listTargets(
-            fault -> fault.action() == Fault.Action.RESTART && fault.disk() == Fault.Disk.OLD);
-    for (LocalHost host : hosts) {
-      cluster.signalHosts("STOP", List.of(host));
-      DataDirectories.copyTree(host.getDataDirectory(), oldDiskDirectory.resolve(host.getName()));
-      cluster.signalHosts("CONT", List.of(host));
+        Stream.concat(
+                listTargets(fault -> fault.disk() == Fault.Disk.OLD).stream(),
+                listTargets(fault -> fault.disk() == Fault.Disk.FOREIGN).stream()
+                    .map(this::getNextHost))
+            .distinct()
+            .toList();
+    if (hosts.isEmpty()) {
+      return;
     }
+    cluster.signalHosts("STOP", hosts);
+    for (LocalHost host : hosts) {
+      DataDirectories.copyTree(host.getDataDirectory(), oldDiskDirectory.resolve(host.getName()));
+    }
+    cluster.signalHosts("CONT", hosts);
   }
 
   /** Returns when the last fault has been applied and the last pause has ended. */
@@ -136,7 +145,11 @@ final class FaultInjector {
         for (LocalHost host : targets) {
           replaceDisk(host, fault.disk());
         }
-        cluster.startHosts(targets);
+        if (fault.disk() == Fault.Disk.FOREIGN) {
+          cluster.checkStartIsRefused(targets);
+        } else {
+          cluster.startHosts(targets);
+        }
       }
       case PAUSE -> {
         long endNs = HistoryClock.addMillis(startNs, fault.atMs() + (double) fault.durationMs());
@@ -160,6 +173,7 @@ final class FaultInjector {
           host.diskFull = true;
         }
       }
+      case AWAIT_READY -> ClusterProcesses.waitUntilReady(targets);
       case LIMIT_CPU -> CpuAffinity.limitProcesses(ClusterProcesses.listProcesses(targets));
     }
   }
@@ -191,12 +205,18 @@ final class FaultInjector {
     switch (disk) {
       case KEEP -> {}
       case EMPTY -> DataDirectories.deleteContents(data);
-      case OLD -> {
+      case OLD, FOREIGN -> {
+        LocalHost source = disk == Fault.Disk.OLD ? host : getNextHost(host);
         DataDirectories.deleteContents(data);
-        DataDirectories.copyTree(oldDiskDirectory.resolve(host.getName()), data);
+        DataDirectories.copyTree(oldDiskDirectory.resolve(source.getName()), data);
       }
       case DAMAGED -> DataDirectories.damageFiles(data, random);
     }
+  }
+
+  private LocalHost getNextHost(LocalHost host) {
+    List<LocalHost> hosts = cluster.getHosts();
+    return hosts.get((hosts.indexOf(host) + 1) % hosts.size());
   }
 
   private List<LocalHost> listTargets(Predicate<Fault> filter) {
@@ -218,7 +238,7 @@ final class FaultInjector {
           case PAUSE, FILL_DISK, LIMIT_CPU -> " for " + fault.durationMs() + " ms";
           case PARTITION -> fault.oneWay() ? ", one way" : "";
           case COMPROMISE -> " as " + String.join(",", fault.behaviors());
-          case KILL, HEAL -> "";
+          case KILL, HEAL, AWAIT_READY -> "";
         };
     return "%.1f s: %s %s%s"
         .formatted(

@@ -1,0 +1,175 @@
+package io.cordon.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.cordon.client.Outcome;
+import io.cordon.execution.ClassPathServiceResolver;
+import io.cordon.execution.ServiceResolver;
+import io.cordon.fixtures.HostFailureException;
+import io.cordon.fixtures.SimulatedCluster;
+import io.cordon.fixtures.SimulatedHost;
+import io.cordon.fixtures.TestCluster;
+import io.cordon.node.Node;
+import io.cordon.prescriptions.PrescriptionRequest;
+import io.cordon.prescriptions.PrescriptionService;
+import io.cordon.protocol.Roster;
+import io.cordon.protocol.proto.Request;
+import io.cordon.protocol.runtime.Channel;
+import io.cordon.protocol.runtime.HistoryConflictException;
+import io.cordon.replica.InitialStateSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * The disks of five of seven domains return to one instant, and those domains continue alone. That
+ * forks the log, so these runs have no {@link io.cordon.simulator.checks.InvariantMonitor}.
+ */
+class RollbackTest {
+  private static final int ROLLED_BACK_DOMAINS = 5;
+
+  private final Set<Integer> haltedHosts = new TreeSet<>();
+  private SimulatedCluster cluster;
+  private int evidenceMessageCount;
+  private int requestCount;
+
+  @ParameterizedTest
+  @CsvSource({"1, 12000, 1000", "1, 1000, 45000", "3, 12000, 12000"})
+  void intactHostsHaltWithoutEvidenceAndTheirHistoryCanBeResumed(
+      int hostsPerDomain, long lostMs, long forkedMs) {
+    createCluster(hostsPerDomain);
+    List<SimulatedHost> hosts = cluster.getHosts();
+    List<SimulatedHost> rolledBack = hosts.subList(0, ROLLED_BACK_DOMAINS * hostsPerDomain);
+    List<SimulatedHost> intact = hosts.subList(rolledBack.size(), hosts.size());
+    startHosts(hosts, false);
+    sendRequests(3);
+    List<SimulatedHost.DiskImage> images =
+        rolledBack.stream().map(SimulatedHost::copyDisk).toList();
+    runForMs(lostMs);
+    long lostHeight = sendRequests(10);
+
+    hosts.forEach(SimulatedHost::crash);
+    rolledBack.forEach(host -> host.restoreDisk(images.get(host.getIndex())));
+    startHosts(rolledBack, false);
+    runForMs(forkedMs);
+    assertThat(sendRequests(5)).isLessThan(lostHeight);
+    startHosts(intact, false);
+    runForMs(10_000);
+
+    assertThat(evidenceMessageCount).isZero();
+    assertThat(haltedHosts).containsAll(intact.stream().map(SimulatedHost::getIndex).toList());
+    if (lostMs > 10_000) {
+      assertThat(haltedHosts).as("the lost history has a certified snapshot").hasSameSizeAs(hosts);
+    }
+
+    rolledBack.forEach(SimulatedHost::eraseDisk);
+    haltedHosts.clear();
+    startHosts(intact, false);
+    startHosts(rolledBack, true);
+    runForMs(20_000);
+    assertThat(sendRequests(1)).isGreaterThan(lostHeight);
+    assertThat(haltedHosts).isEmpty();
+    assertThat(evidenceMessageCount).isZero();
+  }
+
+  /** The replicas are on the second host of each domain, which is no standby. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replicaHostsHaltWithoutEvidenceIfAllStandbysAreRolledBack(boolean replicaHostsRestart) {
+    createCluster(2);
+    Roster roster = cluster.getTestCluster().getRoster();
+    List<SimulatedHost> hosts = cluster.getHosts();
+    List<SimulatedHost> standbys =
+        hosts.stream().filter(host -> roster.isStandby(host.getIndex())).toList();
+    startHosts(hosts, false);
+    sendRequests(3);
+    List<SimulatedHost.DiskImage> images = hosts.stream().map(SimulatedHost::copyDisk).toList();
+    sendRequests(10);
+    runForMs(1_000);
+
+    List<SimulatedHost> restarted = replicaHostsRestart ? hosts : standbys;
+    restarted.forEach(SimulatedHost::crash);
+    standbys.forEach(host -> host.restoreDisk(images.get(host.getIndex())));
+    startHosts(restarted, false);
+    List<Outcome> outcomes = new ArrayList<>();
+    submitRequest(outcomes);
+    runForMs(10_000);
+
+    assertThat(outcomes).singleElement().isNotInstanceOf(Outcome.Certified.class);
+    assertThat(evidenceMessageCount).isZero();
+    assertThat(haltedHosts).hasSize(7).noneMatch(roster::isStandby);
+  }
+
+  private void createCluster(int hostsPerDomain) {
+    cluster =
+        new SimulatedCluster(
+            TestCluster.newBuilder().setDomains(7, hostsPerDomain).setObjects(1, 7).build(), 1);
+    cluster
+        .getNetwork()
+        .addFilter(
+            (_, _, channel, _) -> {
+              evidenceMessageCount += channel == Channel.EVIDENCE ? 1 : 0;
+              return true;
+            });
+  }
+
+  private void startHosts(List<SimulatedHost> hosts, boolean resumeAfterStateLoss) {
+    ServiceResolver services = new ClassPathServiceResolver(List.of(new PrescriptionService()));
+    InitialStateSource states = PreloadedState.createSource(cluster.getTestCluster().getGenesis());
+    for (SimulatedHost host : hosts) {
+      host.start(
+          context -> {
+            Node node = new Node(context, services, states);
+            if (resumeAfterStateLoss) {
+              node.permitResumeAfterStateLoss();
+            }
+            return node;
+          });
+    }
+  }
+
+  /** Returns the height of the last receipt. */
+  private long sendRequests(int count) {
+    List<Outcome> outcomes = new ArrayList<>();
+    for (int index = 0; index < count; index++) {
+      outcomes.clear();
+      submitRequest(outcomes);
+      cluster.runUntil(() -> !outcomes.isEmpty(), 6_000);
+      assertThat(outcomes).singleElement().isInstanceOf(Outcome.Certified.class);
+    }
+    return ((Outcome.Certified) outcomes.getFirst()).receipt().getHeader().getHeight();
+  }
+
+  private void submitRequest(List<Outcome> outcomes) {
+    SimulatedClient client = new SimulatedClient(cluster, () -> 0);
+    client.getCore().start();
+    Request request =
+        Request.newBuilder()
+            .setSessionId(client.getCore().getSessionId())
+            .setRequestId(ByteString.copyFromUtf8(Integer.toString(requestCount++)))
+            .setDeadlineMs(cluster.getScheduler().getWallTimeMs() + 10_000)
+            .setPayload(ByteString.copyFrom(new PrescriptionRequest.Get("RX").encode().payload()))
+            .build();
+    client
+        .getCore()
+        .submitRequest(cluster.getTestCluster().signRequest(request), 5_000, outcomes::add);
+  }
+
+  private void runForMs(long durationMs) {
+    long endMs = cluster.getScheduler().getTimeMs() + durationMs;
+    while (cluster.getScheduler().getTimeMs() < endMs) {
+      try {
+        cluster.runForMs(endMs - cluster.getScheduler().getTimeMs());
+      } catch (HostFailureException e) {
+        assertThat(e).hasCauseInstanceOf(HistoryConflictException.class);
+        haltedHosts.add(e.getHost());
+        cluster.getHost(e.getHost()).crash();
+      }
+    }
+  }
+}
