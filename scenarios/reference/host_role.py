@@ -75,7 +75,7 @@ def wait_until_ready(
     deadline = time.monotonic() + timeout_seconds
     while (response := fetch_page(address, "/readyz"))[0] != HTTPStatus.OK:
         if process.poll() is not None:
-            raise TrialError(f"the manager exited with {process.returncode}; see manager.log")
+            raise TrialError(f"the manager exited with {process.returncode}; its log is in --work")
         if time.monotonic() > deadline:
             raise TrialError(f"/readyz after {timeout_seconds} s: {response[1].strip()}")
         # Raises if another participant has aborted the trial.

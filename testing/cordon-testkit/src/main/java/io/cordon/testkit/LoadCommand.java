@@ -36,6 +36,8 @@ import picocli.CommandLine.Option;
     sortOptions = false)
 final class LoadCommand implements Callable<Integer> {
   static final String RUN_FILE_NAME = "run.json";
+  private static final long QUERY_TIMEOUT_MS = 10_000;
+  private static final long QUERY_RETRY_DELAY_MS = 500;
   private static final String STANDARD_INPUT = "stdin";
 
   @Mixin ClusterOptions cluster;
@@ -112,7 +114,7 @@ final class LoadCommand implements Callable<Integer> {
       try (HistoryWriter writer = new HistoryWriter(historyFile)) {
         LoadRunner load =
             new LoadRunner(sender, writer, trace, genesis.getObjectsCount(), ownShard);
-        client.fetchStatus(connectTimeoutMs);
+        waitForCluster(client);
         run = runPhases(load, fixedStart);
       }
     }
@@ -123,6 +125,22 @@ final class LoadCommand implements Callable<Integer> {
     builder.setRun(run);
     output.printLoadReport(builder.buildReport());
     return run.readBack().unreadObjects().isEmpty() ? 0 : 1;
+  }
+
+  /** A query fails before its timeout while the hosts refuse connections. */
+  private void waitForCluster(CordonClient client) throws IOException, InterruptedException {
+    long deadlineNs = HistoryClock.addMillis(HistoryClock.getTimeNs(), connectTimeoutMs);
+    while (true) {
+      try {
+        client.fetchStatus(Math.min(connectTimeoutMs, QUERY_TIMEOUT_MS));
+        return;
+      } catch (IOException e) {
+        if (HistoryClock.getTimeNs() > deadlineNs) {
+          throw e;
+        }
+        Thread.sleep(QUERY_RETRY_DELAY_MS);
+      }
+    }
   }
 
   private Report.Run runPhases(LoadRunner load, @Nullable Instant fixedStart)
