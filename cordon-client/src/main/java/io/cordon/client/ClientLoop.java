@@ -58,10 +58,12 @@ final class ClientLoop implements ClientEnvironment, ClientTransport.Listener {
       ReceiptVerifier verifier,
       ClientSession session,
       LogTimeEstimator logTime,
-      List<? extends Executor> workers) {
+      List<? extends Executor> workers,
+      Consumer<RevokedReceipt> revocationListener) {
     this.logTime = logTime;
     this.workers = workers;
     core = new ClientCore(cluster, options, this, verifier, session);
+    core.getAuditor().setListener(revocationListener);
     transport = new ClientTransport(cluster, this);
     signingQueue =
         new SigningQueue(
@@ -102,7 +104,7 @@ final class ClientLoop implements ClientEnvironment, ClientTransport.Listener {
         .whenComplete((_, _) -> calls.remove(callId));
   }
 
-  /** Ends the pending requests, then closes the connections. */
+  /** Audits the last receipts and ends the pending requests, then closes the connections. */
   void close() {
     signingQueue.close();
     CompletableFuture<Boolean> aborted = new CompletableFuture<>();
@@ -112,7 +114,7 @@ final class ClientLoop implements ClientEnvironment, ClientTransport.Listener {
           core.abortRequests("the client was closed");
           aborted.complete(true);
         };
-    if (runOnLoop(task)) {
+    if (runOnLoop(() -> core.getAuditor().finishAudits(task))) {
       aborted.join();
     }
     transport.close();

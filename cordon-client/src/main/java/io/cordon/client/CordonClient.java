@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.cordon.client.core.ClientSession;
 import io.cordon.client.core.LogTimeEstimator;
 import io.cordon.protocol.ClusterIdentity;
+import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Ed25519;
 import io.cordon.protocol.files.EpochFile;
 import io.cordon.protocol.files.GenesisFile;
@@ -35,6 +36,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * An asynchronous, thread-safe client for any number of client keys over shared connections.
@@ -46,6 +49,7 @@ public final class CordonClient implements AutoCloseable {
   static final Outcome CLOSED =
       new Outcome.Refused(Outcome.RefusalCause.CLIENT_UNAVAILABLE, "the client is closed");
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(CordonClient.class);
   private static final int WORKERS_PER_LOOP = 4;
   private static final long KEY_LOOKUP_TIMEOUT_MS = 10_000;
   private static final int RANDOM_ID_PREFIX_BYTES = 12;
@@ -66,6 +70,7 @@ public final class CordonClient implements AutoCloseable {
   private final byte[] requestIdPrefix = new byte[RANDOM_ID_PREFIX_BYTES];
   private final AtomicLong requestCount = new AtomicLong();
   private final AtomicBoolean closed = new AtomicBoolean();
+  private volatile Consumer<RevokedReceipt> revocationListener = CordonClient::logRevocation;
 
   private CordonClient(ClusterIdentity cluster, ClientOptions options) {
     this.cluster = cluster;
@@ -78,7 +83,15 @@ public final class CordonClient implements AutoCloseable {
     session = new ClientSession(cluster, new SecureRandom());
     ReceiptVerifier verifier = new ReceiptVerifier(cluster);
     for (int i = 0; i < Math.max(1, options.threadCount() / WORKERS_PER_LOOP); i++) {
-      loops.add(new ClientLoop(cluster, options, verifier, session, logTime, workers));
+      loops.add(
+          new ClientLoop(
+              cluster,
+              options,
+              verifier,
+              session,
+              logTime,
+              workers,
+              revoked -> revocationListener.accept(revoked)));
     }
     queries = new ClusterQueries(cluster, logTime, loops.getFirst()::callHost);
     revocations = new Revocations(cluster, queries);
@@ -107,6 +120,21 @@ public final class CordonClient implements AutoCloseable {
 
   public static CordonClient connect(ClusterIdentity cluster, ClientOptions options) {
     return new CordonClient(cluster, options);
+  }
+
+  /** Sets what is told of each revoked receipt, in place of the log. It runs on an event loop. */
+  public void setRevocationListener(Consumer<RevokedReceipt> listener) {
+    revocationListener = listener;
+  }
+
+  /** The default revocation listener. */
+  public static void logRevocation(RevokedReceipt revoked) {
+    LOGGER.error(
+        "The receipt for request id {} of client {} (object {}, height {}) may be wrong: all its signers are excluded",
+        Digests.formatHex(revoked.requestId()),
+        revoked.client(),
+        revoked.object(),
+        revoked.height());
   }
 
   public ClusterIdentity getCluster() {

@@ -247,4 +247,26 @@ class OrderingTest {
     assertThat(driver.entries.stream().filter(OrderEntry::getCheckpoint).map(OrderEntry::getHeight))
         .containsExactly(1L, 2L, 10L, 18L);
   }
+
+  @Test
+  void aMemberMarksOneHeaderInEachSuspicionTimeout() {
+    LogDriver log = LogDriver.startGroup(10, 1, 7);
+    Member member = log.getMembers(0).getFirst();
+    for (int i = 0; i < 50; i++) {
+      log.getPayload(member.getDomain())
+          .addHeaderMarkersBuilder()
+          .setReplicaId(member.getReplicaId())
+          .setHeaderDigest(LogDriver.createDigest(i));
+      log.getPayload(log.getMemberDomains(0).get(1))
+          .addHeaderMarkersBuilder()
+          .setReplicaId(log.getMembers(0).getLast().getReplicaId())
+          .setHeaderDigest(LogDriver.WRONG_ROOT);
+      log.applyCommit();
+    }
+    assertThat(
+            log.entries.stream()
+                .map(OrderEntry::getMarkedHeaderDigest)
+                .filter(digest -> !digest.isEmpty()))
+        .containsExactly(LogDriver.createDigest(0), LogDriver.createDigest(40));
+  }
 }

@@ -193,11 +193,14 @@ final class HeaderDisputes {
       }
       dispute.markerHeight++;
     }
-    context
-        .outbox
-        .getPayload()
-        .addHeaderMarkers(
-            HeaderMarker.newBuilder().setReplicaId(role.getReplicaId()).setHeaderDigest(digest));
+    // At the first attempt the feed may only be late.
+    if (dispute.attemptCount > 1) {
+      context
+          .outbox
+          .getPayload()
+          .addHeaderMarkers(
+              HeaderMarker.newBuilder().setReplicaId(role.getReplicaId()).setHeaderDigest(digest));
+    }
   }
 
   /** Does nothing until a certified head covers {@code firstHeight}; the dispute tries again. */

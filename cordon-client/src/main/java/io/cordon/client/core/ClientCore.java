@@ -53,8 +53,6 @@ public final class ClientCore {
   private static final String LATE_COPY_REASON =
       "a copy was ordered after the deadline; an earlier copy may have executed";
 
-  private record Verification(@Nullable Receipt receipt, String error) {}
-
   private final ClusterIdentity cluster;
   private final ClientOptions options;
   private final ClientEnvironment environment;
@@ -63,8 +61,8 @@ public final class ClientCore {
   private final HedgePolicy hedging;
   private final ProposerSelector proposers;
   private final StateTracker tracker;
-  private final ReceiptVerifier verifier;
-  private final ReceiptForwarder forwarder;
+  private final ReceiptChecker checker;
+  private final ReceiptAuditor auditor;
   private final RequestTagger tagger;
   private final Map<Long, PendingRequest> pendingRequests = new LinkedHashMap<>();
   private long lastCallId = -1;
@@ -94,10 +92,10 @@ public final class ClientCore {
     hedging = new HedgePolicy(environment.getMonotonicTimeMs());
     proposers = new ProposerSelector(cluster.getObjectCount(), health);
     tracker = new StateTracker(cluster, environment, health, this::sweepRequests);
-    this.verifier = verifier;
+    checker = new ReceiptChecker(environment, verifier, tracker.floors);
     this.session = session;
     tagger = new RequestTagger(session, environment);
-    forwarder = new ReceiptForwarder(environment, options.receiptSampleInterval());
+    auditor = new ReceiptAuditor(environment, tracker::getRoster);
   }
 
   /** Starts following the certified state. It is the first event. */
@@ -155,6 +153,7 @@ public final class ClientCore {
   public void onMessage(int host, ManagerMessage message) {
     PendingRequest pending = pendingRequests.get(message.getCallId());
     if (pending == null) {
+      auditor.onResult(host, message.getAuditResult());
       tracker.onReply(host, message);
       return;
     }
@@ -189,6 +188,10 @@ public final class ClientCore {
       lastFailureSweepMs = nowMs;
       sweepRequests();
     }
+  }
+
+  public ReceiptAuditor getAuditor() {
+    return auditor;
   }
 
   /** Ends every pending request. */
@@ -400,28 +403,15 @@ public final class ClientCore {
       return;
     }
     attempt.deferredReceipt = null;
-    Request request = pending.request.getRequest();
-    long sendTimeMs = pending.firstSendLogTimeMs;
-    environment.compute(
-        object + Long.hashCode(receipt.getHeader().getHeight()),
-        () -> {
-          try {
-            var views = new ReceiptVerifier.CertifiedViews(state, object);
-            return new Verification(
-                verifier.verifyReceipt(request, sendTimeMs, receipt, views), "");
-          } catch (InvalidMessageException e) {
-            return new Verification(null, "invalid receipt: " + e.getMessage());
-          }
-        },
-        verification -> {
-          if (verification.receipt() != null) {
-            onVerifiedReceipt(pending, attempt, verification.receipt(), state);
-          } else {
-            health.recordFailure(
-                attempt.host, attempt.lastSendMs, environment.getMonotonicTimeMs());
-            forwarder.reportRejectedReceipt(state, object, attempt.host, receipt);
-            failAttempt(pending, attempt, Progress.FAILED, verification.error());
-          }
+    checker.checkReceipt(
+        pending,
+        attempt.host,
+        receipt,
+        state,
+        verified -> onVerifiedReceipt(pending, attempt, verified, state),
+        error -> {
+          health.recordFailure(attempt.host, attempt.lastSendMs, environment.getMonotonicTimeMs());
+          failAttempt(pending, attempt, Progress.FAILED, error);
         });
   }
 
@@ -448,7 +438,7 @@ public final class ClientCore {
       health.recordFailure(overtaken.host, overtaken.firstSendMs, nowMs);
     }
     proposers.recordBatchSize(pending.getObject(), receipt.getPath().getLeafCount(), nowMs);
-    forwarder.sampleVerifiedReceipt(state, pending.getObject(), attempt.host, receipt);
+    auditor.addReceipt(state, pending.request.getRequest(), receipt);
     completeRequest(pending, outcome);
   }
 

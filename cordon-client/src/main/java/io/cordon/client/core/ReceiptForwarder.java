@@ -9,31 +9,25 @@ import io.cordon.protocol.proto.Receipt;
 import java.util.List;
 
 /**
- * Shows signed headers to members other than the proposer, which turn a conflict with their own
- * header into evidence. This is how one correct member exposes a captured group.
+ * Shows the signed headers of a rejected receipt to a member, which turns a wrong one into
+ * evidence.
  */
 final class ReceiptForwarder {
   private static final int REJECTED_RECEIPTS_PER_SECOND = 10;
   private static final int MAX_FORWARDED_BYTES = 64 << 10;
 
   private final ClientEnvironment environment;
-  private final int sampleInterval;
+
   private final TokenBucket rejectedBudget;
 
-  ReceiptForwarder(ClientEnvironment environment, int sampleInterval) {
+  ReceiptForwarder(ClientEnvironment environment) {
     this.environment = environment;
-    this.sampleInterval = sampleInterval;
+
     rejectedBudget =
         new TokenBucket(
             REJECTED_RECEIPTS_PER_SECOND,
             REJECTED_RECEIPTS_PER_SECOND,
             environment.getMonotonicTimeMs());
-  }
-
-  void sampleVerifiedReceipt(VerifiedState state, int object, int proposer, Receipt receipt) {
-    if (environment.getRandom().nextInt(sampleInterval) == 0) {
-      forwardHeaders(state, object, proposer, receipt);
-    }
   }
 
   /** A receipt without a quorum can still hold one valid signature of a wrong header. */

@@ -27,9 +27,11 @@ final class StateTracker {
   private static final int MAX_OUTSTANDING_QUERIES = 64;
   private static final int MAX_STANDBY_DRAWS = 4;
 
-  private record Query(int host, long sendMs, @Nullable VerifiedState known) {}
+  private record Query(int host, long sendMs, @Nullable VerifiedState known, boolean detailed) {}
 
   private record Verification(@Nullable VerifiedState state, long ageMs, String error) {}
+
+  final HeightFloors floors = new HeightFloors();
 
   private final ClusterIdentity cluster;
   private final ClientEnvironment environment;
@@ -133,7 +135,9 @@ final class StateTracker {
   private Verification verifyReply(Query query, CertifiedState reply) {
     try {
       return new Verification(
-          VerifiedState.verifyState(cluster, query.known(), false, reply), reply.getAgeMs(), "");
+          VerifiedState.verifyState(cluster, query.known(), query.detailed(), reply),
+          reply.getAgeMs(),
+          "");
     } catch (InvalidMessageException e) {
       return new Verification(null, 0, String.valueOf(e.getMessage()));
     }
@@ -145,6 +149,9 @@ final class StateTracker {
       lastError = getRoster().getHost(query.host()).getName() + ": " + verification.error();
       requestRefresh();
       return;
+    }
+    if (query.detailed()) {
+      floors.addHeads(received, environment.getMonotonicTimeMs());
     }
     long roundTripMs = environment.getMonotonicTimeMs() - query.sendMs();
     boolean recent =
@@ -192,14 +199,19 @@ final class StateTracker {
         Math.min(queriesWithoutProgress + 1, QUERIES_PER_DOUBLING * MAX_DOUBLINGS);
     // State queries have even call ids, and requests odd ones.
     lastCallId += 2;
-    queries.put(lastCallId, new Query(host, lastQueryMs, state));
+    // The last heads can be from a hostile standby that answered with an old state.
+    boolean detailed =
+        state == null
+            || !state.isRecent(cluster.getParameters(), getLogTimeMs())
+            || floors.needsHeads(lastQueryMs);
+    queries.put(lastCallId, new Query(host, lastQueryMs, state, detailed));
     if (queries.size() > MAX_OUTSTANDING_QUERIES) {
       queries.pollFirstEntry();
     }
     ClientMessage message =
         ClientMessage.newBuilder()
             .setCallId(lastCallId)
-            .setStateQuery(VerifiedState.createQuery(state, false))
+            .setStateQuery(VerifiedState.createQuery(state, detailed))
             .build();
     environment.send(host, getRoster().getHost(host), message.toByteString());
     scheduleQuery(lastQueryMs + UNANSWERED_INTERVAL_FACTOR * getQueryIntervalMs());

@@ -40,12 +40,15 @@ class ClientCoreTest {
   }
 
   @Test
-  void healthyClusterGetsOneSendPerRequestAndASampleOfReceipts() {
+  void healthyClusterGetsOneSendPerRequestAndBatchedAuditsOfEveryReceipt() {
     hosts.runLoad(1, 3_000);
     assertAllCertified();
     assertThat(hosts.requestHosts).hasSize(3_000);
-    assertThat(hosts.samples).hasSizeBetween(8, 50).noneMatch(Receipt::hasResult);
     assertThat(hosts.stateQueryCount).isEqualTo(2);
+    hosts.scheduler.runForMs(5_000);
+    assertThat(hosts.samples).isEmpty();
+    assertThat(hosts.auditedHeaderCount).isEqualTo(2 * 3_000);
+    assertThat(hosts.auditedHosts).containsOnly(5, 6).hasSizeLessThanOrEqualTo(16);
   }
 
   @ParameterizedTest

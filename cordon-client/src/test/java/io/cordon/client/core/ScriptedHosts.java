@@ -10,8 +10,10 @@ import io.cordon.fixtures.ScriptedAuthority;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.crypto.Digests;
+import io.cordon.protocol.proto.AuditResult;
 import io.cordon.protocol.proto.CertifiedState;
 import io.cordon.protocol.proto.ClientMessage;
+import io.cordon.protocol.proto.HeaderReference;
 import io.cordon.protocol.proto.Host;
 import io.cordon.protocol.proto.ManagerMessage;
 import io.cordon.protocol.proto.Receipt;
@@ -55,6 +57,8 @@ final class ScriptedHosts implements ClientEnvironment {
   final Map<Integer, Function<Request, @Nullable Reply>> requestBehaviors = new HashMap<>();
 
   final Map<Integer, Supplier<@Nullable CertifiedState>> stateBehaviors = new HashMap<>();
+  final Map<Integer, Function<List<ByteString>, @Nullable Reply>> auditBehaviors = new HashMap<>();
+  final List<Integer> auditedHosts = new ArrayList<>();
   final List<Integer> requestHosts = new ArrayList<>();
   final List<Receipt> samples = new ArrayList<>();
   final List<Completion> completions = new ArrayList<>();
@@ -62,6 +66,7 @@ final class ScriptedHosts implements ClientEnvironment {
   RequestTags lastTags = RequestTags.getDefaultInstance();
   ByteString sessionId = ByteString.EMPTY;
   int stateQueryCount;
+  int auditedHeaderCount;
   long deadlineMs;
   private final RandomGenerator random;
   private long requestCount;
@@ -70,13 +75,17 @@ final class ScriptedHosts implements ClientEnvironment {
     cluster = TestCluster.newBuilder().setDomains(13, 1).setObjects(objectCount, 7).build();
     authority = new ScriptedAuthority(cluster);
     random = new SplittableRandom(seed);
-    core = new ClientCore(cluster.getIdentity(), new ClientOptions(1, 50_000, 128), this);
+    core = new ClientCore(cluster.getIdentity(), new ClientOptions(1, 50_000), this);
     scheduler.scheduleMs(0, core::start);
   }
 
   static Reply createRefusal(RefusalReason reason) {
     return new Reply(
         1, ManagerMessage.newBuilder().setRefusal(Refusal.newBuilder().setReason(reason)));
+  }
+
+  static Reply createAuditReply(AuditResult.Builder result) {
+    return new Reply(1, ManagerMessage.newBuilder().setAuditResult(result));
   }
 
   Reply createReceiptReply(Request request, long delayMs) {
@@ -157,6 +166,19 @@ final class ScriptedHosts implements ClientEnvironment {
       CertifiedState state =
           stateBehaviors.getOrDefault(host, () -> authority.certifyState(getWallTimeMs())).get();
       reply = state == null ? null : new Reply(1, ManagerMessage.newBuilder().setState(state));
+    } else if (message.hasReceiptAudit()) {
+      auditedHosts.add(host);
+      List<ByteString> digests =
+          message.getReceiptAudit().getHeadersList().stream()
+              .map(HeaderReference::getHeaderDigest)
+              .toList();
+      auditedHeaderCount += digests.size();
+      reply =
+          auditBehaviors
+              .getOrDefault(
+                  host,
+                  all -> createAuditReply(AuditResult.newBuilder().addAllConfirmedDigests(all)))
+              .apply(digests);
     } else {
       samples.add(message.getReceiptSample());
     }

@@ -20,6 +20,7 @@ public final class Behaviors {
           defineBehavior("wrong-reply", WrongReplyBehavior::new, "headers_forged"),
           defineBehavior(
               "equivocate", EquivocateBehavior::new, "twin_blocks", "conflicting_headers"),
+          defineBehavior("forge-receipt", ForgeReceiptBehavior::new, "replies_inspected"),
           defineBehavior("fork", ForkBehavior::new, "writes_discarded", "batch_variants"),
           defineBehavior(
               "covert-fork", CovertForkBehavior::new, "writes_discarded", "headers_withheld"),

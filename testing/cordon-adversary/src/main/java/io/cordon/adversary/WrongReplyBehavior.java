@@ -2,30 +2,20 @@ package io.cordon.adversary;
 
 import com.google.protobuf.ByteString;
 import io.cordon.adversary.Behavior.PeerMessageSink;
-import io.cordon.protocol.InvalidMessageException;
-import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.ResultHeaders;
-import io.cordon.protocol.Views;
 import io.cordon.protocol.crypto.Digests;
-import io.cordon.protocol.crypto.MerkleTree;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.CheckpointReport;
-import io.cordon.protocol.proto.HeaderSignature;
 import io.cordon.protocol.proto.ManagerMessage;
-import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.Payload;
-import io.cordon.protocol.proto.Receipt;
-import io.cordon.protocol.proto.Result;
 import io.cordon.protocol.proto.ResultHeader;
 import io.cordon.protocol.proto.SignedHeader;
-import io.cordon.protocol.proto.View;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.replica.proto.ReplicaMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /**
  * Signs wrong results. Correct hosts get headers, and the log reports, with wrong roots, the same
@@ -66,7 +56,10 @@ final class WrongReplyBehavior implements Behavior {
     ManagerMessage reply = Messages.parseTrusted(ManagerMessage.parser(), message);
     next.accept(
         reply.hasReceipt()
-            ? reply.toBuilder().setReceipt(forgeReceipt(reply.getReceipt())).build().toByteString()
+            ? reply.toBuilder()
+                .setReceipt(new ReceiptForger(attack).forgeReceipt(reply.getReceipt()))
+                .build()
+                .toByteString()
             : message);
   }
 
@@ -84,45 +77,5 @@ final class WrongReplyBehavior implements Behavior {
     }
     attack.countAction("headers_forged", forged.size());
     return ResultHeaders.signHeaders(attack.host().signer(), attack.host().host(), forged);
-  }
-
-  private Receipt forgeReceipt(Receipt receipt) {
-    Result result =
-        receipt.getResult().toBuilder()
-            .setPayload(Frames.flipLastBit(receipt.getResult().getPayload()))
-            .build();
-    ResultHeader header;
-    try {
-      ByteString root =
-          MerkleTree.computeRoot(MessageDigests.hashResult(result), receipt.getPath());
-      header = receipt.getHeader().toBuilder().setResultsRoot(root).build();
-    } catch (InvalidMessageException e) {
-      throw new IllegalStateException("the node's own receipt has an invalid path", e);
-    }
-    View group = attack.getView().getGroup(header.getObject()).getView();
-    Stream<HeaderSignature> colluderSignatures =
-        group.getMembersList().stream()
-            .filter(member -> attack.coalition().containsHost(member.getHost()))
-            .map(member -> signAsMember(member, header));
-    Stream<HeaderSignature> padding =
-        receipt.getSignaturesList().stream()
-            .filter(signature -> !attack.coalition().containsHost(signature.getHost()));
-    attack.countAction("receipts_forged", 1);
-    return receipt.toBuilder()
-        .setResult(result)
-        .setHeader(header)
-        .clearSignatures()
-        .addAllSignatures(
-            Stream.concat(colluderSignatures, padding).limit(Views.getQuorum(group)).toList())
-        .build();
-  }
-
-  private HeaderSignature signAsMember(Member member, ResultHeader header) {
-    return ResultHeaders.signHeaders(
-            attack.coalition().getSigner(member.getHost()),
-            member.getHost(),
-            List.of(new ResultHeaders.Unsigned(member.getReplicaId(), header)))
-        .getFirst()
-        .getSignature();
   }
 }

@@ -19,7 +19,7 @@ import java.util.random.RandomGenerator;
 
 /** The production client core on the simulated network. */
 final class SimulatedClient implements ClientEnvironment {
-  private static final ClientOptions OPTIONS = new ClientOptions(1, 10_000, 8);
+  private static final ClientOptions OPTIONS = new ClientOptions(1, 10_000);
   private static final Latency COMPUTE_LATENCY = new Latency(20, 500);
 
   private final SimulatedCluster cluster;

@@ -3,6 +3,7 @@ package io.cordon.simulator;
 import com.google.protobuf.ByteString;
 import io.cordon.api.EncodedRequest;
 import io.cordon.client.Outcome;
+import io.cordon.client.RevokedReceipt;
 import io.cordon.fixtures.Scheduler;
 import io.cordon.fixtures.SimulatedCluster;
 import io.cordon.fixtures.TestCluster;
@@ -34,6 +35,8 @@ final class Workload {
   /** How one request of the load ended. */
   record Completion(int object, long sendTimeMs, long endTimeMs, boolean certified) {}
 
+  final List<RevokedReceipt> revokedReceipts = new ArrayList<>();
+
   private final List<Completion> completions = new ArrayList<>();
   private final TestCluster keys;
   private final Scheduler scheduler;
@@ -61,6 +64,7 @@ final class Workload {
         List.of(
             new SimulatedClient(cluster, () -> 0),
             new SimulatedClient(cluster, cluster.getHost(0)::getClockSkewMs));
+    clients.forEach(client -> client.getCore().getAuditor().setListener(revokedReceipts::add));
     clients.forEach(client -> client.getCore().start());
   }
 

@@ -1,5 +1,6 @@
 package io.cordon.simulator.checks;
 
+import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.Receipt;
 import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.Result;
@@ -67,7 +68,10 @@ public final class OutcomeChecker {
         .anyMatch(signature -> correctHost.test(signature.getHost()))) {
       return false;
     }
-    checkSigners(receipt);
+    ResultHeader header = receipt.getHeader();
+    checkQuorum(
+        receipt,
+        OrderEntry.newBuilder().setObject(header.getObject()).setView(header.getView()).build());
     return true;
   }
 
@@ -90,7 +94,12 @@ public final class OutcomeChecker {
           header.getHeight(),
           header.getObject());
     }
-    View view = histories.getView(position.entry());
+    checkQuorum(receipt, position.entry());
+  }
+
+  private void checkQuorum(Receipt receipt, OrderEntry entry) {
+    ResultHeader header = receipt.getHeader();
+    View view = histories.getView(entry);
     long signerCount =
         view.getMembersList().stream()
             .filter(

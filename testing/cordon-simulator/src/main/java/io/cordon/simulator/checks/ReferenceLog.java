@@ -76,7 +76,7 @@ public final class ReferenceLog {
       return;
     }
     Commit expected = getState(host, commit.index()).commit;
-    if (!expected.equals(commit)) {
+    if (!expected.equals(commit) && !removeSignatures(expected).equals(removeSignatures(commit))) {
       throw new InvariantViolation(
           Invariant.ONE_COMMIT_SEQUENCE,
           "host %d has %s, expected %s",
@@ -157,5 +157,24 @@ public final class ReferenceLog {
             commit.index(),
             commit.logTimeMs(),
             commit.blocks().stream().map(b -> "d" + b.domain() + "r" + b.round()).toList());
+  }
+
+  /** After a failover, two standbys of a domain can have signed the same block. */
+  private static Commit removeSignatures(Commit commit) {
+    return new Commit(
+        commit.index(),
+        commit.logTimeMs(),
+        commit.blocks().stream()
+            .map(
+                block ->
+                    new Commit.Block(
+                        block.domain(),
+                        block.round(),
+                        block.timestampMs(),
+                        block.twin(),
+                        block.payload(),
+                        block.signedHeader().toBuilder().clearHost().clearSignature().build(),
+                        block.content()))
+            .toList());
   }
 }

@@ -1,0 +1,237 @@
+package io.cordon.client.core;
+
+import com.google.protobuf.ByteString;
+import io.cordon.client.RevokedReceipt;
+import io.cordon.client.VerifiedState;
+import io.cordon.protocol.Limits;
+import io.cordon.protocol.MessageDigests;
+import io.cordon.protocol.Roster;
+import io.cordon.protocol.proto.AuditResult;
+import io.cordon.protocol.proto.ClientMessage;
+import io.cordon.protocol.proto.HeaderReference;
+import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.Receipt;
+import io.cordon.protocol.proto.ReceiptAudit;
+import io.cordon.protocol.proto.Request;
+import io.cordon.protocol.proto.ResultHeader;
+import io.cordon.protocol.proto.View;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Has every accepted receipt confirmed by the members that did not sign it. A correct member signs
+ * no wrong header, so if a captured group has one, it is asked, gets the signatures, and proves
+ * them wrong.
+ *
+ * <p>A query names headers by digest, and one message covers all that are due for a host.
+ */
+public final class ReceiptAuditor {
+  /** Neither a request's call id, which is odd, nor a state query's, which is positive. */
+  private static final long CALL_ID = 0;
+
+  /** Beyond this many unconfirmed headers, the oldest is forgotten. */
+  private static final int MAX_AUDITS = 1 << 14;
+
+  /** Members that were slower than the quorum have executed a height by then. */
+  private static final long INTERVAL_MS = 500;
+
+  private static final long CLOSING_INTERVAL_MS = 20;
+
+  /** Covers the last query, the exclusion and its certificate. */
+  private static final long LIFETIME_MS = 2 * Limits.AUDIT_WINDOW_MS;
+
+  /** One wrong header convicts its signers, so a lagging member is not sent all that it lacks. */
+  private static final int MAX_SAMPLES_PER_REPLY = 4;
+
+  private static final class Audit {
+    /** Without the result, which a member does not need. */
+    final Receipt sample;
+
+    final long receivedAtMs;
+    final List<Integer> unconfirmedHosts = new ArrayList<>(2);
+    final List<RevokedReceipt> receipts = new ArrayList<>(1);
+    long nextQueryMs;
+
+    /** The signers were excluded at the last sweep, which asked the members a last time. */
+    boolean signersExcluded;
+
+    /** Each query allows one sample, which bounds what a host can make the client send. */
+    List<Integer> queriedHosts = List.of();
+
+    Audit(Receipt receipt, long nowMs) {
+      sample = receipt.toBuilder().clearResult().clearPath().build();
+      receivedAtMs = nowMs;
+      nextQueryMs = nowMs + INTERVAL_MS / 2;
+    }
+  }
+
+  private final ClientEnvironment environment;
+  private final Supplier<Roster> roster;
+  private final LinkedHashMap<ByteString, Audit> auditsByDigest = new LinkedHashMap<>();
+  private Consumer<RevokedReceipt> listener = _ -> {};
+  private boolean timerRunning;
+
+  ReceiptAuditor(ClientEnvironment environment, Supplier<Roster> roster) {
+    this.environment = environment;
+    this.roster = roster;
+  }
+
+  /** Sets what is told, on the event loop, of each revoked receipt. */
+  public void setListener(Consumer<RevokedReceipt> newListener) {
+    listener = newListener;
+  }
+
+  /**
+   * Takes a receipt that was verified against {@code state}. Members of the current view are asked
+   * too.
+   */
+  void addReceipt(VerifiedState state, Request request, Receipt receipt) {
+    ResultHeader header = receipt.getHeader();
+    Audit audit =
+        auditsByDigest.computeIfAbsent(
+            MessageDigests.hashResultHeader(header), _ -> createAudit(state, receipt));
+    audit.receipts.add(
+        new RevokedReceipt(
+            request.getClient(), request.getRequestId(), header.getObject(), header.getHeight()));
+    if (auditsByDigest.size() > MAX_AUDITS) {
+      auditsByDigest.pollFirstEntry();
+    }
+    startTimer();
+  }
+
+  void onResult(int host, AuditResult result) {
+    for (ByteString digest : result.getConfirmedDigestsList()) {
+      if (auditsByDigest.get(digest) instanceof Audit audit
+          && audit.unconfirmedHosts.remove(Integer.valueOf(host))
+          && audit.unconfirmedHosts.isEmpty()) {
+        auditsByDigest.remove(digest);
+      }
+    }
+    int sampleCount = 0;
+    for (ByteString digest : result.getUnconfirmedDigestsList()) {
+      if (auditsByDigest.get(digest) instanceof Audit audit
+          && audit.queriedHosts.contains(host)
+          && sampleCount++ < MAX_SAMPLES_PER_REPLY) {
+        audit.queriedHosts = audit.queriedHosts.stream().filter(other -> other != host).toList();
+        int ageMs = (int) (environment.getMonotonicTimeMs() - audit.receivedAtMs);
+        sendMessage(
+            host, ClientMessage.newBuilder().setReceiptSample(audit.sample).setSampleAgeMs(ageMs));
+      }
+    }
+  }
+
+  /**
+   * Queries at once, and runs {@code callback} when all is confirmed or within {@link
+   * #INTERVAL_MS}.
+   */
+  public void finishAudits(Runnable callback) {
+    finishAudits(CLOSING_INTERVAL_MS, callback);
+  }
+
+  private void finishAudits(long delayMs, Runnable callback) {
+    if (auditsByDigest.isEmpty() || 2 * delayMs > INTERVAL_MS) {
+      callback.run();
+    } else {
+      sweepAudits(/* queryAll= */ true);
+      environment.schedule(delayMs, () -> finishAudits(2 * delayMs, callback));
+    }
+  }
+
+  private Audit createAudit(VerifiedState state, Receipt receipt) {
+    Audit audit = new Audit(receipt, environment.getMonotonicTimeMs());
+    BitSet knownHosts = new BitSet();
+    receipt.getSignaturesList().forEach(signature -> knownHosts.set(signature.getHost()));
+    List<View> views = state.getObjectViews(receipt.getHeader().getObject()).getViewsList();
+    for (View view : views) {
+      if (view.getNumber() == receipt.getHeader().getView()
+          || view.getNumber() == views.getLast().getNumber()) {
+        for (Member member : view.getMembersList()) {
+          if (!knownHosts.get(member.getHost())) {
+            knownHosts.set(member.getHost());
+            audit.unconfirmedHosts.add(member.getHost());
+          }
+        }
+      }
+    }
+    return audit;
+  }
+
+  private void startTimer() {
+    if (!timerRunning && !auditsByDigest.isEmpty()) {
+      timerRunning = true;
+      environment.schedule(
+          INTERVAL_MS,
+          () -> {
+            timerRunning = false;
+            sweepAudits(/* queryAll= */ false);
+            startTimer();
+          });
+    }
+  }
+
+  private void sweepAudits(boolean queryAll) {
+    long nowMs = environment.getMonotonicTimeMs();
+    Map<Integer, List<HeaderReference>> queries = new TreeMap<>();
+    List<RevokedReceipt> revoked = new ArrayList<>();
+    for (var entries = auditsByDigest.entrySet().iterator(); entries.hasNext(); ) {
+      Map.Entry<ByteString, Audit> entry = entries.next();
+      Audit audit = entry.getValue();
+      long ageMs = nowMs - audit.receivedAtMs;
+      if (audit.signersExcluded) {
+        revoked.addAll(audit.receipts);
+      }
+      if (audit.signersExcluded || ageMs > LIFETIME_MS || audit.unconfirmedHosts.isEmpty()) {
+        entries.remove();
+        continue;
+      }
+      audit.signersExcluded = areSignersExcluded(audit.sample);
+      if (queryAll || audit.signersExcluded || nowMs >= audit.nextQueryMs) {
+        audit.nextQueryMs = nowMs + ageMs / 2;
+        ResultHeader header = audit.sample.getHeader();
+        HeaderReference reference =
+            HeaderReference.newBuilder()
+                .setObject(header.getObject())
+                .setHeight(header.getHeight())
+                .setHeaderDigest(entry.getKey())
+                .build();
+        audit.queriedHosts = List.copyOf(audit.unconfirmedHosts);
+        audit.queriedHosts.forEach(
+            host -> queries.computeIfAbsent(host, _ -> new ArrayList<>()).add(reference));
+      }
+    }
+    queries.forEach(this::sendQueries);
+    revoked.forEach(listener);
+  }
+
+  private boolean areSignersExcluded(Receipt receipt) {
+    Roster current = roster.get();
+    return receipt.getSignaturesList().stream()
+        .allMatch(
+            signature ->
+                current.getDomain(current.getDomainOf(signature.getHost())).hasExclusion());
+  }
+
+  private void sendQueries(int host, List<HeaderReference> references) {
+    for (int start = 0; start < references.size(); start += Limits.MAX_AUDITED_HEADERS) {
+      int end = Math.min(references.size(), start + Limits.MAX_AUDITED_HEADERS);
+      sendMessage(
+          host,
+          ClientMessage.newBuilder()
+              .setReceiptAudit(
+                  ReceiptAudit.newBuilder().addAllHeaders(references.subList(start, end))));
+    }
+  }
+
+  private void sendMessage(int host, ClientMessage.Builder message) {
+    if (roster.get().isActiveHost(host)) {
+      environment.send(
+          host, roster.get().getHost(host), message.setCallId(CALL_ID).build().toByteString());
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package io.cordon.client.core;
+
+import io.cordon.client.ReceiptVerifier;
+import io.cordon.client.VerifiedState;
+import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.crypto.Digests;
+import io.cordon.protocol.proto.Receipt;
+import io.cordon.protocol.proto.Request;
+import io.cordon.protocol.proto.ResultHeader;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Accepts a receipt that verifies, and whose header a member could prove wrong. */
+final class ReceiptChecker {
+  /** A header has four digests and three numbers. Members drop a padded one unread. */
+  private static final int MAX_HEADER_BYTES = 4 * (Digests.DIGEST_BYTES + 2) + 3 * 11;
+
+  private record Verification(@Nullable Receipt receipt, String error) {}
+
+  private final ClientEnvironment environment;
+  private final ReceiptVerifier verifier;
+  private final HeightFloors floors;
+  private final ReceiptForwarder forwarder;
+
+  ReceiptChecker(ClientEnvironment environment, ReceiptVerifier verifier, HeightFloors floors) {
+    this.environment = environment;
+    this.verifier = verifier;
+    this.floors = floors;
+    forwarder = new ReceiptForwarder(environment);
+  }
+
+  /** Verifies off the event loop, and then runs one of the callbacks on it. */
+  void checkReceipt(
+      PendingRequest pending,
+      int proposer,
+      Receipt receipt,
+      VerifiedState state,
+      Consumer<Receipt> onAccepted,
+      Consumer<String> onRejected) {
+    int object = pending.getObject();
+    Request request = pending.request.getRequest();
+    long sendTimeMs = pending.firstSendLogTimeMs;
+    long floorHeight =
+        floors.getFloorHeight(
+            object, pending.attempts.getFirst().firstSendMs, environment.getMonotonicTimeMs());
+    environment.compute(
+        object + Long.hashCode(receipt.getHeader().getHeight()),
+        () -> {
+          try {
+            checkAuditable(receipt.getHeader(), floorHeight);
+            var views = new ReceiptVerifier.CertifiedViews(state, object);
+            return new Verification(
+                verifier.verifyReceipt(request, sendTimeMs, receipt, views), "");
+          } catch (InvalidMessageException e) {
+            return new Verification(null, "invalid receipt: " + e.getMessage());
+          }
+        },
+        verification -> {
+          if (verification.receipt() != null) {
+            onAccepted.accept(verification.receipt());
+          } else {
+            forwarder.reportRejectedReceipt(state, object, proposer, receipt);
+            onRejected.accept(verification.error());
+          }
+        });
+  }
+
+  private static void checkAuditable(ResultHeader header, long floorHeight)
+      throws InvalidMessageException {
+    if (header.getHeight() <= floorHeight) {
+      throw new InvalidMessageException(
+          "height %d is not above the earlier certified head %d", header.getHeight(), floorHeight);
+    }
+    if (header.getSerializedSize() > MAX_HEADER_BYTES) {
+      throw new InvalidMessageException(
+          "header has %d bytes, limit %d", header.getSerializedSize(), MAX_HEADER_BYTES);
+    }
+  }
+}

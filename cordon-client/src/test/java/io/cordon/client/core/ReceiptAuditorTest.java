@@ -1,0 +1,96 @@
+package io.cordon.client.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.cordon.client.Outcome;
+import io.cordon.client.RevokedReceipt;
+import io.cordon.protocol.proto.AuditResult;
+import io.cordon.protocol.proto.Receipt;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Hosts 0 to 4 sign every receipt, and hosts 5 and 6 are the other members. */
+class ReceiptAuditorTest {
+  private final ScriptedHosts hosts = new ScriptedHosts(1, 1);
+  private final List<RevokedReceipt> revoked = new ArrayList<>();
+
+  @BeforeEach
+  void setListener() {
+    hosts.core.getAuditor().setListener(revoked::add);
+  }
+
+  @Test
+  void aReceiptThatOneMemberContestsIsRevokedOnlyWhenAllItsSignersAreExcluded() {
+    hosts.auditBehaviors.put(6, ReceiptAuditorTest::contestHeaders);
+    Outcome.Certified outcome = (Outcome.Certified) hosts.runRequest().outcome();
+    excludeDomains(0, 4);
+    assertThat(hosts.samples)
+        .hasSizeBetween(1, 8)
+        .allMatch(sample -> sample.getSignaturesCount() == 5 && !sample.hasResult());
+    assertThat(revoked).isEmpty();
+
+    excludeDomains(4, 5);
+    assertThat(revoked)
+        .extracting(RevokedReceipt::requestId)
+        .containsExactly(outcome.request().getRequest().getRequestId());
+  }
+
+  @Test
+  void aConfirmedReceiptOutlastsTheExclusionOfItsSigners() {
+    hosts.runRequest();
+    hosts.scheduler.runForMs(1_000);
+    excludeDomains(0, 5);
+    assertThat(hosts.auditedHosts).containsExactly(5, 6);
+    assertThat(revoked).isEmpty();
+  }
+
+  @Test
+  void aSilentMemberIsAskedAgainWithBackoffUntilTheAuditExpires() {
+    hosts.auditBehaviors.put(6, _ -> null);
+    hosts.runRequest();
+    hosts.scheduler.runForMs(120_000);
+    assertThat(hosts.auditedHosts).containsOnlyOnce(5).hasSizeBetween(6, 12);
+  }
+
+  @Test
+  void closingShowsTheLastReceiptToAMemberThatContestsIt() {
+    hosts.auditBehaviors.put(6, ReceiptAuditorTest::contestHeaders);
+    hosts.runRequest();
+    List<Receipt> sentBeforeClose = new ArrayList<>();
+    hosts.core.getAuditor().finishAudits(() -> sentBeforeClose.addAll(hosts.samples));
+    hosts.scheduler.runForMs(400);
+    assertThat(sentBeforeClose).isNotEmpty();
+  }
+
+  @Test
+  void aReceiptForAHeightThatWasCertifiedBeforeTheRequestIsRefused() {
+    hosts.authority.setHeadHeight(1);
+    assertThat(hosts.runRequest().outcome())
+        .isInstanceOfSatisfying(
+            Outcome.Unknown.class,
+            unknown ->
+                assertThat(unknown.reason()).contains("not above the earlier certified head"));
+  }
+
+  @Test
+  void aReceiptThatArrivesAfterItsHeightIsCertifiedIsAccepted() {
+    hosts.setAllBehaviors(request -> hosts.createReceiptReply(request, 4_500));
+    hosts.scheduler.scheduleMs(100, () -> hosts.authority.setHeadHeight(1));
+    assertThat(hosts.runRequest().outcome()).isInstanceOf(Outcome.Certified.class);
+  }
+
+  private static ScriptedHosts.Reply contestHeaders(List<ByteString> digests) {
+    return ScriptedHosts.createAuditReply(
+        AuditResult.newBuilder().addAllUnconfirmedDigests(digests));
+  }
+
+  private void excludeDomains(int firstDomain, int endDomain) {
+    IntStream.range(firstDomain, endDomain)
+        .forEach(domain -> hosts.authority.excludeDomain(domain, List.of(), hosts.getWallTimeMs()));
+    hosts.scheduler.runForMs(5_000);
+  }
+}

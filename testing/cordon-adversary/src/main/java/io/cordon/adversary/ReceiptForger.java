@@ -1,0 +1,61 @@
+package io.cordon.adversary;
+
+import com.google.protobuf.ByteString;
+import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.MessageDigests;
+import io.cordon.protocol.ResultHeaders;
+import io.cordon.protocol.Views;
+import io.cordon.protocol.crypto.MerkleTree;
+import io.cordon.protocol.proto.HeaderSignature;
+import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.Receipt;
+import io.cordon.protocol.proto.Result;
+import io.cordon.protocol.proto.ResultHeader;
+import io.cordon.protocol.proto.View;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Alters the result of a receipt, and signs it with every key of the group that the coalition has.
+ */
+record ReceiptForger(AttackContext attack) {
+  Receipt forgeReceipt(Receipt receipt) {
+    Result result =
+        receipt.getResult().toBuilder()
+            .setPayload(Frames.flipLastBit(receipt.getResult().getPayload()))
+            .build();
+    ResultHeader header;
+    try {
+      ByteString root =
+          MerkleTree.computeRoot(MessageDigests.hashResult(result), receipt.getPath());
+      header = receipt.getHeader().toBuilder().setResultsRoot(root).build();
+    } catch (InvalidMessageException e) {
+      throw new IllegalStateException("the node's own receipt has an invalid path", e);
+    }
+    View group = attack.getView().getGroup(header.getObject()).getView();
+    Stream<HeaderSignature> colluderSignatures =
+        group.getMembersList().stream()
+            .filter(member -> attack.coalition().containsHost(member.getHost()))
+            .map(member -> signAsMember(member, header));
+    Stream<HeaderSignature> padding =
+        receipt.getSignaturesList().stream()
+            .filter(signature -> !attack.coalition().containsHost(signature.getHost()));
+    attack.countAction("receipts_forged", 1);
+    return receipt.toBuilder()
+        .setResult(result)
+        .setHeader(header)
+        .clearSignatures()
+        .addAllSignatures(
+            Stream.concat(colluderSignatures, padding).limit(Views.getQuorum(group)).toList())
+        .build();
+  }
+
+  private HeaderSignature signAsMember(Member member, ResultHeader header) {
+    return ResultHeaders.signHeaders(
+            attack.coalition().getSigner(member.getHost()),
+            member.getHost(),
+            List.of(new ResultHeaders.Unsigned(member.getReplicaId(), header)))
+        .getFirst()
+        .getSignature();
+  }
+}
