@@ -87,6 +87,13 @@ public final class ReferenceLog {
   }
 
   void checkSnapshot(int host, long commitIndex, StateSummary summary) {
+    // The log adds checkpoints of its own. The first host to apply such a commit reveals it.
+    State last = states.getLast();
+    if (last.summary == null && last.commit.index() == commitIndex) {
+      states.set(
+          states.size() - 1,
+          new State(last.commit, last.views, stateMachine.createSnapshot().summary()));
+    }
     Invariant.ONE_CLUSTER_STATE.checkCondition(
         summary.equals(getState(host, commitIndex).summary),
         "host %d has another state summary than the reference at commit %d",
