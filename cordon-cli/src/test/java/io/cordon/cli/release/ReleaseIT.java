@@ -11,6 +11,7 @@ import io.cordon.api.Service;
 import io.cordon.gateway.Json;
 import io.cordon.manager.HostDirectory;
 import io.cordon.manager.Manager;
+import io.cordon.manager.ServiceJar;
 import io.cordon.node.Node;
 import io.cordon.prescriptions.PrescriptionService;
 import io.netty.bootstrap.Bootstrap;
@@ -78,6 +79,19 @@ class ReleaseIT {
         .noneMatch(
             Pattern.compile("(adversary|testkit|simulator|fixtures|junit|selenium).*\\.jar|\\.key$")
                 .asPredicate());
+  }
+
+  @Test
+  void thePrescriptionJarLoadsWithItsRevisionAndRetention() throws IOException {
+    Path jar =
+        listFiles().stream()
+            .filter(file -> file.getFileName().toString().startsWith("cordon-prescriptions"))
+            .findFirst()
+            .orElseThrow();
+    Service service = ServiceJar.readJar(jar).getService();
+    assertThat(service.getRevision()).isEqualTo(PrescriptionService.REVISION);
+    assertThat(service.getRetentionMs(Map.of(PrescriptionService.RETENTION_SETTING, "7")))
+        .hasValue(7);
   }
 
   @Test

@@ -44,6 +44,11 @@ public record MeteredService(Service service) implements Service {
   }
 
   @Override
+  public int getRevision() {
+    return CallMeter.meterCall(service::getRevision);
+  }
+
+  @Override
   public void validateSettings(Map<String, String> settings) {
     service.validateSettings(settings);
   }

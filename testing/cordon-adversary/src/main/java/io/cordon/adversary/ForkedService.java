@@ -3,7 +3,9 @@ package io.cordon.adversary;
 import io.cordon.api.Service;
 import io.cordon.api.ServiceContext;
 import io.cordon.execution.ServiceResolver;
+import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * Approves requests and discards their writes, from a log time on that all colluders share. They
@@ -19,6 +21,11 @@ record ForkedService(Service delegate, AttackContext attack, long delayMs) imple
   @Override
   public String getName() {
     return delegate.getName();
+  }
+
+  @Override
+  public OptionalLong getRetentionMs(Map<String, String> settings) {
+    return delegate.getRetentionMs(settings);
   }
 
   @Override
