@@ -199,7 +199,7 @@ final class GroupState {
             .setSettledHeight(checkpoints.getSettled().getHeight())
             .addAllDisputedHeights(checkpoints.listDisputedHeights())
             .setUrgent(placement.getUrgent())
-            .setLacksQuorum(placement.getLacksQuorum())
+            .setQuorumAtRisk(placement.getQuorumAtRisk())
             .addAllCheckpoints(getListedCheckpoints());
     candidates.stream()
         .filter(candidate -> !Candidates.pinsCheckpoint(candidate))

@@ -287,14 +287,14 @@ final class PlacementReconciler {
   /** Hosts order and pace their downloads by these flags. */
   private void publishUrgency(GroupState group) {
     Demand demand = Demand.computeDemand(state, group);
-    boolean vacancyExpected =
-        demand.unresponsiveCount() > 0 || state.getActiveMs() < group.placement.getReserveEndMs();
+    boolean observed = state.getActiveMs() < group.placement.getReserveEndMs();
     boolean urgent =
         demand.vacancyCount() > 0
-            || (vacancyExpected && group.candidates.stream().anyMatch(other -> !other.getLoaded()));
-    boolean lacksQuorum = urgent && demand.quorumMargin() < demand.unresponsiveCount();
-    if (urgent != group.placement.getUrgent() || lacksQuorum != group.placement.getLacksQuorum()) {
-      group.placement.setUrgent(urgent).setLacksQuorum(lacksQuorum);
+            || ((observed || demand.unresponsiveCount() > 0)
+                && group.candidates.stream().anyMatch(other -> !other.getLoaded()));
+    boolean atRisk = urgent && (observed || demand.quorumMargin() < demand.unresponsiveCount());
+    if (urgent != group.placement.getUrgent() || atRisk != group.placement.getQuorumAtRisk()) {
+      group.placement.setUrgent(urgent).setQuorumAtRisk(atRisk);
       state.changes.markGroupChanged(group);
     }
   }

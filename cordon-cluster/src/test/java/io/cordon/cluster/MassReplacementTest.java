@@ -124,8 +124,9 @@ class MassReplacementTest {
 
   private void advanceDownloads() {
     Comparator<Member> order =
-        Comparator.<Member, Boolean>comparing(candidate -> getGroup(candidate).getLacksQuorum())
+        Comparator.<Member, Boolean>comparing(candidate -> getGroup(candidate).getQuorumAtRisk())
             .thenComparing(candidate -> getGroup(candidate).getUrgent())
+            .thenComparing(candidate -> -getGroup(candidate).getCandidatesList().indexOf(candidate))
             .thenComparing(candidate -> downloadTimesMs.getOrDefault(candidate.getReplicaId(), 0L));
     Map<Integer, Member> downloadsByHost = new HashMap<>();
     streamCandidates()

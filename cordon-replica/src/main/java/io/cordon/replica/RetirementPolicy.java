@@ -34,8 +34,7 @@ final class RetirementPolicy {
     if (copy.loader.hasFailed()) {
       return "its base state is damaged or unavailable";
     }
-    if (isStuck(copy, copy.role.isMember() ? MEMBER_STALL_MS : CANDIDATE_STALL_MS)
-        && (!copy.role.getRecord().getMaySign() || lacksPrunedHistory(copy))) {
+    if (isStuck(copy, copy.role.isMember() ? MEMBER_STALL_MS : CANDIDATE_STALL_MS)) {
       return "no peer supplies the history up to the certified checkpoint";
     }
     return null;
@@ -119,26 +118,20 @@ final class RetirementPolicy {
   }
 
   /**
-   * Below a certified checkpoint a transfer can replace missing history; above it nothing can. A
-   * member waits for unsettled batches, or voters could make it resign by withholding them. During
-   * a download, replies wait behind chunks, so their delay means nothing.
+   * Below a certified checkpoint a transfer can replace missing history; above it nothing can. An
+   * id that may sign has to resign for a transfer, so it waits for unsettled batches, or voters
+   * could make it resign by withholding them. During a download, replies wait behind chunks, so
+   * their delay means nothing.
    */
   private static boolean isStuck(Replica copy, long stallMs) {
+    ReplicaRole role = copy.role;
+    long replaceableHeight =
+        !role.isRetired() && role.getRecord().getMaySign()
+            ? role.getGroup().getSettledHeight()
+            : role.getLatestCheckpoint().getHeight();
     return !copy.loader.isDownloading()
         && copy.fetcher.getStalledMs() >= stallMs
-        && copy.fetcher.getFirstMissingHeight()
-            <= (copy.role.isMember()
-                ? copy.role.getGroup().getSettledHeight()
-                : copy.role.getLatestCheckpoint().getHeight());
-  }
-
-  /**
-   * Members keep the history after the oldest listed checkpoint, so a gap there means that they
-   * withhold it. An id that may sign would have to resign, which would give them its position.
-   */
-  private static boolean lacksPrunedHistory(Replica copy) {
-    return copy.fetcher.getFirstMissingHeight()
-        <= copy.role.getGroup().getCheckpoints(0).getHeight();
+        && copy.fetcher.getFirstMissingHeight() <= replaceableHeight;
   }
 
   /** No batch leads to a restored state, so such a copy can never catch up. */

@@ -183,7 +183,7 @@ final class StateDownload {
       assembler.addChunk(chunk);
       snapshots.putChunk(chunk.getIndex(), bytes);
       periodChunkCount++;
-      context.transferPacer.recordChunk(Priority.getPriority(role), downloadNumber);
+      context.transferPacer.recordChunk(Priority.getPriority(role), getPrecedence());
       context.metrics.transferredBytes.accept(bytes.size());
     }
     if (missingChunks.isEmpty()) {
@@ -216,7 +216,7 @@ final class StateDownload {
         && !source.corrupt
         && nowMs >= source.retryAtMs
         && source.requestTimesMs.size() + source.verifyingCount < source.window
-        && (!chunkCountKnown || context.transferPacer.hasCapacity(priority, downloadNumber))
+        && (!chunkCountKnown || context.transferPacer.hasCapacity(priority, getPrecedence()))
         && context.environment.getSnapshotStorage().isWritable()) {
       int index = chunkCountKnown ? selectChunk(source, nowMs) : selectFirstChunk(source);
       if (index < 0) {
@@ -224,7 +224,7 @@ final class StateDownload {
       }
       source.requestTimesMs.put(index, nowMs);
       context.grantCredit(source.host, Channel.TRANSFER, StateChunk.SPAN_BYTES * 5L / 4);
-      context.transferPacer.recordRequest(priority, downloadNumber);
+      context.transferPacer.recordRequest(priority, getPrecedence());
       context.outbox.sendTransfer(
           source.host,
           TransferMessage.newBuilder()
@@ -256,5 +256,9 @@ final class StateDownload {
       }
     }
     return -1;
+  }
+
+  private long getPrecedence() {
+    return TransferPacer.computePrecedence(role, downloadNumber);
   }
 }

@@ -29,7 +29,7 @@ final class TransferPacer {
     BACKGROUND;
 
     static Priority getPriority(ReplicaRole role) {
-      if (role.getGroup().getLacksQuorum()) {
+      if (role.getGroup().getQuorumAtRisk()) {
         return QUORUM;
       }
       return role.isCandidate() && !role.getGroup().getUrgent() ? BACKGROUND : VACANCY;
@@ -67,7 +67,19 @@ final class TransferPacer {
     Arrays.fill(chunkCounts, 0);
   }
 
-  /** Returns a new download's number. Within a priority, lower numbers have precedence. */
+  /**
+   * Returns the {@code download} argument of the other methods, whose lower values have precedence
+   * within a priority. Each group's best-ranked candidate comes first, and then the older download.
+   */
+  static long computePrecedence(ReplicaRole role, long downloadNumber) {
+    long index =
+        role.getGroup().getCandidatesList().stream()
+            .takeWhile(candidate -> candidate.getReplicaId() != role.getReplicaId())
+            .count();
+    return (index << Integer.SIZE) + downloadNumber;
+  }
+
+  /** Returns a new download's number. */
   long registerDownload() {
     return downloadCount++;
   }
@@ -109,7 +121,7 @@ final class TransferPacer {
   }
 
   private static long computeRank(Priority priority, long download) {
-    return ((long) priority.ordinal() << Integer.SIZE) + download;
+    return ((long) priority.ordinal() << (Integer.SIZE + Short.SIZE)) + download;
   }
 
   private int getChunkLimit(Priority priority) {

@@ -122,6 +122,18 @@ class HostResourceTest {
   }
 
   @Test
+  void theDownloadOfABestRankedCandidatePrecedesThatOfAnotherGroupsSecond() {
+    harness.runLoad(0, 1_500);
+    harness.getHost(CANDIDATE).setComputeLatency(Latency.ofMs(30, 30));
+    harness.group.acceptsJoins = false;
+    harness.group.addCandidate(CANDIDATE - 1);
+    harness.group.addCandidate(CANDIDATE);
+    harness.log.groups.getLast().addCandidate(CANDIDATE);
+    harness.waitUntil(() -> !listLoadedObjects(CANDIDATE).isEmpty(), 3_000);
+    assertThat(listLoadedObjects(CANDIDATE)).containsExactly(OBJECT_COUNT - 1);
+  }
+
+  @Test
   void downloadsOfEqualPriorityFinishOneAfterTheOther() {
     harness.runLoad(0, 1_500);
     harness.getHost(CANDIDATE).setComputeLatency(Latency.ofMs(30, 30));

@@ -256,7 +256,7 @@ final class ScriptedGroup {
     return Group.newBuilder()
         .addAllSpareReplicaIds(spareReplicaId == 0 ? List.of() : List.of(spareReplicaId))
         .setUrgent(spareReplicaId == 0 && !movesReplica)
-        .setLacksQuorum(!Views.hasQuorum(getView()))
+        .setQuorumAtRisk(!Views.hasQuorum(getView()))
         .setView(view)
         .setSettledHeight(getSettledHeight())
         .addAllCandidates(candidates)
