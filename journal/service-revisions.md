@@ -33,6 +33,10 @@ Purging is lazy, so a raised retention would revive whichever of a deleted recor
 holds the highest horizon, at one small write a batch. Released states include the retention in each expiry, and `restore cluster`
 subtracts it once.
 
+The first version lost data: the page merge still compared *written* entries with the log time, so reversing or cancelling an expired
+prescription deleted it. The unit tests only read old entries. The history checker found it in the operator trial, and a property
+test now requires that service entries do not depend on the log time.
+
 ## History
 
 An index entry for each claim would add a write to every approval, and 42 bytes of entry header. Instead each claim names the

@@ -24,6 +24,10 @@ record KeyHash(long word0, long word1, long word2, long word3) implements Compar
     return new KeyHash(hash.word0 | Long.MIN_VALUE, hash.word1, hash.word2, hash.word3);
   }
 
+  boolean isServiceKey() {
+    return word0 >= 0;
+  }
+
   static boolean isServiceKey(byte[] bytes, int offset) {
     return bytes[offset] >= 0;
   }

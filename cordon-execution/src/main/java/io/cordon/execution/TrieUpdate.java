@@ -125,7 +125,7 @@ final class TrieUpdate {
       }
       runStart = offset;
       if (order >= 0) {
-        if (entries[index].isVisible(logTimeMs)) {
+        if (entries[index].isVisible(keys[index].isServiceKey() ? horizonMs : logTimeMs)) {
           Page.writeEntry(merged, keys[index], entries[index]);
         }
         index++;

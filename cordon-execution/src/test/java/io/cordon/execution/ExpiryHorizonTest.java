@@ -29,6 +29,19 @@ class ExpiryHorizonTest {
   }
 
   @Test
+  void anEntryThatIsWrittenAfterItsExpiryIsRetained() {
+    harness.logTimeMs = EXPIRY_MS + 1;
+    harness.retentionMs = OptionalLong.of(10_000);
+    harness.script =
+        (context, payload) -> {
+          context.put(new byte[1], payload, EXPIRY_MS);
+          return payload;
+        };
+    harness.executeRequest(harness.createRequest("write"));
+    assertThat(countVisibleEntries(9_999, 10_000)).isEqualTo(ENTRY_COUNT);
+  }
+
+  @Test
   void aLoweredRetentionDeletesAtOnceAndRaisingItAgainRevivesNothing() {
     assertThat(countVisibleEntries(10_000, 50_000)).isEqualTo(ENTRY_COUNT);
     assertThat(countVisibleEntries(10_000, 10_000)).isZero();

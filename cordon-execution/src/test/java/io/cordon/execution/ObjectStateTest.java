@@ -100,6 +100,19 @@ class ObjectStateTest {
     }
   }
 
+  @Property(tries = 100)
+  void serviceEntriesDependOnTheHorizonAndNotOnTheLogTime(@ForAll long seed) {
+    Random random = new Random(seed);
+    ObjectState state = ObjectState.EMPTY;
+    for (long horizonMs = 0; horizonMs < 25; horizonMs++) {
+      NavigableMap<KeyHash, Entry> writes = drawWrites(random, horizonMs, new TreeMap<>());
+      ObjectState retained =
+          state.applyWrites(writes, horizonMs + 1000, horizonMs, 0, UNLIMITED_PURGE);
+      state = state.applyWrites(writes, horizonMs, horizonMs, 0, UNLIMITED_PURGE);
+      assertThat(retained.getRoot()).isEqualTo(state.getRoot());
+    }
+  }
+
   @Test
   void anEarlierVersionIsUnchangedByLaterWrites() {
     ObjectState snapshot = buildState(100, 100, 50);
