@@ -1,12 +1,14 @@
 package io.cordon.adversary;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
 import io.cordon.consensus.proto.BlockContent;
 import io.cordon.consensus.proto.EncodedBlock;
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.ResultHeaders;
 import io.cordon.protocol.Roster;
+import io.cordon.protocol.Views;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.BlockHeader;
@@ -18,13 +20,16 @@ import io.cordon.protocol.proto.SignedBlockHeader;
 import io.cordon.protocol.proto.SignedHeader;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.HostContext;
+import io.cordon.replica.probe.WitnessSelection;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one behavior is constructed with.
@@ -43,6 +48,7 @@ record AttackContext(
     BooleanSupplier enabled) {
 
   private static final long DOMAIN_SUBMISSION_INTERVAL_MS = 200;
+  private static final long ROUND_POLL_INTERVAL_MS = 20;
 
   /** Returns a context that is enabled while this one is and {@code condition} holds. */
   AttackContext deriveContext(String name, BooleanSupplier condition) {
@@ -80,6 +86,28 @@ record AttackContext(
     return Math.max(floodIntervalMs, DOMAIN_SUBMISSION_INTERVAL_MS * hostCount);
   }
 
+  /** Runs {@code task} once for each commit that the host sees, at most once per flood interval. */
+  void repeatEachRound(Runnable task) {
+    AtomicLong lastCommitIndex = new AtomicLong();
+    repeatAction(
+        Math.max(floodIntervalMs, ROUND_POLL_INTERVAL_MS),
+        () -> {
+          long commitIndex = getView().getCommitIndex();
+          if (lastCommitIndex.getAndSet(commitIndex) != commitIndex) {
+            task.run();
+          }
+        });
+  }
+
+  long getNowMs() {
+    return host.environment().getMonotonicTimeMs();
+  }
+
+  /** Returns the time since the start of the attack, which is the same for all colluders. */
+  long getElapsedMs() {
+    return host.environment().getWallTimeMs() - coalition.getStartTimeMs();
+  }
+
   LocalClusterState getView() {
     return observations.getView();
   }
@@ -104,6 +132,31 @@ record AttackContext(
     return getView().getGroup(object).getView().getMembersList().stream()
         .filter(member -> isCorrectHost(member.getHost()))
         .toList();
+  }
+
+  List<Member> listHostileMembers(int object) {
+    return getView().getGroup(object).getView().getMembersList().stream()
+        .filter(member -> !isCorrectHost(member.getHost()))
+        .toList();
+  }
+
+  List<Member> listAllMembers() {
+    return IntStream.range(0, host.cluster().getObjectCount())
+        .mapToObj(getView()::getGroup)
+        .flatMap(group -> group.getView().getMembersList().stream())
+        .toList();
+  }
+
+  /** Returns the hosts in the order of their domains. */
+  List<Integer> listCorrectWitnesses(int object) {
+    return getView().getRoster().getActiveDomains().stream()
+        .map(domain -> WitnessSelection.selectWitness(getView(), domain, object))
+        .filter(this::isCorrectHost)
+        .toList();
+  }
+
+  @Nullable Member findOwnMember(int object) {
+    return Views.findByHost(getView().getGroup(object).getView().getMembersList(), host.host());
   }
 
   List<Member> listOwnMembers() {
@@ -137,6 +190,12 @@ record AttackContext(
     for (int standby : getView().getRoster().getStandbys(host.domain())) {
       sendMessage(standby, Channel.SUBMISSION, message);
     }
+  }
+
+  ByteString signStatement(Member colluder, Purpose purpose, MessageLite statement) {
+    return coalition
+        .getSigner(colluder.getHost())
+        .signDigest(purpose, Digests.computeDigest(purpose, statement));
   }
 
   SignedHeader signHeader(long replicaId, ResultHeader header) {

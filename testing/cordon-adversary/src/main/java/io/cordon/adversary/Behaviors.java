@@ -1,5 +1,8 @@
 package io.cordon.adversary;
 
+import static io.cordon.adversary.BehaviorChain.chainBehaviors;
+
+import io.cordon.adversary.WithholdRepliesBehavior.Tactic;
 import io.cordon.protocol.runtime.HostContext;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +14,9 @@ import java.util.stream.Stream;
 
 /** The behaviors by name. The simulator draws from all that are listed here. */
 public final class Behaviors {
+  /** A run of this behavior costs about ten times as much as any other. */
+  public static final String LARGE_BATCHES = "large-batches";
+
   private record Definition(Function<AttackContext, Behavior> factory, List<String> actions) {}
 
   private static final Map<String, Definition> DEFINITIONS =
@@ -26,9 +32,45 @@ public final class Behaviors {
               "covert-fork", CovertForkBehavior::new, "writes_discarded", "headers_withheld"),
           defineBehavior(
               "withhold-replies",
-              WithholdRepliesBehavior::new,
+              attack -> new WithholdRepliesBehavior(attack, Tactic.DELAY_OR_IGNORE),
               "votes_withheld",
-              "headers_withheld"),
+              "headers_withheld",
+              "answers_delayed"),
+          defineBehavior(
+              "select-witnesses",
+              attack -> new WithholdRepliesBehavior(attack, Tactic.SELECT_WITNESSES),
+              "answers_delayed",
+              "demands_ignored"),
+          defineBehavior(
+              "delay-answers",
+              attack -> new WithholdRepliesBehavior(attack, Tactic.DELAY_IN_BURSTS),
+              "answers_delayed"),
+          defineBehavior("feign-gap", FeignGapBehavior::new, "gaps_feigned"),
+          defineBehavior(LARGE_BATCHES, LargeBatchesBehavior::new, "batches_proposed"),
+          defineBehavior(
+              "starve-members",
+              attack -> new StarveMembersBehavior(attack, /* withBursts= */ false),
+              "batches_proposed",
+              "transfer_items_withheld"),
+          defineBehavior(
+              "starve-and-probe",
+              attack ->
+                  chainBehaviors(
+                      new StarveMembersBehavior(attack, /* withBursts= */ true),
+                      createFalseProbes(attack)),
+              "batches_proposed",
+              "probe_requests",
+              "complaints"),
+          defineBehavior(
+              "false-witness",
+              attack ->
+                  chainBehaviors(
+                      new FalseWitnessBehavior(attack), new FalseComplaintsBehavior(attack)),
+              "false_demands",
+              "complaints"),
+          defineBehavior("hold-vacancy", HoldVacancyBehavior::new, "resignations", "false_joins"),
+          defineBehavior(
+              "rotate-hosts", RotateHostsBehavior::new, "messages_dropped", "drain_requests"),
           defineBehavior(
               "withhold-data",
               WithholdDataBehavior::new,
@@ -38,7 +80,8 @@ public final class Behaviors {
           defineBehavior("corrupt-snapshot", CorruptSnapshotBehavior::new, "chunks_corrupted"),
           defineBehavior(
               "false-accuse",
-              FalseAccuseBehavior::new,
+              Behaviors::createAccusations,
+              "probe_requests",
               "complaints",
               "corroborations",
               "evidence_rejected"),
@@ -57,14 +100,22 @@ public final class Behaviors {
           defineBehavior("stall", StallBehavior::new, "joins_withheld", "anchors_delayed"),
           defineBehavior(
               "valid-flood",
-              ValidFloodBehavior::new,
+              attack -> chainBehaviors(new ValidFloodBehavior(attack), createFalseProbes(attack)),
+              "probe_requests",
+              "batches_proposed",
               "complaints",
               "block_bytes",
               "log_requests",
               "transfer_requests"),
           defineBehavior(
               "flood",
-              FloodBehavior::new,
+              attack ->
+                  chainBehaviors(
+                      new FloodBehavior(attack),
+                      new FalseWitnessBehavior(attack),
+                      createAccusations(attack)),
+              "probe_requests",
+              "batches_proposed",
               "complaints",
               "evidence_rejected",
               "block_bytes",
@@ -126,6 +177,14 @@ public final class Behaviors {
   private static Map.Entry<String, Definition> defineBehavior(
       String name, Function<AttackContext, Behavior> factory, String... actions) {
     return Map.entry(name, new Definition(factory, List.of(actions)));
+  }
+
+  private static Behavior createFalseProbes(AttackContext attack) {
+    return chainBehaviors(new FalseProbeBehavior(attack), new FalseComplaintsBehavior(attack));
+  }
+
+  private static Behavior createAccusations(AttackContext attack) {
+    return chainBehaviors(new FalseAccuseBehavior(attack), createFalseProbes(attack));
   }
 
   static Behavior createBehavior(AttackContext attack) {

@@ -1,22 +1,35 @@
 package io.cordon.adversary;
 
 import com.google.protobuf.ByteString;
+import io.cordon.cluster.ReplicaIds;
 import io.cordon.consensus.LogApplication;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.PayloadSection;
 import io.cordon.protocol.crypto.Digests;
+import io.cordon.protocol.crypto.Purpose;
+import io.cordon.protocol.proto.ChangeFragment;
+import io.cordon.protocol.proto.CheckpointReport;
+import io.cordon.protocol.proto.Corroboration;
+import io.cordon.protocol.proto.DrainRequest;
+import io.cordon.protocol.proto.HeaderMarker;
+import io.cordon.protocol.proto.HostReport;
+import io.cordon.protocol.proto.Join;
 import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.MemoryReport;
+import io.cordon.protocol.proto.MissingBatch;
 import io.cordon.protocol.proto.Payload;
-import io.cordon.protocol.proto.VoteColumns;
+import io.cordon.protocol.proto.SignedOperatorChange;
+import io.cordon.protocol.proto.Vote;
 import java.util.List;
-import java.util.stream.IntStream;
 
-/** Fills the vote quota of each block with votes for invented batches. */
+/**
+ * Fills the quota of every section of each block, with the records that cost a standby most and the
+ * domain nothing. The domain's real records come first.
+ */
 final class BlockFiller extends ForwardingLogApplication {
-
-  /** More would displace the real votes of the domain's members. */
-  private static final int MAX_VOTES_PER_MEMBER = 8;
-
   private final AttackContext attack;
+  private List<Member> ownMembers = List.of();
+  private List<Member> correctMembers = List.of();
 
   BlockFiller(AttackContext attack, LogApplication application) {
     super(application);
@@ -34,42 +47,115 @@ final class BlockFiller extends ForwardingLogApplication {
     if (!attack.enabled().getAsBoolean() || !attack.getView().isInitialized()) {
       return original;
     }
+    List<Member> members = attack.listAllMembers();
+    ownMembers =
+        members.stream().filter(member -> member.getDomain() == attack.host().domain()).toList();
+    correctMembers =
+        members.stream().filter(member -> attack.isCorrectHost(member.getHost())).toList();
+    if (correctMembers.isEmpty()) {
+      return original;
+    }
     Payload.Builder payload = Frames.parsePayload(original).toBuilder();
-    int quota =
-        attack
-            .host()
-            .cluster()
-            .getPayloadLimits()
-            .getQuota(PayloadSection.VOTES, attack.getView().getRoster());
-    addVotes(
-        payload.getVoteColumnsBuilder(),
-        quota - payload.getVotesCount() - payload.getVoteColumns().getReplicaIdsCount());
+    for (PayloadSection section : PayloadSection.values()) {
+      int quota =
+          attack
+              .host()
+              .cluster()
+              .getPayloadLimits()
+              .getQuota(section, attack.getView().getRoster());
+      int packedCount =
+          section == PayloadSection.VOTES ? payload.getVoteColumns().getReplicaIdsCount() : 0;
+      for (int i = packedCount + payload.getRepeatedFieldCount(section.getField());
+          i < quota;
+          i++) {
+        payload.addRepeatedField(section.getField(), createRecord(section));
+      }
+    }
     ByteString filled = payload.build().toByteString();
+    if (filled.size() > regularBytes + extensionBytes) {
+      return original;
+    }
     attack.countAction("block_bytes", filled.size() - original.size());
-    return filled.size() <= regularBytes + extensionBytes ? filled : original;
+    return filled;
   }
 
-  private void addVotes(VoteColumns.Builder columns, int maxCount) {
-    List<Member> members =
-        IntStream.range(0, attack.host().cluster().getObjectCount())
-            .mapToObj(object -> attack.getView().getGroup(object).getView().getMembersList())
-            .flatMap(List::stream)
-            .filter(member -> member.getDomain() == attack.host().domain())
-            .toList();
-    int voteCount = Math.clamp(maxCount, 0, MAX_VOTES_PER_MEMBER * members.size());
-    long previousExpiryMs =
-        columns.getExpiryIncrementsMsList().stream().mapToLong(Long::longValue).sum();
-    long expiryMs =
-        attack.getView().getLogTimeMs()
-            + attack.host().cluster().getParameters().getBatchLifetimeMs();
-    for (int i = 0; i < voteCount; i++) {
-      columns
-          .addReplicaIds(members.get(i % members.size()).getReplicaId())
-          .addBatchKibs(1)
-          .addByProposer(false)
-          .addExpiryIncrementsMs(i == 0 ? expiryMs - previousExpiryMs : 0);
+  private Object createRecord(PayloadSection section) {
+    Member victim = drawMember(correctMembers);
+    long ownId = (ownMembers.isEmpty() ? victim : drawMember(ownMembers)).getReplicaId();
+    long height = attack.getView().getHead(ReplicaIds.getObject(ownId)).getHeight();
+    return switch (section) {
+      case VOTES -> createVote(ownId);
+      case CHECKPOINT_REPORTS ->
+          CheckpointReport.newBuilder()
+              .setReplicaId(ownId)
+              .setHeight(Integer.MAX_VALUE)
+              .setOrderHash(drawDigest())
+              .setStateRoot(drawDigest())
+              .setStartStateRoot(drawDigest())
+              .build();
+      case HEADER_MARKERS ->
+          HeaderMarker.newBuilder().setReplicaId(ownId).setHeaderDigest(drawDigest()).build();
+      case JOINS ->
+          Join.newBuilder()
+              .setReplicaId(ownId)
+              .setCheckpointStateRoot(drawDigest())
+              .setCheckpointOrderHash(drawDigest())
+              .build();
+      case RESIGNATIONS, COMPLAINTS -> victim.getReplicaId();
+      case MISSING_BATCHES ->
+          MissingBatch.newBuilder().setReplicaId(ownId).setHeight(height).build();
+      case CORROBORATIONS ->
+          Corroboration.newBuilder()
+              .setAccusedHost(victim.getHost())
+              .setEvidenceDigest(drawDigest())
+              .build();
+      case HOST_REPORTS -> HostReport.newBuilder().setHost(victim.getHost()).setDown(true).build();
+      case DRAIN_REQUESTS ->
+          DrainRequest.newBuilder().setHost(victim.getHost()).setDraining(true).build();
+      case MEMORY_REPORTS ->
+          MemoryReport.newBuilder()
+              .setHost(attack.host().host())
+              .setCopyLimit(Integer.MAX_VALUE)
+              .build();
+      case CHANGE_FRAGMENTS -> createChangeFragment();
+    };
+  }
+
+  /** Each opens a tally, and evicts an earlier one. */
+  private Vote createVote(long replicaId) {
+    long lifetimeMs = attack.host().cluster().getParameters().getBatchLifetimeMs();
+    return Vote.newBuilder()
+        .setReplicaId(replicaId)
+        .setBatchDigest(drawDigest())
+        .setBatchKib(1)
+        .setExpiryMs(attack.getView().getLogTimeMs() + lifetimeMs)
+        .build();
+  }
+
+  /** Returns a complete change with the next sequence number, so its signatures are verified. */
+  private ChangeFragment createChangeFragment() {
+    SignedOperatorChange.Builder signed = SignedOperatorChange.newBuilder();
+    signed
+        .getChangeBuilder()
+        .setSequence(attack.getView().getStanding().getOperatorSequence())
+        .addActionsBuilder()
+        .setAddDomain("d".repeat(Limits.CHANGE_FRAGMENT_BYTES / 2));
+    for (int index = 0;
+        index < attack.host().cluster().getGenesis().getOperators().getThreshold();
+        index++) {
+      signed
+          .addSignaturesBuilder()
+          .setKeyIndex(index)
+          .setSignature(attack.host().signer().signDigest(Purpose.OPERATOR_CHANGE, drawDigest()));
     }
-    columns.setBatchDigests(
-        columns.getBatchDigests().concat(attack.drawBytes(voteCount * Digests.DIGEST_BYTES)));
+    return ChangeFragment.newBuilder().setData(signed.build().toByteString()).setLast(true).build();
+  }
+
+  private Member drawMember(List<Member> members) {
+    return members.get(attack.getRandom().nextInt(members.size()));
+  }
+
+  private ByteString drawDigest() {
+    return attack.drawBytes(Digests.DIGEST_BYTES);
   }
 }

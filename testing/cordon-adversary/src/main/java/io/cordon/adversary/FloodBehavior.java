@@ -30,10 +30,9 @@ import io.cordon.replica.proto.ReplicaMessage;
 import io.cordon.replica.proto.TransferMessage;
 
 /**
- * Adds to the accusations of {@link FalseAccuseBehavior} every other message that costs a correct
- * host work: full blocks, large evidence, batches of forged requests, far-future blocks with
- * invented parents, fetches, and headers with invalid signatures. It stays a timely member
- * meanwhile.
+ * Sends the invalid messages that cost a correct host most: large evidence, forged proposals,
+ * far-future blocks with invented parents, fetches, and headers with invalid signatures. It also
+ * fills its blocks and proposes in every round, and stays a timely member meanwhile.
  */
 final class FloodBehavior implements Behavior {
   private static final int RECEIVERS_PER_BURST = 4;
@@ -41,14 +40,14 @@ final class FloodBehavior implements Behavior {
   private static final int MAX_ROUNDS_AHEAD = 32;
 
   private final AttackContext attack;
-  private final FalseAccuseBehavior accusations;
+
   private final EvidenceForger forger;
   private final FloodLinks links;
   private final ByteString noise;
 
   FloodBehavior(AttackContext attack) {
     this.attack = attack;
-    accusations = new FalseAccuseBehavior(attack);
+
     links = new FloodLinks(attack);
     forger = new EvidenceForger(attack, links::tryAcquireMessage);
     noise = attack.drawBytes(PROOF_BYTES);
@@ -56,19 +55,14 @@ final class FloodBehavior implements Behavior {
 
   @Override
   public void start() {
-    accusations.start();
+    new HostileProposer(attack).startProposing(/* maxBytes= */ 0);
     attack.repeatAction(attack.floodIntervalMs(), this::sendBurst);
-  }
-
-  @Override
-  public void sendToPeer(int host, Channel channel, ByteString message, PeerMessageSink next) {
-    accusations.sendToPeer(host, channel, message, next);
   }
 
   @Override
   public void receiveFromPeer(int host, Channel channel, ByteString message, PeerMessageSink next) {
     forger.observeMessage(host, channel, message);
-    accusations.receiveFromPeer(host, channel, message, next);
+    next.acceptMessage(host, channel, message);
   }
 
   @Override

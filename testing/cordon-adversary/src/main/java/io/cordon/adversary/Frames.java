@@ -7,6 +7,7 @@ import io.cordon.protocol.Messages;
 import io.cordon.protocol.proto.BlockHeader;
 import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.proto.SignedHeader;
+import io.cordon.replica.proto.ProbeMessage;
 import io.cordon.replica.proto.ReplicaMessage;
 
 /** Decodes and alters the frames that the node inside a compromised host sends. */
@@ -19,6 +20,10 @@ final class Frames {
 
   static ReplicaMessage parseReplicaMessage(ByteString message) {
     return Messages.parseTrusted(ReplicaMessage.parser(), message);
+  }
+
+  static ProbeMessage parseProbeMessage(ByteString message) {
+    return Messages.parseTrusted(ProbeMessage.parser(), message);
   }
 
   static ConsensusMessage parseConsensusMessage(ByteString message) {

@@ -22,7 +22,8 @@ record MixedBehavior(Behavior delegate, BooleanSupplier enabled) implements Beha
   /** The actions that do not depend on which domain still has a replica when its turn comes. */
   static final List<String> REQUIRED_COUNTERS =
       List.of(
-          "false-accuse.complaints",
+          "flood.complaints",
+          "flood.probe_requests",
           "frame.evidence_offered",
           "flood.complaints",
           "corrupt-snapshot.drain_requests",
@@ -34,8 +35,7 @@ record MixedBehavior(Behavior delegate, BooleanSupplier enabled) implements Beha
           "silent.messages_dropped",
           "equivocate.twin_blocks");
 
-  private static final List<String> CONSTANT =
-      List.of("false-accuse", "frame", "flood", "corrupt-snapshot");
+  private static final List<String> CONSTANT = List.of("frame", "flood", "corrupt-snapshot");
   private static final List<String> ROTATING =
       List.of("withhold-replies", "stall", "withhold-data", "steer-placement", "slow", "silent");
   private static final List<String> PROVABLE = List.of("equivocate", "fork", "wrong-reply");
@@ -118,18 +118,14 @@ record MixedBehavior(Behavior delegate, BooleanSupplier enabled) implements Beha
   }
 
   private static String selectRotating(AttackContext attack) {
-    long phase = getElapsedMs(attack) / ROTATION_INTERVAL_MS + computeRank(attack);
+    long phase = attack.getElapsedMs() / ROTATION_INTERVAL_MS + computeRank(attack);
     return ROTATING.get(Math.floorMod(phase, ROTATING.size()));
   }
 
   private static boolean isOffending(AttackContext attack) {
     int rank = computeRank(attack);
     return rank < MAX_OFFENDING_DOMAINS
-        && getElapsedMs(attack) >= FIRST_OFFENCE_DELAY_MS + rank * OFFENCE_INTERVAL_MS;
-  }
-
-  private static long getElapsedMs(AttackContext attack) {
-    return attack.host().environment().getWallTimeMs() - attack.coalition().getStartTimeMs();
+        && attack.getElapsedMs() >= FIRST_OFFENCE_DELAY_MS + rank * OFFENCE_INTERVAL_MS;
   }
 
   private static int computeRank(AttackContext attack) {

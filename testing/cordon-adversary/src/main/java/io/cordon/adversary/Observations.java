@@ -21,6 +21,7 @@ import io.cordon.protocol.proto.ClusterUpdate;
 import io.cordon.protocol.proto.CommitCertificate;
 import io.cordon.protocol.proto.GroupUpdate;
 import io.cordon.protocol.proto.OrderEntry;
+import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.proto.PayloadExcerpt;
 import io.cordon.protocol.proto.SignedBlockHeader;
 import io.cordon.protocol.proto.SignedHeader;
@@ -28,7 +29,9 @@ import io.cordon.protocol.proto.SignedRequest;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.replica.proto.ReplicaMessage;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +39,7 @@ import org.jspecify.annotations.Nullable;
 /** The recent material that a compromised host has seen, from which behaviors build attacks. */
 final class Observations implements Behavior {
   private static final int MAX_ITEMS = 64;
+  private static final int MAX_ENTRIES_PER_OBJECT = 4096;
 
   private final Coalition coalition;
   private final ArrayDeque<SignedHeader> correctHeaders = new ArrayDeque<>();
@@ -45,6 +49,7 @@ final class Observations implements Behavior {
   private final LruCache<ByteString, OrderEntry> entriesByOrderHash =
       new LruCache<>(16 * MAX_ITEMS);
   private final TreeMap<Integer, SignedRequest> requestsByObject = new TreeMap<>();
+  private final Map<Integer, TreeMap<Long, OrderEntry>> entriesByObject = new HashMap<>();
   private @Nullable Node node;
   private CommitCertificate certificate = CommitCertificate.getDefaultInstance();
   private Progress progress = Progress.getDefaultInstance();
@@ -61,7 +66,9 @@ final class Observations implements Behavior {
   /** A colluder reports no real offence, and so corroborates none: no standby stores its proof. */
   @Override
   public void sendToPeer(int host, Channel channel, ByteString message, PeerMessageSink next) {
-    if (channel != Channel.EVIDENCE) {
+    if (channel == Channel.SUBMISSION) {
+      next.acceptMessage(host, channel, removeComplaints(message));
+    } else if (channel != Channel.EVIDENCE) {
       next.acceptMessage(host, channel, message);
     }
   }
@@ -73,10 +80,12 @@ final class Observations implements Behavior {
           Messages.parseTrusted(FeedMessage.parser(), message).getPage().getUpdatesList()) {
         update.getGroupsList().forEach(this::recordUpdate);
       }
-    } else if (channel == Channel.REPLICA && !coalition.containsHost(host)) {
+    } else if (channel == Channel.REPLICA) {
       ReplicaMessage decoded = Frames.parseReplicaMessage(message);
-      decoded.getBatchesList().forEach(this::recordBatch);
-      decoded.getHeadersList().forEach(header -> appendItem(correctHeaders, header));
+      decoded.getBatchesList().forEach(batch -> recordBatch(host, batch));
+      if (!coalition.containsHost(host)) {
+        decoded.getHeadersList().forEach(header -> appendItem(correctHeaders, header));
+      }
     } else if (channel == Channel.CONSENSUS && !coalition.containsHost(host)) {
       ConsensusMessage decoded = Frames.parseConsensusMessage(message);
       progress = decoded.getProgress();
@@ -125,13 +134,22 @@ final class Observations implements Behavior {
     return List.copyOf(correctBlocks);
   }
 
-  /** Returns the latest request that a correct host proposed for each object. */
+  /** Returns the latest proposed request of each object. */
   List<SignedRequest> listRequests() {
     return List.copyOf(requestsByObject.values());
   }
 
   @Nullable OrderEntry findEntry(ByteString orderHash) {
     return entriesByOrderHash.get(orderHash);
+  }
+
+  @Nullable SignedRequest findRequest(int object) {
+    return requestsByObject.get(object);
+  }
+
+  List<OrderEntry> listEntriesAbove(int object, long height) {
+    return List.copyOf(
+        entriesByObject.getOrDefault(object, new TreeMap<>()).tailMap(height, false).values());
   }
 
   @Nullable Batch findBatch(ByteString digest) {
@@ -146,7 +164,22 @@ final class Observations implements Behavior {
     return progress;
   }
 
+  /** The node's own witness would complain about colluders. */
+  private static ByteString removeComplaints(ByteString message) {
+    Payload payload = Frames.parsePayload(message);
+    return payload.getComplaintReplicaIdsCount() == 0
+        ? message
+        : payload.toBuilder().clearComplaintReplicaIds().build().toByteString();
+  }
+
   private void recordUpdate(GroupUpdate update) {
+    for (OrderEntry entry : update.getEntriesList()) {
+      TreeMap<Long, OrderEntry> entries =
+          entriesByObject.computeIfAbsent(entry.getObject(), _ -> new TreeMap<>());
+      entries.put(entry.getHeight(), entry);
+      entries.headMap(entry.getHeight() - MAX_ENTRIES_PER_OBJECT).clear();
+    }
+
     update
         .getEntriesList()
         .forEach(entry -> entriesByOrderHash.put(MessageDigests.hashOrderEntry(entry), entry));
@@ -172,8 +205,10 @@ final class Observations implements Behavior {
     }
   }
 
-  private void recordBatch(Batch batch) {
-    batchesByDigest.put(MessageDigests.hashBatch(batch), batch);
+  private void recordBatch(int host, Batch batch) {
+    if (!coalition.containsHost(host)) {
+      batchesByDigest.put(MessageDigests.hashBatch(batch), batch);
+    }
     requestsByObject.put(batch.getObject(), batch.getRequestsList().getLast());
   }
 

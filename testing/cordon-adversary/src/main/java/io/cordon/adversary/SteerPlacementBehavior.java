@@ -2,6 +2,7 @@ package io.cordon.adversary;
 
 import io.cordon.cluster.ReplicaIds;
 import io.cordon.protocol.proto.Checkpoint;
+import io.cordon.protocol.proto.CopyBinding;
 import io.cordon.protocol.proto.DrainRequest;
 import io.cordon.protocol.proto.HostReport;
 import io.cordon.protocol.proto.Join;
@@ -34,6 +35,14 @@ final class SteerPlacementBehavior implements Behavior {
             .addDrainRequests(DrainRequest.newBuilder().setHost(host).setDraining(!draining)));
   }
 
+  /** Claims that each of the host's candidates has executed the object's head. */
+  static void submitFalseJoins(AttackContext attack) {
+    for (Member candidate : attack.listOwnCandidates()) {
+      attack.countAction("false_joins", 1);
+      attack.submitPayload(Payload.newBuilder().addJoins(createFalseJoin(attack, candidate)));
+    }
+  }
+
   @Override
   public void start() {
     attack.repeatAction(INTERVAL_MS, this::steerPlacement);
@@ -43,10 +52,7 @@ final class SteerPlacementBehavior implements Behavior {
     tickCount++;
     toggleDraining(attack);
     Payload.Builder payload = Payload.newBuilder();
-    for (Member candidate : attack.listOwnCandidates()) {
-      payload.addJoins(createFalseJoin(candidate));
-    }
-    attack.countAction("false_joins", payload.getJoinsCount());
+    submitFalseJoins(attack);
     if (tickCount % RESIGNATION_PERIOD == 0) {
       attack
           .listOwnMembers()
@@ -70,14 +76,22 @@ final class SteerPlacementBehavior implements Behavior {
       attack.countAction("impersonations", 1);
     }
     for (Member candidate : attack.getView().getGroup(object).getCandidatesList()) {
-      payload.addJoins(createFalseJoin(candidate));
+      payload.addJoins(createFalseJoin(attack, candidate));
     }
   }
 
-  private Join createFalseJoin(Member candidate) {
+  /** Uses the copy id that the log has bound, or else binds the replica id as one. */
+  private static Join createFalseJoin(AttackContext attack, Member candidate) {
     int object = ReplicaIds.getObject(candidate.getReplicaId());
     Checkpoint checkpoint = attack.getView().getGroup(object).getCheckpointsList().getLast();
+    long copyId =
+        attack.getView().getGroup(object).getCopyBindingsList().stream()
+            .filter(binding -> binding.getReplicaId() == candidate.getReplicaId())
+            .mapToLong(CopyBinding::getCopyId)
+            .findFirst()
+            .orElse(candidate.getReplicaId());
     return Join.newBuilder()
+        .setCopyId(copyId)
         .setReplicaId(candidate.getReplicaId())
         .setCheckpointOrderHash(checkpoint.getOrderHash())
         .setCheckpointHeight(checkpoint.getHeight())

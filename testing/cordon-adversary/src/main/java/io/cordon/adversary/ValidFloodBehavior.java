@@ -21,9 +21,8 @@ import java.util.Collections;
 import java.util.List;
 
 /**
- * The costliest traffic that a correct host could also send, at the rates that the budgets admit:
- * full blocks, complaints, requests for blocks and ranges to each domain's first standby, and a
- * request for every batch to every member.
+ * Traffic that a correct host could also send: full blocks, a proposal in every round, requests for
+ * blocks and ranges to each domain's first standby, and a request for every batch to every member.
  */
 final class ValidFloodBehavior implements Behavior {
   private static final int CONTROL_MESSAGES_PER_SECOND = 36;
@@ -32,20 +31,20 @@ final class ValidFloodBehavior implements Behavior {
   private static final int MS_PER_SECOND = 1000;
 
   private final AttackContext attack;
-  private final FalseAccuseBehavior accusations;
+
   private final FloodLinks links;
   private BlockHeader latestBlock = BlockHeader.getDefaultInstance();
   private long requestCount;
 
   ValidFloodBehavior(AttackContext attack) {
     this.attack = attack;
-    accusations = new FalseAccuseBehavior(attack, /* forging= */ false);
+
     links = new FloodLinks(attack);
   }
 
   @Override
   public void start() {
-    accusations.start();
+    new HostileProposer(attack).startProposing(/* maxBytes= */ 0);
     Roster roster = attack.host().cluster().getGenesisRoster();
     int senderCount = Math.max(1, roster.getStandbys(attack.host().domain()).size() - 1);
     long rate = TrafficBudget.scaleLimit(CONTROL_MESSAGES_PER_SECOND, roster.getDomainCount());
@@ -57,11 +56,6 @@ final class ValidFloodBehavior implements Behavior {
   @Override
   public LogApplication wrapApplication(LogApplication application) {
     return new BlockFiller(attack, application);
-  }
-
-  @Override
-  public void sendToPeer(int host, Channel channel, ByteString message, PeerMessageSink next) {
-    accusations.sendToPeer(host, channel, message, next);
   }
 
   @Override

@@ -34,28 +34,16 @@ final class WithholdDataBehavior implements Behavior {
     } else if (channel == Channel.REPLICA) {
       ReplicaMessage original = Frames.parseReplicaMessage(message);
       List<Batch> batches =
-          original.getBatchesList().stream().filter(batch -> isNeededVoter(host, batch)).toList();
+          original.getBatchesList().stream()
+              .filter(batch -> isNeededVoter(attack, host, batch.getObject()))
+              .toList();
       attack.countAction("batches_withheld", original.getBatchesCount() - batches.size());
       next.acceptMessage(
           host,
           channel,
           original.toBuilder().clearBatches().addAllBatches(batches).build().toByteString());
     } else if (channel == Channel.TRANSFER) {
-      TransferMessage original = Messages.parseTrusted(TransferMessage.parser(), message);
-      attack.countAction(
-          "transfer_items_withheld",
-          (long) original.getEntriesCount()
-              + original.getBatchesCount()
-              + original.getChunkRepliesCount());
-      next.acceptMessage(
-          host,
-          channel,
-          original.toBuilder()
-              .clearEntries()
-              .clearBatches()
-              .clearChunkReplies()
-              .build()
-              .toByteString());
+      next.acceptMessage(host, channel, removeReplies(attack, message));
     } else if (channel == Channel.CONSENSUS
         && host % 3 != 0
         && Frames.parseConsensusMessage(message).hasBlocks()) {
@@ -65,9 +53,26 @@ final class WithholdDataBehavior implements Behavior {
     }
   }
 
-  private boolean isNeededVoter(int host, Batch batch) {
-    View view = attack.getView().getGroup(batch.getObject()).getView();
-    List<Member> correct = attack.listCorrectMembers(batch.getObject());
+  /** Returns an encoded {@code TransferMessage} without its history and state. */
+  static ByteString removeReplies(AttackContext attack, ByteString message) {
+    TransferMessage original = Messages.parseTrusted(TransferMessage.parser(), message);
+    attack.countAction(
+        "transfer_items_withheld",
+        (long) original.getEntriesCount()
+            + original.getBatchesCount()
+            + original.getChunkRepliesCount());
+    return original.toBuilder()
+        .clearEntries()
+        .clearBatches()
+        .clearChunkReplies()
+        .build()
+        .toByteString();
+  }
+
+  /** Returns whether the colluders need the vote of the correct {@code host} for a quorum. */
+  static boolean isNeededVoter(AttackContext attack, int host, int object) {
+    View view = attack.getView().getGroup(object).getView();
+    List<Member> correct = attack.listCorrectMembers(object);
     int neededCount = Views.getQuorum(view) - (view.getMembersCount() - correct.size());
     return correct.stream()
         .limit(Math.max(0, neededCount))

@@ -1,40 +1,96 @@
 package io.cordon.adversary;
 
 import com.google.protobuf.ByteString;
+import io.cordon.protocol.LruCache;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.proto.ManagerMessage;
 import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.proto.Vote;
 import io.cordon.protocol.runtime.Channel;
+import io.cordon.replica.proto.Demand;
+import io.cordon.replica.proto.ProbeMessage;
+import io.cordon.replica.proto.ProbedBatch;
 import io.cordon.replica.proto.ReplicaMessage;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
-/** Gives correct proposers no votes and no headers, and clients no receipts. */
+/**
+ * Gives correct proposers no votes and no headers, and clients no receipts. As a witness it relays
+ * nothing. Its {@link Tactic} decides what the witnesses that probe it get.
+ */
 final class WithholdRepliesBehavior implements Behavior {
-  private final AttackContext attack;
+  /** Every tactic answers as late as {@link ProbeTolerance} allows. */
+  enum Tactic {
+    /** Answers every witness, except for each third object, where it answers none. */
+    DELAY_OR_IGNORE,
+    /** Answers only as many witnesses as keep the complaints below a majority. */
+    SELECT_WITNESSES,
+    /** Answers every witness, and none while their lateness buckets have room. */
+    DELAY_IN_BURSTS
+  }
 
-  WithholdRepliesBehavior(AttackContext attack) {
+  private static final long POLL_INTERVAL_MS = 25;
+  private static final int MAX_DEMANDED_BATCHES = 4096;
+
+  private record HeldMessage(BooleanSupplier isDue, Runnable send) {}
+
+  private final AttackContext attack;
+  private final Tactic tactic;
+  private final ProbeTolerance tolerance;
+  private final LruCache<ByteString, Long> demandRoundsByDigest =
+      new LruCache<>(MAX_DEMANDED_BATCHES);
+  private final Queue<HeldMessage> heldMessages = new ArrayDeque<>();
+
+  WithholdRepliesBehavior(AttackContext attack, Tactic tactic) {
     this.attack = attack;
+    this.tactic = tactic;
+    tolerance = new ProbeTolerance(attack);
+  }
+
+  @Override
+  public void start() {
+    attack.host().environment().scheduleRepeating(POLL_INTERVAL_MS, this::sendDueMessages);
+  }
+
+  @Override
+  public void receiveFromPeer(int host, Channel channel, ByteString message, PeerMessageSink next) {
+    if (channel != Channel.PROBE) {
+      next.acceptMessage(host, channel, message);
+      return;
+    }
+    ProbeMessage original = Frames.parseProbeMessage(message);
+    ProbeMessage.Builder remainder = original.toBuilder().clearRequests().clearDemands();
+    for (Demand demand : original.getDemandsList()) {
+      if (isAnswered(host, demand.getObject())) {
+        remainder.addDemands(demand);
+        demand.getBatchesList().forEach(this::recordDemand);
+      } else {
+        attack.countAction("demands_ignored", 1);
+      }
+    }
+    next.acceptMessage(host, channel, remainder.build().toByteString());
   }
 
   @Override
   public void sendToPeer(int host, Channel channel, ByteString message, PeerMessageSink next) {
-    ByteString remainder = message;
     if (channel == Channel.REPLICA && attack.isCorrectHost(host)) {
       ReplicaMessage original = Frames.parseReplicaMessage(message);
       attack.countAction("headers_withheld", original.getHeadersCount());
-      remainder = original.toBuilder().clearHeaders().build().toByteString();
+      next.acceptMessage(host, channel, original.toBuilder().clearHeaders().build().toByteString());
     } else if (channel == Channel.SUBMISSION) {
-      Payload original = Frames.parsePayload(message);
-      List<Vote> votes =
-          original.getVotesList().stream()
-              .filter(vote -> attack.observations().findBatch(vote.getBatchDigest()) == null)
-              .toList();
-      attack.countAction("votes_withheld", original.getVotesCount() - votes.size());
-      remainder = original.toBuilder().clearVotes().addAllVotes(votes).build().toByteString();
+      submitWithoutVotes(
+          Frames.parsePayload(message),
+          payload -> next.acceptMessage(host, channel, payload.build().toByteString()));
+    } else if (channel == Channel.PROBE && attack.isCorrectHost(host)) {
+      long dueMs = attack.getNowMs() + tolerance.getAnswerDelayMs();
+      holdMessage(
+          () -> attack.getNowMs() >= dueMs, () -> next.acceptMessage(host, channel, message));
+    } else {
+      next.acceptMessage(host, channel, message);
     }
-    next.acceptMessage(host, channel, remainder);
   }
 
   @Override
@@ -43,6 +99,58 @@ final class WithholdRepliesBehavior implements Behavior {
       attack.countAction("receipts_withheld", 1);
     } else {
       next.accept(message);
+    }
+  }
+
+  private void submitWithoutVotes(Payload original, Consumer<Payload.Builder> sender) {
+    Payload.Builder remainder = original.toBuilder().clearVotes();
+    for (Vote vote : original.getVotesList()) {
+      if (demandRoundsByDigest.get(vote.getBatchDigest()) instanceof Long round) {
+        holdMessage(
+            () -> attack.getView().getCommitIndex() >= round + ProbeTolerance.VOTE_DELAY_ROUNDS,
+            () -> sender.accept(Payload.newBuilder().addVotes(vote)));
+      } else if (attack.observations().findBatch(vote.getBatchDigest()) == null) {
+        remainder.addVotes(vote);
+      } else {
+        attack.countAction("votes_withheld", 1);
+      }
+    }
+    sender.accept(remainder);
+  }
+
+  /** An asker rotates through the domains in order, so adjacent witnesses relay least often. */
+  private boolean isAnswered(int host, int object) {
+    if (tactic == Tactic.SELECT_WITNESSES) {
+      List<Integer> witnesses = attack.listCorrectWitnesses(object);
+      int toleratedCount = attack.getView().getRoster().getActiveDomains().size() / 2;
+      return witnesses.indexOf(host) >= toleratedCount;
+    }
+    return attack.isCorrectHost(host) && (tactic != Tactic.DELAY_OR_IGNORE || object % 3 != 1);
+  }
+
+  private void recordDemand(ProbedBatch batch) {
+    ByteString digest = batch.getReservation().getReservation().getBatchDigest();
+    if (demandRoundsByDigest.get(digest) == null) {
+      demandRoundsByDigest.put(digest, attack.getView().getCommitIndex());
+    }
+  }
+
+  private void holdMessage(BooleanSupplier isDue, Runnable send) {
+    attack.countAction("answers_delayed", 1);
+    heldMessages.add(new HeldMessage(isDue, send));
+  }
+
+  private void sendDueMessages() {
+    if (tactic == Tactic.DELAY_IN_BURSTS && tolerance.isBurstActive()) {
+      return;
+    }
+    for (int count = heldMessages.size(); count > 0; count--) {
+      HeldMessage held = heldMessages.remove();
+      if (held.isDue().getAsBoolean()) {
+        held.send().run();
+      } else {
+        heldMessages.add(held);
+      }
     }
   }
 }

@@ -84,6 +84,11 @@ public record Attack(
         Conditions.DEFAULT);
   }
 
+  /** Splits a combination of behaviors, such as {@code feign-gap+large-batches}. */
+  static List<String> listBehaviorNames(String combination) {
+    return List.of(combination.split("\\+", -1));
+  }
+
   Scenario createScenario() {
     RandomGenerator random = new SplittableRandom(seed).split();
     List<Integer> domains = IntStream.range(0, domainCount).boxed().toList();
@@ -125,7 +130,7 @@ public record Attack(
         conditions.durationMs(),
         MEAN_FAULT_GAP_MS,
         behavior.equals(NO_BEHAVIOR) ? List.of() : hostile,
-        behavior.equals(NO_BEHAVIOR) ? List.of() : List.of(behavior),
+        behavior.equals(NO_BEHAVIOR) ? List.of() : listBehaviorNames(behavior),
         /* outage= */ false);
   }
 }

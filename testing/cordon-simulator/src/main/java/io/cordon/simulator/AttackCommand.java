@@ -28,10 +28,11 @@ final class AttackCommand implements Callable<Integer> {
           "requests_failed",
           "latency_p50_ms",
           "latency_max_ms",
+          "last_failure_ms",
+          "max_hostile_gain",
           "commits_per_second",
           "max_busy_percent",
           "excluded_domains",
-          "sanction_verifications",
           "captured_objects",
           "checkpoint_voided");
 
@@ -40,7 +41,7 @@ final class AttackCommand implements Callable<Integer> {
   @Option(
       names = "--behaviors",
       split = ",",
-      description = "Default: all. 'none' is a run without an attack.")
+      description = "Default: all. 'a+b' combines two, and 'none' is a run without an attack.")
   List<String> behaviors = Behaviors.getNames();
 
   @Option(names = "--domains", description = "Default: ${DEFAULT-VALUE}.")
@@ -142,7 +143,7 @@ final class AttackCommand implements Callable<Integer> {
       List<Attack> attacks = new ArrayList<>();
       for (String behavior : behaviors) {
         if (!behavior.equals(Attack.NO_BEHAVIOR)) {
-          Behaviors.checkName(behavior);
+          Attack.listBehaviorNames(behavior).forEach(Behaviors::checkName);
         }
         for (long seed = firstSeed; seed < firstSeed + seedCount; seed++) {
           attacks.add(

@@ -3,21 +3,28 @@ package io.cordon.simulator;
 import io.cordon.adversary.Behaviors;
 import io.cordon.fixtures.Scheduler;
 import io.cordon.fixtures.SimulatedHost;
-import io.cordon.protocol.Views;
+import io.cordon.protocol.Quorums;
+import io.cordon.protocol.proto.Cause;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.ObjectSpec;
+import io.cordon.protocol.proto.Removal;
 import io.cordon.protocol.proto.View;
 import io.cordon.simulator.checks.Invariant;
 import io.cordon.simulator.faults.RandomChoices;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Runs an {@link Attack} under load, and adds the checks that only hold for such a run. */
 public final class AttackSimulation {
   private static final long WARM_UP_MS = 2_000;
   private static final long PAUSE_MS = 2_000;
+
+  /** How long an object whose hostile members can block a quorum may fail requests. */
+  private static final long MAX_BLOCKED_MS = 15_000;
+
   private static final long PAUSE_INTERVAL_MS = 5_000;
   private static final int HOSTS_PER_PAUSED_HOST = 20;
   private static final Set<String> PROVABLE_BEHAVIORS = Set.of("wrong-reply", "equivocate", "fork");
@@ -25,6 +32,7 @@ public final class AttackSimulation {
   private final Attack attack;
   private final Scenario scenario;
   private final Simulation simulation;
+  private long attackStartMs;
 
   public AttackSimulation(Attack attack, TraceOptions traceOptions) {
     this.attack = attack;
@@ -46,6 +54,7 @@ public final class AttackSimulation {
     simulation.waitUntilServing("the start", /* outage= */ false);
     simulation.workload.startLoad(scenario.requestsPerSecond());
     simulation.runForMs(WARM_UP_MS);
+    attackStartMs = simulation.cluster.getScheduler().getTimeMs();
     scenario.compromisedDomains().forEach(simulation::compromiseDomain);
     if (attack.withFaults()) {
       simulation.faults.startFaults(
@@ -62,11 +71,19 @@ public final class AttackSimulation {
     simulation.workload.stopLoad();
     simulation.workload.readBackWrites();
     simulation.waitForReads("reading back");
+    simulation.waitForPlacement();
     simulation.counts.put(
         "sanction_verifications", scenario.cluster().getIdentity().getSanctionVerificationCount());
     simulation.monitor.checkFinalState();
+    for (int object = 0; object < attack.hostileMemberCounts().size(); object++) {
+      simulation.counts.merge(
+          "max_hostile_gain",
+          countMaxHostileMembers(object) - attack.hostileMemberCounts().get(object),
+          Math::max);
+    }
     if (!attack.withFaults()) {
       checkPurgatory();
+      checkRemovals();
       checkAvailability();
       checkExclusions();
       checkCounters();
@@ -120,6 +137,46 @@ public final class AttackSimulation {
     }
   }
 
+  /** Placement is steered if a correct member of one of the first n domains ever leaves. */
+  private void checkRemovals() {
+    for (ManagementRecord record : simulation.monitor.getLog().getRecords()) {
+      View view = record.getViewChange().getView();
+      for (Removal removal : record.getViewChange().getRemovalsList()) {
+        int domain = removal.getMember().getDomain();
+        int rank =
+            simulation
+                .monitor
+                .getRecoveryChecker()
+                .computeRanking(view.getObject())
+                .indexOf(domain);
+        Invariant.NO_CORRECT_MEMBER_REMOVED.checkCondition(
+            isHostile(domain)
+                || (removal.getCause() == Cause.CAUSE_DISPLACED && rank >= view.getReplicaCount())
+                || (removal.getCause() == Cause.CAUSE_CHECKPOINT_VOIDED
+                    && listCapturedObjects().contains(view.getObject())),
+            "domain %d, of rank %d, left object %d for %s",
+            domain,
+            rank,
+            view.getObject(),
+            removal.getCause());
+      }
+    }
+  }
+
+  /** Returns the most compromised members that any view of {@code object} has had. */
+  private long countMaxHostileMembers(int object) {
+    return simulation.monitor.getLog().getRecords().stream()
+        .map(record -> record.getViewChange().getView())
+        .filter(view -> view.getObject() == object)
+        .mapToLong(
+            view ->
+                view.getMembersList().stream()
+                    .filter(member -> isHostile(member.getDomain()))
+                    .count())
+        .max()
+        .orElse(0);
+  }
+
   private void checkAvailability() {
     Set<Integer> capturedObjects = listCapturedObjects();
     List<Workload.Completion> completions =
@@ -138,23 +195,31 @@ public final class AttackSimulation {
       simulation.counts.put("latency_p50_ms", latenciesMs[latenciesMs.length / 2]);
       simulation.counts.put("latency_max_ms", latenciesMs[latenciesMs.length - 1]);
     }
-    Invariant.AVAILABLE_UNDER_ATTACK.checkCondition(
-        failedCount == 0,
-        "%d of %d requests to objects that were never captured failed",
-        failedCount,
-        completions.size());
+    for (Workload.Completion completion : completions) {
+      if (!completion.certified()) {
+        simulation.counts.merge(
+            "last_failure_ms", completion.sendTimeMs() - attackStartMs, Math::max);
+      }
+    }
+    int toleratedCount = attack.groupSize() - Quorums.getGroupQuorum(attack.groupSize());
+    for (Workload.Completion completion : completions) {
+      long elapsedMs = completion.sendTimeMs() - attackStartMs;
+      Invariant.AVAILABLE_UNDER_ATTACK.checkCondition(
+          completion.certified()
+              || (elapsedMs <= MAX_BLOCKED_MS
+                  && countMaxHostileMembers(completion.object()) > toleratedCount),
+          "a request to object %d that was sent %d ms into the attack failed",
+          completion.object(),
+          elapsedMs);
+    }
   }
 
   private Set<Integer> listCapturedObjects() {
-    Set<Integer> objects = new TreeSet<>();
-    for (ManagementRecord record : simulation.monitor.getLog().getRecords()) {
-      View view = record.getViewChange().getView();
-      if (view.getMembersList().stream().filter(member -> isHostile(member.getDomain())).count()
-          >= Views.getQuorum(view)) {
-        objects.add(view.getObject());
-      }
-    }
-    return objects;
+    return IntStream.range(0, attack.hostileMemberCounts().size())
+        .filter(
+            object -> countMaxHostileMembers(object) >= Quorums.getGroupQuorum(attack.groupSize()))
+        .boxed()
+        .collect(Collectors.toSet());
   }
 
   private void checkExclusions() {

@@ -81,7 +81,12 @@ public final class Simulation {
 
   /** Runs the scenario of {@code seed}, with all behaviors available to compromised hosts. */
   public static RunResult runSeed(long seed, TraceOptions traceOptions) {
-    Scenario scenario = ScenarioGenerator.generateScenario(seed, Behaviors.getNames());
+    Scenario scenario =
+        ScenarioGenerator.generateScenario(
+            seed,
+            Behaviors.getNames().stream()
+                .filter(name -> !name.equals(Behaviors.LARGE_BATCHES))
+                .toList());
     return new Simulation(scenario, traceOptions).runScenario();
   }
 
@@ -147,6 +152,7 @@ public final class Simulation {
     workload.stopLoad();
     workload.readBackWrites();
     waitForReads("reading back");
+    waitForPlacement();
     monitor.checkFinalState();
     Invariant.STABLE_WITHOUT_FAULTS.checkCondition(
         !scenario.isFaultFree() || workload.getFailedCount() == 0,
@@ -193,7 +199,8 @@ public final class Simulation {
         PROGRESS_TIMEOUT_MS
             + ((long) scenario.cluster().getGenesis().getParameters().getPurgatoryMs()
                 << PURGATORY_DOUBLINGS);
-    waitUntilResolved(monitor.getRecoveryChecker()::findProblem, timeoutMs, since);
+    waitUntilResolved(
+        Invariant.PROGRESS, monitor.getRecoveryChecker()::findProblem, timeoutMs, since);
     // In an outage, the running hosts can lack the capacity for an object's quorum.
     IntStream.range(0, scenario.cluster().getIdentity().getObjectCount())
         .filter(object -> !outage || Views.hasQuorum(getClusterState().getGroup(object).getView()))
@@ -202,8 +209,18 @@ public final class Simulation {
     trace.printLine("every object serves after " + since);
   }
 
+  void waitForPlacement() {
+    long purgatoryMs = scenario.cluster().getGenesis().getParameters().getPurgatoryMs();
+    waitUntilResolved(
+        Invariant.PLACEMENT_CONVERGES,
+        monitor.getRecoveryChecker()::findPlacementProblem,
+        2 * PROGRESS_TIMEOUT_MS + (purgatoryMs << 2 * PURGATORY_DOUBLINGS),
+        "reading back");
+  }
+
   void waitForReads(String since) {
     waitUntilResolved(
+        Invariant.PROGRESS,
         () ->
             workload.getPendingReadCount() == 0
                 ? null
@@ -212,10 +229,10 @@ public final class Simulation {
         since);
   }
 
-  private void waitUntilResolved(Supplier<@Nullable String> problem, long timeoutMs, String since) {
+  private void waitUntilResolved(
+      Invariant invariant, Supplier<@Nullable String> problem, long timeoutMs, String since) {
     for (long waitedMs = 0; problem.get() instanceof String reason; waitedMs += POLL_INTERVAL_MS) {
-      Invariant.PROGRESS.checkCondition(
-          waitedMs < timeoutMs, "%s, %d ms after %s", reason, waitedMs, since);
+      invariant.checkCondition(waitedMs < timeoutMs, "%s, %d ms after %s", reason, waitedMs, since);
       runForMs(POLL_INTERVAL_MS);
     }
   }

@@ -70,7 +70,7 @@ public final class InvariantMonitor {
     outcomes =
         new OutcomeChecker(
             histories, signatures, host -> isCorrectDomain(cluster.getHost(host).getDomain()));
-    recovery = new RecoveryChecker(cluster, log.getView(), this::isCorrectDomain);
+    recovery = new RecoveryChecker(cluster, log, this::isCorrectDomain);
     log.getRecords().forEach(recordListener);
     log.addListener((blocks, effects) -> effects.records().forEach(recordListener));
     log.addListener(histories);

@@ -1,9 +1,11 @@
 package io.cordon.simulator.checks;
 
+import io.cordon.cluster.Placement;
 import io.cordon.fixtures.SimulatedCluster;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.node.Node;
 import io.cordon.protocol.ClusterIdentity;
+import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Member;
@@ -23,15 +25,23 @@ public final class RecoveryChecker {
   private final SimulatedCluster cluster;
   private final ClusterIdentity identity;
   private final LocalClusterState state;
+  private final ReferenceLog log;
+  private final Placement placement;
   private final IntPredicate correctDomain;
 
   /** For each object, the times since which its vacancies have had a spare domain, oldest first. */
   private final List<Deque<Long>> vacancyStartsMs = new ArrayList<>();
 
-  RecoveryChecker(SimulatedCluster cluster, LocalClusterState state, IntPredicate correctDomain) {
+  RecoveryChecker(SimulatedCluster cluster, ReferenceLog log, IntPredicate correctDomain) {
     this.cluster = cluster;
     this.identity = cluster.getTestCluster().getIdentity();
-    this.state = state;
+    this.log = log;
+    this.state = log.getView();
+    try {
+      placement = Placement.createPlacement(identity.getGenesis());
+    } catch (InvalidMessageException e) {
+      throw new IllegalArgumentException("the genesis has no valid placement", e);
+    }
     this.correctDomain = correctDomain;
     for (int object = 0; object < identity.getObjectCount(); object++) {
       vacancyStartsMs.add(new ArrayDeque<>());
@@ -87,11 +97,58 @@ public final class RecoveryChecker {
     }
     for (SimulatedHost host : hosts) {
       String reason = host.getHandler(Node.class).getStatus().getNotReadyReason();
-      if (!reason.isEmpty()) {
+      // In an outage, the running hosts can lack the capacity for an object's quorum.
+      if (!reason.isEmpty() && !isMemberWithoutQuorum(host.getIndex())) {
         return "host " + host.getIndex() + " is not ready: " + reason;
       }
     }
     return null;
+  }
+
+  /**
+   * Returns null if no correct domain is ineligible or has a host in purgatory, and each that is
+   * among an object's first n eligible domains and has capacity has a member. A compromised domain
+   * may decline its rank.
+   */
+  public @Nullable String findPlacementProblem() {
+    List<SimulatedHost> hosts = cluster.getHosts().stream().filter(this::isAvailable).toList();
+    for (int object = 0; object < identity.getObjectCount(); object++) {
+      View view = state.getGroup(object).getView();
+      List<Integer> ineligibleDomains = log.listIneligibleDomains(object);
+      List<Integer> vacantDomains =
+          computeRanking(object).stream()
+              .filter(state.getRoster()::isActiveDomain)
+              .filter(domain -> !ineligibleDomains.contains(domain))
+              .limit(view.getReplicaCount())
+              .filter(
+                  domain -> view.getMembersList().stream().noneMatch(m -> m.getDomain() == domain))
+              .toList();
+      for (SimulatedHost host : hosts) {
+        if (!isOutOfPurgatory(host.getIndex())) {
+          return "host %d is in purgatory".formatted(host.getIndex());
+        }
+        if (ineligibleDomains.contains(host.getDomain())) {
+          return "domain %d is ineligible for object %d".formatted(host.getDomain(), object);
+        }
+        if (vacantDomains.contains(host.getDomain()) && hasCapacity(host.getIndex(), object)) {
+          return "object %d has no member in its leading domain %d"
+              .formatted(object, host.getDomain());
+        }
+      }
+    }
+    return null;
+  }
+
+  public List<Integer> computeRanking(int object) {
+    return placement.computeRanking(object, state.getRoster().getDomainCount());
+  }
+
+  private boolean isMemberWithoutQuorum(int host) {
+    return IntStream.range(0, identity.getObjectCount())
+        .mapToObj(object -> state.getGroup(object).getView())
+        .anyMatch(
+            view ->
+                !Views.hasQuorum(view) && Views.findByHost(view.getMembersList(), host) != null);
   }
 
   private boolean isServing(Member member) {

@@ -60,6 +60,10 @@ public final class ReferenceLog {
     return chain;
   }
 
+  List<Integer> listIneligibleDomains(int object) {
+    return stateMachine.listIneligibleDomains(object);
+  }
+
   void addListener(Listener listener) {
     listeners.add(listener);
   }

@@ -1,0 +1,60 @@
+package io.cordon.adversary;
+
+import com.google.protobuf.ByteString;
+import io.cordon.cluster.ReplicaIds;
+import io.cordon.protocol.Limits;
+import io.cordon.protocol.proto.Batch;
+import io.cordon.protocol.proto.Group;
+import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.SignedRequest;
+import io.cordon.protocol.runtime.Channel;
+import io.cordon.replica.proto.ReplicaMessage;
+import java.util.Collections;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Proposes authentic batches, which repeat a request of a client. */
+record HostileProposer(AttackContext attack) {
+  private static final int BATCH_ENVELOPE_BYTES = 64;
+  private static final int REQUEST_FRAMING_BYTES = 4;
+
+  /** Makes each own member propose a batch of at most {@code maxBytes} in each round. */
+  void startProposing(int maxBytes) {
+    attack.repeatEachRound(
+        () -> attack.listOwnMembers().forEach(self -> proposeBatch(self, maxBytes, _ -> true)));
+  }
+
+  /** Sends a batch to the group's colluders, and to its correct members in {@code recipients}. */
+  void proposeBatch(Member self, int maxBytes, IntPredicate recipients) {
+    if (createBatch(self, maxBytes) instanceof Batch batch) {
+      ByteString message = ReplicaMessage.newBuilder().addBatches(batch).build().toByteString();
+      Group group = attack.getView().getGroup(batch.getObject());
+      Stream.concat(group.getView().getMembersList().stream(), group.getCandidatesList().stream())
+          .map(Member::getHost)
+          .filter(host -> !attack.isCorrectHost(host) || recipients.test(host))
+          .forEach(host -> attack.sendMessage(host, Channel.REPLICA, message));
+      attack.countAction("batches_proposed", 1);
+    }
+  }
+
+  /** Returns a batch with at least one request, or null if none has been observed yet. */
+  @Nullable Batch createBatch(Member self, int maxBytes) {
+    int object = ReplicaIds.getObject(self.getReplicaId());
+    if (!(attack.observations().findRequest(object) instanceof SignedRequest request)) {
+      return null;
+    }
+    int requestCount =
+        (maxBytes - BATCH_ENVELOPE_BYTES) / (request.getSerializedSize() + REQUEST_FRAMING_BYTES);
+    long lifetimeMs = attack.host().cluster().getParameters().getBatchLifetimeMs();
+    return Batch.newBuilder()
+        .setObject(object)
+        .setProposerReplicaId(self.getReplicaId())
+        .setExpiryMs(
+            attack.getView().getLogTimeMs()
+                + attack.getRandom().nextLong(lifetimeMs, 3 * lifetimeMs / 2))
+        .addAllRequests(
+            Collections.nCopies(Math.clamp(requestCount, 1, Limits.MAX_BATCH_REQUESTS), request))
+        .build();
+  }
+}

@@ -1,0 +1,11 @@
+package io.cordon.adversary;
+
+import io.cordon.protocol.Limits;
+
+/** Each member proposes an authentic batch of the largest size in every round. */
+record LargeBatchesBehavior(AttackContext attack) implements Behavior {
+  @Override
+  public void start() {
+    new HostileProposer(attack).startProposing(Limits.MAX_BATCH_BYTES);
+  }
+}

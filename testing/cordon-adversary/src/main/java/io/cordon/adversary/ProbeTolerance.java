@@ -1,0 +1,26 @@
+package io.cordon.adversary;
+
+/** The longest delays that correct witnesses accept, less a margin. See docs/probes.md. */
+record ProbeTolerance(AttackContext attack) {
+  /** Witnesses allow 16 rounds for a vote, of which its submission and commit take 7 at most. */
+  static final int VOTE_DELAY_ROUNDS = 9;
+
+  /** A full lateness bucket drains in four times its capacity. */
+  private static final int BUCKET_CAPACITIES_PER_CYCLE = 5;
+
+  /** Returns the delay of an answer that adds no lateness. */
+  long getAnswerDelayMs() {
+    return getSuspicionTimeoutMs() / 10;
+  }
+
+  /** Returns whether all colluders now use up the lateness that the witnesses' buckets hold. */
+  boolean isBurstActive() {
+    long capacityMs = getSuspicionTimeoutMs() * 3 / 4;
+    return Math.floorMod(attack.getElapsedMs(), BUCKET_CAPACITIES_PER_CYCLE * capacityMs)
+        < capacityMs;
+  }
+
+  private long getSuspicionTimeoutMs() {
+    return attack.host().cluster().getParameters().getSuspicionTimeoutMs();
+  }
+}
