@@ -32,6 +32,7 @@ public final class FaultFile {
           "stall",
           "flood",
           "covert-fork",
+          "forge-receipt",
           "valid-flood",
           "mixed");
   private static final List<String> FIELDS =
