@@ -7,6 +7,8 @@ import io.cordon.cluster.proto.PendingCheckpoint;
 import io.cordon.cluster.proto.RootReport;
 import io.cordon.protocol.proto.Checkpoint;
 import io.cordon.protocol.proto.CheckpointReport;
+import io.cordon.protocol.proto.Group;
+import io.cordon.protocol.proto.StepDemand;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -100,8 +102,7 @@ final class CheckpointSet {
    * that the replica reported there or, if it reported none, with the certified root.
    */
   boolean hasValidStart(CheckpointReport report) {
-    long startHeight =
-        Objects.requireNonNullElse(pending.lowerKey(report.getHeight()), getSettled().getHeight());
+    long startHeight = getStartHeight(report.getHeight());
     return report.getStartHeight() == startHeight
         && (findReportedRoot(startHeight, report.getReplicaId()) instanceof ByteString root
             ? root.equals(report.getStartStateRoot())
@@ -121,5 +122,33 @@ final class CheckpointSet {
   /** Returns the checkpoints that members can report again, each from the one before it. */
   Collection<CertifiedCheckpoint.Builder> listVoidable() {
     return certified.tailMap(certified.tailMap(contiguousHeight).firstKey(), false).values();
+  }
+
+  /** Returns the last checkpoint height below {@code height}, which is above the settled one. */
+  long getStartHeight(long height) {
+    return Objects.requireNonNullElse(pending.lowerKey(height), getSettled().getHeight());
+  }
+
+  /** Returns the checkpoint whose reporters owe a step to {@code height}, or null. */
+  PendingCheckpoint.@Nullable Builder findStepDemand(long height) {
+    var entry = pending.ceilingEntry(height);
+    return entry != null && entry.getValue().getStepsDemanded() ? entry.getValue() : null;
+  }
+
+  void addDisputes(Group.Builder group) {
+    for (long height : listDisputedHeights()) {
+      group.addDisputedHeights(height);
+      if (findStepDemand(height) instanceof PendingCheckpoint.Builder item) {
+        StepDemand.Builder demand =
+            group
+                .getStepDemandBuilder()
+                .clear()
+                .setStartHeight(getStartHeight(height))
+                .setEndHeight(height);
+        item.getReportsList().stream()
+            .filter(report -> report.getStepHeight() != height)
+            .forEach(report -> demand.addReplicaIds(report.getReplicaId()));
+      }
+    }
   }
 }

@@ -32,19 +32,23 @@ final class Checkpoints {
 
   private final ClusterState state;
   private final ViewChanges viewChanges;
+  private final Disputes disputes;
 
   Checkpoints(ClusterState state, ViewChanges viewChanges) {
     this.state = state;
     this.viewChanges = viewChanges;
+    disputes = new Disputes(state, viewChanges);
   }
 
   /** Returns whether the report, of a member of {@code domain}, was added to a pending height. */
   boolean applyReport(int domain, CheckpointReport report) {
     long height = report.getHeight();
     if (!(state.findGroupOfReplica(report.getReplicaId()) instanceof GroupState group)
-        || !(group.findMember(report.getReplicaId(), domain) instanceof MemberState member)
-        || height <= member.reportedHeight) {
+        || !(group.findMember(report.getReplicaId(), domain) instanceof MemberState member)) {
       return false;
+    }
+    if (height <= member.reportedHeight) {
+      return disputes.applyStep(group, report);
     }
     var next = group.checkpoints.pending.higherEntry(member.reportedHeight);
     if (next != null
@@ -108,7 +112,9 @@ final class Checkpoints {
     }
     boolean disputed = memberCounts.size() > 1;
     if (disputed != (pending.getDisputeEndMs() != 0)) {
-      pending.setDisputeEndMs(disputed ? state.getActiveMs() + state.timeouts.disputeMs : 0);
+      pending
+          .clearStepsDemanded()
+          .setDisputeEndMs(disputed ? state.getActiveMs() + state.timeouts.disputeMs : 0);
       state.changes.markGroupChanged(group);
     }
   }
@@ -147,26 +153,43 @@ final class Checkpoints {
 
   /** Settles the certified checkpoints below the first that is incomplete or in dispute. */
   void settleCheckpoints(GroupState group) {
+    advanceDisputes(group);
     for (PendingCheckpoint.Builder pending : List.copyOf(group.checkpoints.pending.values())) {
       long height = pending.getCheckpoint().getHeight();
       countReports(group, pending);
-      boolean certified = group.checkpoints.certified.containsKey(height);
-      if (certified && pending.getDisputeEndMs() != 0 && !hasActiveCertifier(group, pending)) {
-        voidCheckpoints(group, height);
-        return;
-      }
       if (state.getActiveMs() < pending.getDisputeEndMs() || !isComplete(group, height)) {
         return;
       }
-      if (certified) {
-        // The dispute lapsed without a proof. Such a member could never again agree with the
-        // others.
-        viewChanges.removeMembers(
-            group, member -> isDissenter(group, member, height), Cause.CAUSE_EXPIRED);
+      if (group.checkpoints.certified.containsKey(height)) {
         group.checkpoints.settleThrough(height);
         state.changes.markGroupChanged(group);
         discardSettledState(group);
       }
+    }
+  }
+
+  /** A dispute's time starts when the earlier ones have ended: most are only their consequences. */
+  private void advanceDisputes(GroupState group) {
+    boolean earlierOpen = false;
+    for (PendingCheckpoint.Builder pending : group.checkpoints.pending.values()) {
+      if (pending.getDisputeEndMs() != 0 && !earlierOpen) {
+        countReports(group, pending);
+      }
+      if (pending.getDisputeEndMs() == 0) {
+        continue;
+      }
+      long height = pending.getCheckpoint().getHeight();
+      if (earlierOpen) {
+        pending.setDisputeEndMs(state.getActiveMs() + state.timeouts.disputeMs);
+      }
+      if ((!earlierOpen
+              && group.checkpoints.certified.containsKey(height)
+              && !hasActiveCertifier(group, pending))
+          || disputes.advanceDispute(group, pending)) {
+        voidCheckpoints(group, height);
+        return;
+      }
+      earlierOpen = state.getActiveMs() < pending.getDisputeEndMs();
     }
   }
 

@@ -197,10 +197,10 @@ final class GroupState {
         Group.newBuilder()
             .setView(getView())
             .setSettledHeight(checkpoints.getSettled().getHeight())
-            .addAllDisputedHeights(checkpoints.listDisputedHeights())
             .setUrgent(placement.getUrgent())
             .setQuorumAtRisk(placement.getQuorumAtRisk())
             .addAllCheckpoints(getListedCheckpoints());
+    checkpoints.addDisputes(group);
     candidates.stream()
         .filter(candidate -> !Candidates.pinsCheckpoint(candidate))
         .forEach(spare -> group.addSpareReplicaIds(spare.getMember().getReplicaId()));

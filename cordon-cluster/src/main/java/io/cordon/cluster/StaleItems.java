@@ -39,6 +39,7 @@ final class StaleItems {
   private boolean isStaleReport(CheckpointReport report) {
     return !(state.findGroupOfReplica(report.getReplicaId()) instanceof GroupState group
         && group.findMember(report.getReplicaId()) instanceof MemberState member
-        && report.getHeight() > member.reportedHeight);
+        && (report.getHeight() > member.reportedHeight
+            || group.checkpoints.findStepDemand(report.getHeight()) != null));
   }
 }

@@ -6,6 +6,7 @@ import io.cordon.protocol.proto.CheckpointReport;
 import io.cordon.protocol.proto.RecordQuery;
 import io.cordon.protocol.proto.WrongExecution;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +57,12 @@ final class CheckpointDispute {
         heights.add(
             disputedHeights.get(context.environment.getRandom().nextInt(disputedHeights.size())));
       }
-      heights.forEach(this::fetchDissent);
+      boolean repeated = retry;
+      heights.stream()
+          .map(reporter::findReport)
+          .filter(Objects::nonNull)
+          .forEach(own -> fetchDissent(own, repeated));
+      reporter.listSteps().forEach(step -> fetchDissent(step, /* repeated= */ false));
     }
   }
 
@@ -68,19 +74,17 @@ final class CheckpointDispute {
         : null;
   }
 
-  private void fetchDissent(long height) {
-    if (reporter.findReport(height) instanceof CheckpointReport own) {
-      RecordQuery query =
-          RecordQuery.newBuilder()
-              .setObject(role.getObject())
-              .setHeight(height)
-              .setStartStateRoot(own.getStartStateRoot())
-              .setStateRoot(own.getStateRoot())
-              .build();
-      context.outputs.fetchRecords(query, retry, record -> proveDissent(own, record));
-      nextAttemptMs = context.getNowMs() + RETRY_INTERVAL_MS;
-      retry = true;
-    }
+  private void fetchDissent(CheckpointReport own, boolean repeated) {
+    RecordQuery query =
+        RecordQuery.newBuilder()
+            .setObject(role.getObject())
+            .setHeight(own.getHeight())
+            .setStartStateRoot(own.getStartStateRoot())
+            .setStateRoot(own.getStateRoot())
+            .build();
+    context.outputs.fetchRecords(query, repeated, record -> proveDissent(own, record));
+    nextAttemptMs = context.getNowMs() + RETRY_INTERVAL_MS;
+    retry = true;
   }
 
   private void proveDissent(CheckpointReport own, BlockRecord record) {

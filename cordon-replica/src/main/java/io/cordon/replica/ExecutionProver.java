@@ -27,7 +27,7 @@ final class ExecutionProver {
   private static final long ATTEMPT_INTERVAL_MS = 5_000;
 
   /** Each kind of proof has its own interval, so a failed one delays no other kind. */
-  private record Attempt(int host, boolean hasStartRecord, boolean hasReport) {}
+  private record Attempt(int host, boolean isOneHeight, boolean hasReport) {}
 
   private final ReplicaContext context;
   private final ExecutionPipeline execution;
@@ -59,7 +59,7 @@ final class ExecutionProver {
   void proveStatement(int host, WrongExecution statements, long startHeight, long lastHeight) {
     Map.Entry<Long, ObjectState> floor = checkpoints.findFloorState(startHeight);
     Attempt attempt =
-        new Attempt(host, statements.hasStartRecord(), statements.hasDisputedReport());
+        new Attempt(host, lastHeight == startHeight + 1, statements.hasDisputedReport());
     if (stopped
         || floor == null
         || lastHeight - floor.getKey() > MAX_REPLAYED_HEIGHTS

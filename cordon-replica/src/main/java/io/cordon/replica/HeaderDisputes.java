@@ -3,6 +3,7 @@ package io.cordon.replica;
 import com.google.protobuf.ByteString;
 import io.cordon.evidence.BlockRecords;
 import io.cordon.evidence.EvidenceBuilders;
+import io.cordon.evidence.EvidenceLimits;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.ResultHeaders;
 import io.cordon.protocol.Roster;
@@ -103,10 +104,16 @@ final class HeaderDisputes {
 
   private @Nullable Key findNewKey(SignedHeader header) {
     int host = header.getSignature().getHost();
-    return context.canAccuse(host)
-            && classifyHeader(header) instanceof Kind kind
-            && !disputes.containsKey(new Key(host, kind))
-        ? new Key(host, kind)
+    if (!context.canAccuse(host) || !(classifyHeader(header) instanceof Kind kind)) {
+      return null;
+    }
+    Key key = new Key(host, kind);
+    // The start record of an old header may have expired, so a later header replaces it.
+    return !(disputes.get(key) instanceof Dispute open)
+            || (kind == Kind.WRONG_START
+                && open.attemptCount > 1
+                && header.getHeader().getHeight() > open.header.getHeader().getHeight())
+        ? key
         : null;
   }
 
@@ -124,7 +131,9 @@ final class HeaderDisputes {
       return null;
     } else if (!header.getOrderHash().equals(position.orderHash)
         || header.getView() != position.entry.getView()) {
-      return Kind.WRONG_ORDER;
+      return order.getOrderedHeight() - height < EvidenceLimits.MAX_ORDER_ENTRIES
+          ? Kind.WRONG_ORDER
+          : null;
     }
     if (!(order.findHeader(height) instanceof ResultHeader own)
         || own.equals(header)
@@ -212,6 +221,7 @@ final class HeaderDisputes {
     long headHeight = state.getHeads(role.getObject()).getHeight();
     if (firstHeight >= order.getFirstHeight()
         && firstHeight <= headHeight
+        && headHeight - firstHeight < EvidenceLimits.MAX_ORDER_ENTRIES
         && headHeight <= order.getConfirmedHeight()) {
       context.submitAccusation(
           EvidenceBuilders.buildOrderContradiction(
