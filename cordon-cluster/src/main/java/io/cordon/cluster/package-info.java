@@ -6,13 +6,13 @@
  *
  * <ul>
  *   <li>Input and output: {@code DomainBlock}, {@code PayloadSection}, {@code CommitChanges},
- *       {@code CommitEffects}, {@code ClusterSnapshot}, {@code SnapshotReader}, {@code
- *       PackedVotes}, {@code FaultWarmUp}
+ *       {@code CommitEffects}, {@code AcceptedRecord}, {@code ClusterSnapshot}, {@code
+ *       SnapshotReader}, {@code PackedVotes}, {@code FaultWarmUp}
  *   <li>State: {@code ClusterState}, {@code GroupState}, {@code MemberState}, {@code OrderChain},
  *       {@code OrderedBatch}, {@code VoteTallies}, {@code CheckpointSet}, {@code ConfigHistory},
  *       {@code Timeouts}, {@code ReplicaIds}, {@code DigestIndex}, {@code CommitVotes}
- *   <li>Rules for batches: {@code Ordering}, {@code Checkpoints}, {@code Obligations}, {@code
- *       Budgets}, {@code LostBatches}, {@code HeaderVerifier}
+ *   <li>Rules for batches: {@code Ordering}, {@code Checkpoints}, {@code Disputes}, {@code
+ *       LostBatches}
  *   <li>Rules for convictions: {@code Suspicion}, {@code Deadlines}, {@code Overload}, {@code
  *       Purgatory}, {@code Exclusions}, {@code Epochs}, {@code Lateness}
  *   <li>Rules for replacements: {@code Placement}, {@code PlacementReconciler}, {@code Demand},

@@ -10,9 +10,8 @@
  *   <li>State and policies of that path: {@code ClientCall}, {@code CallQueue}, {@code
  *       PendingBatch}, {@code BatchStore}, {@code AdmissionWindow}, {@code RoundSchedule}, {@code
  *       SessionAuthenticator}, {@code VoteWaitPolicy}
- *   <li>Checkpoints and obligations: {@code CheckpointTracker}, {@code ObligationResponder}
- *   <li>Disputes: {@code HeaderDisputes}, {@code CheckpointDispute}, {@code ExecutionProver},
- *       {@code StartHeaders}, {@code HeaderArchive}
+ *   <li>Checkpoints: {@code CheckpointTracker}, {@code CheckpointReporter}
+ *   <li>Disputes: {@code HeaderDisputes}, {@code CheckpointDispute}, {@code ExecutionProver}
  *   <li>Building a copy: {@code BaseStateLoader}, {@code InitialStateSource}, {@code
  *       StateDownload}, {@code HistoryFetcher}, {@code TransferPacer}, {@code TransferServer},
  *       {@code JoinRequester}, {@code TransferQuotas}
