@@ -86,11 +86,11 @@ record AttackContext(
     return Math.max(floodIntervalMs, DOMAIN_SUBMISSION_INTERVAL_MS * hostCount);
   }
 
-  /** Runs {@code task} once for each commit that the host sees, at most once per flood interval. */
-  void repeatEachRound(Runnable task) {
+  /** Runs {@code task} once for each commit that the host sees. */
+  void repeatEachRound(long minIntervalMs, Runnable task) {
     AtomicLong lastCommitIndex = new AtomicLong();
     repeatAction(
-        Math.max(floodIntervalMs, ROUND_POLL_INTERVAL_MS),
+        Math.max(minIntervalMs, ROUND_POLL_INTERVAL_MS),
         () -> {
           long commitIndex = getView().getCommitIndex();
           if (lastCommitIndex.getAndSet(commitIndex) != commitIndex) {

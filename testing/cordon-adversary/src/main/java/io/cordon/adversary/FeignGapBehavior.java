@@ -22,6 +22,7 @@ import io.cordon.replica.proto.SignedGap;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -48,6 +49,7 @@ final class FeignGapBehavior implements Behavior {
 
   private final AttackContext attack;
   private final long answerDelayMs;
+  private final Set<CheckpointReport> heldReports = new LinkedHashSet<>();
   private final Map<Key, Excuse> excuses = new LinkedHashMap<>();
 
   FeignGapBehavior(AttackContext attack) {
@@ -62,6 +64,7 @@ final class FeignGapBehavior implements Behavior {
         () -> {
           excuses.keySet().removeIf(key -> attack.findOwnMember(key.object()) == null);
           excuses.forEach(this::renewExcuse);
+          submitDueReports();
         });
   }
 
@@ -91,14 +94,12 @@ final class FeignGapBehavior implements Behavior {
                       isNeededVoter(
                           ReplicaIds.getObject(vote.getReplicaId()), vote.getBatchDigest()))
               .toList();
-      List<CheckpointReport> reports =
-          original.getCheckpointReportsList().stream().filter(this::isReportDue).toList();
+      heldReports.addAll(original.getCheckpointReportsList());
       remainder =
           original.toBuilder()
               .clearVotes()
               .addAllVotes(votes)
               .clearCheckpointReports()
-              .addAllCheckpointReports(reports)
               .build()
               .toByteString();
     } else if (channel == Channel.REPLICA) {
@@ -127,12 +128,28 @@ final class FeignGapBehavior implements Behavior {
         && Math.floorMod(hostile.indexOf(self) + digest.byteAt(0), hostile.size()) < neededCount;
   }
 
+  private void submitDueReports() {
+    List<CheckpointReport> dueReports = heldReports.stream().filter(this::isReportDue).toList();
+    if (!dueReports.isEmpty()) {
+      dueReports.forEach(heldReports::remove);
+      attack.submitPayload(Payload.newBuilder().addAllCheckpointReports(dueReports));
+    }
+  }
+
+  /** A report must have committed when the first of its excuses ends. */
   private boolean isReportDue(CheckpointReport report) {
     int object = ReplicaIds.getObject(report.getReplicaId());
-    return excuses.entrySet().stream()
-        .anyMatch(
-            item ->
-                item.getKey().object() == object && report.getHeight() < item.getValue().gapHeight);
+    long commitTimeMs = attack.getNowMs() + answerDelayMs;
+    return attack.findOwnMember(object) == null
+        || excuses.entrySet().stream()
+            .filter(item -> item.getKey().object() == object)
+            .map(Map.Entry::getValue)
+            .anyMatch(
+                excuse ->
+                    report.getHeight() < excuse.gapHeight
+                        || (report.getHeight() <= excuse.suppliedHeight
+                            && excuse.awaitedDigests.isEmpty()
+                            && commitTimeMs >= excuse.endMs));
   }
 
   private void recordHandover(int witnessHost, Batch batch) {
@@ -149,8 +166,8 @@ final class FeignGapBehavior implements Behavior {
   }
 
   private void renewExcuse(Key key, Excuse excuse) {
-    // A witness that has fetched nothing for this long has not accepted the gap.
-    long extensionMs = excuse.awaitedDigests.isEmpty() ? 0 : answerDelayMs;
+    // The excuse lasts while the witness fetches, which its budget for this domain can prolong.
+    long extensionMs = excuse.awaitedDigests.isEmpty() ? 0 : answerDelayMs + excuse.replayMs;
     if (attack.getNowMs() >= excuse.endMs + extensionMs) {
       nameNextGap(key, excuse);
     }

@@ -55,7 +55,7 @@ final class FloodBehavior implements Behavior {
 
   @Override
   public void start() {
-    new HostileProposer(attack).startProposing(/* maxBytes= */ 0);
+    new HostileProposer(attack).startProposing();
     attack.repeatAction(attack.floodIntervalMs(), this::sendBurst);
   }
 

@@ -19,9 +19,14 @@ record HostileProposer(AttackContext attack) {
   private static final int BATCH_ENVELOPE_BYTES = 64;
   private static final int REQUEST_FRAMING_BYTES = 4;
 
-  /** Makes each own member propose a batch of at most {@code maxBytes} in each round. */
-  void startProposing(int maxBytes) {
+  /** Makes each own member propose one request in each round, or in each flood interval. */
+  void startProposing() {
+    startProposing(/* maxBytes= */ 0, attack.floodIntervalMs());
+  }
+
+  void startProposing(int maxBytes, long minIntervalMs) {
     attack.repeatEachRound(
+        minIntervalMs,
         () -> attack.listOwnMembers().forEach(self -> proposeBatch(self, maxBytes, _ -> true)));
   }
 

@@ -6,6 +6,6 @@ import io.cordon.protocol.Limits;
 record LargeBatchesBehavior(AttackContext attack) implements Behavior {
   @Override
   public void start() {
-    new HostileProposer(attack).startProposing(Limits.MAX_BATCH_BYTES);
+    new HostileProposer(attack).startProposing(Limits.MAX_BATCH_BYTES, /* minIntervalMs= */ 0);
   }
 }

@@ -44,7 +44,7 @@ final class ValidFloodBehavior implements Behavior {
 
   @Override
   public void start() {
-    new HostileProposer(attack).startProposing(/* maxBytes= */ 0);
+    new HostileProposer(attack).startProposing();
     Roster roster = attack.host().cluster().getGenesisRoster();
     int senderCount = Math.max(1, roster.getStandbys(attack.host().domain()).size() - 1);
     long rate = TrafficBudget.scaleLimit(CONTROL_MESSAGES_PER_SECOND, roster.getDomainCount());

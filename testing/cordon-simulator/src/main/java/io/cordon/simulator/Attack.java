@@ -36,8 +36,13 @@ public record Attack(
    * @param withPauses whether 5% of the correct hosts pause for 2 s, repeatedly
    */
   public record Conditions(
-      int requestsPerSecondPerObject, long durationMs, int cpuSlowdown, boolean withPauses) {
-    static final Conditions DEFAULT = new Conditions(10, 22_000, 0, false);
+      int requestsPerSecondPerObject,
+      long durationMs,
+      int cpuSlowdown,
+      long floodIntervalMs,
+      boolean withPauses) {
+    static final Conditions DEFAULT =
+        new Conditions(10, 22_000, 0, Simulation.DEFAULT_FLOOD_INTERVAL_MS, false);
   }
 
   private static final long MEAN_FAULT_GAP_MS = 3_000;

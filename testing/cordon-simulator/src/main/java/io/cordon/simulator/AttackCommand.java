@@ -32,6 +32,8 @@ final class AttackCommand implements Callable<Integer> {
           "max_hostile_gain",
           "commits_per_second",
           "max_busy_percent",
+          "view_change",
+          "purgatory_change",
           "excluded_domains",
           "captured_objects",
           "checkpoint_voided");
@@ -80,6 +82,9 @@ final class AttackCommand implements Callable<Integer> {
       names = "--cpu-slowdown",
       description = "Charges correct hosts this multiple of each event's CPU cost. Default: 0.")
   int cpuSlowdown;
+
+  @Option(names = "--flood-interval-ms", description = "Default: ${DEFAULT-VALUE}.")
+  long floodIntervalMs = Attack.Conditions.DEFAULT.floodIntervalMs();
 
   @Option(names = "--pauses", description = "Pauses 5%% of the correct hosts for 2 s, every 5 s.")
   boolean withPauses;
@@ -135,10 +140,11 @@ final class AttackCommand implements Callable<Integer> {
           || copyCount < 1
           || requestsPerSecond < 1
           || durationMs < 1
+          || floodIntervalMs < 1
           || cpuSlowdown < 0) {
         throw new IllegalArgumentException(
-            "--seeds, --threads, --hosts-per-domain, --copies, --rate and --duration-ms must be"
-                + " positive, and --cpu-slowdown must not be negative");
+            "--seeds, --threads, --hosts-per-domain, --copies, --rate, --duration-ms and"
+                + " --flood-interval-ms must be positive, and --cpu-slowdown must not be negative");
       }
       List<Attack> attacks = new ArrayList<>();
       for (String behavior : behaviors) {
@@ -157,7 +163,8 @@ final class AttackCommand implements Callable<Integer> {
                       .toList(),
                   withFaults,
                   seed,
-                  new Attack.Conditions(requestsPerSecond, durationMs, cpuSlowdown, withPauses)));
+                  new Attack.Conditions(
+                      requestsPerSecond, durationMs, cpuSlowdown, floodIntervalMs, withPauses)));
         }
       }
       return attacks;

@@ -38,6 +38,7 @@ public final class AttackSimulation {
     this.attack = attack;
     scenario = attack.createScenario();
     simulation = new Simulation(scenario, traceOptions);
+    simulation.floodIntervalMs = attack.conditions().floodIntervalMs();
   }
 
   /** Runs until the end or the first failure. Call it once. */

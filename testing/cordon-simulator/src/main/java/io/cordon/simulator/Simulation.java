@@ -43,8 +43,8 @@ public final class Simulation {
   private static final long PROGRESS_TIMEOUT_MS = 60_000;
   private static final long READ_TIMEOUT_MS = 30_000;
 
-  /** The simulated links have no capacity limit, so a faster flood would only cost time. */
-  private static final long FLOOD_INTERVAL_MS = 200;
+  /** Where events are free, a faster flood would only cost time. */
+  static final long DEFAULT_FLOOD_INTERVAL_MS = 200;
 
   /** Recovery can wait for a purgatory entry that has doubled this many times. */
   private static final int PURGATORY_DOUBLINGS = 3;
@@ -64,6 +64,7 @@ public final class Simulation {
   private final Set<Integer> objectsWithSpare = new HashSet<>();
   private final List<Function<HostContext, Behavior>> behaviorFactories = new ArrayList<>();
   private boolean healed;
+  long floodIntervalMs = DEFAULT_FLOOD_INTERVAL_MS;
 
   public Simulation(Scenario scenario, TraceOptions traceOptions) {
     this.scenario = scenario;
@@ -178,7 +179,7 @@ public final class Simulation {
     List<Behavior> behaviors =
         new ArrayList<>(
             Behaviors.createBehaviors(
-                scenario.behaviors(), context, coalition, attackCounters, FLOOD_INTERVAL_MS));
+                scenario.behaviors(), context, coalition, attackCounters, floodIntervalMs));
     behaviorFactories.forEach(factory -> behaviors.add(factory.apply(context)));
     return new CompromisedNode(context, services, initialStates, behaviors);
   }

@@ -74,7 +74,7 @@ final class ExclusionChecker {
         EvidenceRequest.newBuilder()
             .setClient(AUDITOR)
             .setHost(host)
-            .setDeadlineMs(cluster.getScheduler().getWallTimeMs() + QUERY_LIFETIME_MS)
+            .setDeadlineMs(log.getView().getLogTimeMs() + QUERY_LIFETIME_MS)
             .setEvidenceDigest(digest)
             .build();
     ByteString signature =
