@@ -1,7 +1,6 @@
 package io.cordon.cluster;
 
 import io.cordon.cluster.proto.TallyRecordOrBuilder;
-import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.MemberStatus;
 import io.cordon.protocol.proto.ObjectQuery;
 import io.cordon.protocol.proto.ObjectStatus;
@@ -26,7 +25,7 @@ final class OrderQueries {
       if (state.findGroup(objectQuery.getObject()) instanceof GroupState group) {
         ObjectStatus.Builder objectStatus = describeGroup(state, domain, group);
         objectQuery.getBatchesList().forEach(vote -> addTally(group, vote, objectStatus));
-        objectQuery.getRangeStartsList().forEach(start -> addHeights(group, start, objectStatus));
+        objectQuery.getHeightsList().forEach(height -> addHeight(group, height, objectStatus));
         status.addObjects(objectStatus);
       }
     }
@@ -65,11 +64,8 @@ final class OrderQueries {
     }
   }
 
-  private static void addHeights(GroupState group, long firstHeight, ObjectStatus.Builder status) {
-    for (int i = 0;
-        i < Limits.MAX_HANDOVER_HEIGHTS
-            && group.chain.findByHeight(firstHeight + i) instanceof OrderedBatch batch;
-        i++) {
+  private static void addHeight(GroupState group, long height, ObjectStatus.Builder status) {
+    if (group.chain.findByHeight(height) instanceof OrderedBatch batch) {
       status.addHeights(
           OrderedHeight.newBuilder()
               .setHeight(batch.height)

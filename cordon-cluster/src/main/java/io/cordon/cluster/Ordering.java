@@ -2,6 +2,7 @@ package io.cordon.cluster;
 
 import io.cordon.cluster.proto.PendingCheckpoint;
 import io.cordon.protocol.Batches;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.proto.Batch;
@@ -40,6 +41,15 @@ final class Ordering {
       return new Voters(voterMask | other.voterMask, proposerMask | other.proposerMask);
     }
   }
+
+  /**
+   * From this many unsettled checkpoints on, an object orders {@link #MAX_CHECKPOINT_KIB} in {@link
+   * #THROTTLED_CHECKPOINT_MS} at most. Witnesses can hand that rate to a member that the others
+   * starve.
+   */
+  private static final int THROTTLING_CHECKPOINTS = 16;
+
+  private static final long THROTTLED_CHECKPOINT_MS = 250;
 
   private final CommitVotes votes;
   private final ClusterState state;
@@ -204,8 +214,15 @@ final class Ordering {
         && group.checkpoints.certified.size() < MAX_CERTIFIED_CHECKPOINTS;
   }
 
-  private static boolean canOrder(GroupState group) {
+  private boolean isThrottled(GroupState group) {
+    return group.checkpoints.pending.size() >= THROTTLING_CHECKPOINTS
+        && group.chain.kibSinceCheckpoint + (Limits.MAX_BATCH_BYTES >> 10) >= MAX_CHECKPOINT_KIB
+        && state.getLogTimeMs() - group.chain.lastCheckpointLogTimeMs < THROTTLED_CHECKPOINT_MS;
+  }
+
+  private boolean canOrder(GroupState group) {
     return group.hasQuorum()
+        && !isThrottled(group)
         && group.chain.getHeight() - group.checkpoints.getLatestHeight() < MAX_UNCERTIFIED_HEIGHTS
         && hasRoomForCheckpoint(group);
   }

@@ -15,6 +15,7 @@ import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.OrderHead;
 import io.cordon.protocol.proto.StateSummary;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -237,12 +238,7 @@ class OrderingTest {
 
   @Test
   void largeBatchesForceACheckpoint() {
-    for (int i = 0; i < 20; i++) {
-      Batch.Builder large = driver.createBatch(0, members.getFirst()).toBuilder();
-      large.addRequestsBuilder().setSignature(ByteString.copyFrom(new byte[63 << 10]));
-      driver.addVotes(large.build(), members);
-    }
-    driver.applyCommit();
+    orderLargeBatches(20);
 
     assertThat(driver.entries.stream().filter(OrderEntry::getCheckpoint).map(OrderEntry::getHeight))
         .containsExactly(1L, 2L, 10L, 18L);
@@ -268,5 +264,28 @@ class OrderingTest {
                 .map(OrderEntry::getMarkedHeaderDigest)
                 .filter(digest -> !digest.isEmpty()))
         .containsExactly(LogDriver.createDigest(0), LogDriver.createDigest(40));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 200, 200", "true, 40, 64"})
+  void anObjectIsThrottledOnlyWhileAMemberIsFarBehind(boolean behind, int minCount, int maxCount) {
+    if (behind) {
+      driver.stallingDomains.add(members.getLast().getDomain());
+    }
+    IntStream.range(0, 20).forEach(_ -> orderLargeBatches(10));
+    int entryCount = driver.entries.size();
+
+    IntStream.range(0, 20).forEach(_ -> orderLargeBatches(10));
+
+    assertThat(driver.entries.size() - entryCount).isBetween(minCount, maxCount);
+  }
+
+  private void orderLargeBatches(int batchCount) {
+    for (int i = 0; i < batchCount; i++) {
+      Batch.Builder large = driver.createBatch(0, members.getFirst()).toBuilder();
+      large.addRequestsBuilder().setSignature(ByteString.copyFrom(new byte[63 << 10]));
+      driver.addVotes(large.build(), members);
+    }
+    driver.applyCommit();
   }
 }

@@ -34,9 +34,6 @@ public final class Limits {
 
   public static final int MAX_CLIENT_MESSAGE_BYTES = 256 << 10;
 
-  /** The heights that a witness hands to a replica for one statement that it lacks a batch. */
-  public static final int MAX_HANDOVER_HEIGHTS = 256;
-
   public static final int MAX_OPERATOR_CHANGE_BYTES = 64 << 10;
   public static final int CHANGE_FRAGMENT_BYTES = 2 << 10;
 

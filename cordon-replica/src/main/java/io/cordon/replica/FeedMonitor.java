@@ -67,11 +67,6 @@ final class FeedMonitor {
     return Math.clamp((long) estimateMs, MIN_STALL_DELAY_MS, MAX_STALL_DELAY_MS);
   }
 
-  /** Returns the order latency that members can cause without load, by withholding votes. */
-  long getLongestOrderLatencyMs() {
-    return Math.min(getStallDelayMs() + MIN_STALL_ROUNDS * getRoundIntervalMs(), STALE_AFTER_MS);
-  }
-
   long getRoundIntervalMs() {
     return (long) roundIntervalMs;
   }

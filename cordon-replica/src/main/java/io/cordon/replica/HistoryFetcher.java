@@ -2,8 +2,10 @@ package io.cordon.replica;
 
 import com.google.protobuf.ByteString;
 import io.cordon.protocol.runtime.Channel;
+import io.cordon.replica.probe.ProbedCopy;
 import io.cordon.replica.proto.HistoryRequest;
 import io.cordon.replica.proto.TransferMessage;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -46,6 +48,7 @@ final class HistoryFetcher {
   private long gapRetryAtMs = Long.MIN_VALUE;
   private int stalledTicks;
   private int missingTicks;
+  private long lastSelectedHeight;
   private long requestTimeMs;
   private long firstMissingHeight = Long.MAX_VALUE;
 
@@ -94,6 +97,24 @@ final class HistoryFetcher {
   /** Returns for how long some item has been missing at every tick. */
   long getMissingMs() {
     return missingTicks * ReplicaContext.TICK_MS;
+  }
+
+  /** See {@link ProbedCopy#selectMissingHeights}. */
+  List<Long> selectMissingHeights() {
+    List<Long> heights = new ArrayList<>();
+    int totalKib = 0;
+    for (long height : batches.getMissingHeights().values()) {
+      if (heights.isEmpty() || height > lastSelectedHeight) {
+        totalKib += order.getPosition(height).entry.getBatchKib();
+        if (totalKib > ProbedCopy.MAX_GAP_KIB || heights.size() == ProbedCopy.MAX_GAP_HEIGHTS) {
+          lastSelectedHeight = heights.getLast();
+          return heights;
+        }
+        heights.add(height);
+      }
+    }
+    lastSelectedHeight = 0;
+    return heights;
   }
 
   void requestMissing() {

@@ -36,7 +36,6 @@ final class PendingBatch {
   final List<ClientCall> calls;
 
   final long proposedAtMs;
-  final long proposedAtActiveMs;
   @Nullable Outcome outcome;
   @Nullable SignatureCollector collector;
 
@@ -52,7 +51,6 @@ final class PendingBatch {
     this.stored = stored;
     this.calls = calls;
     proposedAtMs = context.getNowMs();
-    proposedAtActiveMs = context.clusterState.getActiveTimeMs();
     restartWait(context);
   }
 

@@ -5,6 +5,7 @@ import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.ResultHeader;
 import io.cordon.protocol.proto.SignedHeader;
 import io.cordon.replica.probe.ProbedCopy;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,11 @@ record ProbeAdapter(ReplicaContext context, Replica copy, Voter voter) implement
   @Override
   public long getFirstMissingHeight() {
     return copy.fetcher.getFirstMissingHeight();
+  }
+
+  @Override
+  public List<Long> selectMissingHeights() {
+    return copy.fetcher.selectMissingHeights();
   }
 
   @Override

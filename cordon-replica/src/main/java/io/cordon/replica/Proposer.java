@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Proposer {
   /** Below the number of own batches whose votes the log keeps for a member. */
-  static final int MAX_UNORDERED_BATCHES = 24;
+  static final int MAX_UNORDERED_BATCHES = 28;
 
   /** The batches that can leave at once after idle rounds. */
   static final int BURST_BATCHES = 6;
@@ -92,9 +92,7 @@ final class Proposer {
     if (findRejection() instanceof Rejection rejection) {
       return rejection;
     }
-    long delayMs =
-        Math.max(
-            getOrderDelayMs(), Math.max(calls.getWaitMs(context.getNowMs()), execution.getLagMs()));
+    long delayMs = Math.max(calls.getWaitMs(context.getNowMs()), execution.getLagMs());
     double load =
         Math.max(
             delayMs / (2.0 * PRESSURE_DELAY_MS),
@@ -130,7 +128,10 @@ final class Proposer {
       pending.collector =
           new SignatureCollector(
               context, role, entry, signatures -> sendReceipts(pending, outcome, signatures));
-      pending.restartWait(context);
+      // Members that had to be probed for their votes are probed for their headers at once.
+      if (!pending.stalled) {
+        pending.restartWait(context);
+      }
     }
   }
 
@@ -203,20 +204,6 @@ final class Proposer {
 
   int getUnansweredCount() {
     return calls.getUnansweredCount();
-  }
-
-  /**
-   * Returns how much longer the oldest unordered batch has waited than its stall and a probe would
-   * explain. That is a backlog of the members or of the validator.
-   */
-  private long getOrderDelayMs() {
-    if (unorderedBatches.isEmpty()) {
-      return 0;
-    }
-    long waitMs =
-        context.clusterState.getActiveTimeMs()
-            - unorderedBatches.values().iterator().next().proposedAtActiveMs;
-    return waitMs - context.feed.getLongestOrderLatencyMs();
   }
 
   private @Nullable Rejection findRejection() {

@@ -42,11 +42,11 @@ final class Replica implements ExecutionPipeline.Listener {
   final HeaderDisputes headerDisputes;
   final HistoryFetcher fetcher;
   final Responder responder;
+  final Asker asker;
   private final CheckpointReporter reporter;
 
   private final ReplicaContext context;
   private final Voter voter;
-  private final Asker asker;
   private final OverdueReports overdueReports;
   private final JoinRequester joiner;
   private final ExecutionProver prover;

@@ -248,6 +248,11 @@ public final class ReplicaHost {
         .forEach(header -> routeHeader(header, copy -> copy.headers.acceptHeader(host, header)));
     handleTransferMessage(
         host, TransferMessage.newBuilder().addAllBatches(message.getRelayedBatchesList()).build());
+    for (SignedHeader header : message.getRelayedHeadersList()) {
+      if (replicas.findMember(header.getHeader().getObject()) instanceof Replica member) {
+        member.asker.recordDelivery(host);
+      }
+    }
     for (Demand demand : message.getDemandsList()) {
       if (replicas.findMember(demand.getObject()) instanceof Replica member) {
         member.responder.acceptDemand(host, demand);

@@ -116,6 +116,44 @@ class ProbeTest {
   }
 
   @Test
+  void aMemberThatDiscardsTheBatchesOfWitnessesGetsComplaints() {
+    harness
+        .cluster
+        .getNetwork()
+        .addFilter(
+            (_, to, channel, frame) ->
+                to != 6
+                    || (channel == Channel.PROBE
+                        && !hasBatches(Messages.parseTrusted(ProbeMessage.parser(), frame))));
+
+    harness.incrementCounter(0);
+
+    harness.waitUntil(() -> countComplainers(6) >= OTHER_WITNESS_COUNT, 15_000);
+  }
+
+  @Test
+  void aMemberThatOnlyWitnessesSupplyGetsNoComplaint() {
+    harness
+        .cluster
+        .getNetwork()
+        .addFilter((_, to, channel, _) -> to != 6 || channel == Channel.PROBE);
+
+    for (int i = 0; i < 100; i++) {
+      sendLoad(150);
+      sendRequest(
+          9,
+          ProbeRequest.newBuilder()
+              .addMissingHeaders(
+                  MissingHeaders.newBuilder()
+                      .setReplicaId(harness.group.findMember(6).getReplicaId())
+                      .addHeights(harness.group.entries.size())));
+    }
+
+    assertThat(harness.getMetric(6, "replica_fetched_batches")).isGreaterThan(200);
+    assertNoComplaint(0, 7);
+  }
+
+  @Test
   void aRestartedMemberSignsItsSnapshotHeightForAWitness() {
     while (harness.getMetric(3, "replica_snapshots") == 0) {
       harness.incrementCounter(0);
@@ -237,5 +275,9 @@ class ProbeTest {
   private void assertNoComplaint(int firstHost, int endHost) {
     IntStream.range(firstHost, endHost)
         .forEach(host -> assertThat(countComplainers(host)).as("host %d", host).isZero());
+  }
+
+  private static boolean hasBatches(ProbeMessage message) {
+    return message.getRelayedBatchesCount() + message.getAnswersCount() > 0;
   }
 }

@@ -2,7 +2,6 @@ package io.cordon.replica;
 
 import com.google.protobuf.ByteString;
 import io.cordon.protocol.ClusterIdentity;
-import io.cordon.protocol.Limits;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Checkpoint;
@@ -203,10 +202,10 @@ final class ScriptedGroup {
         status.addTalliesBuilder().setBatch(vote).setVoterMask(getVoterMask(digest));
       }
     }
-    for (long start : query.getRangeStartsList()) {
+    for (long height : query.getHeightsList()) {
       entries.stream()
-          .skip(start - 1)
-          .limit(Limits.MAX_HANDOVER_HEIGHTS)
+          .skip(height - 1)
+          .limit(1)
           .forEach(
               entry ->
                   status

@@ -8,6 +8,7 @@ import io.cordon.replica.proto.ProbedBatch;
 import io.cordon.replica.proto.Reservation;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
@@ -50,6 +51,9 @@ public final class Asker {
   /** The batch that was sent least recently comes first. */
   private final LinkedHashMap<ByteString, Reserved> reservedBatches = new LinkedHashMap<>();
 
+  /** The witnesses that have relayed a header and have not been asked out of turn since. */
+  private final LinkedHashSet<Integer> deliveringDomains = new LinkedHashSet<>();
+
   private long nextFreeRound;
   private int rotation;
 
@@ -58,6 +62,11 @@ public final class Asker {
     this.copy = copy;
     this.requestCounter = requestCounter;
     rotation = context.host().domain() + copy.getObject();
+  }
+
+  /** Records that the witness on {@code host} has relayed a header. */
+  public void recordDelivery(int host) {
+    deliveringDomains.add(context.getRoster().getDomainOf(host));
   }
 
   /** Call it once a tick. */
@@ -75,7 +84,7 @@ public final class Asker {
                     .addAllHeights(
                         heights.subList(0, Math.min(heights.size(), Probe.MAX_HEADERS))));
     if (copy.getMissingMs() >= MIN_GAP_MS) {
-      request.setGap(context.signGap(copy.getReplicaId(), copy.getFirstMissingHeight()));
+      request.setGap(context.signGap(copy.getReplicaId(), copy.selectMissingHeights()));
     }
     if (reservedBatches.isEmpty() && request.build().getSerializedSize() == 0) {
       return;
@@ -83,12 +92,20 @@ public final class Asker {
     request.setObject(copy.getObject());
     List<Integer> domains = context.getRoster().getActiveDomains();
     for (int i = 0; i < Math.ceilDiv(domains.size(), TICKS_PER_ROTATION); i++) {
-      int domain = domains.get(Math.floorMod(++rotation, domains.size()));
-      requestCounter.accept(1);
-      context.sendMessage(
-          WitnessSelection.selectWitness(context.clusterState(), domain, copy.getObject()),
-          ProbeMessage.newBuilder().addRequests(request.clone().addAllBatches(takeBatches())));
+      sendRequest(domains.get(Math.floorMod(++rotation, domains.size())), request);
     }
+    // Accused members may answer only a few witnesses.
+    deliveringDomains.retainAll(domains);
+    if (!deliveringDomains.isEmpty()) {
+      sendRequest(deliveringDomains.removeFirst(), request);
+    }
+  }
+
+  private void sendRequest(int domain, ProbeRequest.Builder request) {
+    requestCounter.accept(1);
+    context.sendMessage(
+        WitnessSelection.selectWitness(context.clusterState(), domain, copy.getObject()),
+        ProbeMessage.newBuilder().addRequests(request.clone().addAllBatches(takeBatches())));
   }
 
   /** Batches without a reservation come first, and then those whose reservation is old. */

@@ -1,174 +1,179 @@
 package io.cordon.replica.probe;
 
 import com.google.protobuf.ByteString;
-import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.MemberStatus;
 import io.cordon.protocol.proto.ObjectStatus;
 import io.cordon.protocol.proto.OrderedHeight;
 import io.cordon.replica.proto.Demand;
-import io.cordon.replica.proto.Gap;
 import io.cordon.replica.proto.SignedGap;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Fetches the batches that one replica lacks from their voters, one voter at a time, and forwards
- * them. The replica is excused until it has had time to execute them, and afterwards cannot name
- * those heights again.
+ * Fetches the batches of one replica's gaps from their voters, one gap at a time.
+ *
+ * <p>A witness cannot tell a replica that voters starve from one that pretends. So a gap buys a
+ * fixed time, in which all witnesses together can supply the replica, and more only while no voter
+ * serves this witness either. That cannot happen in a group with a correct voter.
  */
 final class Handover {
-  static final int MAX_DEMAND_KIB = 256;
+  /** One voter is asked first, and all of them after this. */
+  private static final long FIRST_VOTER_MS = 200;
 
-  /** A voter that has not answered by then stays late, and the next one is asked too. */
-  private static final long NEXT_VOTER_DELAY_MS = 200;
+  private static final long REPEAT_INTERVAL_MS = 1_000;
 
-  /** Allows about 250 microseconds for each prescription request. */
-  private static final long REPLAY_MS_PER_KIB = 1;
-
-  private record Fetch(ProbeClock.Instant start, List<ByteString> digests) {}
+  /** IDLE, then QUEUED by a gap, and FETCHING from the next poll until no batch is missing. */
+  private enum Phase {
+    IDLE,
+    QUEUED,
+    FETCHING
+  }
 
   private final ProbeClock clock;
-  private final SignedGap gap;
+  private final Set<Long> missingHeights = new TreeSet<>();
   private final Map<ByteString, OrderedHeight> missingBatches = new LinkedHashMap<>();
-  private final Map<Long, Fetch> fetchesByVoter = new TreeMap<>();
+  private final Map<Long, ProbeClock.Instant> demandTimesByVoter = new TreeMap<>();
+  private Phase phase = Phase.IDLE;
+  private SignedGap gap = SignedGap.getDefaultInstance();
+  private long nextDemandMs;
+  private long lastGapMs;
+  private long withheldSinceMs = Long.MAX_VALUE;
+  private long excusedUntilMs = Long.MIN_VALUE;
 
-  /** The members when the range was resolved, because their voter bits can be reused. */
-  private final ArrayDeque<MemberStatus> voters = new ArrayDeque<>();
-
-  private long lastHeight;
-  private long replayMs;
-  private boolean resolved;
-  private boolean unobtainable;
-  private @Nullable Fetch lastFetch;
-  private ProbeClock.@Nullable Instant replayEnd;
-
-  /** The witness has already handed over the heights up to {@code suppliedHeight}. */
-  Handover(ProbeClock clock, SignedGap gap, long suppliedHeight) {
+  Handover(ProbeClock clock) {
     this.clock = clock;
-    this.gap = gap;
-    lastHeight = suppliedHeight;
   }
 
-  long getFirstHeight() {
-    return gap.getGap().getHeight();
-  }
-
-  long getLastHeight() {
-    return lastHeight;
-  }
-
-  boolean isResolved() {
-    return resolved;
-  }
-
-  boolean isFetching() {
-    return !missingBatches.isEmpty();
-  }
-
-  /** Takes the status that answers the query for the range. A voter has no excuse for a batch. */
-  void resolveRange(ObjectStatus status) {
-    resolved = true;
-    long ownMask =
-        status.getMembersList().stream()
-            .filter(member -> member.getMember().getReplicaId() == gap.getGap().getReplicaId())
-            .mapToLong(MemberStatus::getVoterMask)
-            .sum();
-    List<OrderedHeight> range =
-        status.getHeightsList().stream()
-            .filter(item -> isInRange(gap.getGap(), item.getHeight()))
-            .sorted(Comparator.comparingLong(OrderedHeight::getHeight))
-            .toList();
-    if (range.isEmpty() || range.getFirst().getHeight() != getFirstHeight()) {
-      unobtainable = getFirstHeight() <= status.getHeadHeight();
-    } else if (mayLack(ownMask, range.getFirst())) {
-      lastHeight = range.getLast().getHeight();
-      voters.addAll(status.getMembersList());
-      range.stream()
-          .filter(item -> mayLack(ownMask, item))
-          .forEach(item -> missingBatches.put(item.getBatchDigest(), item));
+  /** Takes a gap whose signature is valid. */
+  void acceptGap(SignedGap signed) {
+    lastGapMs = getNowMs();
+    if (phase == Phase.IDLE) {
+      phase = Phase.QUEUED;
+      gap = signed;
+      missingHeights.addAll(signed.getGap().getHeightsList());
+      demandTimesByVoter.clear();
+      nextDemandMs = getNowMs();
     }
   }
 
-  /** A replica that lacks a settled height can install that checkpoint, and voters may drop it. */
-  void discardSettled(long settledHeight) {
-    missingBatches.values().removeIf(item -> item.getHeight() <= settledHeight);
-    unobtainable &= getFirstHeight() > settledHeight;
+  boolean isActive() {
+    return phase != Phase.IDLE;
+  }
+
+  /** Returns the heights that the next status must describe. */
+  Set<Long> prepareQuery() {
+    if (phase == Phase.QUEUED) {
+      phase = Phase.FETCHING;
+    }
+    return missingHeights;
+  }
+
+  /**
+   * Drops the heights that {@code replicaId} has voted for, and the settled ones: voters may delete
+   * those, and the replica can install their checkpoint.
+   */
+  void applyStatus(ObjectStatus status, long replicaId) {
+    if (phase == Phase.IDLE || phase == Phase.QUEUED) {
+      return;
+    }
+    long ownMask =
+        status.getMembersList().stream()
+            .filter(member -> member.getMember().getReplicaId() == replicaId)
+            .mapToLong(MemberStatus::getVoterMask)
+            .sum();
+    missingHeights.removeIf(
+        height -> height <= status.getSettledHeight() || height > status.getHeadHeight());
+    missingBatches.clear();
+    Set<Long> discardedHeights = new TreeSet<>(missingHeights);
+    for (OrderedHeight item : status.getHeightsList()) {
+      discardedHeights.remove(item.getHeight());
+      // Every replica has the empty batch, whose size is 0.
+      if (item.getBatchKib() == 0 || (item.getVoterMask() & ownMask) != 0) {
+        missingHeights.remove(item.getHeight());
+      } else if (missingHeights.contains(item.getHeight())) {
+        missingBatches.put(item.getBatchDigest(), item);
+      }
+    }
+    phase = missingHeights.isEmpty() ? Phase.IDLE : Phase.FETCHING;
+    recordWithholding(
+        !discardedHeights.isEmpty()
+            || missingBatches.values().stream().anyMatch(item -> isWithheld(item, status)));
   }
 
   /** Returns whether the batch with {@code digest} was missing, and must be forwarded. */
   boolean acceptBatch(ByteString digest) {
-    if (!(missingBatches.remove(digest) instanceof OrderedHeight item)) {
-      return false;
+    return missingBatches.remove(digest) instanceof OrderedHeight item
+        && missingHeights.remove(item.getHeight());
+  }
+
+  /** Returns the time that is added to the allowance for the replica's headers and reports. */
+  long getExtensionMs() {
+    if (getNowMs() <= excusedUntilMs) {
+      return Integer.MAX_VALUE;
     }
-    replayMs += item.getBatchKib() * REPLAY_MS_PER_KIB;
-    replayEnd = new ProbeClock.Instant(clock.getNow().timeMs() + replayMs, clock.getNow().round());
-    return true;
+    return getNowMs() - lastGapMs <= clock.getGapAllowanceMs() ? clock.getGapAllowanceMs() : 0;
   }
 
-  boolean isExcusing() {
-    return unobtainable || isFetching() || (replayEnd != null && !clock.isMessageLate(replayEnd));
+  boolean isVoterLate(MemberStatus voter) {
+    return demandTimesByVoter.get(voter.getMember().getReplicaId())
+            instanceof ProbeClock.Instant start
+        && clock.isMessageLate(start)
+        && !listVotedHeights(voter).isEmpty();
   }
 
-  boolean isVoterLate(long replicaId) {
-    return fetchesByVoter.get(replicaId) instanceof Fetch fetch
-        && isOpen(fetch)
-        && clock.isMessageLate(fetch.start());
-  }
-
-  /** Sends the next demand if one is due, and {@code budget} accepts its size in KiB. */
-  void demandBatches(IntPredicate budget, BiConsumer<Member, Demand> sender) {
-    if (lastFetch != null
-        && isOpen(lastFetch)
-        && clock.getNow().timeMs() < lastFetch.start().timeMs() + NEXT_VOTER_DELAY_MS) {
+  /** Sends the demands that are due, as far as {@code budget} accepts their sizes in KiB. */
+  void demandBatches(
+      List<MemberStatus> members, IntPredicate budget, BiConsumer<Member, Demand> sender) {
+    int totalKib = missingBatches.values().stream().mapToInt(OrderedHeight::getBatchKib).sum();
+    if (totalKib > ProbedCopy.MAX_GAP_KIB) {
+      missingHeights.clear();
+      missingBatches.clear();
+    }
+    if (missingBatches.isEmpty() || getNowMs() < nextDemandMs || !budget.test(totalKib)) {
       return;
     }
-    for (int i = 0; i < voters.size(); i++) {
-      MemberStatus voter = voters.removeFirst();
-      voters.addLast(voter);
-      Demand.Builder demand = Demand.newBuilder().setGap(gap);
-      Fetch fetch = new Fetch(clock.getNow(), new ArrayList<>());
-      int totalKib = 0;
-      for (OrderedHeight item : missingBatches.values()) {
-        if ((item.getVoterMask() & voter.getVoterMask()) != 0
-            && totalKib + item.getBatchKib() <= MAX_DEMAND_KIB) {
-          totalKib += item.getBatchKib();
-          demand.addBatchHeights(item.getHeight());
-          fetch.digests().add(item.getBatchDigest());
-        }
-      }
-      if (totalKib > 0 && budget.test(totalKib)) {
-        lastFetch = fetch;
-        fetchesByVoter.merge(
-            voter.getMember().getReplicaId(),
-            fetch,
-            (earlier, later) -> isOpen(earlier) ? earlier : later);
-        sender.accept(voter.getMember(), demand.build());
-        return;
+    boolean first = demandTimesByVoter.isEmpty();
+    nextDemandMs = getNowMs() + (first ? FIRST_VOTER_MS : REPEAT_INTERVAL_MS);
+    for (MemberStatus voter : members) {
+      List<Long> heights = listVotedHeights(voter);
+      if (!heights.isEmpty() && (!first || demandTimesByVoter.isEmpty())) {
+        demandTimesByVoter.putIfAbsent(voter.getMember().getReplicaId(), clock.getNow());
+        sender.accept(
+            voter.getMember(), Demand.newBuilder().setGap(gap).addAllBatchHeights(heights).build());
       }
     }
   }
 
-  static boolean isInRange(Gap gap, long height) {
-    return gap.getHeight() > 0
-        && height >= gap.getHeight()
-        && height - gap.getHeight() < Limits.MAX_HANDOVER_HEIGHTS;
+  /** The replica gets as long to catch up as the batch was withheld, and one gap's time more. */
+  private void recordWithholding(boolean withheld) {
+    withheldSinceMs = withheld ? Math.min(withheldSinceMs, getNowMs()) : Long.MAX_VALUE;
+    if (withheld) {
+      excusedUntilMs =
+          Math.max(excusedUntilMs, 2 * getNowMs() - withheldSinceMs + clock.getGapAllowanceMs());
+    }
   }
 
-  /** Every replica has the empty batch, whose size is 0. */
-  private static boolean mayLack(long voterMask, OrderedHeight item) {
-    return item.getBatchKib() > 0 && (item.getVoterMask() & voterMask) == 0;
+  private boolean isWithheld(OrderedHeight item, ObjectStatus status) {
+    return status.getMembersList().stream()
+        .allMatch(
+            member -> (item.getVoterMask() & member.getVoterMask()) == 0 || isVoterLate(member));
   }
 
-  private boolean isOpen(Fetch fetch) {
-    return fetch.digests().stream().anyMatch(missingBatches::containsKey);
+  private List<Long> listVotedHeights(MemberStatus voter) {
+    return missingBatches.values().stream()
+        .filter(item -> (item.getVoterMask() & voter.getVoterMask()) != 0)
+        .map(OrderedHeight::getHeight)
+        .toList();
+  }
+
+  private long getNowMs() {
+    return clock.getNow().timeMs();
   }
 }

@@ -9,8 +9,8 @@ import java.util.Map;
  * does not empty it. A pause of half the suspicion timeout fits, and a lasting delay does not.
  */
 final class LatenessBuckets {
-  /** A member that is late for more than a fifth of the time fills its bucket. */
-  private static final int LEAK_DIVISOR = 4;
+  /** A member that is late for more than a quarter of the time fills its bucket. */
+  private static final int LEAK_DIVISOR = 3;
 
   private record Key(int object, int domain) {}
 

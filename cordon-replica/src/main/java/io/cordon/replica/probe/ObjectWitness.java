@@ -11,13 +11,13 @@ import io.cordon.protocol.proto.ObjectStatus;
 import io.cordon.protocol.proto.SignedHeader;
 import io.cordon.replica.proto.Answer;
 import io.cordon.replica.proto.Demand;
-import io.cordon.replica.proto.Gap;
 import io.cordon.replica.proto.ProbeMessage;
 import io.cordon.replica.proto.ProbeRequest;
 import io.cordon.replica.proto.ProbedBatch;
 import io.cordon.replica.proto.SignedGap;
 import io.cordon.replica.proto.VoteExcuse;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +36,6 @@ final class ObjectWitness {
   private final Map<Integer, ProbeRequest> newRequests = new LinkedHashMap<>();
 
   private final Map<Integer, ProbeRequest> queriedRequests = new LinkedHashMap<>();
-  private final List<Handover> queriedHandovers = new ArrayList<>();
   private final Map<Long, Probe> probesByReplica = new TreeMap<>();
   private final Map<Long, Handover> handoversByReplica = new TreeMap<>();
 
@@ -56,14 +55,13 @@ final class ObjectWitness {
   boolean isActive() {
     return !newRequests.isEmpty()
         || !probesByReplica.isEmpty()
-        || handoversByReplica.values().stream()
-            .anyMatch(handover -> !handover.isResolved() || handover.isFetching());
+        || handoversByReplica.values().stream().anyMatch(Handover::isActive);
   }
 
   void acceptRequest(int askerHost, ProbeRequest request) {
     newRequests.put(askerHost, request);
     if (request.hasGap()) {
-      startHandover(request.getGap());
+      acceptGap(askerHost, request.getGap());
     }
   }
 
@@ -90,7 +88,7 @@ final class ObjectWitness {
       }
     }
     if (answer.hasGap()) {
-      startHandover(answer.getGap());
+      acceptGap(accused.getHost(), answer.getGap());
     }
   }
 
@@ -105,22 +103,17 @@ final class ObjectWitness {
         .map(Probe::createTallyKey)
         .distinct()
         .forEach(query::addBatches);
-    queriedHandovers.clear();
-    for (Handover handover : handoversByReplica.values()) {
-      if (!handover.isResolved()) {
-        queriedHandovers.add(handover);
-        query.addRangeStarts(handover.getFirstHeight());
-      }
-    }
+    handoversByReplica.values().stream()
+        .flatMap(handover -> handover.prepareQuery().stream())
+        .distinct()
+        .forEach(query::addHeights);
     return query.build();
   }
 
   /** Sends the demands that are due, and returns the members that are late. */
   List<MemberStatus> applyStatus(ObjectStatus status) {
-    queriedHandovers.forEach(handover -> handover.resolveRange(status));
     handoversByReplica.keySet().removeIf(id -> context.findReplica(object, id) == null);
-    handoversByReplica.values().forEach(item -> item.discardSettled(status.getSettledHeight()));
-    handoversByReplica.forEach(this::demandBatches);
+    handoversByReplica.forEach((id, handover) -> advanceHandover(id, handover, status));
     // This precedes the requests, so that none can continue an item whose tally was evicted.
     for (MemberStatus member : status.getMembersList()) {
       if (probesByReplica.get(member.getMember().getReplicaId()) instanceof Probe probe) {
@@ -136,10 +129,10 @@ final class ObjectWitness {
     for (MemberStatus member : status.getMembersList()) {
       long replicaId = member.getMember().getReplicaId();
       boolean late =
-          handoversByReplica.values().stream().anyMatch(item -> item.isVoterLate(replicaId));
+          handoversByReplica.values().stream().anyMatch(item -> item.isVoterLate(member));
       if (probes.get(replicaId) instanceof Probe probe) {
         sendDemand(member.getMember(), probe.takeDemand());
-        late |= probe.isLate(getExcusedHeight(replicaId));
+        late |= probe.isLate(getExtensionMs(replicaId));
         if (!probe.isEmpty()) {
           probesByReplica.put(replicaId, probe);
         }
@@ -170,28 +163,30 @@ final class ObjectWitness {
     }
   }
 
-  private void startHandover(SignedGap signed) {
-    Gap gap = signed.getGap();
-    Handover previous = handoversByReplica.get(gap.getReplicaId());
-    long suppliedHeight = previous == null ? 0 : previous.getLastHeight();
-    if (gap.getHeight() > suppliedHeight
-        && (previous == null
-            || (previous.isResolved() && gap.getHeight() > previous.getFirstHeight()))
+  private void acceptGap(int host, SignedGap signed) {
+    long replicaId = signed.getGap().getReplicaId();
+    if (context.findReplica(object, replicaId) instanceof Member replica
+        && replica.getHost() == host
         && context.isValidGap(object, signed)) {
-      handoversByReplica.put(gap.getReplicaId(), new Handover(clock, signed, suppliedHeight));
+      handoversByReplica.computeIfAbsent(replicaId, _ -> new Handover(clock)).acceptGap(signed);
     }
   }
 
-  private long getExcusedHeight(long replicaId) {
-    return handoversByReplica.get(replicaId) instanceof Handover handover && handover.isExcusing()
-        ? handover.getFirstHeight()
-        : Long.MAX_VALUE;
+  private long getExtensionMs(long replicaId) {
+    return handoversByReplica.get(replicaId) instanceof Handover handover
+        ? handover.getExtensionMs()
+        : 0;
   }
 
-  private void demandBatches(long replicaId, Handover handover) {
+  private void advanceHandover(long replicaId, Handover handover, ObjectStatus status) {
+    handover.applyStatus(status, replicaId);
     if (context.findReplica(object, replicaId) instanceof Member recipient) {
+      List<MemberStatus> members = new ArrayList<>(status.getMembersList());
+      Collections.rotate(members, context.host().domain());
       handover.demandBatches(
-          sizeKib -> budget.tryChargeHandover(recipient.getHost(), sizeKib), this::sendDemand);
+          members,
+          sizeKib -> budget.tryChargeHandover(recipient.getHost(), sizeKib),
+          this::sendDemand);
     }
   }
 

@@ -120,12 +120,15 @@ final class Probe {
     }
   }
 
-  /** {@code excusedHeight} is the first height that the member cannot be expected to execute. */
-  boolean isLate(long excusedHeight) {
+  /**
+   * {@code extensionMs} is added to the allowance for the items that need execution, and twice for
+   * a report, which also passes the log.
+   */
+  boolean isLate(long extensionMs) {
     return votes.values().stream().anyMatch(item -> clock.isRecordLate(item.start()))
-        || headers.headMap(excusedHeight).values().stream()
-            .anyMatch(item -> clock.isMessageLate(item.start()))
-        || (reportStart != null && reportHeight < excusedHeight && clock.isRecordLate(reportStart));
+        || headers.values().stream()
+            .anyMatch(item -> clock.isMessageLate(item.start().addTime(extensionMs)))
+        || (reportStart != null && clock.isRecordLate(reportStart.addTime(2 * extensionMs)));
   }
 
   boolean isEmpty() {

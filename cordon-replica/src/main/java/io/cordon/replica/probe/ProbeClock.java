@@ -10,7 +10,11 @@ import io.cordon.protocol.proto.Parameters;
  */
 final class ProbeClock {
   /** A reading of the clock. */
-  record Instant(long timeMs, long round) {}
+  record Instant(long timeMs, long round) {
+    Instant addTime(long durationMs) {
+      return new Instant(timeMs + durationMs, round);
+    }
+  }
 
   /** A vote or report that is submitted at once commits in about five rounds. */
   private static final int LOG_ALLOWANCE_ROUNDS = 16;
@@ -45,6 +49,13 @@ final class ProbeClock {
     }
     lastStatus = status;
     return elapsedMs;
+  }
+
+  /**
+   * Returns the time that a gap adds to an allowance. It covers a handover whose first voter fails.
+   */
+  long getGapAllowanceMs() {
+    return 3 * allowanceMs;
   }
 
   Instant getNow() {

@@ -14,6 +14,7 @@ import io.cordon.replica.proto.ProbeMessage;
 import io.cordon.replica.proto.Reservation;
 import io.cordon.replica.proto.SignedGap;
 import io.cordon.replica.proto.SignedReservation;
+import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -50,8 +51,8 @@ public record ProbeContext(
         : Views.findByReplicaId(clusterState.getGroup(object).getCandidatesList(), replicaId);
   }
 
-  SignedGap signGap(long replicaId, long height) {
-    Gap gap = Gap.newBuilder().setReplicaId(replicaId).setHeight(height).build();
+  SignedGap signGap(long replicaId, List<Long> heights) {
+    Gap gap = Gap.newBuilder().setReplicaId(replicaId).addAllHeights(heights).build();
     return SignedGap.newBuilder()
         .setGap(gap)
         .setSignature(signStatement(Purpose.PROBE_GAP, gap))
@@ -66,11 +67,12 @@ public record ProbeContext(
   }
 
   boolean isValidGap(int object, SignedGap signed) {
-    return isSignedBy(
-        findReplica(object, signed.getGap().getReplicaId()),
-        Purpose.PROBE_GAP,
-        signed.getGap(),
-        signed.getSignature());
+    return signed.getGap().getHeightsCount() <= ProbedCopy.MAX_GAP_HEIGHTS
+        && isSignedBy(
+            findReplica(object, signed.getGap().getReplicaId()),
+            Purpose.PROBE_GAP,
+            signed.getGap(),
+            signed.getSignature());
   }
 
   boolean isValidReservation(int object, SignedReservation signed) {

@@ -3,12 +3,16 @@ package io.cordon.replica.probe;
 import com.google.protobuf.ByteString;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.SignedHeader;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** What probes need from one local copy of an object. */
 public interface ProbedCopy {
+  int MAX_GAP_HEIGHTS = 64;
+  int MAX_GAP_KIB = 256;
+
   int getObject();
 
   long getReplicaId();
@@ -18,6 +22,12 @@ public interface ProbedCopy {
 
   /** Returns for how long the copy has had its state and has lacked some batch without a break. */
   long getMissingMs();
+
+  /**
+   * Returns the first missing height and further ones. Each call names others, so that witnesses
+   * share the work.
+   */
+  List<Long> selectMissingHeights();
 
   @Nullable Batch findBatch(long height);
 

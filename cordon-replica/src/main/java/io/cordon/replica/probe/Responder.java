@@ -31,7 +31,7 @@ public final class Responder {
     final TreeSet<Long> headerHeights = new TreeSet<>();
     int witnessHost;
     long reportHeight;
-    long namedGapHeight;
+    boolean gapNamed;
     long expiryMs;
   }
 
@@ -77,7 +77,7 @@ public final class Responder {
     open.witnessHost = host;
     open.expiryMs = context.getNowMs() + DEMAND_LIFETIME_MS;
     open.reportHeight = Math.max(open.reportHeight, demand.getReportHeight());
-    open.namedGapHeight = 0;
+    open.gapNamed = false;
     demand.getHeaderHeightsList().stream()
         .limit(Probe.MAX_HEADERS)
         .forEach(open.headerHeights::add);
@@ -102,11 +102,14 @@ public final class Responder {
             copy.trySignHeader(
                 height, header -> sendAnswer(host, Answer.newBuilder().addHeaders(header))));
     long gapHeight = copy.getFirstMissingHeight();
-    if (gapHeight != open.namedGapHeight
+    if (!open.gapNamed
         && copy.getMissingMs() >= MIN_GAP_MS
         && (gapHeight <= open.reportHeight || open.headerHeights.ceiling(gapHeight) != null)) {
-      open.namedGapHeight = gapHeight;
-      sendAnswer(host, Answer.newBuilder().setGap(context.signGap(copy.getReplicaId(), gapHeight)));
+      open.gapNamed = true;
+      sendAnswer(
+          host,
+          Answer.newBuilder()
+              .setGap(context.signGap(copy.getReplicaId(), copy.selectMissingHeights())));
     }
   }
 
@@ -166,9 +169,9 @@ public final class Responder {
 
   private void serveBatches(int host, Demand demand) {
     int totalKib = 0;
-    for (long height : demand.getBatchHeightsList()) {
-      if (totalKib < Handover.MAX_DEMAND_KIB
-          && Handover.isInRange(demand.getGap().getGap(), height)
+    for (long height : demand.getGap().getGap().getHeightsList()) {
+      if (totalKib < ProbedCopy.MAX_GAP_KIB
+          && demand.getBatchHeightsList().contains(height)
           && copy.findBatch(height) instanceof Batch batch) {
         totalKib += Batches.getSizeKib(batch);
         sendAnswer(host, Answer.newBuilder().addBatches(batch));

@@ -57,7 +57,7 @@ final class FalseProbeBehavior implements Behavior {
   }
 
   static SignedGap signGap(AttackContext attack, Member signer, long height) {
-    Gap gap = Gap.newBuilder().setReplicaId(signer.getReplicaId()).setHeight(height).build();
+    Gap gap = Gap.newBuilder().setReplicaId(signer.getReplicaId()).addHeights(height).build();
     return SignedGap.newBuilder()
         .setGap(gap)
         .setSignature(attack.signStatement(signer, Purpose.PROBE_GAP, gap))

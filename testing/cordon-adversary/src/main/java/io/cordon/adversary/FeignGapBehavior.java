@@ -3,7 +3,6 @@ package io.cordon.adversary;
 import com.google.protobuf.ByteString;
 import io.cordon.cluster.ReplicaIds;
 import io.cordon.protocol.Batches;
-import io.cordon.protocol.Limits;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Batch;
@@ -201,7 +200,7 @@ final class FeignGapBehavior implements Behavior {
       return;
     }
     unvotedEntries.stream()
-        .filter(entry -> entry.getHeight() - excuse.gapHeight < Limits.MAX_HANDOVER_HEIGHTS)
+        .filter(entry -> entry.getHeight() == excuse.gapHeight)
         .forEach(entry -> excuse.awaitedDigests.add(entry.getBatchDigest()));
     excuse.replayMs = 0;
     excuse.endMs = attack.getNowMs() + answerDelayMs;
