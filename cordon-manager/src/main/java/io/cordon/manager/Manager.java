@@ -177,7 +177,7 @@ public final class Manager implements AutoCloseable {
         "signature_verifications", "Ed25519 signatures verified.", cluster::getVerificationCount);
     metrics.registerCounter(
         "sanction_signature_verifications",
-        "Signatures verified for disputes, challenges, evidence and epoch changes.",
+        "Signatures verified for disputes, evidence and epoch changes.",
         cluster::getSanctionVerificationCount);
     String owner =
         "host "

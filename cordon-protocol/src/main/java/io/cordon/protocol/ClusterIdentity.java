@@ -133,7 +133,7 @@ public final class ClusterIdentity {
     return verificationCount.sum();
   }
 
-  /** Returns how many of them were for disputes, challenges, evidence and the end of an epoch. */
+  /** Returns how many of them were for disputes, evidence and the end of an epoch. */
   public long getSanctionVerificationCount() {
     return sanctionVerificationCount.sum();
   }

@@ -9,8 +9,8 @@ import java.util.Map;
  * does not empty it. A pause of half the suspicion timeout fits, and a lasting delay does not.
  */
 final class LatenessBuckets {
-  /** A member that is late for more than a quarter of the time fills its bucket. */
-  private static final int LEAK_DIVISOR = 3;
+  /** A member that is late for more than a fifth of the time fills its bucket. */
+  private static final int LEAK_DIVISOR = 4;
 
   private record Key(int object, int domain) {}
 
@@ -23,15 +23,18 @@ final class LatenessBuckets {
     capacityMs = parameters.getSuspicionTimeoutMs() * 3L / 4;
   }
 
-  /** Adds the {@code lateMs} up to {@code nowMs}, and returns whether the bucket is full. */
-  boolean addLateness(int object, int domain, long lateMs, long nowMs) {
+  /**
+   * Adds the {@code lateMs} up to {@code activeTimeMs}, and returns whether the bucket is full. It
+   * leaks in active time, because the {@link ProbeClock} stands still between probes.
+   */
+  boolean addLateness(int object, int domain, long lateMs, long activeTimeMs) {
     Key key = new Key(object, domain);
     long latenessMs = lateMs;
     if (levels.get(key) instanceof Level level) {
       latenessMs +=
-          Math.max(0, level.latenessMs() - (nowMs - lateMs - level.timeMs()) / LEAK_DIVISOR);
+          Math.max(0, level.latenessMs() - (activeTimeMs - lateMs - level.timeMs()) / LEAK_DIVISOR);
     }
-    levels.put(key, new Level(Math.min(latenessMs, capacityMs), nowMs));
+    levels.put(key, new Level(Math.min(latenessMs, capacityMs), activeTimeMs));
     return latenessMs >= capacityMs;
   }
 }

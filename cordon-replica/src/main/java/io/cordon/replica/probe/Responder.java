@@ -23,8 +23,11 @@ public final class Responder {
   /** A witness repeats an open demand once a second. */
   private static final long DEMAND_LIFETIME_MS = 2_000;
 
-  /** How far the witness's log may be ahead of this host's, or behind it. */
-  private static final int MAX_SKEW_ROUNDS = 16;
+  /** How far the witness's log may be behind this host's. */
+  private static final int MAX_WITNESS_LAG_ROUNDS = 16;
+
+  /** After a pause, demands can be read before the feed. Their votes start only at their rounds. */
+  private static final int MAX_LOCAL_LAG_ROUNDS = 256;
 
   /** The headers and the report that one domain's witness waits for. */
   private static final class OpenDemand {
@@ -163,8 +166,9 @@ public final class Responder {
 
   private boolean isCurrent(Reservation reservation) {
     long round = context.clusterState().getCommitIndex();
-    return reservation.getFirstRound() <= round + MAX_SKEW_ROUNDS
-        && reservation.getFirstRound() > round - Reservations.LIFETIME_ROUNDS - MAX_SKEW_ROUNDS;
+    return reservation.getFirstRound() <= round + MAX_LOCAL_LAG_ROUNDS
+        && reservation.getFirstRound()
+            > round - Reservations.LIFETIME_ROUNDS - MAX_WITNESS_LAG_ROUNDS;
   }
 
   private void serveBatches(int host, Demand demand) {

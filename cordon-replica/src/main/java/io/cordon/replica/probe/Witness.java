@@ -111,16 +111,19 @@ public final class Witness {
       if (objects.get(objectStatus.getObject()) instanceof ObjectWitness witness) {
         witness
             .applyStatus(objectStatus)
-            .forEach(member -> chargeLateness(objectStatus.getObject(), member, elapsedMs));
+            .forEach(
+                member ->
+                    chargeLateness(
+                        objectStatus.getObject(), member, elapsedMs, status.getActiveTimeMs()));
       }
     }
     submittedComplaints.values().removeIf(clock::isRecordLate);
   }
 
-  private void chargeLateness(int object, MemberStatus status, long lateMs) {
+  private void chargeLateness(int object, MemberStatus status, long lateMs, long activeTimeMs) {
     Member member = status.getMember();
     latenessCounter.accept(1);
-    if (buckets.addLateness(object, member.getDomain(), lateMs, clock.getNow().timeMs())
+    if (buckets.addLateness(object, member.getDomain(), lateMs, activeTimeMs)
         && !status.getComplained()
         && submittedComplaints.putIfAbsent(member.getReplicaId(), clock.getNow()) == null) {
       complaintCounter.accept(1);
