@@ -9,7 +9,6 @@ import io.cordon.protocol.Limits;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.DomainLimiter;
 import io.cordon.protocol.runtime.Environment;
-import io.cordon.protocol.runtime.TrafficBudget;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -51,7 +50,7 @@ final class BlockFetcher {
 
   private static final int SLOW_RETRY_MS = 1_000;
 
-  /** To one domain. It stays below the {@link TrafficBudget} that the requests are charged to. */
+  /** To one domain. */
   private static final int REQUESTS_PER_SECOND = 20;
 
   private final Environment environment;
@@ -251,10 +250,6 @@ final class BlockFetcher {
   }
 
   private void sendAcquiredRequest(int host, List<BlockReference> references) {
-    if (peers.isBehindByRounds(LAG_ROUNDS)) {
-      // Most of the reply can arrive from another host first.
-      peers.grantCredit(host, Channel.CONSENSUS, LogServer.PAGE_BYTES);
-    }
     Dag dag = log.getCurrent().dag;
     FetchRequest.Builder request =
         FetchRequest.newBuilder().setEpoch(dag.getRoster().getEpoch()).addAllReferences(references);

@@ -2,7 +2,6 @@ package io.cordon.consensus;
 
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Roster;
-import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.DomainLimiter;
 import io.cordon.protocol.runtime.HostContext;
 import java.util.ArrayDeque;
@@ -263,21 +262,11 @@ final class BlockIntake {
 
   private boolean tryAcceptBlock(Block block, BlockSource source) {
     List<Vertex> twins = getSlot(block);
-    boolean firstInSlot = twins.isEmpty();
     if (dag.tryAddBlock(block) == null) {
       return false;
     }
     if (twins.size() >= MAX_UNSOLICITED_PER_SLOT && !source.isTrusted()) {
       surplusBytesByDomain.merge(source.domain(), (long) block.getEncodedBytes(), Long::sum);
-    }
-    if (firstInSlot && !source.isTrusted() && source.domain() != block.getDomain()) {
-      // The credit for the round went to the block's own domain.
-      Channel channel =
-          source.kind() == BlockSource.Kind.PUSHED ? Channel.CONSENSUS : Channel.CATCH_UP;
-      context
-          .environment()
-          .getNetwork()
-          .grantCredit(source.host(), channel, block.getEncodedBytes());
     }
     listener.onBlockAccepted(block, source);
     for (Vertex twin : twins) {

@@ -67,13 +67,6 @@ record BlockLimits(int regularPayloadBytes, int overheadBytes) {
             PayloadLimits.MAX_REGULAR_BYTES);
   }
 
-  /** Returns the mean size of a domain's blocks if all are full and rounds are short. */
-  int getMeanBlockBytes() {
-    return regularPayloadBytes
-        + overheadBytes
-        + PayloadLimits.EXTENSION_BYTES / PayloadLimits.EXTENSION_PERIOD_ROUNDS;
-  }
-
   /** Returns the budget of {@link ParentSelection}, which covers the largest block. */
   int getAuthorBudgetBytes() {
     return Math.max(

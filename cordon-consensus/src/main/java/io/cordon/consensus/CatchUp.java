@@ -246,10 +246,6 @@ final class CatchUp {
 
   private void sendRequest(Session current, ConsensusMessage.Builder request) {
     current.requestMs = environment.getMonotonicTimeMs();
-    // A chunk is of a certified snapshot, and f + 1 claims to be ahead include a true one.
-    if (request.hasChunkRequest() || peers.isBehindByRounds(TOLERATED_LAG_ROUNDS)) {
-      peers.grantCredit(current.host, Channel.CATCH_UP, LogServer.PAGE_BYTES);
-    }
     peers.sendMessage(current.host, Channel.CATCH_UP, request);
   }
 

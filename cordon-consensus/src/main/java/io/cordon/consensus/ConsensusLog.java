@@ -76,6 +76,16 @@ public final class ConsensusLog {
     failover.onPeerDisconnected(host);
   }
 
+  /**
+   * Returns whether this host needs the messages of {@code host} on CONSENSUS, as a standby needs
+   * those of a validator, or on CATCH_UP, because it has requested a range there.
+   */
+  public boolean isExpectedSender(int host, Channel channel) {
+    return channel == Channel.CATCH_UP
+        ? handler.isCatchUpServer(host)
+        : failover.isStandby() && peers.isValidator(host);
+  }
+
   /** Reports that {@link LogApplication#hasPayload} has become true. It creates no block itself. */
   public void onPayloadAvailable() {
     Validator validator = failover.getValidator();

@@ -18,7 +18,6 @@ import io.cordon.protocol.proto.EpochChange;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.DomainLimiter;
 import io.cordon.protocol.runtime.HostContext;
-import io.cordon.protocol.runtime.TrafficBudget;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -46,7 +45,7 @@ final class LogServer {
   private static final int STALL_MS = 500;
 
   private static final int STALL_COST_DIVISOR = 8;
-  private static final int MIN_REQUEST_COST_BYTES = TrafficBudget.MESSAGE_COST_BYTES;
+  private static final int MIN_REQUEST_COST_BYTES = 4 << 10;
   private static final int TRANSFER_EXPIRY_MS = 10_000;
 
   /** Ranges for a domain that keeps up with the log get this fraction of its budget. */
@@ -202,7 +201,7 @@ final class LogServer {
   private void addRounds(int host, Dag dag, RangeRequest request, RangePage.Builder page) {
     int domainCount = dag.getRoster().getActiveDomains().size();
     long costFactor =
-        isCurrent(host) ? TrafficBudget.scaleLimit(CURRENT_DOMAIN_COST_FACTOR, domainCount) : 1;
+        isCurrent(host) ? DomainLimiter.scaleLimit(CURRENT_DOMAIN_COST_FACTOR, domainCount) : 1;
 
     int byteCount = 0;
     long round = Math.max(request.getFirstRound(), dag.getPrunedRound() + 1);

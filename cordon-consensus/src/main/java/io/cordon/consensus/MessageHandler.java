@@ -2,7 +2,6 @@ package io.cordon.consensus;
 
 import com.google.protobuf.ByteString;
 import io.cordon.consensus.proto.ConsensusMessage;
-import io.cordon.consensus.proto.Progress;
 import io.cordon.consensus.proto.Proposal;
 import io.cordon.consensus.proto.RangePage;
 import io.cordon.consensus.proto.Replicate;
@@ -40,9 +39,6 @@ final class MessageHandler {
   private final LongConsumer rejectionCounter;
   private final long[] penaltyEndTimesMs = new long[Limits.MAX_HOSTS];
 
-  private long creditTimeMs;
-  private Progress creditedProgress = Progress.getDefaultInstance();
-
   MessageHandler(HostContext context, LocalLog log, Peers peers, Failover failover) {
     this.context = context;
     this.log = log;
@@ -58,6 +54,10 @@ final class MessageHandler {
             .getMetrics()
             .registerCounter("consensus_invalid_messages", "Consensus messages that were rejected");
     Arrays.fill(penaltyEndTimesMs, Long.MIN_VALUE);
+  }
+
+  boolean isCatchUpServer(int host) {
+    return catchUp.isServer(host);
   }
 
   void onTick() {
@@ -105,32 +105,7 @@ final class MessageHandler {
       catchUp.onInvalidMessage(host);
     }
     failover.advanceFailover();
-    grantBlockCredit();
     fetcher.scheduleNewRequests();
-  }
-
-  /**
-   * Credit follows the local log and not the blocks that arrive, so the stale blocks that are
-   * queued after a pause have it too.
-   */
-  private void grantBlockCredit() {
-    Progress progress = log.getProgress();
-    long roundCount =
-        progress.getQuorumRound()
-            - (progress.getEpoch() == creditedProgress.getEpoch()
-                ? creditedProgress.getQuorumRound()
-                : 0);
-    creditedProgress = progress;
-    if (roundCount > 0 && failover.getValidator() != null) {
-      long nowMs = context.environment().getMonotonicTimeMs();
-      long durationMs =
-          Math.clamp(
-              nowMs - creditTimeMs,
-              roundCount * BlockLimits.BASE_ROUND_DURATION_MS,
-              roundCount * BlockLimits.MAX_ROUND_DURATION_MS);
-      creditTimeMs = nowMs;
-      peers.grantBlockCredit(durationMs);
-    }
   }
 
   private void onConsensusMessage(int host, int domain, ConsensusMessage message)

@@ -7,7 +7,6 @@ import io.cordon.protocol.Limits;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.HostContext;
-import io.cordon.protocol.runtime.TrafficBudget;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -119,24 +118,12 @@ final class Peers {
         .toByteString();
   }
 
-  /** Credits each other domain's validator for a block in each base round duration. */
-  void grantBlockCredit(long durationMs) {
+  /** Returns whether {@code host} is the latest known validator of its domain. */
+  boolean isValidator(int host) {
     Roster roster = log.getChain().getRoster();
-    long blockCostBytes =
-        log.getCurrent().intake.getLimits().getMeanBlockBytes() + TrafficBudget.MESSAGE_COST_BYTES;
-    for (int domain : roster.getActiveDomains()) {
-      if (validators[domain] instanceof Peer validator) {
-        grantCredit(
-            validator.host,
-            Channel.CONSENSUS,
-            durationMs * blockCostBytes / BlockLimits.BASE_ROUND_DURATION_MS
-                - TrafficBudget.MESSAGE_COST_BYTES);
-      }
-    }
-  }
-
-  void grantCredit(int host, Channel channel, long byteCount) {
-    context.environment().getNetwork().grantCredit(host, channel, byteCount);
+    return roster.isStandby(host)
+        && validators[roster.getDomainOf(host)] instanceof Peer validator
+        && validator.host == host;
   }
 
   /** Sends one copy to the likeliest validator of each other domain. */

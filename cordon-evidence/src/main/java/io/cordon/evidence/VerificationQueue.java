@@ -11,7 +11,6 @@ import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.Corroboration;
-import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.Metrics;
 import java.util.Comparator;
 import java.util.List;
@@ -118,8 +117,6 @@ final class VerificationQueue {
       endTurn(source, MIN_PAUSE_MS + RelayContext.getTransferTimeMs(frameBytes), false);
       return;
     }
-    // The pause after the turn is the limit on requested evidence.
-    context.getEnvironment().getNetwork().grantCredit(host, Channel.EVIDENCE, frameBytes);
     turn.delivery = delivery;
     startVerifications();
     while (listWaitingSources().stream().mapToLong(AccusingDomain::getWaitingBytes).sum()

@@ -14,6 +14,7 @@ import io.cordon.protocol.runtime.EventHandler;
 import io.cordon.protocol.runtime.HistoryConflictException;
 import io.cordon.protocol.runtime.HostContext;
 import io.cordon.protocol.runtime.Storage;
+import io.cordon.protocol.runtime.TrafficClass;
 import io.cordon.storage.DataDirectory;
 import io.cordon.transport.HostTransport;
 import io.cordon.transport.IoLoop;
@@ -195,6 +196,7 @@ public final class Manager implements AutoCloseable {
           handler = factory.createHandler(context, services);
           handler.start();
           transport.startAccepting();
+          transport.startBackgroundDialing();
           LoopMonitor.startMonitoring(environment, workers);
           onStarted(stores.log().getOrigin());
           started.complete(null);
@@ -228,6 +230,11 @@ public final class Manager implements AutoCloseable {
   }
 
   private final class Dispatcher implements HostTransport.Receiver {
+    @Override
+    public TrafficClass classifyTraffic(int host, Channel channel) {
+      return getHandler().classifyTraffic(host, channel);
+    }
+
     @Override
     public void onPeerMessage(int host, Channel channel, ByteString message) {
       loop.runEvent(() -> getHandler().onPeerMessage(host, channel, message));

@@ -4,7 +4,9 @@ import io.cordon.protocol.runtime.Environment;
 import io.cordon.protocol.runtime.Metrics;
 import io.cordon.protocol.runtime.Network;
 import io.cordon.protocol.runtime.Storage;
+import io.cordon.protocol.runtime.TrafficClass;
 import io.cordon.storage.DataDirectory;
+import io.cordon.transport.HostTransport;
 import java.security.SecureRandom;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
@@ -19,7 +21,7 @@ final class SystemEnvironment implements Environment {
 
   private final EventLoop loop;
   private final WorkerPool workers;
-  private final Network network;
+  private final HostTransport network;
   private final DataDirectory.Stores stores;
   private final Metrics metrics;
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
@@ -28,7 +30,7 @@ final class SystemEnvironment implements Environment {
   SystemEnvironment(
       EventLoop loop,
       WorkerPool workers,
-      Network network,
+      HostTransport network,
       DataDirectory.Stores stores,
       Metrics metrics) {
     this.loop = loop;
@@ -51,6 +53,11 @@ final class SystemEnvironment implements Environment {
   @Override
   public long getBusyTimeMs() {
     return ThreadBusyTime.readBusyTimeMs();
+  }
+
+  @Override
+  public long getQueueDelayMs(TrafficClass trafficClass) {
+    return network.getQueueDelayMs(trafficClass);
   }
 
   @Override

@@ -75,7 +75,6 @@ final class EvidenceRepair {
         && byteLimiter.tryAcquire(domain, MIN_COST_BYTES, nowMs)
         && findEvidence(digest) instanceof Evidence evidence) {
       byteLimiter.chargeTokens(domain, evidence.getSerializedSize(), nowMs);
-      environment.getNetwork().chargeCost(host, Channel.HISTORY, evidence.getSerializedSize());
       sendMessage(host, HistoryMessage.newBuilder().setEvidence(evidence.toByteString()));
     }
   }

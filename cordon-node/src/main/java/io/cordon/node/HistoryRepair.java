@@ -36,9 +36,6 @@ final class HistoryRepair {
       LinkedRecords.Builder records =
           LinkedRecords.newBuilder()
               .addAllRecords(store.readPage(message.getEndSequence() - 1, -1));
-      environment
-          .getNetwork()
-          .chargeCost(host, Channel.HISTORY, records.build().getSerializedSize());
       sendMessage(host, HistoryMessage.newBuilder().setRecords(records));
     }
   }

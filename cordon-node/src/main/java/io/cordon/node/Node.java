@@ -29,6 +29,7 @@ import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.ClientConnection;
 import io.cordon.protocol.runtime.EventHandler;
 import io.cordon.protocol.runtime.HostContext;
+import io.cordon.protocol.runtime.TrafficClass;
 import io.cordon.replica.InitialStateSource;
 import io.cordon.replica.ReplicaHost;
 import io.cordon.replica.ReplicaOutputs;
@@ -121,6 +122,20 @@ public final class Node implements EventHandler {
     drain.start();
     clockMonitor.start();
     stallMonitor.start();
+  }
+
+  @Override
+  public TrafficClass classifyTraffic(int host, Channel channel) {
+    boolean expected =
+        switch (channel) {
+          case CONSENSUS, CATCH_UP -> standby.isExpectedSender(host, channel);
+          case REPLICA, TRANSFER -> replicas.isGroupPeer(host);
+          case PROBE -> true;
+          // Any host may send these. A correct one does so rarely, within its domain's burst.
+          case EVIDENCE, HISTORY -> false;
+          case FAILOVER, FEED, SUBMISSION, CLIENT -> false;
+        };
+    return expected ? TrafficClass.getExpectedClass(channel) : TrafficClass.UNSOLICITED;
   }
 
   @Override

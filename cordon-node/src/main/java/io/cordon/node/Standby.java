@@ -133,6 +133,10 @@ final class Standby implements LogApplication {
     log.onPeerDisconnected(host);
   }
 
+  boolean isExpectedSender(int host, Channel channel) {
+    return log.isExpectedSender(host, channel);
+  }
+
   void onHistoryMessage(int host, HistoryMessage message) throws InvalidMessageException {
     historyRepair.onMessage(host, message);
   }

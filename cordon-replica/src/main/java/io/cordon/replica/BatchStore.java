@@ -13,7 +13,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One copy's batches, stored in order of arrival. Executed batches are read back on demand. */
@@ -68,7 +67,6 @@ final class BatchStore {
    */
   private final StoredBatch emptyBatch;
 
-  private Consumer<StoredBatch> orderListener = _ -> {};
   private long nextSequence;
   private long durableSequence = -1;
 
@@ -87,11 +85,6 @@ final class BatchStore {
       }
       nextSequence = key.sequence() + 1;
     }
-  }
-
-  /** Sets the listener for each batch that becomes both stored and ordered. */
-  void setOrderListener(Consumer<StoredBatch> listener) {
-    orderListener = listener;
   }
 
   /** Stores {@code batch} unless it is stored already. */
@@ -148,9 +141,6 @@ final class BatchStore {
     if (stored == null) {
       missingHeights.merge(entry.getBatchDigest(), entry.getHeight(), Math::max);
     } else {
-      if (!stored.isOrdered()) {
-        orderListener.accept(stored);
-      }
       stored.height = Math.max(stored.height, entry.getHeight());
       removeUnordered(stored);
     }
@@ -203,7 +193,6 @@ final class BatchStore {
     batches.put(stored.digest, stored);
     if (missingHeights.remove(stored.digest) instanceof Long height) {
       stored.height = height;
-      orderListener.accept(stored);
     } else {
       unorderedBatches.put(stored.digest, stored);
       unorderedCounts.merge(stored.proposerReplicaId, 1, Integer::sum);

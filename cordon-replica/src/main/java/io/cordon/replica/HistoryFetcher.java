@@ -1,7 +1,6 @@
 package io.cordon.replica;
 
 import com.google.protobuf.ByteString;
-import io.cordon.protocol.runtime.Channel;
 import io.cordon.replica.probe.ProbedCopy;
 import io.cordon.replica.proto.HistoryRequest;
 import io.cordon.replica.proto.TransferMessage;
@@ -24,11 +23,7 @@ final class HistoryFetcher {
   private static final long MAX_RETRY_MS = 1_000;
   private static final long CLAIM_DELAY_MS = 700;
 
-  /** Requests that a source cannot serve get no credit, so they must stay within its budget. */
   private static final long STALLED_REQUEST_INTERVAL_MS = 250;
-
-  /** For each source, in advance. The first to supply a batch is credited with its size too. */
-  private static final int BATCH_CREDIT_BYTES = 4 << 10;
 
   /** The outstanding request for one batch. */
   private static final class Attempt {
@@ -191,17 +186,7 @@ final class HistoryFetcher {
     for (int i = 0; i < sources.size() && targets.size() < 2; i++) {
       targets.add(sources.get(Math.floorMod(rotation++, sources.size())));
     }
-    long entryCount =
-        Math.clamp(
-            request.getLastHeight() - request.getFirstHeight() + 1,
-            0,
-            TransferServer.MAX_ENTRIES_PER_REPLY);
     for (int host : targets) {
-      context.grantCredit(
-          host,
-          Channel.TRANSFER,
-          entryCount * TransferServer.ITEM_COST_BYTES
-              + (long) request.getBatchDigestsCount() * BATCH_CREDIT_BYTES);
       context.outbox.sendTransfer(host, TransferMessage.newBuilder().addHistoryRequests(request));
     }
   }

@@ -13,9 +13,7 @@ import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.ReplicaStatus;
 import io.cordon.protocol.proto.ResultHeader;
 import io.cordon.protocol.proto.SignedHeader;
-import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.StorageKey;
-import io.cordon.protocol.runtime.TrafficBudget;
 import io.cordon.replica.BatchStore.StoredBatch;
 import io.cordon.replica.probe.Asker;
 import io.cordon.replica.probe.Responder;
@@ -25,7 +23,6 @@ import java.util.List;
 /** One local copy of an object. It connects the parts and routes events to them. */
 final class Replica implements ExecutionPipeline.Listener {
   private static final int COMPACTION_TICKS = 5;
-  private static final int HEADER_CREDIT_BYTES = 2 << 10;
 
   /** An older height is being replayed, and no proposer waits for its header. */
   private static final long MAX_REPLY_AGE_MS = 10_000;
@@ -71,7 +68,6 @@ final class Replica implements ExecutionPipeline.Listener {
         && order.findPosition(base.getHeight()) instanceof OrderLog.Position position) {
       position.header = manifest.getHeader();
     }
-    batches.setOrderListener(this::grantBatchCredit);
     execution = new ExecutionPipeline(context, order, batches, base.getHeight(), this);
     checkpoints = new CheckpointTracker(role, order);
     loader = new BaseStateLoader(context, role, snapshots, base, this::startExecution);
@@ -121,7 +117,6 @@ final class Replica implements ExecutionPipeline.Listener {
       return false;
     }
     storeBatch(digest, batch);
-    context.grantCredit(host, Channel.TRANSFER, batch.getSerializedSize());
     fetcher.recordBatchFrom(host);
     return true;
   }
@@ -265,23 +260,6 @@ final class Replica implements ExecutionPipeline.Listener {
     checkpoints.addBaseState(base.getHeight(), state);
     execution.startExecution(state);
     handleProgress();
-  }
-
-  /**
-   * An ordered batch grants credit for its proposal, with a margin for the tags, however it
-   * arrived. An own batch grants each member credit for its header.
-   */
-  private void grantBatchCredit(StoredBatch stored) {
-    if (stored.proposerReplicaId == role.getReplicaId()) {
-      for (Member member : role.getGroup().getView().getMembersList()) {
-        context.grantCredit(member.getHost(), Channel.REPLICA, HEADER_CREDIT_BYTES);
-      }
-    } else if (role.findRecentMember(stored.proposerReplicaId) instanceof Member member) {
-      context.grantCredit(
-          member.getHost(),
-          Channel.REPLICA,
-          stored.sizeBytes + stored.sizeBytes / 2 + TrafficBudget.MESSAGE_COST_BYTES / 4);
-    }
   }
 
   private void storeBatch(ByteString digest, Batch batch) {

@@ -10,7 +10,6 @@ import io.cordon.protocol.ResultHeaders;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.Evidence;
 import io.cordon.protocol.proto.SignedHeader;
-import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.DomainLimiter;
 import io.cordon.protocol.runtime.Environment;
 import io.cordon.protocol.runtime.HostContext;
@@ -123,10 +122,6 @@ final class ReplicaContext {
     disputeQueue = createQueue("dispute", 1024, 1, 8);
     evidenceQueue = createQueue("evidence", 32, 1, 1);
     exportQueue = createQueue("export", 256, 2, 1);
-  }
-
-  void grantCredit(int host, Channel channel, long byteCount) {
-    environment.getNetwork().grantCredit(host, channel, byteCount);
   }
 
   long getNowMs() {

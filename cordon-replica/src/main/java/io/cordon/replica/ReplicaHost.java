@@ -123,6 +123,16 @@ public final class ReplicaHost {
     witness.applyStatus(status);
   }
 
+  /** Returns whether {@code host} is, or recently was, in the group of a local copy. */
+  public boolean isGroupPeer(int host) {
+    for (Replica copy : replicas.listCopies()) {
+      if (copy.role.isRecentPeer(host)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Answers with a receipt or a refusal, or not at all if the outcome is unknown. */
   public void onRequest(
       ClientConnection connection, long callId, SignedRequest request, RequestTags tags) {

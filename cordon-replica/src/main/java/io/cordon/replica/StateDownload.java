@@ -5,7 +5,6 @@ import io.cordon.execution.ObjectState;
 import io.cordon.execution.StateAssembler;
 import io.cordon.execution.StateChunk;
 import io.cordon.protocol.proto.Checkpoint;
-import io.cordon.protocol.runtime.Channel;
 import io.cordon.replica.TransferPacer.Priority;
 import io.cordon.replica.proto.ChunkReply;
 import io.cordon.replica.proto.ChunkRequest;
@@ -223,7 +222,6 @@ final class StateDownload {
         return;
       }
       source.requestTimesMs.put(index, nowMs);
-      context.grantCredit(source.host, Channel.TRANSFER, StateChunk.SPAN_BYTES * 5L / 4);
       context.transferPacer.recordRequest(priority, getPrecedence());
       context.outbox.sendTransfer(
           source.host,

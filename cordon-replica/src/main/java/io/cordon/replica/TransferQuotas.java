@@ -5,7 +5,6 @@ import io.cordon.execution.StateChunk;
 import io.cordon.protocol.LruCache;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.Member;
-import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.DomainLimiter;
 import io.cordon.replica.BatchStore.StoredBatch;
 
@@ -75,7 +74,6 @@ final class TransferQuotas {
       return false;
     }
     chunkCountsByReplica.put(requester.getReplicaId(), servedCount + 1);
-    context.grantCredit(host, Channel.TRANSFER, TransferServer.ITEM_COST_BYTES);
     return true;
   }
 }

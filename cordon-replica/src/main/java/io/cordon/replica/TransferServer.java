@@ -5,7 +5,6 @@ import io.cordon.execution.ObjectState;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.BackupChunk;
 import io.cordon.protocol.proto.Member;
-import io.cordon.protocol.runtime.Channel;
 import io.cordon.replica.BatchStore.StoredBatch;
 import io.cordon.replica.proto.ChunkReply;
 import io.cordon.replica.proto.ChunkRequest;
@@ -44,12 +43,8 @@ final class TransferServer {
     for (Replica replica : replicas.getCopies(request.getObject())) {
       if (replica.role.isRecentPeer(host)) {
         TransferMessage.Builder reply = TransferMessage.newBuilder();
-        boolean newEntries = addEntries(host, replica.order, request, reply);
-        boolean newBatches =
-            addBatches(host, replica.batches, request.getBatchDigestsList(), servedDigests, reply);
-        if (newEntries || newBatches) {
-          context.grantCredit(host, Channel.TRANSFER, request.getSerializedSize());
-        }
+        addEntries(host, replica.order, request, reply);
+        addBatches(host, replica.batches, request.getBatchDigestsList(), servedDigests, reply);
         if (reply.getEntriesCount() + reply.getBatchesCount() > 0) {
           context.outbox.sendTransfer(host, reply);
         }
@@ -111,11 +106,10 @@ final class TransferServer {
             || !role.getGroup().getSpareReplicaIdsList().contains(requester.getReplicaId()));
   }
 
-  /** Returns whether {@code host} gets one of the entries for the first time. */
-  private boolean addEntries(
+  private void addEntries(
       int host, OrderLog order, HistoryRequest request, TransferMessage.Builder reply) {
     if (order.findPosition(request.getLastHeight()) == null) {
-      return false;
+      return;
     }
     long servedHeight =
         quotas.advanceServedHeight(host, request.getObject(), request.getLastHeight());
@@ -127,18 +121,15 @@ final class TransferServer {
         height--) {
       reply.addEntries(position.entry);
     }
-    return request.getLastHeight() > servedHeight;
   }
 
-  /** Returns whether {@code host} gets one of the batches for the first time. */
-  private boolean addBatches(
+  private void addBatches(
       int host,
       BatchStore batches,
       List<ByteString> digests,
       Set<ByteString> servedDigests,
       TransferMessage.Builder reply) {
     int byteCount = 0;
-    boolean anyFirst = false;
     for (ByteString digest : digests) {
       if (batches.findBatch(digest) instanceof StoredBatch stored && servedDigests.add(digest)) {
         byteCount += stored.sizeBytes;
@@ -149,10 +140,8 @@ final class TransferServer {
         if (first || quotas.tryChargeRepeat(host, ITEM_COST_BYTES + stored.sizeBytes)) {
           reply.addBatches(batches.loadBatch(stored));
         }
-        anyFirst |= first;
       }
     }
-    return anyFirst;
   }
 
   private void sendReply(int host, ChunkReply.Builder reply) {

@@ -9,8 +9,6 @@ import io.cordon.protocol.crypto.SessionKeys;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.Vote;
-import io.cordon.protocol.runtime.Channel;
-import io.cordon.protocol.runtime.TrafficBudget;
 import io.cordon.replica.BatchStore.StoredBatch;
 import io.cordon.replica.SessionAuthenticator.Verdict;
 import java.util.HashMap;
@@ -227,11 +225,6 @@ final class Voter {
     @Override
     public void acceptResult(Verdict verdict) {
       if (verdict == Verdict.NOT_AUTHENTIC) {
-        // A client can cause this for a correct proposer, so the charge is small.
-        context
-            .environment
-            .getNetwork()
-            .chargeCost(host, Channel.REPLICA, TrafficBudget.MESSAGE_COST_BYTES);
         context.metrics.rejectedItems.accept(1);
         return;
       }

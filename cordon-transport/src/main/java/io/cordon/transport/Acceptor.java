@@ -8,7 +8,6 @@ import io.cordon.protocol.proto.Host;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
@@ -29,14 +28,6 @@ final class Acceptor {
   private static final int ACCEPT_BURST_PER_ADDRESS = 512;
   private static final int MAX_TRACKED_ADDRESSES = 16_384;
 
-  /** Shorter than the dialer's timeout, so that the peer waits and does not dial again. */
-  static final int RECONNECTION_DELAY_MS = 8_000;
-
-  /**
-   * A wave of handshakes in one iteration would stall the loop for longer than an election timeout.
-   */
-  private static final int MAX_ACCEPTS_PER_ITERATION = 2;
-
   private final IoLoop loop;
   private final ClusterIdentity cluster;
   private final SslContext tlsContext;
@@ -50,8 +41,8 @@ final class Acceptor {
     /** Returns the membership entry of {@code host} if it may connect now. */
     Host getActivePeer(int host) throws InvalidMessageException;
 
-    /** Returns whether the peer has left messages unread that its domain had no budget for. */
-    boolean isOverBudget(int host, ConnectionKind kind);
+    /** Runs one step of a handshake with a peer at {@code addressGroupId} as a later event. */
+    void submitHandshakeTask(long addressGroupId, Runnable task);
 
     void onPeerAccepted(int host, ConnectionKind kind, SocketChannel socket);
 
@@ -76,10 +67,6 @@ final class Acceptor {
         loop.createServerBootstrap()
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.AUTO_READ, false)
-            .option(
-                ChannelOption.RECVBUF_ALLOCATOR,
-                new ServerChannelRecvByteBufAllocator()
-                    .maxMessagesPerRead(MAX_ACCEPTS_PER_ITERATION))
             .childHandler(
                 new ChannelInitializer<SocketChannel>() {
                   @Override
@@ -113,6 +100,10 @@ final class Acceptor {
       pendingSockets.removeFirst().close();
     }
     pendingSockets.add(socket);
+    long groupId = AddressGroups.getGroupId(socket.remoteAddress().getAddress());
+    socket
+        .pipeline()
+        .addLast(new HandshakeGate(task -> callback.submitHandshakeTask(groupId, task)));
     new AcceptingHandshake(socket).startHandshake(socket, tlsContext);
   }
 
@@ -155,34 +146,10 @@ final class Acceptor {
       } else {
         // The membership can have changed since the TLS handshake.
         callback.getActivePeer(peerHost);
-        if (callback.isOverBudget(peerHost, hello.kind())) {
-          delayPeer(socket, peerHost, hello.kind());
-          return;
-        }
         sendHello(socket, hello.kind());
         callback.onPeerAccepted(peerHost, hello.kind(), socket);
       }
       pendingSockets.remove(socket);
-    }
-
-    /** A new connection costs a handshake and a full receive buffer, whatever the budget. */
-    private void delayPeer(SocketChannel socket, int host, ConnectionKind kind) {
-      socket.config().setAutoRead(false);
-      loop.schedule(
-          RECONNECTION_DELAY_MS,
-          () -> {
-            pendingSockets.remove(socket);
-            try {
-              callback.getActivePeer(host);
-              if (socket.isActive()) {
-                sendHello(socket, kind);
-                callback.onPeerAccepted(host, kind, socket);
-                socket.config().setAutoRead(true);
-              }
-            } catch (InvalidMessageException e) {
-              socket.close();
-            }
-          });
     }
 
     @Override

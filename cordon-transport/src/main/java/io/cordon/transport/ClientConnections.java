@@ -14,16 +14,15 @@ import java.util.SequencedSet;
 import java.util.function.BiConsumer;
 
 /**
- * The anonymous connections of one host. Those of one address share a rate limit. When there are
- * too many, the address that has the most loses its least recently used.
+ * The anonymous connections of one host. Those of one address are one source in the scheduler. When
+ * there are too many, the address that has the most loses its least recently used.
  */
 final class ClientConnections {
-  private static final long BYTES_PER_SECOND = 32 << 20;
-  private static final long BURST_BYTES = 8 << 20;
   private static final long MAX_QUEUED_BYTES = Channel.CLIENT.getMaxMessageBytes() + (4L << 20);
 
   private final IoLoop loop;
   private final int maxConnectionCount;
+  private final InboundPriorities priorities;
   private final TransportCounters counters;
   private final BiConsumer<ClientConnection, ByteString> receiver;
   private final ByteBudget inboundBudget = new ByteBudget(32 << 20);
@@ -35,10 +34,12 @@ final class ClientConnections {
   ClientConnections(
       IoLoop loop,
       int maxConnectionCount,
+      InboundPriorities priorities,
       TransportCounters counters,
       BiConsumer<ClientConnection, ByteString> receiver) {
     this.loop = loop;
     this.maxConnectionCount = maxConnectionCount;
+    this.priorities = priorities;
     this.counters = counters;
     this.receiver = receiver;
   }
@@ -67,12 +68,10 @@ final class ClientConnections {
 
   private static final class Source {
     final long id;
-    final RateLimit rate = new RateLimit();
     int connectionCount;
 
     Source(long id) {
       this.id = id;
-      rate.setRate(BYTES_PER_SECOND, BURST_BYTES);
     }
   }
 
@@ -89,11 +88,12 @@ final class ClientConnections {
       ConnectionLimits limits =
           new ConnectionLimits(
               ClientConnections::getMaxInboundBytes,
-              source.rate,
               inboundBudget,
               MAX_QUEUED_BYTES,
               outboundBudget);
-      connection = new Connection(loop, socket, limits, counters, this);
+      connection =
+          new Connection(
+              loop, socket, limits, priorities.createClientScheduler(source.id), counters, this);
     }
 
     @Override

@@ -92,7 +92,6 @@ public final class ClientTransport implements AutoCloseable {
                 channel == Channel.CLIENT
                     ? channel.getMaxMessageBytes()
                     : ConnectionLimits.FORBIDDEN,
-            new RateLimit(),
             ByteBudget.createUnlimited(),
             MAX_QUEUED_BYTES,
             ByteBudget.createUnlimited());
@@ -113,6 +112,11 @@ public final class ClientTransport implements AutoCloseable {
         endpoint,
         ConnectionKind.CLIENT,
         limits,
+        (_, task) ->
+            loop.defer(
+                () -> {
+                  long _ = task.getAsLong();
+                }),
         /* preferDialed= */ true,
         linkListener);
   }

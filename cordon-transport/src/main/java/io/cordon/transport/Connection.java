@@ -3,8 +3,9 @@ package io.cordon.transport;
 import com.google.protobuf.ByteString;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.runtime.Channel;
-import io.cordon.protocol.runtime.TrafficBudget;
+import io.cordon.protocol.runtime.HostScheduler;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.SocketChannel;
@@ -16,17 +17,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Exchanges frames over a socket whose handshake is complete. When the peer exceeds a limit, the
- * connection stops reading, so that TCP slows the sender and no message is lost.
+ * Exchanges frames over a socket whose handshake is complete. Each inbound message is decoded and
+ * delivered in a task of the {@link InboundScheduler}. While that task waits, the connection stops
+ * reading, so that TCP slows the sender and no message is lost.
  */
 final class Connection extends ChannelInboundHandlerAdapter {
-  /** After this many messages, the other connections get their turn. */
-  static final int MAX_MESSAGES_PER_TURN = 128;
-
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
-  private static final long THROTTLE_DELAY_MS = 20;
+  private static final long MEMORY_RETRY_DELAY_MS = 20;
   private static final long LARGE_FRAME_TIMEOUT_MS = 30_000;
   private static final int MAX_WRITE_BYTES = 64 << 10;
+  private static final int MAX_READ_AHEAD_BYTES = 64 << 10;
 
   /** A socket read counts as at least this long, and each message explains two such reads. */
   private static final int MIN_READ_BYTES = 1 << 10;
@@ -38,33 +38,31 @@ final class Connection extends ChannelInboundHandlerAdapter {
     void onMessage(Channel channel, ByteString message);
 
     void onClosed(Connection connection);
-
-    /** Charges for the next message, and returns the time that must pass before it is read. */
-    default long admitMessage(int byteCount) {
-      return 0;
-    }
-
-    /** Charges for packets and padding that the messages' sizes do not explain. */
-    default void chargeCost(long costBytes) {}
   }
 
   private final IoLoop loop;
   private final SocketChannel socket;
-  private final ConnectionLimits limits;
+  private final InboundScheduler scheduler;
   private final TransportCounters counters;
   private final Listener listener;
   private final FrameDecoder decoder;
   private final OutboundQueue outbound;
+  private final AcknowledgementMonitor acknowledgements;
   private final Queue<ByteBuf> input = new ArrayDeque<>();
   private final long establishedAtMs = IoLoop.getMonotonicTimeMs();
-  private int turnMessageCount;
+
+  /** The bytes that were read since {@link #input} was last empty. */
+  private long readAheadBytes;
+
+  /** Padding and undersized packets that the sizes of the messages do not explain. */
   private long overheadBytes;
-  private long admissionDelayMs;
 
-  /** Identifies the current wait for credit, or is null. */
-  private @Nullable Object creditWait;
+  private long decryptionCostUs;
+  private boolean taskPending;
 
-  private boolean readingPaused;
+  /** Whether the input of an earlier loop iteration is still not decoded. */
+  private boolean backlogged;
+
   private boolean frameTimerScheduled;
   private boolean flushScheduled;
   private boolean closed;
@@ -73,15 +71,17 @@ final class Connection extends ChannelInboundHandlerAdapter {
       IoLoop loop,
       SocketChannel socket,
       ConnectionLimits limits,
+      InboundScheduler scheduler,
       TransportCounters counters,
       Listener listener) {
     this.loop = loop;
     this.socket = socket;
-    this.limits = limits;
+    this.scheduler = scheduler;
     this.counters = counters;
     this.listener = listener;
-    this.decoder = new FrameDecoder(limits, listener::onMessage, this::admitMessage);
+    this.decoder = new FrameDecoder(limits, this::deliverMessage);
     this.outbound = new OutboundQueue(limits);
+    this.acknowledgements = new AcknowledgementMonitor(loop, socket, this::close);
     socket.pipeline().addFirst(new CiphertextMeter()).addLast(this);
   }
 
@@ -106,15 +106,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
       return;
     }
     closed = true;
-    outbound.clear();
+    counters.droppedMessages().accept(outbound.discardMessages());
+    counters.closedConnections().accept(1);
     decoder.reset();
     input.forEach(ByteBuf::release);
     input.clear();
-    // Closing below the TLS handler does not wait for a peer that has stopped reading.
-    ChannelHandlerContext firstContext = socket.pipeline().firstContext();
-    if (firstContext != null) {
-      firstContext.close();
-    }
+    closeSocket();
     listener.onClosed(this);
   }
 
@@ -127,14 +124,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     int byteCount = ((ByteBuf) bytes).readableBytes();
     addOverhead(-byteCount - byteCount / 16);
     input.add((ByteBuf) bytes);
-    if (!readingPaused) {
-      processInput();
-    }
-  }
-
-  @Override
-  public void channelReadComplete(ChannelHandlerContext context) {
-    turnMessageCount = 0;
+    readAheadBytes += byteCount;
+    submitNextTask();
   }
 
   @Override
@@ -144,9 +135,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  /** The messages that arrived before the end of the stream are still delivered. */
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    close();
+    if (!taskPending || loop.isClosing()) {
+      close();
+    }
   }
 
   @Override
@@ -162,115 +156,110 @@ final class Connection extends ChannelInboundHandlerAdapter {
           .setCause(cause)
           .log("connection failed");
     }
-    close();
+    closeSocket();
   }
 
-  private void processInput() {
+  /** Closing below the TLS handler does not wait for a peer that has stopped reading. */
+  private void closeSocket() {
+    ChannelHandlerContext firstContext = socket.pipeline().firstContext();
+    if (firstContext != null) {
+      firstContext.close();
+    }
+  }
+
+  private void submitNextTask() {
+    if (taskPending || closed) {
+      return;
+    }
     try {
-      while (!input.isEmpty() && !readingPaused) {
-        processFirstBuffer();
+      if (overheadBytes > MAX_OVERHEAD_BYTES) {
+        taskPending = true;
+        scheduler.submitTask(null, this::chargeOverhead);
+      } else if (readNextChannel() instanceof Channel channel) {
+        submitDecoding(channel);
+      } else if (socket.isActive()) {
+        backlogged = false;
+        readAheadBytes = 0;
+        socket.config().setAutoRead(true);
+      } else {
+        close();
       }
     } catch (InvalidMessageException e) {
       rejectPeer(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Returns the channel of the frame that the input continues, or null if it needs more input. */
+  private @Nullable Channel readNextChannel() throws InvalidMessageException {
+    Channel channel = null;
+    while (channel == null && !input.isEmpty()) {
+      channel = decoder.decodeHeader(input.element());
+      releaseConsumedBuffer();
+    }
+    return channel;
+  }
+
+  private void submitDecoding(Channel channel) {
+    taskPending = true;
+    scheduler.submitTask(channel, () -> decodeFrame(channel));
+  }
+
+  private long chargeOverhead() {
+    long costUs = overheadBytes / MIN_READ_BYTES * HostScheduler.PACKET_COST_US;
+    overheadBytes = 0;
+    taskPending = false;
+    submitNextTask();
+    return costUs;
+  }
+
+  /** Decodes the available part of one frame. Returns the cost of the reads since the last call. */
+  private long decodeFrame(Channel channel) {
+    FrameDecoder.Progress progress = FrameDecoder.Progress.NEEDS_INPUT;
+    try {
+      while (!closed) {
+        progress = decoder.decodeFrame(input.isEmpty() ? Unpooled.EMPTY_BUFFER : input.element());
+        releaseConsumedBuffer();
+        if (progress != FrameDecoder.Progress.NEEDS_INPUT || input.isEmpty()) {
+          break;
+        }
+      }
+    } catch (InvalidMessageException e) {
+      rejectPeer(String.valueOf(e.getMessage()));
+    } catch (RuntimeException | OutOfMemoryError e) {
+      // The scheduler's other tasks must still run.
+      socket.pipeline().fireExceptionCaught(e);
+      close();
+    }
+    if (progress == FrameDecoder.Progress.NEEDS_MEMORY) {
+      counters.throttledReads().accept(1);
+      loop.schedule(MEMORY_RETRY_DELAY_MS, () -> submitDecoding(channel));
+    } else {
+      taskPending = false;
+      submitNextTask();
     }
     if (decoder.hasReservation() && !frameTimerScheduled) {
       frameTimerScheduled = true;
       loop.schedule(LARGE_FRAME_TIMEOUT_MS, this::checkFrameTimeout);
     }
+    long costUs = decryptionCostUs;
+    decryptionCostUs = 0;
+    return costUs;
   }
 
-  private void processFirstBuffer() throws InvalidMessageException {
-    if (!limits.inboundRate().hasCredit()) {
-      throttleReading();
-      return;
-    }
-    if (turnMessageCount >= MAX_MESSAGES_PER_TURN) {
-      pauseReading();
-      loop.executeAfterIteration(() -> loop.defer(this::resumeReading));
-      return;
-    }
-    switch (decoder.decodeFrame(input.element())) {
-      case DELIVERED -> {
-        turnMessageCount++;
-        counters.receivedMessages().accept(1);
-        limits.inboundRate().chargeBytes(RateLimit.MESSAGE_COST_BYTES);
-      }
-      case NEEDS_MEMORY -> {
-        throttleReading();
-        return;
-      }
-      case NEEDS_CREDIT -> {
-        waitForCredit();
-        return;
-      }
-      case NEEDS_INPUT -> {}
-    }
-    // The listener can have closed this connection, which empties the queue.
+  private void releaseConsumedBuffer() {
     if (!input.isEmpty() && !input.element().isReadable()) {
       input.remove().release();
     }
   }
 
-  private boolean admitMessage(int byteCount) {
+  private void deliverMessage(Channel channel, ByteString message) {
     addOverhead(-2 * MIN_READ_BYTES);
-    admissionDelayMs = listener.admitMessage(byteCount);
-    return admissionDelayMs == 0;
-  }
-
-  private void waitForCredit() {
-    Object wait = new Object();
-    creditWait = wait;
-
-    pauseReading();
-    loop.schedule(admissionDelayMs, () -> endCreditWait(wait));
-  }
-
-  /** Reads the message that waits for its domain's budget, if there is one. */
-  void cancelCreditWait() {
-    if (creditWait instanceof Object wait) {
-      loop.defer(() -> endCreditWait(wait));
-    }
-  }
-
-  private void endCreditWait(Object wait) {
-    if (wait.equals(creditWait)) {
-      creditWait = null;
-      resumeReading();
-    }
+    counters.receivedMessages().accept(1);
+    listener.onMessage(channel, message);
   }
 
   private void addOverhead(long byteCount) {
     overheadBytes = Math.max(0, overheadBytes + byteCount);
-    if (overheadBytes > MAX_OVERHEAD_BYTES) {
-      listener.chargeCost(overheadBytes / MIN_READ_BYTES * TrafficBudget.MESSAGE_COST_BYTES);
-      overheadBytes = 0;
-      // Without this, a peer could pad or trickle one frame for ever.
-      admissionDelayMs = listener.admitMessage(0);
-      if (admissionDelayMs > 0 && !readingPaused) {
-        waitForCredit();
-      }
-    }
-  }
-
-  private void throttleReading() {
-    counters.throttledReads().accept(1);
-    pauseReading();
-    loop.schedule(THROTTLE_DELAY_MS, this::resumeReading);
-  }
-
-  private void pauseReading() {
-    readingPaused = true;
-    socket.config().setAutoRead(false);
-  }
-
-  private void resumeReading() {
-    readingPaused = false;
-    turnMessageCount = 0;
-    processInput();
-    if (!readingPaused && !closed) {
-      turnMessageCount = 0;
-      socket.config().setAutoRead(true);
-    }
   }
 
   private void checkFrameTimeout() {
@@ -307,23 +296,43 @@ final class Connection extends ChannelInboundHandlerAdapter {
     do {
       int capacity = (int) Math.min(MAX_WRITE_BYTES, outbound.getQueuedBytes());
       ByteBuf buffer = socket.alloc().directBuffer(capacity, capacity);
-      outbound.writeFrames(buffer);
+      int messageCount = outbound.writeFrames(buffer);
       counters.sentBytes().accept(buffer.readableBytes());
-      socket.write(buffer);
+      socket
+          .write(buffer)
+          .addListener(
+              write -> {
+                if (write.isSuccess()) {
+                  acknowledgements.onDataWritten();
+                } else {
+                  counters.droppedMessages().accept(messageCount);
+                }
+              });
     } while (!outbound.isEmpty() && socket.isWritable());
     counters.flushes().accept(1);
     socket.flush();
   }
 
-  /** Charges bytes before decryption, so that TLS padding is not free. */
-  private final class CiphertextMeter extends ChannelInboundHandlerAdapter {
+  /** Measures bytes and time before decryption, so that TLS padding is not free. */
+  private final class CiphertextMeter extends PausableReader {
     @Override
     public void channelRead(ChannelHandlerContext context, Object bytes) {
       int byteCount = ((ByteBuf) bytes).readableBytes();
-      limits.inboundRate().chargeBytes(byteCount);
       counters.receivedBytes().accept(byteCount);
       addOverhead(Math.max(byteCount, MIN_READ_BYTES));
+      long startUs = loop.getCpuTimeUs();
       context.fireChannelRead(bytes);
+      decryptionCostUs += loop.getCpuTimeUs() - startUs;
+      submitNextTask();
+      if (taskPending && (backlogged || readAheadBytes > MAX_READ_AHEAD_BYTES)) {
+        socket.config().setAutoRead(false);
+      }
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+      backlogged = taskPending;
+      context.fireChannelReadComplete();
     }
   }
 }

@@ -4,7 +4,7 @@ import io.cordon.protocol.runtime.Channel;
 import java.util.function.ToIntFunction;
 
 /**
- * What one connection may consume. The rate and the budgets can be shared with other connections.
+ * What one connection may consume. The budgets can be shared with other connections.
  *
  * @param maxInboundBytes the largest message of each channel, or -1 for a forbidden channel
  * @param inboundBudget memory for large messages that have not arrived in full
@@ -13,9 +13,31 @@ import java.util.function.ToIntFunction;
  */
 record ConnectionLimits(
     ToIntFunction<Channel> maxInboundBytes,
-    RateLimit inboundRate,
     ByteBudget inboundBudget,
     long maxQueuedBytes,
     ByteBudget outboundBudget) {
   static final int FORBIDDEN = -1;
+
+  private static final long MIB = 1 << 20;
+
+  /**
+   * Returns the limits that all connections of one kind with one domain share. A domain is the unit
+   * of compromise, so it gains nothing from having more hosts.
+   */
+  static ConnectionLimits createDomainLimits(ConnectionKind kind, boolean ownDomain) {
+    ToIntFunction<Channel> maxBytes =
+        channel ->
+            ConnectionKind.getKindOf(channel) == kind && (ownDomain || !channel.isDomainLocal())
+                ? channel.getMaxMessageBytes()
+                : FORBIDDEN;
+    if (ownDomain) {
+      return new ConnectionLimits(
+          maxBytes, ByteBudget.createUnlimited(), 48 * MIB, new ByteBudget(192 * MIB));
+    }
+    return kind == ConnectionKind.BULK
+        ? new ConnectionLimits(
+            maxBytes, new ByteBudget(24 * MIB), 20 * MIB, new ByteBudget(32 * MIB))
+        : new ConnectionLimits(
+            maxBytes, new ByteBudget(8 * MIB), 6 * MIB, new ByteBudget(16 * MIB));
+  }
 }

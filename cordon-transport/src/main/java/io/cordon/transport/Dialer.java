@@ -4,20 +4,18 @@ import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.proto.Host;
 import io.netty.bootstrap.Bootstrap;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
-import java.util.concurrent.RejectedExecutionException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Opens connections that are pinned to the key of the dialed host. */
 final class Dialer {
-  /** Below the kernel's first SYN retransmission (1 s), so a healed partition is noticed sooner. */
-  private static final int CONNECT_TIMEOUT_MS = 800;
 
   private final IoLoop loop;
   private final ClusterIdentity cluster;
@@ -51,7 +49,7 @@ final class Dialer {
     DialingHandshake handshake = new DialingHandshake(endpoint, kind, callback);
     InetAddress literal = NetUtil.createInetAddressFromIpAddressString(endpoint.getAddress());
     if (literal != null) {
-      connectSocket(literal, handshake);
+      connectHost(List.of(literal), handshake);
     } else {
       Thread.startVirtualThread(() -> resolveAndConnect(handshake));
     }
@@ -59,52 +57,39 @@ final class Dialer {
 
   /** Runs off the event loop, because name resolution blocks. */
   private void resolveAndConnect(DialingHandshake handshake) {
-    Runnable continuation;
     try {
-      InetAddress address = InetAddress.getByName(handshake.endpoint.getAddress());
-      continuation = () -> connectSocket(address, handshake);
+      List<InetAddress> addresses =
+          List.of(InetAddress.getAllByName(handshake.endpoint.getAddress()));
+      loop.execute(() -> connectHost(addresses, handshake));
     } catch (UnknownHostException e) {
-      continuation = () -> handshake.reportFailure(e.toString());
-    }
-    try {
-      loop.getExecutor().execute(continuation);
-    } catch (RejectedExecutionException e) {
-      // The transport was closed meanwhile.
+      loop.execute(() -> handshake.reportFailure(e.toString()));
     }
   }
 
-  private void connectSocket(InetAddress address, DialingHandshake handshake) {
+  private void connectHost(List<InetAddress> addresses, DialingHandshake handshake) {
     int port = handshake.endpoint.getPort();
     if (port < 1 || port > 0xffff) {
       handshake.reportFailure("port " + port + " is outside 1 to 65535");
       return;
     }
+    new ConnectAttempts(
+            loop,
+            addresses,
+            address -> connectSocket(address, port),
+            socket -> handshake.startHandshake(socket, tlsContext),
+            handshake::reportFailure)
+        .startAttempt();
+  }
+
+  private ChannelFuture connectSocket(InetAddress address, int port) {
     Bootstrap bootstrap =
-        loop.createBootstrap()
-            .disableResolver()
-            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
-            .handler(
-                new ChannelInitializer<SocketChannel>() {
-                  @Override
-                  protected void initChannel(SocketChannel socket) {
-                    handshake.startHandshake(socket, tlsContext);
-                  }
-                });
+        loop.createBootstrap().disableResolver().handler(new ChannelInboundHandlerAdapter());
     if (localAddress != null
         && address.isLoopbackAddress()
         && address.getClass() == localAddress.getClass()) {
       bootstrap.localAddress(localAddress, 0);
     }
-    bootstrap
-        .connect(address, port)
-        .addListener(
-            future -> {
-              if (!future.isSuccess()) {
-                // If no socket could be created, this listener runs on another thread.
-                loop.getExecutor()
-                    .execute(() -> handshake.reportFailure(future.cause().toString()));
-              }
-            });
+    return bootstrap.connect(address, port);
   }
 
   private final class DialingHandshake extends Handshake {

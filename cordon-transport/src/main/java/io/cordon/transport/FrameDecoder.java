@@ -6,7 +6,6 @@ import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.runtime.Channel;
 import io.netty.buffer.ByteBuf;
 import java.util.function.BiConsumer;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,14 +23,11 @@ final class FrameDecoder {
   enum Progress {
     DELIVERED,
     NEEDS_INPUT,
-    NEEDS_MEMORY,
-    NEEDS_CREDIT
+    NEEDS_MEMORY
   }
 
   private final ConnectionLimits limits;
   private final BiConsumer<Channel, ByteString> receiver;
-  private final IntPredicate admission;
-  private boolean admitted;
   private long header;
   private int headerByteCount;
   private byte @Nullable [] message;
@@ -40,36 +36,29 @@ final class FrameDecoder {
   private long reservationTimeMs;
 
   FrameDecoder(ConnectionLimits limits, BiConsumer<Channel, ByteString> receiver) {
-    this(limits, receiver, _ -> true);
-  }
-
-  /**
-   * @param admission gets each message's length once; false yields one {@code NEEDS_CREDIT}
-   */
-  FrameDecoder(
-      ConnectionLimits limits, BiConsumer<Channel, ByteString> receiver, IntPredicate admission) {
-    this.admission = admission;
     this.limits = limits;
     this.receiver = receiver;
   }
 
-  /** Consumes {@code input} up to the end of at most one frame. */
-  Progress decodeFrame(ByteBuf input) throws InvalidMessageException {
+  /** Consumes the rest of the current header. Returns its channel, or null if it is incomplete. */
+  @Nullable Channel decodeHeader(ByteBuf input) throws InvalidMessageException {
     for (; headerByteCount < HEADER_BYTES; headerByteCount++) {
       if (!input.isReadable()) {
-        return Progress.NEEDS_INPUT;
+        return null;
       }
       header = header << Byte.SIZE | input.readUnsignedByte();
     }
-    Channel channel = findChannel((int) (header & 0xff));
+    return findChannel((int) (header & 0xff));
+  }
+
+  /** Consumes {@code input} up to the end of at most one frame. */
+  Progress decodeFrame(ByteBuf input) throws InvalidMessageException {
+    Channel channel = decodeHeader(input);
+    if (channel == null) {
+      return Progress.NEEDS_INPUT;
+    }
     if (message == null) {
       int length = checkLength(channel, header >>> Byte.SIZE);
-      if (!admitted) {
-        admitted = true;
-        if (!admission.test(length)) {
-          return Progress.NEEDS_CREDIT;
-        }
-      }
       if (!tryReserve(length)) {
         return Progress.NEEDS_MEMORY;
       }
@@ -100,7 +89,6 @@ final class FrameDecoder {
   void reset() {
     limits.inboundBudget().releaseBytes(reservedBytes);
     reservedBytes = 0;
-    admitted = false;
     header = 0;
     headerByteCount = 0;
     message = null;

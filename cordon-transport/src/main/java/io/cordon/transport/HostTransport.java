@@ -12,10 +12,13 @@ import io.cordon.protocol.proto.Host;
 import io.cordon.protocol.proto.Membership;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.ClientConnection;
+import io.cordon.protocol.runtime.HostScheduler;
 import io.cordon.protocol.runtime.Metrics;
 import io.cordon.protocol.runtime.Network;
+import io.cordon.protocol.runtime.TrafficClass;
 import io.netty.channel.socket.SocketChannel;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.List;
@@ -29,9 +32,13 @@ import org.slf4j.LoggerFactory;
  */
 public final class HostTransport implements Network {
   private static final Logger LOG = LoggerFactory.getLogger(HostTransport.class);
+  private static final long BACKGROUND_DIAL_INTERVAL_MS = 100;
 
   /** Receives messages on the event loop. */
   public interface Receiver {
+    /** See {@link io.cordon.protocol.runtime.EventHandler#classifyTraffic}. */
+    TrafficClass classifyTraffic(int host, Channel channel);
+
     void onPeerMessage(int host, Channel channel, ByteString message);
 
     /** Reports that the last control connection with {@code host} has closed. */
@@ -58,11 +65,13 @@ public final class HostTransport implements Network {
   private final Options options;
   private final Receiver receiver;
   private final TransportCounters counters;
+  private final HostScheduler scheduler;
+  private final InboundPriorities priorities;
   private final Link.Context linkContext;
   private final ClientConnections clients;
   private final Acceptor acceptor;
   private final Map<Key, Link> linksByHost = new HashMap<>();
-  private final Map<Key, DomainLimits> limitsByDomain = new HashMap<>();
+  private final Map<Key, ConnectionLimits> limitsByDomain = new HashMap<>();
   private Roster roster;
 
   /** Binds the listen address. No connection is accepted before {@link #startAccepting}. */
@@ -74,13 +83,16 @@ public final class HostTransport implements Network {
     this.receiver = receiver;
     roster = cluster.getGenesisRoster();
     counters = TransportCounters.registerCounters(metrics);
+    scheduler =
+        new HostScheduler(loop.createSchedulerDriver(), metrics, roster.getActiveDomains().size());
+    priorities = new InboundPriorities(scheduler, options, receiver, roster);
     HostCertificate certificate =
         HostCertificate.generateCertificate(options.host(), options.signer());
     Dialer dialer = new Dialer(loop, cluster, certificate, options.listenAddress().getAddress());
     linkContext = new Link.Context(loop, dialer, counters);
     clients =
         new ClientConnections(
-            loop, options.maxClientConnections(), counters, receiver::onClientMessage);
+            loop, options.maxClientConnections(), priorities, counters, receiver::onClientMessage);
     acceptor =
         new Acceptor(
             loop, cluster, certificate, options.listenAddress(), new Admission(), counters);
@@ -96,6 +108,19 @@ public final class HostTransport implements Network {
 
   public void startAccepting() {
     acceptor.startAccepting();
+  }
+
+  /**
+   * Keeps a control connection to every active host, so that a first message to a peer, such as a
+   * probe during a flood, needs no handshake.
+   */
+  public void startBackgroundDialing() {
+    scheduleBackgroundDial(options.host());
+  }
+
+  /** See {@link HostScheduler#getQueueDelayMs}. */
+  public long getQueueDelayMs(TrafficClass trafficClass) {
+    return scheduler.getQueueDelayMs(trafficClass);
   }
 
   @Override
@@ -121,20 +146,6 @@ public final class HostTransport implements Network {
   }
 
   @Override
-  public void grantCredit(int host, Channel channel, long byteCount) {
-    if (host != options.host() && roster.isActiveHost(host)) {
-      getLink(host, ConnectionKind.getKindOf(channel)).grantCredit(byteCount);
-    }
-  }
-
-  @Override
-  public void chargeCost(int host, Channel channel, long costBytes) {
-    if (host != options.host() && roster.isActiveHost(host)) {
-      getLink(host, ConnectionKind.getKindOf(channel)).chargeCost(costBytes);
-    }
-  }
-
-  @Override
   public void prepareConnection(int host) {
     if (host != options.host() && roster.isActiveHost(host)) {
       getLink(host, ConnectionKind.CONTROL).prepareConnection();
@@ -143,7 +154,6 @@ public final class HostTransport implements Network {
 
   @Override
   public void setMembership(Membership membership) {
-    Roster oldRoster = roster;
     roster = new Roster(membership);
     for (Key key : List.copyOf(linksByHost.keySet())) {
       Link link = requireNonNull(linksByHost.get(key));
@@ -152,25 +162,26 @@ public final class HostTransport implements Network {
         link.close();
       }
     }
-    // A readmitted domain does not inherit the debt of its former hosts.
-    limitsByDomain
-        .keySet()
-        .removeIf(key -> roster.isKnownDomain(key.index()) && !roster.isActiveDomain(key.index()));
-    if (roster.getEpoch() != oldRoster.getEpoch()) {
-      limitsByDomain.forEach(
-          (key, limits) ->
-              limits.setShape(getDomainCount(), roster.getActiveHosts(key.index()).size()));
-    }
+    priorities.setRoster(roster);
   }
 
-  private int getDomainCount() {
-    return roster.getActiveDomains().size();
+  /** Each host starts after its own index, so that no peer gets all handshakes at once. */
+  private void scheduleBackgroundDial(int previousHost) {
+    loop.schedule(
+        BACKGROUND_DIAL_INTERVAL_MS,
+        () -> {
+          int host = (previousHost + 1) % roster.getHostCount();
+          scheduleBackgroundDial(host);
+          if (roster.isActiveHost(options.host())) {
+            prepareConnection(host);
+          }
+        });
   }
 
   private long getQueuedBytes() {
     return clients.getQueuedBytes()
         + limitsByDomain.values().stream()
-            .mapToLong(limits -> limits.getLimits().outboundBudget().getUsedBytes())
+            .mapToLong(limits -> limits.outboundBudget().getUsedBytes())
             .sum();
   }
 
@@ -181,37 +192,35 @@ public final class HostTransport implements Network {
   private Link createLink(Key key) {
     int host = key.index();
     int domain = roster.getDomainOf(host);
-    DomainLimits limits =
+    ConnectionLimits limits =
         limitsByDomain.computeIfAbsent(
             new Key(domain, key.kind()),
-            _ ->
-                new DomainLimits(
-                    key.kind(),
-                    domain == options.domain(),
-                    getDomainCount(),
-                    roster.getActiveHosts(domain).size()));
-    Link link =
-        new Link(
-            linkContext,
-            roster.getHost(host),
-            key.kind(),
-            limits.getLimits(),
-            /* preferDialed= */ options.host() < host,
-            new Link.Listener() {
-              @Override
-              public void onMessage(Channel channel, ByteString message) {
-                receiver.onPeerMessage(host, channel, message);
-              }
+            _ -> ConnectionLimits.createDomainLimits(key.kind(), domain == options.domain()));
+    return new Link(
+        linkContext,
+        roster.getHost(host),
+        key.kind(),
+        limits,
+        priorities.createPeerScheduler(host),
+        /* preferDialed= */ options.host() < host,
+        new Link.Listener() {
+          @Override
+          public void onMessage(Channel channel, ByteString message) {
+            receiver.onPeerMessage(host, channel, message);
+          }
 
-              @Override
-              public void onDisconnected() {
-                if (key.kind() == ConnectionKind.CONTROL) {
-                  loop.defer(() -> receiver.onPeerDisconnected(host));
-                }
-              }
-            });
-    limits.applyBudget(link);
-    return link;
+          @Override
+          public void onConnected(InetAddress address) {
+            priorities.recordAddress(host, address);
+          }
+
+          @Override
+          public void onDisconnected() {
+            if (key.kind() == ConnectionKind.CONTROL) {
+              loop.defer(() -> receiver.onPeerDisconnected(host));
+            }
+          }
+        });
   }
 
   private final class Admission implements Acceptor.Callback {
@@ -225,8 +234,8 @@ public final class HostTransport implements Network {
     }
 
     @Override
-    public boolean isOverBudget(int host, ConnectionKind kind) {
-      return getLink(host, kind).isOverBudget();
+    public void submitHandshakeTask(long addressGroupId, Runnable task) {
+      priorities.submitHandshakeTask(addressGroupId, task);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.cordon.transport;
 
+import io.cordon.protocol.runtime.HostScheduler;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.EventLoopGroup;
@@ -16,8 +17,11 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
@@ -26,17 +30,14 @@ import java.util.concurrent.TimeUnit;
  * and tasks, and then flushes. Only {@link #getExecutor} and {@link #close} are thread-safe.
  */
 public final class IoLoop implements AutoCloseable {
-  /**
-   * The kernel closes a connection whose data stays unacknowledged this long. Without it, TCP's
-   * exponential backoff would keep a connection silent long after a partition healed.
-   */
-  private static final int UNACKNOWLEDGED_TIMEOUT_MS = 3_000;
+  private static final int KEEPALIVE_PROBES = 5;
 
   private static final int KEEPALIVE_IDLE_SECONDS = 15;
   private static final int MAX_SOCKET_READS_PER_ITERATION = 4;
   private static final long DEFERRED_TIME_SLICE_NS = 1_000_000;
   private static final WriteBufferWaterMark WATER_MARK =
       new WriteBufferWaterMark(64 << 10, 256 << 10);
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final boolean USE_EPOLL = Epoll.isAvailable();
 
   private final EventLoopGroup group;
@@ -86,6 +87,44 @@ public final class IoLoop implements AutoCloseable {
     return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
   }
 
+  /** Returns the CPU time of the loop's thread, which must be the caller. */
+  long getCpuTimeUs() {
+    return TimeUnit.NANOSECONDS.toMicros(THREADS.getCurrentThreadCpuTime());
+  }
+
+  /** Queues {@code task} from any thread, or discards it if the loop is closed. */
+  void execute(Runnable task) {
+    try {
+      executor.execute(task);
+    } catch (RejectedExecutionException e) {
+      // Closing the loop has closed every socket that the task could refer to.
+    }
+  }
+
+  HostScheduler.Driver createSchedulerDriver() {
+    return new HostScheduler.Driver() {
+      @Override
+      public long getMonotonicTimeMs() {
+        return IoLoop.getMonotonicTimeMs();
+      }
+
+      @Override
+      public long getCpuTimeUs() {
+        return IoLoop.this.getCpuTimeUs();
+      }
+
+      @Override
+      public void schedule(long delayMs, Runnable task) {
+        IoLoop.this.schedule(delayMs, task);
+      }
+
+      @Override
+      public void defer(Runnable task) {
+        IoLoop.this.defer(task);
+      }
+    };
+  }
+
   boolean isCurrentThread() {
     return executor.inEventLoop();
   }
@@ -124,7 +163,7 @@ public final class IoLoop implements AutoCloseable {
     if (socket instanceof EpollSocketChannel epollSocket) {
       epollSocket
           .config()
-          .setTcpUserTimeout(UNACKNOWLEDGED_TIMEOUT_MS)
+          .setTcpKeepCnt(KEEPALIVE_PROBES)
           .setTcpKeepIdle(KEEPALIVE_IDLE_SECONDS)
           .setTcpKeepIntvl(1);
     }

@@ -3,8 +3,8 @@ package io.cordon.transport;
 import com.google.protobuf.ByteString;
 import io.cordon.protocol.proto.Host;
 import io.cordon.protocol.runtime.Channel;
-import io.cordon.protocol.runtime.TrafficBudget;
 import io.netty.channel.socket.SocketChannel;
+import java.net.InetAddress;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +31,9 @@ final class Link implements Dialer.Callback, Connection.Listener {
     /** A dial failed or a connection closed, so earlier messages can have been lost. */
     default void onFailure() {}
 
+    /** A connection with the authenticated peer at {@code address} opened. */
+    default void onConnected(InetAddress address) {}
+
     /** The last connection closed. */
     default void onDisconnected() {}
   }
@@ -39,10 +42,10 @@ final class Link implements Dialer.Callback, Connection.Listener {
   private final Host endpoint;
   private final ConnectionKind kind;
   private final ConnectionLimits limits;
+  private final InboundScheduler scheduler;
   private final boolean preferDialed;
   private final Listener listener;
   private final OutboundQueue pendingMessages;
-  private TrafficBudget.@Nullable Account account;
   private @Nullable Connection dialed;
   private @Nullable Connection accepted;
   private boolean dialing;
@@ -60,12 +63,14 @@ final class Link implements Dialer.Callback, Connection.Listener {
       Host endpoint,
       ConnectionKind kind,
       ConnectionLimits limits,
+      InboundScheduler scheduler,
       boolean preferDialed,
       Listener listener) {
     this.context = context;
     this.endpoint = endpoint;
     this.kind = kind;
     this.limits = limits;
+    this.scheduler = scheduler;
     this.preferDialed = preferDialed;
     this.listener = listener;
     this.pendingMessages = new OutboundQueue(limits);
@@ -76,46 +81,6 @@ final class Link implements Dialer.Callback, Connection.Listener {
     return endpoint.getPort() == host.getPort()
         && endpoint.getAddress().equals(host.getAddress())
         && endpoint.getPublicKey().equals(host.getPublicKey());
-  }
-
-  /** Subjects the inbound messages to a budget. Until this is called there is none. */
-  void setAccount(TrafficBudget.Account newAccount) {
-    account = newAccount;
-  }
-
-  boolean isOverBudget() {
-    return account != null && account.isOverBudget(IoLoop.getMonotonicTimeMs());
-  }
-
-  void grantCredit(long byteCount) {
-    if (account != null && account.grantCredit(byteCount, IoLoop.getMonotonicTimeMs())) {
-      if (dialed != null) {
-        dialed.cancelCreditWait();
-      }
-      if (accepted != null) {
-        accepted.cancelCreditWait();
-      }
-    }
-  }
-
-  @Override
-  public long admitMessage(int byteCount) {
-    long delayMs =
-        account == null ? 0 : account.admitMessage(byteCount, IoLoop.getMonotonicTimeMs());
-    if (delayMs > 0) {
-      (kind == ConnectionKind.BULK
-              ? context.counters().delayedBulkMessages()
-              : context.counters().delayedMessages())
-          .accept(1);
-    }
-    return delayMs;
-  }
-
-  @Override
-  public void chargeCost(long costBytes) {
-    if (account != null) {
-      account.chargeCost(costBytes, IoLoop.getMonotonicTimeMs());
-    }
   }
 
   boolean isConnected() {
@@ -162,7 +127,7 @@ final class Link implements Dialer.Callback, Connection.Listener {
 
   void close() {
     closed = true;
-    pendingMessages.clear();
+    context.counters().droppedMessages().accept(pendingMessages.discardMessages());
     if (dialed != null) {
       dialed.close();
     }
@@ -184,7 +149,7 @@ final class Link implements Dialer.Callback, Connection.Listener {
   public void onDialFailure(String reason) {
     dialing = false;
     // Senders retransmit what is still relevant. A backlog of old messages would only delay that.
-    pendingMessages.clear();
+    context.counters().droppedMessages().accept(pendingMessages.discardMessages());
     context.counters().failedDials().accept(1);
     if (!unreachable && !isConnected() && !context.loop().isClosing()) {
       unreachable = true;
@@ -242,7 +207,8 @@ final class Link implements Dialer.Callback, Connection.Listener {
           .log("host reachable");
     }
     Connection connection =
-        new Connection(context.loop(), socket, limits, context.counters(), this);
+        new Connection(context.loop(), socket, limits, scheduler, context.counters(), this);
+    listener.onConnected(socket.remoteAddress().getAddress());
     pendingMessages.drainMessages(connection::sendMessage);
     return connection;
   }

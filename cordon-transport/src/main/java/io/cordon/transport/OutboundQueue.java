@@ -64,12 +64,19 @@ final class OutboundQueue {
     }
   }
 
-  void clear() {
+  /** Removes every message, and returns their number. */
+  int discardMessages() {
+    int messageCount = frames.size();
     drainMessages((_, _) -> {});
+    return messageCount;
   }
 
-  /** Fills {@code output}. A message that does not fit is continued by the next call. */
-  void writeFrames(ByteBuf output) {
+  /**
+   * Fills {@code output}, and returns the number of messages that end in it. A message that does
+   * not fit is continued by the next call.
+   */
+  int writeFrames(ByteBuf output) {
+    int initialCount = frames.size();
     while (!frames.isEmpty() && output.writableBytes() >= FrameDecoder.HEADER_BYTES) {
       Frame frame = frames.element();
       int messageBytes = frame.message().size();
@@ -88,6 +95,7 @@ final class OutboundQueue {
         removeFirstFrame();
       }
     }
+    return initialCount - frames.size();
   }
 
   private Frame removeFirstFrame() {

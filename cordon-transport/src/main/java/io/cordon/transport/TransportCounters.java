@@ -13,8 +13,7 @@ record TransportCounters(
     LongConsumer receivedBytes,
     LongConsumer droppedMessages,
     LongConsumer throttledReads,
-    LongConsumer delayedMessages,
-    LongConsumer delayedBulkMessages,
+    LongConsumer closedConnections,
     LongConsumer rejectedConnections,
     LongConsumer failedDials) {
 
@@ -34,13 +33,13 @@ record TransportCounters(
         factory.apply("transport_flushes", "Socket flushes; each costs at least one packet."),
         factory.apply("transport_received_messages", "Messages delivered to the host."),
         factory.apply("transport_received_bytes", "Encrypted bytes read after handshakes."),
-        factory.apply("transport_dropped_messages", "Messages refused by a full queue or a limit."),
         factory.apply(
-            "transport_throttled_reads", "Times that a rate or memory limit paused reading."),
+            "transport_dropped_messages",
+            "Messages discarded by a limit, a failed dial or a closed connection."),
+        factory.apply("transport_throttled_reads", "Times that a memory limit paused reading."),
         factory.apply(
-            "transport_delayed_messages",
-            "Control messages that waited for their domain's budget."),
-        factory.apply("transport_delayed_bulk_messages", "The same for bulk connections."),
+            "transport_closed_connections",
+            "Established connections that ended; each can lose the data in its socket buffers."),
         factory.apply(
             "transport_rejected_connections",
             "Connections closed for a failed handshake, a limit or an invalid frame."),

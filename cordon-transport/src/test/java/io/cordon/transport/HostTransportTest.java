@@ -9,6 +9,7 @@ import com.google.protobuf.ByteString;
 import io.cordon.protocol.proto.Exclusion;
 import io.cordon.protocol.proto.Membership;
 import io.cordon.protocol.runtime.Channel;
+import io.cordon.protocol.runtime.HostScheduler;
 import io.cordon.transport.TestNetwork.Received;
 import io.cordon.transport.TestNetwork.TestHost;
 import java.util.List;
@@ -173,48 +174,89 @@ class HostTransportTest {
   }
 
   @Test
-  void hostsOfAFloodingDomainShareOneRateLimitThatSparesOtherDomains() throws Exception {
+  void hostsOfAFloodingDomainShareOneAllowanceThatSparesOtherDomains() throws Exception {
     TestHost receiver = network.startHost(0);
     TestHost correct = network.startHost(4);
+    receiver.unexpectedHosts.addAll(List.of(2, 3));
     long startNs = System.nanoTime();
-    for (TestHost flooder : List.of(network.startHost(2), network.startHost(3))) {
-      flooder.runOnLoop(
-          () -> {
-            for (int i = 0; i < 80_000; i++) {
-              flooder.transport.send(0, Channel.REPLICA, ByteString.EMPTY);
-            }
-          });
-    }
-    waitUntil(() -> receiver.getMetric("delayed_messages") > 10);
-    receiver.runOnLoop(() -> receiver.transport.grantCredit(4, Channel.CONSENSUS, 1 << 20));
-    for (int i = 0; i < 300; i++) {
-      correct.send(0, Channel.CONSENSUS, MESSAGE);
-    }
+    sendEmptyMessages(network.startHost(2), 80_000);
+    sendEmptyMessages(network.startHost(3), 80_000);
+
+    waitUntil(() -> receiver.getMetric("scheduler_excess_cost_us") > 250_000);
+    sendEmptyMessages(correct, 300);
     waitUntil(
         () -> receiver.inbox.stream().filter(received -> received.host() == 4).count() == 300);
-
     long floodCount = receiver.inbox.stream().filter(received -> received.host() != 4).count();
     long elapsedMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs) + 1;
-    // The burst is 128 messages and 8 for each link, and the rate 40 a second and an eighth.
-    assertThat(floodCount).isBetween(128L, 128 + 2 * 9 + 45 * elapsedMs / 1_000);
+
+    // The bursts are 50 and 250 ms, and the rates 0.225 and 2 percent.
+    assertThat(floodCount)
+        .isLessThan(3 + (300_000 + 23 * elapsedMs) / HostScheduler.PACKET_COST_US);
   }
 
   @Test
-  void creditEndsTheWaitOfOneLinkWhileItsDomainStaysInDebt() throws Exception {
+  void expectedHostIsReadWhileAnotherHostOfItsDomainFloods() throws Exception {
     TestHost receiver = network.startHost(0);
-    TestHost flooder = network.startHost(2);
-    TestHost sender = network.startHost(3);
-    receiver.runOnLoop(() -> receiver.transport.chargeCost(2, Channel.REPLICA, 1L << 40));
-    ByteString large = ByteString.copyFrom(new byte[200 << 10]);
+    receiver.unexpectedHosts.add(2);
+    sendEmptyMessages(network.startHost(2), 80_000);
+    waitUntil(() -> receiver.getMetric("scheduler_excess_cost_us") > 250_000);
 
-    flooder.send(0, Channel.REPLICA, large);
-    sender.send(0, Channel.REPLICA, large);
-    waitUntil(() -> receiver.getMetric("delayed_messages") == 2);
-    assertThat(receiver.inbox).isEmpty();
-    receiver.runOnLoop(() -> receiver.transport.grantCredit(3, Channel.CONSENSUS, large.size()));
+    network.startHost(3).send(0, Channel.REPLICA, createMessage(200 << 10));
 
-    assertThat(takeNext(receiver.inbox).host()).isEqualTo(3);
-    assertThat(receiver.inbox).isEmpty();
+    waitUntil(() -> receiver.inbox.stream().anyMatch(received -> received.host() == 3));
+    assertThat(receiver.getMetric("scheduler_groups_cost_us")).isPositive();
+    assertThat(receiver.inbox).hasSizeLessThan(80_000);
+  }
+
+  @Test
+  void linkThatIsThrottledForSecondsStaysOpenAndLosesNoMessage() throws Exception {
+    TestHost receiver = network.startHost(0);
+    TestHost sender = network.startHost(2);
+    receiver.unexpectedHosts.addAll(List.of(2, 3));
+    sendEmptyMessages(network.startHost(3), 80_000);
+    waitUntil(() -> receiver.getMetric("scheduler_excess_cost_us") > 250_000);
+
+    // Half of the domain's 202 messages a second, so the window stays closed for 4.4 s or more.
+    sendEmptyMessages(sender, 450);
+    sender.send(0, Channel.REPLICA, createMessage(4 << 20));
+    waitUntil(
+        () -> receiver.inbox.stream().filter(received -> received.host() == 2).count() >= 450);
+    receiver.unexpectedHosts.remove(2);
+
+    waitUntil(() -> receiver.inbox.stream().anyMatch(received -> !received.message().isEmpty()));
+    assertThat(sender.getMetric("closed_connections")).isZero();
+    assertThat(sender.getMetric("dropped_messages")).isZero();
+  }
+
+  @Test
+  void messagesThatAFailedDialOrAClosedConnectionDiscardsAreCounted() throws Exception {
+    TestHost sender = network.startHost(2);
+    sendEmptyMessages(sender, 7);
+    waitUntil(() -> sender.getMetric("failed_dials") == 1);
+    assertThat(sender.getMetric("dropped_messages")).isEqualTo(7);
+
+    TestHost receiver = network.startHost(3);
+    sender.send(3, Channel.FEED, MESSAGE);
+    takeNext(receiver.inbox);
+    receiver.pauseLoop();
+    sender.send(3, Channel.FEED, createMessage(32 << 20));
+    sender.send(3, Channel.FEED, MESSAGE);
+    Membership.Builder membership = network.cluster.getRoster().getMembership().toBuilder();
+    membership.getHostsBuilder(3).setRemoved(true);
+    sender.runOnLoop(() -> sender.transport.setMembership(membership.build()));
+
+    assertThat(sender.getMetric("dropped_messages")).isEqualTo(9);
+  }
+
+  @Test
+  void backgroundDialingConnectsToEveryRunningHost() throws Exception {
+    TestHost host = network.startHost(78);
+    network.startHost(79);
+    network.startHost(1);
+
+    host.runOnLoop(host.transport::startBackgroundDialing);
+
+    waitUntil(() -> host.getMetric("connected_links") == 2);
   }
 
   @Test
@@ -267,5 +309,14 @@ class HostTransportTest {
         });
     network.startHost(2).send(0, Channel.CONSENSUS, MESSAGE);
     assertThat(takeNext(receiver.inbox).host()).isEqualTo(2);
+  }
+
+  private static void sendEmptyMessages(TestHost sender, int messageCount) {
+    sender.runOnLoop(
+        () -> {
+          for (int i = 0; i < messageCount; i++) {
+            sender.transport.send(0, Channel.REPLICA, ByteString.EMPTY);
+          }
+        });
   }
 }

@@ -12,6 +12,7 @@ import io.cordon.protocol.proto.Host;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.ClientConnection;
 import io.cordon.protocol.runtime.Metrics;
+import io.cordon.protocol.runtime.TrafficClass;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -22,9 +23,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -115,6 +118,7 @@ final class TestNetwork implements AutoCloseable {
   /** Records peer messages, and echoes client messages. */
   final class TestHost implements HostTransport.Receiver, Metrics, AutoCloseable {
     final BlockingQueue<Received> inbox = new LinkedBlockingQueue<>();
+    final Set<Integer> unexpectedHosts = ConcurrentHashMap.newKeySet();
     final IoLoop loop = new IoLoop("test-host");
     final HostTransport transport;
     private final Map<String, LongSupplier> metrics = new HashMap<>();
@@ -140,7 +144,8 @@ final class TestNetwork implements AutoCloseable {
 
     long getMetric(String name) {
       return CompletableFuture.supplyAsync(
-              metrics.get("transport_" + name)::getAsLong, loop.getExecutor())
+              metrics.getOrDefault("transport_" + name, metrics.get(name))::getAsLong,
+              loop.getExecutor())
           .join();
     }
 
@@ -157,6 +162,13 @@ final class TestNetwork implements AutoCloseable {
 
     void resumeLoop() {
       resumeSignal.release();
+    }
+
+    @Override
+    public TrafficClass classifyTraffic(int host, Channel channel) {
+      return unexpectedHosts.contains(host)
+          ? TrafficClass.UNSOLICITED
+          : TrafficClass.getExpectedClass(channel);
     }
 
     @Override

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.cordon.protocol.proto.Host;
+import io.cordon.protocol.proto.Membership;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.transport.TestNetwork.TestHost;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
@@ -19,7 +20,6 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.KeyStore;
 import java.security.cert.X509Certificate;
-import java.util.concurrent.TimeUnit;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
@@ -140,8 +140,6 @@ class WireFormatTest {
     writeHeader(first, 16 << 20, Channel.EVIDENCE.getWireId());
     first.getOutputStream().write(new byte[1 << 20]);
     waitUntil(() -> host.getMetric("received_bytes") > 1 << 20);
-    // Without credit the frame would wait for the traffic budget, and not for memory.
-    host.runOnLoop(() -> host.transport.grantCredit(2, Channel.EVIDENCE, 16 << 20));
     Socket second = connect(3, BULK);
     writeHeader(second, 16 << 20, Channel.EVIDENCE.getWireId());
     waitUntil(() -> host.getMetric("throttled_reads") > 0);
@@ -154,23 +152,24 @@ class WireFormatTest {
   }
 
   @Test
-  void peerThatReconnectsOverItsBudgetWaitsForItsHello() throws Exception {
-    Socket first = connect(2, BULK);
-    host.runOnLoop(() -> host.transport.chargeCost(2, Channel.EVIDENCE, 1L << 30));
-    writeHeader(first, 1 << 20, Channel.EVIDENCE.getWireId());
-    waitUntil(() -> host.getMetric("delayed_bulk_messages") == 1);
-    first.close();
-    long startNs = System.nanoTime();
+  @EnabledOnOs(OS.LINUX)
+  void handshakesAreChargedToTheDomainAndClassOfTheirSourceAddress() throws Exception {
+    host.unexpectedHosts.add(2);
+    Membership.Builder membership = network.cluster.getRoster().getMembership().toBuilder();
+    membership.getDomainsBuilder(1).clearStandbys().addStandbys(3);
+    host.runOnLoop(() -> host.transport.setMembership(membership.build()));
+    sourceAddress = InetAddress.getByName(network.getEndpoint(2).getAddress());
+    waitUntil(
+        () -> {
+          connect(2, BULK).close();
+          return host.getMetric("scheduler_excess_cost_us") > 0;
+        });
+    assertThat(host.getMetric("scheduler_repair_cost_us")).isZero();
 
-    Socket second = openTls(createCertificate(2), "TLSv1.3");
-    second.setSoTimeout(3 * Acceptor.RECONNECTION_DELAY_MS);
-    second.getOutputStream().write(encodeHello(1, 9, BULK, clusterId));
+    sourceAddress = InetAddress.getByName(network.getEndpoint(3).getAddress());
+    connect(3, BULK);
 
-    assertThat(second.getInputStream().readNBytes(41))
-        .isEqualTo(encodeHello(2, 2, BULK, clusterId));
-
-    assertThat(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs))
-        .isGreaterThanOrEqualTo(Acceptor.RECONNECTION_DELAY_MS);
+    assertThat(host.getMetric("scheduler_repair_cost_us")).isPositive();
   }
 
   @Test

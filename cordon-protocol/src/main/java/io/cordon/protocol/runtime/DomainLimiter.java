@@ -5,8 +5,11 @@ import io.cordon.protocol.TokenBucket;
 import java.util.HashMap;
 import java.util.Map;
 
-/** A rate limit for each domain, scaled by {@link TrafficBudget#scaleLimit} at its first use. */
+/** A rate limit for each domain, scaled by {@link #scaleLimit} at its first use. */
 public final class DomainLimiter {
+  /** Limits are stated for this many domains or more. */
+  private static final int REFERENCE_DOMAIN_COUNT = 40;
+
   private final long tokensPerSecond;
   private final long burstTokens;
   private final Map<Integer, TokenBucket> bucketsByDomain = new HashMap<>();
@@ -14,6 +17,11 @@ public final class DomainLimiter {
   public DomainLimiter(long tokensPerSecond, long burstTokens) {
     this.tokensPerSecond = tokensPerSecond;
     this.burstTokens = burstTokens;
+  }
+
+  /** Scales a limit for one domain, so that f domains have the same total in smaller clusters. */
+  public static long scaleLimit(long limit, int domainCount) {
+    return limit * REFERENCE_DOMAIN_COUNT / Math.clamp(domainCount, 1, REFERENCE_DOMAIN_COUNT);
   }
 
   /** Takes tokens from the domain of {@code host} if it has that many. */
@@ -32,8 +40,8 @@ public final class DomainLimiter {
         roster.getDomainOf(host),
         _ ->
             new TokenBucket(
-                TrafficBudget.scaleLimit(tokensPerSecond, domainCount),
-                TrafficBudget.scaleLimit(burstTokens, domainCount),
+                scaleLimit(tokensPerSecond, domainCount),
+                scaleLimit(burstTokens, domainCount),
                 nowMs));
   }
 }

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HostScheduler {
   /** The kernel's time for a packet on a one-core machine, which the thread's clock misses. */
-  static final long PACKET_COST_US = 110;
+  public static final long PACKET_COST_US = 110;
 
   /** Class loading can make a correct peer's first message take longer than its whole burst. */
   static final long MAX_MEASURED_COST_US = 20_000;
@@ -96,7 +96,7 @@ public final class HostScheduler {
   /**
    * Runs {@code task} as a later event. Tasks with the same class and source run in order.
    *
-   * @param source a domain index, or a number outside their range for an address
+   * @param source identifies the sender within the class, such as a domain or an address
    */
   public void submitTask(TrafficClass trafficClass, long source, Runnable task) {
     Level level = levels.get(trafficClass.ordinal());

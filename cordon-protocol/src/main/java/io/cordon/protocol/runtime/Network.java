@@ -14,16 +14,6 @@ public interface Network {
    */
   void send(int host, Channel channel, ByteString message);
 
-  /**
-   * Exempts one message of {@code byteCount} bytes from {@code host} from its domain's {@link
-   * TrafficBudget}, before or just after it arrives. Call it for traffic that this host requested
-   * or needs, and that a hostile sender cannot multiply. Channels of one connection share credit.
-   */
-  default void grantCredit(int host, Channel channel, long byteCount) {}
-
-  /** Charges {@code host} for work that its message caused, in bytes of {@link TrafficBudget}. */
-  default void chargeCost(int host, Channel channel, long costBytes) {}
-
   /** Connects to {@code host} if it is not connected, so that a later message need not wait. */
   default void prepareConnection(int host) {}
 

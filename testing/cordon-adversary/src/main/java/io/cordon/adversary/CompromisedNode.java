@@ -10,6 +10,7 @@ import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.ClientConnection;
 import io.cordon.protocol.runtime.EventHandler;
 import io.cordon.protocol.runtime.HostContext;
+import io.cordon.protocol.runtime.TrafficClass;
 import io.cordon.replica.InitialStateSource;
 import java.util.List;
 import java.util.function.Consumer;
@@ -54,6 +55,11 @@ public final class CompromisedNode implements EventHandler {
     behaviors.forEach(behavior -> behavior.attachNode(node));
     node.start();
     behaviors.forEach(Behavior::start);
+  }
+
+  @Override
+  public TrafficClass classifyTraffic(int host, Channel channel) {
+    return node.classifyTraffic(host, channel);
   }
 
   @Override

@@ -3,7 +3,7 @@ package io.cordon.adversary;
 import io.cordon.cluster.ReplicaIds;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.SourceLimiter;
-import io.cordon.protocol.runtime.TrafficBudget;
+import io.cordon.protocol.runtime.DomainLimiter;
 import java.util.BitSet;
 import java.util.stream.Stream;
 
@@ -34,7 +34,7 @@ final class FloodLinks {
     soleHost = roster.getActiveHosts(attack.host().domain()).size() == 1;
     neededLinkLimiter =
         new SourceLimiter(
-            soleHost ? TrafficBudget.scaleLimit(SOLE_RATE, roster.getDomainCount()) : SHARED_RATE);
+            soleHost ? DomainLimiter.scaleLimit(SOLE_RATE, roster.getDomainCount()) : SHARED_RATE);
   }
 
   /** A validator leaves the flood to its domain's other hosts, and spends its core on the log. */

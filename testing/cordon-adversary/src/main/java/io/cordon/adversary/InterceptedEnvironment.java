@@ -33,16 +33,6 @@ final class InterceptedEnvironment extends ForwardingEnvironment implements Netw
   }
 
   @Override
-  public void grantCredit(int host, Channel channel, long byteCount) {
-    super.getNetwork().grantCredit(host, channel, byteCount);
-  }
-
-  @Override
-  public void chargeCost(int host, Channel channel, long costBytes) {
-    super.getNetwork().chargeCost(host, channel, costBytes);
-  }
-
-  @Override
   public Network getNetwork() {
     return this;
   }

@@ -60,7 +60,6 @@ public final class FramingTarget implements FuzzTarget {
     ConnectionLimits limits =
         new ConnectionLimits(
             channel -> channel.isBulk() ? ConnectionLimits.FORBIDDEN : MAX_MESSAGE_BYTES,
-            new RateLimit(),
             budget,
             0,
             budget);
