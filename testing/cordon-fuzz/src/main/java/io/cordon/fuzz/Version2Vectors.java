@@ -86,6 +86,27 @@ final class Version2Vectors {
         "not in the chain",
         execution.setDisputedReport(
             signReport(VALIDATOR_HOST, wrong.toBuilder().setOrderHash(OTHER_DIGEST))));
+    addEncodingVectors(execution, wrong);
+    addExecution("wrong execution in a report", "", "", execution.setDisputedReport(lie));
+    Evidence evidence = Evidence.newBuilder().setWrongExecution(execution).build();
+    addVector(
+        "report in format 1",
+        "F3",
+        "format_version",
+        createRecord(List.of(), evidence).setFormatVersion(1));
+    addVector(
+        "exclusion in format 3",
+        "F3",
+        "format_version",
+        createRecord(List.of(), evidence).setFormatVersion(3));
+    addExecution(
+        "report with a header",
+        "W6",
+        "one report",
+        execution.setDisputed(samples.signHeader(5, samples.getHeader(3))));
+  }
+
+  private void addEncodingVectors(WrongExecution.Builder execution, CheckpointReport wrong) {
     ByteString payload = Payload.newBuilder().addCheckpointReports(wrong).build().toByteString();
     ByteString fragment =
         Payload.newBuilder()
@@ -106,23 +127,6 @@ final class Version2Vectors {
         "",
         execution.setDisputedReport(
             SignedRecords.signPayload(samples.keys, VALIDATOR_HOST, unusual).setReport(wrong)));
-    addExecution("wrong execution in a report", "", "", execution.setDisputedReport(lie));
-    Evidence evidence = Evidence.newBuilder().setWrongExecution(execution).build();
-    addVector(
-        "report in format 1",
-        "F3",
-        "format_version",
-        createRecord(List.of(), evidence).setFormatVersion(1));
-    addVector(
-        "exclusion in format 3",
-        "F3",
-        "format_version",
-        createRecord(List.of(), evidence).setFormatVersion(3));
-    addExecution(
-        "report with a header",
-        "W6",
-        "one report",
-        execution.setDisputed(samples.signHeader(5, samples.getHeader(3))));
   }
 
   private void addStartVectors(WrongExecution.Builder execution, List<EpochChange> epochs) {
