@@ -29,20 +29,29 @@ public record Attack(
   /** The behavior of a control run, in which no domain is compromised. */
   static final String NO_BEHAVIOR = "none";
 
+  /** A fault of correct hosts that must cause no sanction. */
+  public enum Interruption {
+    NONE,
+    /** A pause of 2 s. */
+    PAUSE,
+    /** A crash and an immediate restart. */
+    RESTART
+  }
+
   /**
    * The load and the machines.
    *
    * @param cpuSlowdown the factor on the CPU cost of correct hosts' events; 0 makes them free
-   * @param withPauses whether 5% of the correct hosts pause for 2 s, repeatedly
+   * @param interruption what happens to 5% of the correct hosts every 5 s
    */
   public record Conditions(
       int requestsPerSecondPerObject,
       long durationMs,
       int cpuSlowdown,
       long floodIntervalMs,
-      boolean withPauses) {
+      Interruption interruption) {
     static final Conditions DEFAULT =
-        new Conditions(10, 22_000, 0, Simulation.DEFAULT_FLOOD_INTERVAL_MS, false);
+        new Conditions(10, 22_000, 0, Simulation.DEFAULT_FLOOD_INTERVAL_MS, Interruption.NONE);
   }
 
   private static final long MEAN_FAULT_GAP_MS = 3_000;

@@ -29,6 +29,7 @@ final class AttackCommand implements Callable<Integer> {
           "latency_p50_ms",
           "latency_max_ms",
           "last_failure_ms",
+          "objects_with_failures",
           "max_hostile_gain",
           "commits_per_second",
           "max_busy_percent",
@@ -86,8 +87,10 @@ final class AttackCommand implements Callable<Integer> {
   @Option(names = "--flood-interval-ms", description = "Default: ${DEFAULT-VALUE}.")
   long floodIntervalMs = Attack.Conditions.DEFAULT.floodIntervalMs();
 
-  @Option(names = "--pauses", description = "Pauses 5%% of the correct hosts for 2 s, every 5 s.")
-  boolean withPauses;
+  @Option(
+      names = "--interruption",
+      description = "Every 5 s, for 5%% of the correct hosts: ${COMPLETION-CANDIDATES}.")
+  Attack.Interruption interruption = Attack.Interruption.NONE;
 
   @Option(names = "--first-seed", description = "Default: ${DEFAULT-VALUE}.")
   long firstSeed = 1;
@@ -164,7 +167,7 @@ final class AttackCommand implements Callable<Integer> {
                   withFaults,
                   seed,
                   new Attack.Conditions(
-                      requestsPerSecond, durationMs, cpuSlowdown, floodIntervalMs, withPauses)));
+                      requestsPerSecond, durationMs, cpuSlowdown, floodIntervalMs, interruption)));
         }
       }
       return attacks;

@@ -100,8 +100,8 @@ public final class AttackSimulation {
         hosts.stream().mapToLong(host -> host.getEnvironment().getCpuTimeUs()).toArray();
     long startCommitIndex = simulation.getClusterState().getCommitIndex();
     long durationMs = scenario.faultPhaseMs();
-    if (attack.conditions().withPauses()) {
-      schedulePauses(hosts);
+    if (attack.conditions().interruption() != Attack.Interruption.NONE) {
+      scheduleInterruptions(hosts);
     }
     simulation.runForMs(durationMs);
     long commitCount = simulation.getClusterState().getCommitIndex() - startCommitIndex;
@@ -112,7 +112,7 @@ public final class AttackSimulation {
     }
   }
 
-  private void schedulePauses(List<SimulatedHost> hosts) {
+  private void scheduleInterruptions(List<SimulatedHost> hosts) {
     RandomGenerator random = simulation.cluster.createRandom();
     Scheduler scheduler = simulation.cluster.getScheduler();
     int pausedCount = Math.ceilDiv(hosts.size(), HOSTS_PER_PAUSED_HOST);
@@ -120,8 +120,12 @@ public final class AttackSimulation {
         delayMs + PAUSE_MS <= scenario.faultPhaseMs();
         delayMs += PAUSE_INTERVAL_MS) {
       for (SimulatedHost host : RandomChoices.drawSubset(random, hosts, pausedCount)) {
-        scheduler.scheduleMs(delayMs, host::pause);
-        scheduler.scheduleMs(delayMs + PAUSE_MS, host::resume);
+        if (attack.conditions().interruption() == Attack.Interruption.RESTART) {
+          scheduler.scheduleMs(delayMs, host::restart);
+        } else {
+          scheduler.scheduleMs(delayMs, host::pause);
+          scheduler.scheduleMs(delayMs + PAUSE_MS, host::resume);
+        }
       }
     }
   }
@@ -190,6 +194,13 @@ public final class AttackSimulation {
             .sorted()
             .toArray();
     long failedCount = completions.stream().filter(completion -> !completion.certified()).count();
+    simulation.counts.put(
+        "objects_with_failures",
+        completions.stream()
+            .filter(completion -> !completion.certified())
+            .map(Workload.Completion::object)
+            .distinct()
+            .count());
     simulation.counts.put("captured_objects", (long) capturedObjects.size());
     simulation.counts.put("uncaptured_requests_failed", failedCount);
     if (latenciesMs.length > 0) {
