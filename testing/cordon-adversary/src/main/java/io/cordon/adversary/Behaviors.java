@@ -8,14 +8,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** The behaviors by name. The simulator draws from all that are listed here. */
 public final class Behaviors {
-  /** A run of this behavior costs about ten times as much as any other. */
-  public static final String LARGE_BATCHES = "large-batches";
+  /** A simulated run of these behaviors costs about ten times as much as any other. */
+  public static final Set<String> COSTLY_NAMES = Set.of("large-batches", "outrun-members");
 
   private record Definition(Function<AttackContext, Behavior> factory, List<String> actions) {}
 
@@ -45,18 +46,30 @@ public final class Behaviors {
               "delay-answers",
               attack -> new WithholdRepliesBehavior(attack, Tactic.DELAY_IN_BURSTS),
               "answers_delayed"),
-          defineBehavior("feign-gap", FeignGapBehavior::new, "gaps_feigned"),
-          defineBehavior(LARGE_BATCHES, LargeBatchesBehavior::new, "batches_proposed"),
+          defineBehavior(
+              "feign-gap",
+              attack -> new WithholdRepliesBehavior(attack, Tactic.FEIGN_GAP),
+              "gaps_feigned"),
+          defineBehavior(
+              "outrun-members",
+              attack ->
+                  chainBehaviors(
+                      new StarveMembersBehavior(attack, StarveMembersBehavior.Tactic.OUTRUN),
+                      createFalseProbes(attack)),
+              "batches_proposed",
+              "probe_requests"),
+          defineBehavior("large-batches", LargeBatchesBehavior::new, "batches_proposed"),
           defineBehavior(
               "starve-members",
-              attack -> new StarveMembersBehavior(attack, /* withBursts= */ false),
+              attack -> new StarveMembersBehavior(attack, StarveMembersBehavior.Tactic.DELAY),
               "batches_proposed",
               "transfer_items_withheld"),
           defineBehavior(
               "starve-and-probe",
               attack ->
                   chainBehaviors(
-                      new StarveMembersBehavior(attack, /* withBursts= */ true),
+                      new StarveMembersBehavior(
+                          attack, StarveMembersBehavior.Tactic.DELAY_IN_BURSTS),
                       createFalseProbes(attack)),
               "batches_proposed",
               "probe_requests",

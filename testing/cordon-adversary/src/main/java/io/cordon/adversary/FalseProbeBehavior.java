@@ -24,15 +24,16 @@ import java.util.stream.LongStream;
 
 /**
  * Asks every correct witness to probe every correct member for all that a probe can demand: the
- * oldest and the newest headers, reports, votes for batches that only witnesses get, and the
- * batches above the settled checkpoint. Some reservations overlap and some batches are forged, so
- * that the accused need their excuses.
+ * oldest and the newest headers, reports, votes for batches that only witnesses get, and the newest
+ * batches. Some reservations overlap and some batches are forged, so that the accused need their
+ * excuses.
  */
 final class FalseProbeBehavior implements Behavior {
   /** Twice the rate at which a witness's budget admits the requests of a domain. */
   private static final long INTERVAL_MS = 500;
 
   private static final int HEADERS_PER_REQUEST = 64;
+  private static final int HEIGHTS_PER_GAP = 32;
 
   private final AttackContext attack;
   private final HostileProposer proposer;
@@ -56,8 +57,15 @@ final class FalseProbeBehavior implements Behavior {
         .toList();
   }
 
-  static SignedGap signGap(AttackContext attack, Member signer, long height) {
-    Gap gap = Gap.newBuilder().setReplicaId(signer.getReplicaId()).addHeights(height).build();
+  /** Names the newest heights of the signer's object. */
+  static SignedGap signGap(AttackContext attack, Member signer) {
+    long headHeight =
+        attack.getView().getHead(ReplicaIds.getObject(signer.getReplicaId())).getHeight();
+    List<Long> heights =
+        LongStream.rangeClosed(Math.max(1, headHeight - HEIGHTS_PER_GAP + 1), headHeight)
+            .boxed()
+            .toList();
+    Gap gap = Gap.newBuilder().setReplicaId(signer.getReplicaId()).addAllHeights(heights).build();
     return SignedGap.newBuilder()
         .setGap(gap)
         .setSignature(attack.signStatement(signer, Purpose.PROBE_GAP, gap))
@@ -71,9 +79,9 @@ final class FalseProbeBehavior implements Behavior {
 
   private void askWitnesses(Member self) {
     int object = ReplicaIds.getObject(self.getReplicaId());
-    long gapHeight = attack.getView().getGroup(object).getSettledHeight() + 1;
+
     ProbeRequest.Builder request =
-        ProbeRequest.newBuilder().setObject(object).setGap(signGap(attack, self, gapHeight));
+        ProbeRequest.newBuilder().setObject(object).setGap(signGap(attack, self));
     List<Long> heights = listDemandableHeights(attack, object);
     for (Member victim : attack.listCorrectMembers(object)) {
       request.addUnreportedReplicaIds(victim.getReplicaId());

@@ -1,7 +1,6 @@
 package io.cordon.adversary;
 
 import com.google.protobuf.ByteString;
-import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.replica.proto.Demand;
@@ -52,7 +51,7 @@ final class FalseWitnessBehavior implements Behavior {
       return;
     }
     int object = attack.getRandom().nextInt(attack.host().cluster().getObjectCount());
-    Group group = attack.getView().getGroup(object);
+
     List<Long> heights = FalseProbeBehavior.listDemandableHeights(attack, object);
     Demand.Builder demand =
         Demand.newBuilder()
@@ -61,11 +60,7 @@ final class FalseWitnessBehavior implements Behavior {
             .addAllBatchHeights(heights);
     attack.listHostileMembers(object).stream()
         .findFirst()
-        .ifPresent(
-            colluder ->
-                demand.setGap(
-                    FalseProbeBehavior.signGap(
-                        attack, colluder, group.getCheckpoints(0).getHeight() + 1)));
+        .ifPresent(colluder -> demand.setGap(FalseProbeBehavior.signGap(attack, colluder)));
     ByteString message = ProbeMessage.newBuilder().addDemands(demand).build().toByteString();
     for (Member victim :
         attack.drawElements(attack.listCorrectMembers(object), RECEIVERS_PER_BURST)) {

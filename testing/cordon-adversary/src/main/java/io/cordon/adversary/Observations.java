@@ -29,9 +29,7 @@ import io.cordon.protocol.proto.SignedRequest;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.replica.proto.ReplicaMessage;
 import java.util.ArrayDeque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +37,6 @@ import org.jspecify.annotations.Nullable;
 /** The recent material that a compromised host has seen, from which behaviors build attacks. */
 final class Observations implements Behavior {
   private static final int MAX_ITEMS = 64;
-  private static final int MAX_ENTRIES_PER_OBJECT = 4096;
 
   private final Coalition coalition;
   private final ArrayDeque<SignedHeader> correctHeaders = new ArrayDeque<>();
@@ -49,7 +46,7 @@ final class Observations implements Behavior {
   private final LruCache<ByteString, OrderEntry> entriesByOrderHash =
       new LruCache<>(16 * MAX_ITEMS);
   private final TreeMap<Integer, SignedRequest> requestsByObject = new TreeMap<>();
-  private final Map<Integer, TreeMap<Long, OrderEntry>> entriesByObject = new HashMap<>();
+
   private @Nullable Node node;
   private CommitCertificate certificate = CommitCertificate.getDefaultInstance();
   private Progress progress = Progress.getDefaultInstance();
@@ -147,11 +144,6 @@ final class Observations implements Behavior {
     return requestsByObject.get(object);
   }
 
-  List<OrderEntry> listEntriesAbove(int object, long height) {
-    return List.copyOf(
-        entriesByObject.getOrDefault(object, new TreeMap<>()).tailMap(height, false).values());
-  }
-
   @Nullable Batch findBatch(ByteString digest) {
     return batchesByDigest.get(digest);
   }
@@ -173,12 +165,6 @@ final class Observations implements Behavior {
   }
 
   private void recordUpdate(GroupUpdate update) {
-    for (OrderEntry entry : update.getEntriesList()) {
-      TreeMap<Long, OrderEntry> entries =
-          entriesByObject.computeIfAbsent(entry.getObject(), _ -> new TreeMap<>());
-      entries.put(entry.getHeight(), entry);
-      entries.headMap(entry.getHeight() - MAX_ENTRIES_PER_OBJECT).clear();
-    }
 
     update
         .getEntriesList()

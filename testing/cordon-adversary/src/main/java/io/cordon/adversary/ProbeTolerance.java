@@ -5,12 +5,27 @@ record ProbeTolerance(AttackContext attack) {
   /** Witnesses allow 16 rounds for a vote, of which its submission and commit take 7 at most. */
   static final int VOTE_DELAY_ROUNDS = 9;
 
-  /** A full lateness bucket drains in four times its capacity. */
-  private static final int BUCKET_CAPACITIES_PER_CYCLE = 5;
+  /** A full lateness bucket drains in three times its capacity. */
+  private static final int BUCKET_CAPACITIES_PER_CYCLE = 4;
 
   /** Returns the delay of an answer that adds no lateness. */
   long getAnswerDelayMs() {
     return getSuspicionTimeoutMs() / 10;
+  }
+
+  /** Returns the time that a gap adds to the allowance for a header. */
+  long getGapExtensionMs() {
+    return getSuspicionTimeoutMs() * 3 / 8;
+  }
+
+  /**
+   * Returns whether {@code host} is one of the fewest correct witnesses that make a majority with f
+   * hostile ones. An asker rotates through the domains in order, so adjacent ones relay least
+   * often.
+   */
+  boolean isSelectedWitness(int host, int object) {
+    int toleratedCount = (attack.getView().getRoster().getActiveDomains().size() - 1) / 2;
+    return attack.listCorrectWitnesses(object).indexOf(host) >= toleratedCount;
   }
 
   /** Returns whether all colluders now use up the lateness that the witnesses' buckets hold. */

@@ -2,8 +2,10 @@ package io.cordon.adversary;
 
 import com.google.protobuf.ByteString;
 import io.cordon.cluster.ReplicaIds;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.runtime.Channel;
+import io.cordon.replica.proto.ProbeMessage;
 
 /**
  * Tries to make correct members resign, or to get them blamed for lagging. It has batches ordered
@@ -11,25 +13,34 @@ import io.cordon.protocol.runtime.Channel;
  * Witnesses get them as late as {@link ProbeTolerance} allows.
  */
 final class StarveMembersBehavior implements Behavior {
+  enum Tactic {
+    /** Serves every witness. */
+    DELAY,
+    /** Serves no witness while their lateness buckets have room. */
+    DELAY_IN_BURSTS,
+    /** Proposes the largest batch in every round, and serves as few witnesses as possible. */
+    OUTRUN
+  }
+
   private static final long PROPOSAL_INTERVAL_MS = 1_000;
   private static final long POLL_INTERVAL_MS = 50;
   private static final int BATCH_BYTES = 16 << 10;
 
   private final AttackContext attack;
   private final ProbeTolerance tolerance;
-  private final boolean withBursts;
+  private final Tactic tactic;
 
-  /** With {@code withBursts}, witnesses get nothing while their lateness buckets have room. */
-  StarveMembersBehavior(AttackContext attack, boolean withBursts) {
+  StarveMembersBehavior(AttackContext attack, Tactic tactic) {
     this.attack = attack;
-    this.withBursts = withBursts;
+    this.tactic = tactic;
     tolerance = new ProbeTolerance(attack);
   }
 
   @Override
   public void start() {
-    attack.repeatAction(
-        PROPOSAL_INTERVAL_MS, () -> attack.listOwnMembers().forEach(this::proposeBatch));
+    attack.repeatEachRound(
+        tactic == Tactic.OUTRUN ? 0 : PROPOSAL_INTERVAL_MS,
+        () -> attack.listOwnMembers().forEach(this::proposeBatch));
   }
 
   @Override
@@ -37,11 +48,13 @@ final class StarveMembersBehavior implements Behavior {
     if (channel == Channel.TRANSFER && attack.isCorrectHost(host)) {
       next.acceptMessage(host, channel, WithholdDataBehavior.removeReplies(attack, message));
     } else if (channel == Channel.PROBE && attack.isCorrectHost(host)) {
-      ByteString remainder =
-          Frames.parseProbeMessage(message).toBuilder()
-              .clearRelayedBatches()
-              .build()
-              .toByteString();
+      ProbeMessage.Builder answers = ProbeMessage.newBuilder();
+      Frames.parseProbeMessage(message).getAnswersList().stream()
+          .filter(
+              answer ->
+                  tactic != Tactic.OUTRUN || tolerance.isSelectedWitness(host, answer.getObject()))
+          .forEach(answers::addAnswers);
+      ByteString remainder = answers.build().toByteString();
       sendAfter(tolerance.getAnswerDelayMs(), () -> next.acceptMessage(host, channel, remainder));
     } else {
       next.acceptMessage(host, channel, message);
@@ -52,7 +65,9 @@ final class StarveMembersBehavior implements Behavior {
     int object = ReplicaIds.getObject(self.getReplicaId());
     new HostileProposer(attack)
         .proposeBatch(
-            self, BATCH_BYTES, host -> WithholdDataBehavior.isNeededVoter(attack, host, object));
+            self,
+            tactic == Tactic.OUTRUN ? Limits.MAX_BATCH_BYTES : BATCH_BYTES,
+            host -> WithholdDataBehavior.isNeededVoter(attack, host, object));
   }
 
   private void sendAfter(long delayMs, Runnable send) {
@@ -62,7 +77,7 @@ final class StarveMembersBehavior implements Behavior {
         .schedule(
             delayMs,
             () -> {
-              if (withBursts && tolerance.isBurstActive()) {
+              if (tactic == Tactic.DELAY_IN_BURSTS && tolerance.isBurstActive()) {
                 sendAfter(POLL_INTERVAL_MS, send);
               } else {
                 send.run();

@@ -1,9 +1,11 @@
 package io.cordon.adversary;
 
 import com.google.protobuf.ByteString;
+import io.cordon.cluster.ReplicaIds;
 import io.cordon.protocol.LruCache;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.proto.ManagerMessage;
+import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.proto.Vote;
 import io.cordon.protocol.runtime.Channel;
@@ -12,7 +14,6 @@ import io.cordon.replica.proto.ProbeMessage;
 import io.cordon.replica.proto.ProbedBatch;
 import io.cordon.replica.proto.ReplicaMessage;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -29,7 +30,9 @@ final class WithholdRepliesBehavior implements Behavior {
     /** Answers only as many witnesses as keep the complaints below a majority. */
     SELECT_WITNESSES,
     /** Answers every witness, and none while their lateness buckets have room. */
-    DELAY_IN_BURSTS
+    DELAY_IN_BURSTS,
+    /** As {@link #DELAY_IN_BURSTS}, and claims to lack batches, which extends the allowance. */
+    FEIGN_GAP
   }
 
   private static final long POLL_INTERVAL_MS = 25;
@@ -53,6 +56,10 @@ final class WithholdRepliesBehavior implements Behavior {
   @Override
   public void start() {
     attack.host().environment().scheduleRepeating(POLL_INTERVAL_MS, this::sendDueMessages);
+    if (tactic == Tactic.FEIGN_GAP) {
+      attack.repeatAction(
+          tolerance.getGapExtensionMs() / 2, () -> attack.listOwnMembers().forEach(this::feignGap));
+    }
   }
 
   @Override
@@ -85,7 +92,7 @@ final class WithholdRepliesBehavior implements Behavior {
           Frames.parsePayload(message),
           payload -> next.acceptMessage(host, channel, payload.build().toByteString()));
     } else if (channel == Channel.PROBE && attack.isCorrectHost(host)) {
-      long dueMs = attack.getNowMs() + tolerance.getAnswerDelayMs();
+      long dueMs = attack.getNowMs() + computeDelayMs(Frames.parseProbeMessage(message));
       holdMessage(
           () -> attack.getNowMs() >= dueMs, () -> next.acceptMessage(host, channel, message));
     } else {
@@ -118,12 +125,27 @@ final class WithholdRepliesBehavior implements Behavior {
     sender.accept(remainder);
   }
 
-  /** An asker rotates through the domains in order, so adjacent witnesses relay least often. */
+  private void feignGap(Member self) {
+    int object = ReplicaIds.getObject(self.getReplicaId());
+    ProbeMessage.Builder message = ProbeMessage.newBuilder();
+    message.addRequestsBuilder().setObject(object).setGap(FalseProbeBehavior.signGap(attack, self));
+    for (int witness : attack.listCorrectWitnesses(object)) {
+      attack.sendMessage(witness, Channel.PROBE, message.build().toByteString());
+      attack.countAction("gaps_feigned", 1);
+    }
+  }
+
+  /** A gap does not extend the allowance for a batch. */
+  private long computeDelayMs(ProbeMessage message) {
+    boolean extended =
+        tactic == Tactic.FEIGN_GAP
+            && message.getAnswersList().stream().allMatch(answer -> answer.getBatchesCount() == 0);
+    return tolerance.getAnswerDelayMs() + (extended ? tolerance.getGapExtensionMs() : 0);
+  }
+
   private boolean isAnswered(int host, int object) {
     if (tactic == Tactic.SELECT_WITNESSES) {
-      List<Integer> witnesses = attack.listCorrectWitnesses(object);
-      int toleratedCount = attack.getView().getRoster().getActiveDomains().size() / 2;
-      return witnesses.indexOf(host) >= toleratedCount;
+      return tolerance.isSelectedWitness(host, object);
     }
     return attack.isCorrectHost(host) && (tactic != Tactic.DELAY_OR_IGNORE || object % 3 != 1);
   }
@@ -141,7 +163,8 @@ final class WithholdRepliesBehavior implements Behavior {
   }
 
   private void sendDueMessages() {
-    if (tactic == Tactic.DELAY_IN_BURSTS && tolerance.isBurstActive()) {
+    if ((tactic == Tactic.DELAY_IN_BURSTS || tactic == Tactic.FEIGN_GAP)
+        && tolerance.isBurstActive()) {
       return;
     }
     for (int count = heldMessages.size(); count > 0; count--) {

@@ -86,7 +86,7 @@ public final class Simulation {
         ScenarioGenerator.generateScenario(
             seed,
             Behaviors.getNames().stream()
-                .filter(name -> !name.equals(Behaviors.LARGE_BATCHES))
+                .filter(name -> !Behaviors.COSTLY_NAMES.contains(name))
                 .toList());
     return new Simulation(scenario, traceOptions).runScenario();
   }

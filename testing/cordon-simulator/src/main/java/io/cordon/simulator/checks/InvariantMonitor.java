@@ -23,6 +23,7 @@ import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.HostContext;
 import io.cordon.replica.InitialStateSource;
+import io.cordon.replica.proto.ProbeMessage;
 import io.cordon.replica.proto.ReplicaMessage;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -152,15 +153,8 @@ public final class InvariantMonitor {
 
   @SuppressWarnings("ReferenceEquality") // A broadcast sends one instance to many receivers.
   private boolean checkMessage(int sender, int receiver, Channel channel, ByteString message) {
-    if (channel == Channel.REPLICA && !isCorrectDomain(cluster.getHost(sender).getDomain())) {
-      // A captured group orders batches without a correct voter.
-      try {
-        Messages.parseMessage(ReplicaMessage.parser(), message)
-            .getBatchesList()
-            .forEach(histories::addBatch);
-      } catch (InvalidMessageException e) {
-        // The receiver rejects the message too, so none of its batches is ordered.
-      }
+    if (!isCorrectDomain(cluster.getHost(sender).getDomain())) {
+      recordHostileBatches(channel, message);
     }
     if (message == lastCheckedMessage || !isCorrectDomain(cluster.getHost(sender).getDomain())) {
       return true;
@@ -180,6 +174,23 @@ public final class InvariantMonitor {
       default -> {}
     }
     return true;
+  }
+
+  /** A captured group orders batches without a correct voter. */
+  private void recordHostileBatches(Channel channel, ByteString message) {
+    try {
+      if (channel == Channel.REPLICA) {
+        Messages.parseMessage(ReplicaMessage.parser(), message)
+            .getBatchesList()
+            .forEach(histories::addBatch);
+      } else if (channel == Channel.PROBE) {
+        Messages.parseMessage(ProbeMessage.parser(), message).getRequestsList().stream()
+            .flatMap(request -> request.getBatchesList().stream())
+            .forEach(probed -> histories.addBatch(probed.getBatch()));
+      }
+    } catch (InvalidMessageException e) {
+      // The receiver rejects the message too, so none of its batches is ordered.
+    }
   }
 
   private void checkPayload(int sender, Payload payload) {
