@@ -7,6 +7,7 @@ import io.cordon.cluster.proto.CandidateRecord.State;
 import io.cordon.cluster.proto.PlacementRecord;
 import io.cordon.protocol.proto.Cause;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,9 +22,6 @@ final class PlacementReconciler {
 
   /** For a group without a quorum, whose candidates may stall too; see journal/reconciler.md. */
   private static final int RESERVE_CANDIDATES = 3;
-
-  /** Attempts within which complaints about a new member that withholds reach a majority. */
-  private static final int OBSERVATION_ATTEMPTS = 2;
 
   private final ClusterState state;
   private final ViewChanges viewChanges;
@@ -105,7 +103,7 @@ final class PlacementReconciler {
     PlacementRecord.Builder placement = group.placement;
     long nowMs = state.getActiveMs();
     if (demand.lacksQuorum()) {
-      placement.setReserveEndMs(nowMs + OBSERVATION_ATTEMPTS * state.timeouts.attemptMs);
+      placement.setReserveEndMs(nowMs + state.timeouts.observationMs);
     }
     if (demand.vacancyCount() == 0) {
       placement.clearAttemptDeadlineMs().clearMissedAttemptCount();
@@ -166,33 +164,35 @@ final class PlacementReconciler {
     return !hosts.isEmpty();
   }
 
-  /** A full group runs one paced transfer at a time, because a move also serves as a spare. */
+  /** A new spare waits for the group's other transfers, because a move also serves as a spare. */
   private void planFullGroup(GroupState group, Demand demand) {
     List<Integer> ranking = Penalties.rankDomains(state, group);
     int worstRank = ranking.indexOf(Promotions.findWorstMember(group, ranking).domain);
     boolean transferring =
-        group.candidates.stream().anyMatch(hostSelector::isTransferring)
-            || requestMove(group, demand, ranking.subList(0, worstRank));
+        requestMoves(group, demand, ranking.subList(0, worstRank)) > 0
+            || group.candidates.stream().anyMatch(hostSelector::isTransferring);
     List<Integer> lowerDomains = ranking.subList(worstRank + 1, ranking.size());
-    List<CandidateRecord.Builder> spares = planSpares(group, demand, lowerDomains, transferring);
+    BitSet spareDomains = planSpares(group, demand, lowerDomains, transferring);
     // The new members of a group that lacked a quorum may withhold too, so its candidates stay.
     if (state.getActiveMs() < group.placement.getReserveEndMs()) {
       return;
     }
-    spares.stream()
-        .filter(Candidates::pinsCheckpoint)
-        .forEach(spare -> Candidates.transitionTo(State.SPARE, state, group, spare));
+    for (CandidateRecord.Builder candidate : group.candidates) {
+      if (spareDomains.get(candidate.getMember().getDomain())
+          && Candidates.pinsCheckpoint(candidate)) {
+        Candidates.transitionTo(State.SPARE, state, group, candidate);
+      }
+    }
     viewChanges.cancelCandidates(
         group,
-        other -> !spares.contains(other) && lowerDomains.contains(other.getMember().getDomain()));
+        other ->
+            !spareDomains.get(other.getMember().getDomain())
+                && lowerDomains.contains(other.getMember().getDomain()));
   }
 
-  /** Requests a candidate in one of the first n eligible domains. Returns false if none is free. */
-  private boolean requestMove(GroupState group, Demand demand, List<Integer> higherDomains) {
-    // Domains that were ineligible return one at a time, or together they could block again.
-    boolean viewObserved =
-        state.getLogTimeMs() - group.getView().getStartTimeMs()
-            >= OBSERVATION_ATTEMPTS * state.timeouts.attemptMs;
+  /** Requests a candidate in each free one of the first n eligible domains, and counts them. */
+  private int requestMoves(GroupState group, Demand demand, List<Integer> higherDomains) {
+    int requestCount = 0;
     int occupiedCount = 0;
     for (int domain : higherDomains) {
       if (group.findMemberInDomain(domain) != null) {
@@ -200,24 +200,24 @@ final class PlacementReconciler {
       } else if (group.findCandidateInDomain(domain) instanceof CandidateRecord.Builder candidate) {
         occupiedCount += candidate.getState() == State.EXPIRED ? 0 : 1;
       } else if (occupiedCount < group.placement.getTargetCount()
-          && !Penalties.isIneligible(state, group, domain)
-          && (viewObserved || !Penalties.wasIneligible(group, domain))) {
+          && !Penalties.isIneligible(state, group, domain)) {
         List<Integer> hosts = findHosts(group, domain, /* lastResort= */ false);
         if (!hosts.isEmpty()) {
           addRequest(
               getBackgroundPriority(group), demand.quorumMargin(), group, State.AWAITED, hosts);
-          return true;
+          occupiedCount++;
+          requestCount++;
         }
       }
     }
-    return false;
+    return requestCount;
   }
 
   /**
-   * Requests the missing spares, and returns the candidates in {@code lowerDomains} that stay.
+   * Requests the missing spares, and returns those of {@code lowerDomains} whose candidate stays.
    * Spares follow the ranking too, or they would accumulate in the domains that never fail.
    */
-  private List<CandidateRecord.Builder> planSpares(
+  private BitSet planSpares(
       GroupState group, Demand demand, List<Integer> lowerDomains, boolean transferring) {
     int configuredCount = state.cluster.getParameters().getSpareCount();
     int earlyCount = configuredCount == 0 ? 0 : demand.unresponsiveCount();
@@ -229,7 +229,7 @@ final class PlacementReconciler {
                 other ->
                     earlyCount == 0 || !Demand.isUnresponsive(state, other.getMember().getDomain()))
             .toList();
-    List<CandidateRecord.Builder> spares = new ArrayList<>();
+    BitSet spareDomains = new BitSet();
     int requestCount = 0;
     int foundCount = 0;
     int loadedCount = 0;
@@ -238,9 +238,11 @@ final class PlacementReconciler {
         break;
       }
       if (group.findCandidateInDomain(domain) instanceof CandidateRecord.Builder candidate) {
-        spares.add(candidate);
-        foundCount += usable.contains(candidate) ? 1 : 0;
-        loadedCount += usable.contains(candidate) && candidate.getLoaded() ? 1 : 0;
+        spareDomains.set(domain);
+        if (usable.stream().anyMatch(other -> other.getMember().getDomain() == domain)) {
+          foundCount++;
+          loadedCount += candidate.getLoaded() ? 1 : 0;
+        }
         continue;
       }
       List<Integer> hosts = findSpareHosts(group, domain);
@@ -261,13 +263,14 @@ final class PlacementReconciler {
       requestCount++;
     }
     // A worse-ranked spare stays until its successor has the state.
-    spares.addAll(
-        usable.stream()
-            .filter(other -> other.getState() == State.SPARE && !spares.contains(other))
-            .sorted(Comparator.comparing(other -> !other.getLoaded()))
-            .limit((long) spareCount - loadedCount)
-            .toList());
-    return spares;
+    usable.stream()
+        .filter(other -> other.getState() == State.SPARE)
+        .sorted(Comparator.comparing(other -> !other.getLoaded()))
+        .map(other -> other.getMember().getDomain())
+        .filter(domain -> !spareDomains.get(domain))
+        .limit((long) spareCount - loadedCount)
+        .forEach(spareDomains::set);
+    return spareDomains;
   }
 
   private void addRequest(

@@ -39,9 +39,7 @@ final class Promotions {
       Demand demand = Demand.computeDemand(state, group);
       if (!joins.isReady(group, candidate)) {
         awaitedCount += isAwaited(group, candidate, demand) ? 1 : 0;
-      } else if (demand.vacancyCount() == 0
-          || awaitedCount < demand.vacancyCount()
-          || candidate.getState() == State.ACTIVATED) {
+      } else if (mayJoin(group, candidate, demand, awaitedCount)) {
         promoteCandidate(group, candidate, ranking);
       }
     }
@@ -83,6 +81,16 @@ final class Promotions {
             && group.penalties.containsKey(candidate.getMember().getDomain()));
   }
 
+  private boolean mayJoin(
+      GroupState group, CandidateRecord.Builder candidate, Demand demand, int awaitedCount) {
+    if (demand.vacancyCount() > 0) {
+      return awaitedCount < demand.vacancyCount() || candidate.getState() == State.ACTIVATED;
+    }
+    // Domains that were ineligible return one at a time, or together they could block again.
+    return !Penalties.wasIneligible(group, candidate.getMember().getDomain())
+        || state.getActiveMs() >= group.placement.getNextReturnMs();
+  }
+
   private void promoteCandidate(
       GroupState group, CandidateRecord.Builder candidate, List<Integer> ranking) {
     MemberState displaced = group.findMemberInDomain(candidate.getMember().getDomain());
@@ -99,6 +107,9 @@ final class Promotions {
           Demand.isDisplaceable(displaced) ? Cause.CAUSE_COMPLAINTS : Cause.CAUSE_DISPLACED);
     }
     viewChanges.promoteCandidate(group, candidate);
+    if (Penalties.wasIneligible(group, candidate.getMember().getDomain())) {
+      group.placement.setNextReturnMs(state.getActiveMs() + state.timeouts.observationMs);
+    }
   }
 
   /** Returns the member of a full group that {@code candidate} would replace, or null. */

@@ -34,6 +34,9 @@ final class Timeouts {
   /** One attempt to fill a vacancy: 5 s. */
   final long attemptMs;
 
+  /** Complaints about a new member that withholds reach a majority within this time: 10 s. */
+  final long observationMs;
+
   /** An overdue candidate, or a spare that sends no join, expires after this time: 60 s. */
   final long candidateLifetimeMs;
 
@@ -56,6 +59,7 @@ final class Timeouts {
     maxRoundMs = Limits.getMaxCountedRoundMs(parameters);
     complaintPeriodMs = suspicionMs * 4;
     attemptMs = suspicionMs * 5 / 4;
+    observationMs = attemptMs * 2;
     candidateLifetimeMs = suspicionMs * 15;
     disputeMs = suspicionMs * 5;
     purgatoryMs = parameters.getPurgatoryMs();

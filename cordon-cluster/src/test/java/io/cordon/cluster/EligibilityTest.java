@@ -83,6 +83,42 @@ class EligibilityTest {
   }
 
   @Test
+  void domainsThatWereIneligibleReturnTenSecondsApart() {
+    List<Member> lateMembers = driver.getMembers(0).subList(0, 2);
+    lateMembers.forEach(late -> driver.addComplaints(late, 13));
+    driver.runFor(1_000);
+    // Each claims to have the state, with a join that cannot admit it, until both are candidates.
+    lateMembers.forEach(late -> driver.stallingDomains.add(late.getDomain()));
+    for (int i = 0; i < 400; i++) {
+      for (Member candidate : driver.clusterState.getGroup(0).getCandidatesList()) {
+        driver
+            .getPayload(candidate.getDomain())
+            .addJoins(driver.createJoin(0, candidate).clearCheckpointOrderHash());
+      }
+      driver.applyCommit();
+    }
+    driver.stallingDomains.clear();
+
+    driver.runUntil(() -> driver.getMemberDomains(0).contains(domain), 200);
+
+    int secondDomain = lateMembers.getLast().getDomain();
+    assertThat(driver.runUntil(() -> driver.getMemberDomains(0).contains(secondDomain), 20_000))
+        .isEqualTo(10_000);
+  }
+
+  @Test
+  void aStalledMoveDoesNotDelayThatOfAWorseRankedDomain() {
+    int secondDomain = driver.getMemberDomains(0).get(1);
+    driver.silentDomains.addAll(List.of(domain, secondDomain));
+    driver.runFor(5_000);
+    driver.silentDomains.clear();
+    driver.stallingDomains.add(domain);
+    driver.runUntil(() -> driver.getPurgatoryHosts().isEmpty(), 30_000);
+
+    driver.runUntil(() -> driver.getMemberDomains(0).contains(secondDomain), 300);
+  }
+
+  @Test
   void aDomainThatReportsItsHostsDownInTurnBecomesIneligible() {
     for (boolean expected : List.of(true, false)) {
       driver
