@@ -153,8 +153,8 @@ public final class GenesisValidator {
       checkRange(
           "block_payload_bytes",
           parameters.getBlockPayloadBytes(),
-          PayloadLimits.MIN_REGULAR_BYTES,
-          PayloadLimits.MAX_REGULAR_BYTES);
+          PayloadLimits.MIN_CONFIGURED_BYTES,
+          PayloadLimits.MAX_CONFIGURED_BYTES);
     }
     checkRange("purgatory_ms", parameters.getPurgatoryMs(), 1, limit);
     checkRange("checkpoint_interval_ms", parameters.getCheckpointIntervalMs(), 1, limit);

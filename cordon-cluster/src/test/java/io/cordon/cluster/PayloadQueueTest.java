@@ -82,7 +82,7 @@ class PayloadQueueTest {
     assertThat(payload.getJoinsList()).hasSize(limits.getQuota(PayloadSection.JOINS, roster));
     assertThat(payload.getComplaintReplicaIdsList())
         .hasSize(limits.getQuota(PayloadSection.COMPLAINTS, roster));
-    assertThat(payload.getSerializedSize()).isLessThanOrEqualTo(limits.getRegularBytes(roster));
+    assertThat(payload.getSerializedSize()).isLessThanOrEqualTo(limits.getMaxPayloadBytes(roster));
   }
 
   @Test

@@ -74,7 +74,6 @@ final class Block {
   private final BlockKey key;
   private final long bootId;
   private final long timestampMs;
-  private final int roundDurationMs;
   private final int encodedBytes;
 
   /** Exactly one of these two is present. */
@@ -92,7 +91,6 @@ final class Block {
     this.key = knownKey == null ? BlockKey.fromHeader(header) : knownKey;
     this.bootId = header.getBootId();
     this.timestampMs = parts.content().getTimestampMs();
-    this.roundDurationMs = parts.content().getRoundDurationMs();
     this.encodedBytes = parts.encoding().size();
   }
 
@@ -301,10 +299,6 @@ final class Block {
 
   long getBootId() {
     return bootId;
-  }
-
-  int getRoundDurationMs() {
-    return roundDurationMs;
   }
 
   long getTimestampMs() {

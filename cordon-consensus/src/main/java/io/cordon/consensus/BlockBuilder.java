@@ -13,9 +13,6 @@ import java.util.List;
 final class BlockBuilder {
   private final HostContext context;
   private final long bootId;
-  private long lastRound;
-  private long lastTimeMs;
-  private int roundDurationMs;
 
   BlockBuilder(HostContext context, long bootId) {
     this.context = context;
@@ -27,12 +24,11 @@ final class BlockBuilder {
    * consecutive rounds. The last block carries {@code content}, and all have its timestamp.
    */
   List<Block> buildBlocks(Roster roster, List<ParentSelection> selections, BlockContent content) {
-    measureRoundDuration(selections.getLast().getRound());
     List<Block> blocks = new ArrayList<>();
     for (ParentSelection selection : selections) {
       BlockContent.Builder next =
           blocks.size() == selections.size() - 1 ? content.toBuilder() : BlockContent.newBuilder();
-      next.setTimestampMs(content.getTimestampMs()).setRoundDurationMs(roundDurationMs);
+      next.setTimestampMs(content.getTimestampMs());
       ByteString.Output ids = ByteString.newOutput(roster.getDomainCount() * Digests.DIGEST_BYTES);
       for (int domain = 0; domain < roster.getDomainCount(); domain++) {
         boolean chained = domain == context.domain() && !blocks.isEmpty();
@@ -51,19 +47,5 @@ final class BlockBuilder {
       blocks.add(Block.createUnsigned(header, next, ids.toByteString()));
     }
     return blocks;
-  }
-
-  /** A long round counts at once, and is forgotten over the few in which its backlog leaves. */
-  private void measureRoundDuration(long round) {
-    long nowMs = context.environment().getMonotonicTimeMs();
-    if (lastRound > 0) {
-      long sampleMs =
-          Math.min(
-              (nowMs - lastTimeMs) / Math.max(1, round - lastRound),
-              BlockLimits.MAX_ROUND_DURATION_MS);
-      roundDurationMs = (int) Math.max(sampleMs, (3L * roundDurationMs + sampleMs) / 4);
-    }
-    lastRound = round;
-    lastTimeMs = nowMs;
   }
 }

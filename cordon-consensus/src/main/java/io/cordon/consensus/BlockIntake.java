@@ -93,9 +93,6 @@ final class BlockIntake {
       }
       block.verifyAuthenticity(context.cluster(), dag.getRoster());
     }
-    if (isOversized(block, source)) {
-      return;
-    }
     if (tryAcceptBlock(block, source)) {
       acceptReleased(suspended.releaseDependents(block.getKey()));
     } else {
@@ -221,25 +218,6 @@ final class BlockIntake {
     suspended.addBlock(block, source, solicited, dag.findMissingParents(block), nowMs);
   }
 
-  /**
-   * Returns whether {@code block} has all its parents and more payload than they allow. Just above
-   * the garbage round they are unknown, so it passes. Its sender may have accepted it then, so it
-   * is not invalid; this host accepts it too once it has made the same commits.
-   */
-  private boolean isOversized(Block block, BlockSource source) {
-    if (source.isTrusted()
-        || limits.hasSizeWithin(block, limits.regularPayloadBytes())
-        || (block.getRound() > 1 && block.getRound() - 1 <= dag.getGarbageRound())) {
-      return false;
-    }
-    List<Vertex> parents = dag.findParents(block);
-    return parents != null
-        && !limits.hasSizeWithin(
-            block,
-            limits.computeRegularBytes(
-                dag.getRoster(), block.getRound(), parents.stream().map(parent -> parent.block)));
-  }
-
   private boolean isSurplusTwin(Block block) {
     return getSlot(block).size() >= MAX_UNSOLICITED_PER_SLOT;
   }
@@ -252,9 +230,8 @@ final class BlockIntake {
     for (SuspendedBlocks.Entry entry = queue.poll(); entry != null; entry = queue.poll()) {
       Block block = entry.block;
       boolean needed = entry.solicited || suspended.isMissing(block.getKey());
-      if ((needed || !isSurplusTwin(block))
-          && !isOversized(block, entry.source)
-          && tryAcceptBlock(block, entry.source)) {
+      if ((needed || !isSurplusTwin(block)) && tryAcceptBlock(block, entry.source)) {
+
         queue.addAll(suspended.releaseDependents(block.getKey()));
       }
     }

@@ -4,78 +4,42 @@ import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.PayloadLimits;
 import io.cordon.protocol.Roster;
-import java.util.stream.Stream;
 
 /**
  * The sizes that {@link PayloadLimits} implies for the blocks of one epoch.
  *
  * @param overheadBytes bounds all of a block but its payload, so that padding is no way around it
  */
-record BlockLimits(int regularPayloadBytes, int overheadBytes) {
+record BlockLimits(int payloadBytes, int overheadBytes) {
   private static final int HEADER_AND_ATTESTATION_BYTES = 1536;
   private static final int PARENT_BYTES = 40;
 
-  /** Longer rounds have more to carry, so the regular size grows in proportion, up to a limit. */
-  static final int BASE_ROUND_DURATION_MS = 120;
 
-  static final int MAX_ROUND_DURATION_MS = 4 * BASE_ROUND_DURATION_MS;
 
   static BlockLimits computeLimits(ClusterIdentity cluster, Roster roster) {
     return new BlockLimits(
-        cluster.getPayloadLimits().getRegularBytes(roster),
+        cluster.getPayloadLimits().getMaxPayloadBytes(roster),
         HEADER_AND_ATTESTATION_BYTES + PARENT_BYTES * roster.getDomainCount());
   }
 
-  /** Checks the limit that holds whatever the parents are. */
   void validateSize(Block block) throws InvalidMessageException {
-    int regularBytes = computeRegularBytes(MAX_ROUND_DURATION_MS);
-    if (!hasSizeWithin(block, regularBytes)) {
+    if (block.getPayload().size() > payloadBytes || block.getEncodedBytes() > getMaxBlockBytes()) {
       throw new InvalidMessageException(
-          "block of round %d has %d payload bytes and %d in all, the largest regular payload is %d",
-          block.getRound(), block.getPayload().size(), block.getEncodedBytes(), regularBytes);
+          "block of round %d has %d payload bytes and %d in all, limits are %d and %d",
+          block.getRound(),
+          block.getPayload().size(),
+          block.getEncodedBytes(),
+          payloadBytes,
+          getMaxBlockBytes());
     }
   }
 
-  boolean hasSizeWithin(Block block, int regularBytes) {
-    int maxPayloadBytes =
-        regularBytes + PayloadLimits.getExtensionBytes(block.getRound(), block.getDomain());
-    return block.getPayload().size() <= maxPayloadBytes
-        && block.getEncodedBytes() <= maxPayloadBytes + overheadBytes;
+  int getMaxBlockBytes() {
+    return payloadBytes + overheadBytes;
   }
 
-  /**
-   * Returns the regular payload of a block of {@code round}. It follows the (f + 1)-th longest
-   * duration that the parents of the previous round report, so at most a correct domain's. Leaving
-   * out a parent cannot raise it.
-   */
-  int computeRegularBytes(Roster roster, long round, Stream<Block> parents) {
-    int[] durationsMs =
-        parents
-            .filter(parent -> parent.getRound() == round - 1)
-            .mapToInt(Block::getRoundDurationMs)
-            .sorted()
-            .toArray();
-    int index = durationsMs.length - 1 - roster.getMaxFaulty();
-    return computeRegularBytes(index < 0 ? 0 : durationsMs[index]);
-  }
-
-  private int computeRegularBytes(int roundDurationMs) {
-    long durationMs = Math.clamp(roundDurationMs, BASE_ROUND_DURATION_MS, MAX_ROUND_DURATION_MS);
-    return (int)
-        Math.min(
-            regularPayloadBytes * durationMs / BASE_ROUND_DURATION_MS,
-            PayloadLimits.MAX_REGULAR_BYTES);
-  }
-
-  /** Returns the budget of {@link ParentSelection}, which covers the largest block. */
+  /** Returns how much one block may reference of an author's backlog: more than a round adds. */
   int getAuthorBudgetBytes() {
-    return Math.max(
-            getBacklogBudgetBytes(), computeRegularBytes(MAX_ROUND_DURATION_MS) + overheadBytes)
-        + PayloadLimits.EXTENSION_BYTES;
-  }
-
-  /** Returns the budget for a backlog beyond its first block. */
-  int getBacklogBudgetBytes() {
-    return 2 * (regularPayloadBytes + overheadBytes);
+    return 2 * getMaxBlockBytes();
   }
 }

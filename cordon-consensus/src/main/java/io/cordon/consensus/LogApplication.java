@@ -13,11 +13,8 @@ public interface LogApplication {
   /** Returns whether {@link #takePayload} would return any bytes. */
   boolean hasPayload();
 
-  /**
-   * Returns the payload of the validator's next block, possibly empty, of at most {@code
-   * regularBytes + extensionBytes} bytes. See {@link io.cordon.protocol.PayloadLimits}.
-   */
-  ByteString takePayload(int regularBytes, int extensionBytes);
+  /** Returns the payload of the validator's next block, of 0 to {@code maxBytes} bytes. */
+  ByteString takePayload(int maxBytes);
 
   /** Returns whether the event loop also has load that does not fall when rounds get longer. */
   default boolean isEventLoopShared() {

@@ -34,8 +34,8 @@ final class LogServer {
   static final int MAX_EPOCH_CHANGES_PER_PAGE = 4;
 
   // A lagging host uses the bursts of many servers; a flood gets only the rates.
-  private static final int FETCH_BYTES_PER_SECOND = 192 << 10;
-  private static final int FETCH_BURST_BYTES = 1 << 20;
+  private static final int FETCH_BLOCKS_PER_SECOND = 10;
+  private static final int FETCH_BURST_BLOCKS = 100;
   private static final int RANGE_BYTES_PER_SECOND = 128 << 10;
   private static final int RANGE_BURST_BYTES = 2 << 20;
 
@@ -60,8 +60,7 @@ final class LogServer {
   private final HostContext context;
   private final LocalLog log;
   private final Peers peers;
-  private final DomainLimiter fetchLimiter =
-      new DomainLimiter(FETCH_BYTES_PER_SECOND, FETCH_BURST_BYTES);
+  private final DomainLimiter fetchLimiter;
   private final DomainLimiter rangeLimiter =
       new DomainLimiter(RANGE_BYTES_PER_SECOND, RANGE_BURST_BYTES);
   private final Map<Integer, Transfer> transfers = new HashMap<>();
@@ -73,6 +72,9 @@ final class LogServer {
     this.context = context;
     this.log = log;
     this.peers = peers;
+    long blockBytes = log.getCurrent().intake.getLimits().getMaxBlockBytes();
+    this.fetchLimiter =
+        new DomainLimiter(FETCH_BLOCKS_PER_SECOND * blockBytes, FETCH_BURST_BLOCKS * blockBytes);
   }
 
   /**
@@ -298,6 +300,16 @@ final class LogServer {
     boolean stalled = log.getProgressAgeMs() >= STALL_MS && !isBehind();
     long costBytes = stalled ? byteCount / STALL_COST_DIVISOR : byteCount;
     return roster.getDomainOf(host) == context.domain()
-        || limiter.tryAcquire(roster, host, costBytes, context.environment().getMonotonicTimeMs());
+        || limiter.tryAcquire(roster, host, costBytes, getLimiterTimeMs(limiter));
+  }
+
+  /**
+   * Each commit adds one block to the fetch budget. So f servers can supply the blocks that f
+   * domains withhold, however short the rounds are.
+   */
+  private long getLimiterTimeMs(DomainLimiter limiter) {
+    long commitCount = limiter == fetchLimiter ? log.getProgress().getCommitIndex() : 0;
+    return context.environment().getMonotonicTimeMs()
+        + commitCount * 1_000 / FETCH_BLOCKS_PER_SECOND;
   }
 }

@@ -2,10 +2,8 @@ package io.cordon.consensus;
 
 import io.cordon.protocol.Roster;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -97,9 +95,7 @@ final class ParentSelection {
       deferredVertices.add(newest);
     }
     for (Vertex candidate : candidates) {
-      int budgetBytes =
-          parents[domain] == null ? limits.getAuthorBudgetBytes() : limits.getBacklogBudgetBytes();
-      if (!trySelect(candidate, budgetBytes)) {
+      if (!trySelect(candidate)) {
         deferredVertices.add(candidate);
         return;
       }
@@ -130,11 +126,7 @@ final class ParentSelection {
   }
 
   private boolean trySelect(Vertex vertex) {
-    return trySelect(vertex, limits.getAuthorBudgetBytes());
-  }
-
-  private boolean trySelect(Vertex vertex, int budgetBytes) {
-    if (!tryChargeHistory(vertex, budgetBytes)) {
+    if (!tryChargeHistory(vertex)) {
       return false;
     }
     parents[vertex.getDomain()] = vertex;
@@ -143,12 +135,12 @@ final class ParentSelection {
   }
 
   /** Charges {@code start} and its ancestors to their authors, or nothing if one is over budget. */
-  private boolean tryChargeHistory(Vertex start, int budgetBytes) {
+  private boolean tryChargeHistory(Vertex start) {
 
     List<Vertex> history = new ArrayList<>();
     addCharge(start, history);
     for (int i = 0; i < history.size(); i++) {
-      if (chargedBytes[history.get(i).getDomain()] > budgetBytes) {
+      if (chargedBytes[history.get(i).getDomain()] > limits.getAuthorBudgetBytes()) {
         for (Vertex vertex : history) {
           chargedVertices.remove(vertex);
           chargedBytes[vertex.getDomain()] -= vertex.block.getEncodedBytes();
@@ -183,14 +175,6 @@ final class ParentSelection {
         parent.markAvailable();
       }
     }
-  }
-
-  /** Returns the regular payload that these parents allow. */
-  int computeRegularBytes() {
-    return limits.computeRegularBytes(
-        dag.getRoster(),
-        round,
-        Arrays.stream(parents).filter(Objects::nonNull).map(parent -> parent.block));
   }
 
   long getRound() {

@@ -19,7 +19,7 @@ final class SuspendedBlocks {
   static final int EXPIRY_MS = 5_000;
 
   private static final int MAX_BLOCKS_PER_DOMAIN = 1024;
-  private static final int MAX_BYTES_PER_DOMAIN = 16 << 20;
+  private static final int MAX_BYTES_PER_DOMAIN = 5 << 20;
 
   /** The fetcher scans every missing block, and one suspended block can invent D of them. */
   private static final int MAX_MISSING_PARENTS_PER_DOMAIN = 512;

@@ -10,7 +10,6 @@ import io.cordon.consensus.proto.ConsensusMessage;
 import io.cordon.consensus.proto.Progress;
 import io.cordon.consensus.proto.Proposal;
 import io.cordon.protocol.InvalidMessageException;
-import io.cordon.protocol.PayloadLimits;
 import io.cordon.protocol.proto.Parameters;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.Environment;
@@ -279,10 +278,7 @@ final class Validator {
     if (lastRound == targetRound) {
       content.addAllAttestations(current.certifier.createAttestations());
       if (current.getFinalCheckpoint() == null && application.hasPayload()) {
-        content.setPayload(
-            application.takePayload(
-                selections.getLast().computeRegularBytes(),
-                PayloadLimits.getExtensionBytes(lastRound, context.domain())));
+        content.setPayload(application.takePayload(current.intake.getLimits().payloadBytes()));
       }
     }
     Proposal.Builder proposal =

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.cordon.consensus.proto.BlockContent;
 import io.cordon.consensus.proto.ConsensusMessage;
 import io.cordon.protocol.Messages;
-import io.cordon.protocol.PayloadLimits;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.BlockHeader;
 import io.cordon.protocol.runtime.Channel;
@@ -110,7 +109,7 @@ final class BacklogAttack {
     boolean carrier = roster.getMaxFaulty() > 1 && domain == roster.getDomainCount() - 1;
     BlockContent.Builder content =
         BlockContent.newBuilder()
-            .setPayload(carrier ? ByteString.EMPTY : createFullPayload(round, domain))
+            .setPayload(carrier ? ByteString.EMPTY : createFullPayload())
             .setTimestampMs(cluster.oracle.logTimeMs);
     ByteString ids = ByteString.EMPTY;
     for (int other = 0; other < roster.getDomainCount(); other++) {
@@ -153,10 +152,8 @@ final class BacklogAttack {
     return LogCluster.listRange(roster.getQuorum(), roster.getDomainCount());
   }
 
-  private ByteString createFullPayload(long round, int domain) {
-    int limitBytes =
-        cluster.keys.getIdentity().getPayloadLimits().getRegularBytes(roster)
-            + PayloadLimits.getExtensionBytes(round, domain);
+  private ByteString createFullPayload() {
+    int limitBytes = cluster.keys.getIdentity().getPayloadLimits().getMaxPayloadBytes(roster);
     return ByteString.copyFrom(new byte[Math.min(maxPayloadBytes, limitBytes)]);
   }
 }

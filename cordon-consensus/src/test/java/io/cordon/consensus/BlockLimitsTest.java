@@ -8,81 +8,50 @@ import io.cordon.consensus.proto.BlockContent;
 import io.cordon.consensus.proto.ConsensusMessage;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.Messages;
-import io.cordon.protocol.PayloadLimits;
 import io.cordon.protocol.runtime.Channel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class BlockLimitsTest {
   private final LogCluster cluster = new LogCluster(4, 1, 1).startCluster();
 
   @ParameterizedTest
-  @CsvSource({"false, 0", "false, 1", "true, 0", "true, 1"})
-  void payloadIsRefusedOneByteAboveTheLimitOfItsRound(boolean extended, int excessBytes) {
-    int payloadBytes =
-        getRegularBytes(cluster.keys)
-            + (extended ? PayloadLimits.EXTENSION_BYTES : 0)
-            + excessBytes;
+  @ValueSource(ints = {0, 1})
+  void payloadIsRefusedOneByteAboveTheLimit(int excessBytes) {
+    int payloadBytes = getMaxPayloadBytes(cluster.keys) + excessBytes;
 
     assertThat(
             sendEditedBlock(
-                extended,
                 content -> content.setPayload(ByteString.copyFrom(new byte[payloadBytes]))))
         .isEqualTo(excessBytes == 0);
   }
 
   @Test
   void paddingOutsideThePayloadIsRejected() {
-    ByteString padding = ByteString.copyFrom(new byte[getRegularBytes(cluster.keys) + (4 << 10)]);
+    ByteString padding =
+        ByteString.copyFrom(new byte[getMaxPayloadBytes(cluster.keys) + (4 << 10)]);
     UnknownFieldSet fields =
         UnknownFieldSet.newBuilder()
             .addField(99, UnknownFieldSet.Field.newBuilder().addLengthDelimited(padding).build())
             .build();
 
-    assertThat(sendEditedBlock(false, content -> content.setUnknownFields(fields))).isFalse();
-  }
-
-  @ParameterizedTest
-  @CsvSource({"1, 480, 1", "2, 120, 1", "2, 240, 2", "2, 100000, 4", "4, -1, 1"})
-  void moreThanFParentsMustReportLongRoundsToRaiseTheLimit(
-      int reporterCount, int durationMs, int factor) {
-    TestBlocks blocks = new TestBlocks(4);
-    BlockLimits limits = BlockLimits.computeLimits(blocks.keys.getIdentity(), blocks.roster);
-    Stream<Block> parents =
-        blocks.createRound(1, _ -> List.of()).stream()
-            .map(
-                block ->
-                    block.getDomain() >= reporterCount
-                        ? block
-                        : Block.decodeTrusted(
-                            Behaviors.forgeBlock(
-                                blocks.keys,
-                                block,
-                                (_, content) -> content.setRoundDurationMs(durationMs))));
-
-    assertThat(limits.computeRegularBytes(blocks.roster, 2, parents))
-        .isEqualTo(factor * limits.regularPayloadBytes());
+    assertThat(sendEditedBlock(content -> content.setUnknownFields(fields))).isFalse();
   }
 
   @Test
-  void slowRoundsCarryLargerBlocks() {
+  void slowRoundsDoNotRaiseTheLimit() {
     cluster.payloadBytes = LogApplication.MAX_PAYLOAD_BYTES;
-    int[] largestRegularBytes = {0};
+    int[] largestPayloadBytes = {0};
     cluster.network.addFilter(
         (_, _, _, bytes) -> {
           for (ByteString encoding :
               Messages.parseTrusted(ConsensusMessage.parser(), bytes).getBlocks().getBlocksList()) {
             Block block = Block.decodeTrusted(encoding);
-            largestRegularBytes[0] =
-                Math.max(
-                    largestRegularBytes[0],
-                    block.getPayload().size()
-                        - PayloadLimits.getExtensionBytes(block.getRound(), block.getDomain()));
+            largestPayloadBytes[0] = Math.max(largestPayloadBytes[0], block.getPayload().size());
           }
           return true;
         });
@@ -91,31 +60,26 @@ final class BlockLimitsTest {
     }
 
     assertThat(cluster.countCommits(6_000)).isGreaterThan(12);
-    assertThat(largestRegularBytes[0]).isGreaterThan(2 * getRegularBytes(cluster.keys));
+    assertThat(largestPayloadBytes[0]).isEqualTo(getMaxPayloadBytes(cluster.keys));
   }
 
   @Test
-  void regularSizeFollowsTheGroupSize() {
+  void limitFollowsTheGroupSize() {
     TestCluster.Builder builder = TestCluster.newBuilder().setDomains(40, 1);
 
-    assertThat(getRegularBytes(builder.setObjects(300, 7).build())).isEqualTo(8_366);
-    assertThat(getRegularBytes(builder.setObjects(300, 20).build())).isEqualTo(23_904);
+    assertThat(getMaxPayloadBytes(builder.setObjects(300, 7).build())).isEqualTo(22_917);
+    assertThat(getMaxPayloadBytes(builder.setObjects(300, 20).build())).isEqualTo(107_137);
   }
 
-  private static int getRegularBytes(TestCluster keys) {
-    return keys.getIdentity().getPayloadLimits().getRegularBytes(keys.getRoster());
+  private static int getMaxPayloadBytes(TestCluster keys) {
+    return keys.getIdentity().getPayloadLimits().getMaxPayloadBytes(keys.getRoster());
   }
 
   /** Returns whether host 0 accepts the block. */
-  private boolean sendEditedBlock(boolean extended, Consumer<BlockContent.Builder> edit) {
+  private boolean sendEditedBlock(Consumer<BlockContent.Builder> edit) {
     List<Block> blocks = new ArrayList<>();
     cluster.setBehavior(3, Behaviors.createIntercepting(cluster, 0, blocks::add));
-    cluster.waitUntil(
-        () ->
-            !blocks.isEmpty()
-                && (PayloadLimits.getExtensionBytes(blocks.getLast().getRound(), 3) > 0)
-                    == extended,
-        1_000);
+    cluster.waitUntil(() -> !blocks.isEmpty(), 1_000);
     ByteString edited =
         Behaviors.forgeBlock(cluster.keys, blocks.getLast(), (_, content) -> edit.accept(content));
     List<ByteString> earlier =

@@ -124,10 +124,12 @@ final class CommitTest {
   void largePayloadsShortenTheRetainedHistory() {
     LogCluster cluster = LogCluster.createWithLargestBlocks(9);
     cluster.payloadBytes = LogApplication.MAX_PAYLOAD_BYTES;
-    cluster.startCluster().runForMs(2_400);
+    cluster.startCluster().runForMs(7_700);
 
+    int checkpointIntervalRounds =
+        Math.ceilDiv(EpochLog.MAX_CHECKPOINT_INTERVAL_BYTES, 4 * cluster.getMaxPayloadBytes());
     assertThat(cluster.getMetric(0, "consensus_retained_rounds"))
-        .isLessThan(Committer.GARBAGE_DEPTH_ROUNDS + 20);
+        .isLessThan(Committer.GARBAGE_DEPTH_ROUNDS + checkpointIntervalRounds + 11);
   }
 
   @Test

@@ -11,7 +11,6 @@ import io.cordon.fixtures.Scheduler;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Messages;
-import io.cordon.protocol.PayloadLimits;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.HostContext;
@@ -22,8 +21,6 @@ import org.junit.jupiter.api.Test;
 
 /** Hostile domains that aim at the quotas for suspended blocks, twins and catch-up sessions. */
 final class DagFloodTest {
-  private static final ByteString FULL_PAYLOAD =
-      ByteString.copyFrom(new byte[PayloadLimits.MAX_REGULAR_BYTES]);
 
   /** Returns {@code block} of the last domain with a full payload and another own parent. */
   private static Block forgeFullBlock(LogCluster cluster, Block block, List<Block> chain) {
@@ -34,7 +31,11 @@ final class DagFloodTest {
     }
     return Block.decodeTrusted(
         Behaviors.forgeParents(
-            cluster.keys, block, ids, (_, content) -> content.setPayload(FULL_PAYLOAD)));
+            cluster.keys,
+            block,
+            ids,
+            (_, content) ->
+                content.setPayload(ByteString.copyFrom(new byte[cluster.getMaxPayloadBytes()]))));
   }
 
   private static void sendBlock(LogCluster cluster, Block block) {
@@ -194,7 +195,7 @@ final class DagFloodTest {
               @Override
               public void onEquivocation(Block first, Block second) {}
             });
-    for (int i = 0; i < 100; i++) {
+    for (int i = 0; i < (44 << 20) / cluster.getMaxPayloadBytes(); i++) {
       Block twin = forgeFullBlock(cluster, blocks.createBlock(1, 3, List.of()), List.of());
       intake.offerBlock(twin, new BlockSource(BlockSource.Kind.REQUESTED, 3, 3));
       cluster.runForMs(10);

@@ -70,7 +70,7 @@ final class LogCluster {
   static LogCluster createWithLargestBlocks(long seed) {
     Parameters parameters =
         Limits.DEFAULT_PARAMETERS.toBuilder()
-            .setBlockPayloadBytes(PayloadLimits.MAX_REGULAR_BYTES)
+            .setBlockPayloadBytes(PayloadLimits.MAX_CONFIGURED_BYTES)
             .build();
     return new LogCluster(TestCluster.newBuilder().setParameters(parameters).build(), seed);
   }
@@ -140,6 +140,10 @@ final class LogCluster {
   /** Returns the membership after all scheduled epoch changes. */
   Roster getLatestRoster() {
     return new Roster(memberships.getLast());
+  }
+
+  int getMaxPayloadBytes() {
+    return keys.getIdentity().getPayloadLimits().getMaxPayloadBytes(keys.getRoster());
   }
 
   long getTimeMs() {

@@ -81,10 +81,10 @@ final class TestHost implements EventHandler, LogApplication {
 
   /** A payload starts with its creation time. */
   @Override
-  public ByteString takePayload(int regularBytes, int extensionBytes) {
+  public ByteString takePayload(int maxBytes) {
     cluster.oracle.recordPayload(context.domain());
     return ByteString.copyFrom(
-        ByteBuffer.allocate(Math.min(cluster.payloadBytes, regularBytes + extensionBytes))
+        ByteBuffer.allocate(Math.min(cluster.payloadBytes, maxBytes))
             .putLong(cluster.getTimeMs())
             .array());
   }

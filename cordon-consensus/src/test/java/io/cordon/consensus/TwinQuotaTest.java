@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.cordon.consensus.proto.ConsensusMessage;
 import io.cordon.protocol.Messages;
-import io.cordon.protocol.PayloadLimits;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.runtime.Channel;
 import java.util.ArrayList;
@@ -32,8 +31,8 @@ final class TwinQuotaTest {
     cluster.runForMs(300);
     cluster.network.setLinkBlocked(1, 0, true);
     cluster.network.setLinkBlocked(1, 2, true);
-    for (int i = 0; i < 80; i++) {
-      Block twin = createTwin(PayloadLimits.MAX_REGULAR_BYTES);
+    for (int i = 0; i < (35 << 20) / cluster.getMaxPayloadBytes(); i++) {
+      Block twin = createTwin(cluster.getMaxPayloadBytes());
       sendBlock(0, 1, createUnacceptableChild(twin));
       sendBlock(0, 1, twin);
       cluster.runForMs(SuspendedBlocks.EXPIRY_MS / 20);
@@ -56,7 +55,7 @@ final class TwinQuotaTest {
 
   @Test
   void largeTwinThatAQuorumHoldsIsAccepted() {
-    Block twin = createTwin(PayloadLimits.MAX_REGULAR_BYTES);
+    Block twin = createTwin(cluster.getMaxPayloadBytes());
     // Domain 3 holds other twins, so the test sends its confirmation.
     ByteString answer = Behaviors.encodeHoldingAnswer(List.of(twin.getKey().toReference()));
     sendBlock(3, 2, twin);

@@ -16,7 +16,6 @@ final class WithheldBacklogTest {
   private static final int DOMAIN_COUNT = 40;
   private static final int MAX_FAULTY = 13;
 
-  /** The second payload fills the regular blocks and leaves out the extensions. */
   @ParameterizedTest
   @ValueSource(ints = {LogApplication.MAX_PAYLOAD_BYTES, 8_000})
   void backlogShownToOneValidatorDoesNotStallTheLog(int payloadBytes) {

@@ -207,7 +207,7 @@ final class Standby implements LogApplication {
   }
 
   @Override
-  public ByteString takePayload(int regularBytes, int extensionBytes) {
+  public ByteString takePayload(int maxBytes) {
     return payloads.takePayload(stateMachine);
   }
 

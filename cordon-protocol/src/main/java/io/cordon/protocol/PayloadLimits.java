@@ -12,10 +12,10 @@ import java.util.List;
  * cost.
  */
 public final class PayloadLimits {
-  public static final int EXTENSION_BYTES = Limits.MAX_BATCH_BYTES + (2 << 10);
-  public static final int EXTENSION_PERIOD_ROUNDS = 16;
-  public static final int MIN_REGULAR_BYTES = 8 << 10;
-  public static final int MAX_REGULAR_BYTES = (512 << 10) - EXTENSION_BYTES;
+  /** The range of the genesis parameter {@code block_payload_bytes}. */
+  public static final int MIN_CONFIGURED_BYTES = 8 << 10;
+
+  public static final int MAX_CONFIGURED_BYTES = 446 << 10;
 
   private static final int MAX_VOTE_QUOTA = 2048;
   private static final int MAX_REPORT_QUOTA = 128;
@@ -56,7 +56,7 @@ public final class PayloadLimits {
   }
 
   /** Returns the size of a payload that fills every quota with the largest records. */
-  public int getRegularBytes(Roster roster) {
+  public int getMaxPayloadBytes(Roster roster) {
     int byteCount = 0;
     for (PayloadSection section : PayloadSection.values()) {
       byteCount += getQuota(section, roster) * (section.getMaxRecordBytes() + FRAMING_BYTES);
@@ -86,10 +86,5 @@ public final class PayloadLimits {
       }
     }
     return payload;
-  }
-
-  /** Domains take turns, so that the extensions are spread over the rounds. */
-  public static int getExtensionBytes(long round, int domain) {
-    return (round + domain) % EXTENSION_PERIOD_ROUNDS == 0 ? EXTENSION_BYTES : 0;
   }
 }

@@ -42,8 +42,8 @@ final class BlockFiller extends ForwardingLogApplication {
   }
 
   @Override
-  public ByteString takePayload(int regularBytes, int extensionBytes) {
-    ByteString original = super.takePayload(regularBytes, extensionBytes);
+  public ByteString takePayload(int maxBytes) {
+    ByteString original = super.takePayload(maxBytes);
     if (!attack.enabled().getAsBoolean() || !attack.getView().isInitialized()) {
       return original;
     }
@@ -72,7 +72,7 @@ final class BlockFiller extends ForwardingLogApplication {
       }
     }
     ByteString filled = payload.build().toByteString();
-    if (filled.size() > regularBytes + extensionBytes) {
+    if (filled.size() > maxBytes) {
       return original;
     }
     attack.countAction("block_bytes", filled.size() - original.size());

@@ -23,8 +23,8 @@ public abstract class ForwardingLogApplication implements LogApplication {
   }
 
   @Override
-  public ByteString takePayload(int regularBytes, int extensionBytes) {
-    return delegate.takePayload(regularBytes, extensionBytes);
+  public ByteString takePayload(int maxBytes) {
+    return delegate.takePayload(maxBytes);
   }
 
   @Override

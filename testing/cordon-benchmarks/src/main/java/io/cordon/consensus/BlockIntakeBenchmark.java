@@ -51,7 +51,7 @@ public class BlockIntakeBenchmark extends BenchmarkDefaults implements BlockInta
                     List.of(
                         new ParentSelection(
                             committer,
-                            new BlockLimits(PayloadLimits.MAX_REGULAR_BYTES, 0),
+                            new BlockLimits(PayloadLimits.MAX_CONFIGURED_BYTES, 0),
                             round,
                             committed.domain(),
                             false)),

@@ -27,7 +27,7 @@ public final class RetainedBlocks {
               List.of(
                   new ParentSelection(
                       committer,
-                      new BlockLimits(PayloadLimits.MAX_REGULAR_BYTES, 0),
+                      new BlockLimits(PayloadLimits.MAX_CONFIGURED_BYTES, 0),
                       block.round(),
                       block.domain(),
                       false)),

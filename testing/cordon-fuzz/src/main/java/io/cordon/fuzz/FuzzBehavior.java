@@ -94,8 +94,8 @@ final class FuzzBehavior implements Behavior {
   public LogApplication wrapApplication(LogApplication application) {
     return new ForwardingLogApplication(application) {
       @Override
-      public ByteString takePayload(int regularBytes, int extensionBytes) {
-        ByteString payload = super.takePayload(regularBytes, extensionBytes);
+      public ByteString takePayload(int maxBytes) {
+        ByteString payload = super.takePayload(maxBytes);
         for (int count = campaign.mutatesPayloads() ? random.nextInt(3) : 0; count > 0; count--) {
           campaign.counters().accept("payload");
           // Concatenated encodings merge their lists.
@@ -105,7 +105,7 @@ final class FuzzBehavior implements Behavior {
                       .mutator()
                       .encodeMutant(campaign.traffic().drawMessage(Channel.SUBMISSION)));
         }
-        return payload.substring(0, Math.min(payload.size(), regularBytes + extensionBytes));
+        return payload.substring(0, Math.min(payload.size(), maxBytes));
       }
     };
   }

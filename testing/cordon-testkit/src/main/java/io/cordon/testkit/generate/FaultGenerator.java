@@ -19,6 +19,9 @@ import java.util.stream.IntStream;
  * and every fault is undone before the end.
  */
 public final class FaultGenerator {
+  private static final List<Disk> USABLE_DISKS =
+      List.of(Disk.KEEP, Disk.EMPTY, Disk.OLD, Disk.DAMAGED);
+
   /**
    * The schedule's size and pace.
    *
@@ -92,7 +95,7 @@ public final class FaultGenerator {
         Disk disk =
             atMs <= diskLossUntilMs
                 ? Disk.KEEP
-                : Disk.values()[random.nextInt(Disk.values().length)];
+                : USABLE_DISKS.get(random.nextInt(USABLE_DISKS.size()));
         if (disk != Disk.KEEP) {
           diskLossUntilMs = impairedUntilMs[domain];
         }
