@@ -14,8 +14,6 @@ record BlockLimits(int payloadBytes, int overheadBytes) {
   private static final int HEADER_AND_ATTESTATION_BYTES = 1536;
   private static final int PARENT_BYTES = 40;
 
-
-
   static BlockLimits computeLimits(ClusterIdentity cluster, Roster roster) {
     return new BlockLimits(
         cluster.getPayloadLimits().getMaxPayloadBytes(roster),

@@ -5,6 +5,7 @@ import io.cordon.fixtures.HostFailureException;
 import io.cordon.fixtures.SimulatedCluster;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.runtime.Channel;
+import io.cordon.protocol.runtime.HistoryConflictException;
 import io.cordon.simulator.RunResult;
 import io.cordon.simulator.Scenario;
 import io.cordon.simulator.ScenarioGenerator;
@@ -14,7 +15,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 
 /**
  * Runs a whole simulation in which compromised hosts have a {@link FuzzBehavior} on some of {@code
@@ -61,8 +61,7 @@ record ClusterTarget(List<Channel> channels) implements FuzzTarget {
     simulation.addBehavior(context -> new FuzzBehavior(campaign, context, cluster));
 
     RunResult result = simulation.runScenario();
-    if (channels.getFirst().isDomainLocal()
-        && isStopOfCompromisedHost(result, roster, isCompromised)) {
+    if (channels.getFirst().isDomainLocal() && isStopOfCompromisedHost(result, isCompromised)) {
       counters.accept("stopped_by_own_domain");
     } else if (result.failure() != null) {
       throw new IllegalStateException(
@@ -77,18 +76,13 @@ record ClusterTarget(List<Channel> channels) implements FuzzTarget {
 
   /**
    * A host takes its own domain's word for blocks and updates. After a well-formed lie it stops
-   * deliberately, when an epoch's certificate shows that its state is not the log's. Any other stop
-   * is a finding.
+   * deliberately, when a certificate or a timeline shows that its state is not the log's. Any other
+   * stop is a finding.
    */
-  private static boolean isStopOfCompromisedHost(
-      RunResult result, Roster roster, IntPredicate isCompromised) {
+  private static boolean isStopOfCompromisedHost(RunResult result, IntPredicate isCompromised) {
     return result.failure() instanceof HostFailureException failure
-        && failure.getCause() instanceof IllegalStateException cause
-        && String.valueOf(cause.getMessage()).contains("differs from the certified end of epoch")
-        && IntStream.range(0, roster.getHostCount())
-            .filter(isCompromised)
-            .anyMatch(
-                host -> String.valueOf(failure.getMessage()).startsWith("host " + host + " "));
+        && failure.getCause() instanceof HistoryConflictException
+        && isCompromised.test(failure.getHost());
   }
 
   private Scenario drawScenario(RandomGenerator random) {

@@ -4,13 +4,9 @@ import static io.cordon.protocol.Invariants.checkInvariant;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
-import io.cordon.adversary.Behavior;
-import io.cordon.adversary.ForwardingLogApplication;
 import io.cordon.cluster.ClusterStateMachine;
 import io.cordon.cluster.DomainBlock;
 import io.cordon.consensus.Commit;
-import io.cordon.consensus.CommitOutcome;
-import io.cordon.consensus.LogApplication;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.MessageDigests;
@@ -48,7 +44,7 @@ final class StateMachineTarget implements FuzzTarget {
                   .setPurgatoryMs(2_000)
                   .build())
           .build();
-  private final List<Commit> commits = new ArrayList<>();
+  private final List<Commit> commits;
   private final ValuePool pool = new ValuePool();
 
   StateMachineTarget() {
@@ -57,23 +53,8 @@ final class StateMachineTarget implements FuzzTarget {
             new Scenario(
                 1, keys, 10, List.of(), 1, 1_000, List.of(0), List.of(), /* outage= */ true),
             TraceOptions.SILENT);
-    simulation.addBehavior(
-        _ ->
-            new Behavior() {
-              @Override
-              public LogApplication wrapApplication(LogApplication application) {
-                return new ForwardingLogApplication(application) {
-                  @Override
-                  public CommitOutcome applyCommit(Commit commit) {
-                    if (commit.index() == commits.size() + 1) {
-                      commits.add(commit);
-                    }
-                    return super.applyCommit(commit);
-                  }
-                };
-              }
-            });
     RunResult result = simulation.runScenario();
+    commits = simulation.listCommits();
     checkInvariant(
         result.failure() == null && commits.size() > 30,
         "recording has %d commits: %s",

@@ -5,6 +5,7 @@ import io.cordon.adversary.Behavior;
 import io.cordon.adversary.Behaviors;
 import io.cordon.adversary.Coalition;
 import io.cordon.adversary.CompromisedNode;
+import io.cordon.consensus.Commit;
 import io.cordon.execution.ClassPathServiceResolver;
 import io.cordon.execution.ServiceResolver;
 import io.cordon.fixtures.SimulatedCluster;
@@ -89,6 +90,10 @@ public final class Simulation {
                 .filter(name -> !Behaviors.COSTLY_NAMES.contains(name))
                 .toList());
     return new Simulation(scenario, traceOptions).runScenario();
+  }
+
+  public List<Commit> listCommits() {
+    return monitor.getLog().listCommits();
   }
 
   public SimulatedCluster getCluster() {

@@ -90,6 +90,11 @@ public final class ReferenceLog {
     }
   }
 
+  /** Returns the commits from index 1 on. */
+  public List<Commit> listCommits() {
+    return states.stream().skip(1).map(State::commit).toList();
+  }
+
   void checkSnapshot(int host, long commitIndex, StateSummary summary) {
     // The log adds checkpoints of its own. The first host to apply such a commit reveals it.
     State last = states.getLast();
