@@ -124,12 +124,14 @@ final class CommitTest {
   void largePayloadsShortenTheRetainedHistory() {
     LogCluster cluster = LogCluster.createWithLargestBlocks(9);
     cluster.payloadBytes = LogApplication.MAX_PAYLOAD_BYTES;
-    cluster.startCluster().runForMs(7_700);
+    cluster.startCluster();
 
-    int checkpointIntervalRounds =
-        Math.ceilDiv(EpochLog.MAX_CHECKPOINT_INTERVAL_BYTES, 4 * cluster.getMaxPayloadBytes());
-    assertThat(cluster.getMetric(0, "consensus_retained_rounds"))
-        .isLessThan(Committer.GARBAGE_DEPTH_ROUNDS + checkpointIntervalRounds + 11);
+    // The usual 320 rounds would take 173 MiB.
+    for (int round = 0; round < 340; round++) {
+      cluster.runForMs(20);
+      assertThat(cluster.getHost(0).log.getDag().getRetainedBytes()).isLessThan(100L << 20);
+    }
+    assertThat(cluster.oracle.getCommitCount()).isGreaterThan(320);
   }
 
   @Test

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -140,7 +141,15 @@ class RollbackTest {
       outcomes.clear();
       submitRequest(outcomes);
       cluster.runUntil(() -> !outcomes.isEmpty(), 6_000);
-      assertThat(outcomes).singleElement().isInstanceOf(Outcome.Certified.class);
+      assertThat(outcomes)
+          .as(
+              () ->
+                  cluster.getHosts().stream()
+                      .filter(SimulatedHost::isRunning)
+                      .map(host -> host.getHandler(Node.class).getStatus().getNotReadyReason())
+                      .collect(Collectors.joining("\n")))
+          .singleElement()
+          .isInstanceOf(Outcome.Certified.class);
     }
     return ((Outcome.Certified) outcomes.getFirst()).receipt().getHeader().getHeight();
   }
