@@ -1,5 +1,7 @@
 # Late members, start headers and the cost of an exclusion
 
+*The mechanism that this entry describes was replaced by [probes](probes.md).*
+
 Simulator figures are the slowest request with 40 domains, six objects with 3 or 4 hostile members of 7, and 50 ms rounds.
 Real figures are from seven machines, as in [adversary.md](adversary.md), one run each.
 

@@ -1,5 +1,7 @@
 # Owed items and disputed checkpoints
 
+*The mechanism that this entry describes was replaced by [probes](probes.md).*
+
 ## Problem
 
 A deadline must convict a hostile replica and never a correct one, while 13 domains choose the load. The rules below came
