@@ -52,5 +52,5 @@ All in the simulator.
 | `fork`, `covert-fork`, `wrong-reply` and `forge-receipt` with 6 and 5 hostile members of 7: 40 domains; 19 domains with faults | 6d30442 | 12 of 12 and 48 of 48 runs passed |
 | `frame`, `equivocate` and `false-accuse` with faults, 10 domains of 3 hosts | 6d30442 | 24 of 24 runs passed |
 
-Putting a block's signature in the commit made the simulator report diverging logs: after a failover, two standbys have signed the same block.
-The signature is no input of the state machine, and the comparison now leaves it out.
+Putting a block's signature in the commit made a fuzz case report diverging logs. A block's id does not cover its signer, which a failover can change.
+The signature is no input of the state machine, and the simulator's comparison now leaves it out.
