@@ -37,6 +37,7 @@ final class OrderQueries {
     ObjectStatus.Builder status =
         ObjectStatus.newBuilder()
             .setObject(group.object)
+            .setCertifiedHeight(group.checkpoints.getLatestHeight())
             .setHeadHeight(group.chain.getHeight())
             .setLastCheckpointHeight(group.chain.lastCheckpointHeight)
             .setSettledHeight(group.checkpoints.getSettled().getHeight())

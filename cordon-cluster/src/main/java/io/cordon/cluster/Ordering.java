@@ -42,14 +42,15 @@ final class Ordering {
     }
   }
 
-  /**
-   * From this many unsettled checkpoints on, an object orders {@link #MAX_CHECKPOINT_KIB} in {@link
-   * #THROTTLED_CHECKPOINT_MS} at most. Witnesses can hand that rate to a member that the others
-   * starve.
-   */
-  private static final int THROTTLING_CHECKPOINTS = 16;
+  /** With 4 MiB that some member has not reported, an object orders 1 MiB/s at most. */
+  private static final int MAX_UNTHROTTLED_PENDING = 8;
 
-  private static final long THROTTLED_CHECKPOINT_MS = 250;
+  private static final long PENDING_INTERVAL_MS = 500;
+
+  /** With 1.5 MiB that no quorum has reported, it orders 256 KiB/s at most. */
+  private static final int MAX_UNTHROTTLED_UNCERTIFIED = 3;
+
+  private static final long UNCERTIFIED_INTERVAL_MS = 2_000;
 
   private final CommitVotes votes;
   private final ClusterState state;
@@ -214,10 +215,19 @@ final class Ordering {
         && group.checkpoints.certified.size() < MAX_CERTIFIED_CHECKPOINTS;
   }
 
+  /**
+   * Delays the batch that would force a checkpoint, so that witnesses can supply starved members.
+   */
   private boolean isThrottled(GroupState group) {
-    return group.checkpoints.pending.size() >= THROTTLING_CHECKPOINTS
-        && group.chain.kibSinceCheckpoint + (Limits.MAX_BATCH_BYTES >> 10) >= MAX_CHECKPOINT_KIB
-        && state.getLogTimeMs() - group.chain.lastCheckpointLogTimeMs < THROTTLED_CHECKPOINT_MS;
+    if (group.chain.kibSinceCheckpoint + (Limits.MAX_BATCH_BYTES >> 10) < MAX_CHECKPOINT_KIB) {
+      return false;
+    }
+    long elapsedMs = state.getLogTimeMs() - group.chain.lastCheckpointLogTimeMs;
+    int uncertifiedCount =
+        group.checkpoints.pending.tailMap(group.checkpoints.getLatestHeight(), false).size();
+    return (group.checkpoints.pending.size() >= MAX_UNTHROTTLED_PENDING
+            && elapsedMs < PENDING_INTERVAL_MS)
+        || (uncertifiedCount >= MAX_UNTHROTTLED_UNCERTIFIED && elapsedMs < UNCERTIFIED_INTERVAL_MS);
   }
 
   private boolean canOrder(GroupState group) {

@@ -267,7 +267,7 @@ class OrderingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, 200, 200", "true, 40, 64"})
+  @CsvSource({"false, 200, 200", "true, 24, 32"})
   void anObjectIsThrottledOnlyWhileAMemberIsFarBehind(boolean behind, int minCount, int maxCount) {
     if (behind) {
       driver.stallingDomains.add(members.getLast().getDomain());

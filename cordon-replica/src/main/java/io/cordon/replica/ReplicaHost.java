@@ -36,9 +36,11 @@ import io.cordon.replica.proto.ReplicaMessage;
 import io.cordon.replica.proto.TransferMessage;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /** The deterministic core that runs all replicas of one host. All calls are on the event loop. */
 public final class ReplicaHost {
@@ -258,11 +260,12 @@ public final class ReplicaHost {
         .forEach(header -> routeHeader(header, copy -> copy.headers.acceptHeader(host, header)));
     handleTransferMessage(
         host, TransferMessage.newBuilder().addAllBatches(message.getRelayedBatchesList()).build());
-    for (SignedHeader header : message.getRelayedHeadersList()) {
-      if (replicas.findMember(header.getHeader().getObject()) instanceof Replica member) {
-        member.asker.recordDelivery(host);
-      }
-    }
+    Stream.concat(
+            message.getRelayedHeadersList().stream().map(item -> item.getHeader().getObject()),
+            message.getRelayedBatchesList().stream().map(Batch::getObject))
+        .map(replicas::findMember)
+        .filter(Objects::nonNull)
+        .forEach(member -> member.asker.recordDelivery(host));
     for (Demand demand : message.getDemandsList()) {
       if (replicas.findMember(demand.getObject()) instanceof Replica member) {
         member.responder.acceptDemand(host, demand);

@@ -51,7 +51,9 @@ public final class Asker {
   /** The batch that was sent least recently comes first. */
   private final LinkedHashMap<ByteString, Reserved> reservedBatches = new LinkedHashMap<>();
 
-  /** The witnesses that have relayed a header and have not been asked out of turn since. */
+  /**
+   * The witnesses that have relayed a header or batch and have not been asked out of turn since.
+   */
   private final LinkedHashSet<Integer> deliveringDomains = new LinkedHashSet<>();
 
   private long nextFreeRound;
@@ -64,7 +66,7 @@ public final class Asker {
     rotation = context.host().domain() + copy.getObject();
   }
 
-  /** Records that the witness on {@code host} has relayed a header. */
+  /** Records that the witness on {@code host} has relayed a header or batch. */
   public void recordDelivery(int host) {
     deliveringDomains.add(context.getRoster().getDomainOf(host));
   }

@@ -43,7 +43,7 @@ final class Handover {
   private Phase phase = Phase.IDLE;
   private SignedGap gap = SignedGap.getDefaultInstance();
   private long nextDemandMs;
-  private long lastGapMs;
+  private long lastGapMs = Long.MIN_VALUE / 2;
   private long withheldSinceMs = Long.MAX_VALUE;
   private long excusedUntilMs = Long.MIN_VALUE;
 
@@ -53,7 +53,6 @@ final class Handover {
 
   /** Takes a gap whose signature is valid. */
   void acceptGap(SignedGap signed) {
-    lastGapMs = getNowMs();
     if (phase == Phase.IDLE) {
       phase = Phase.QUEUED;
       gap = signed;
@@ -102,6 +101,9 @@ final class Handover {
       }
     }
     phase = missingHeights.isEmpty() ? Phase.IDLE : Phase.FETCHING;
+    if (phase == Phase.FETCHING) {
+      lastGapMs = getNowMs();
+    }
     recordWithholding(
         !discardedHeights.isEmpty()
             || missingBatches.values().stream().anyMatch(item -> isWithheld(item, status)));
@@ -113,12 +115,18 @@ final class Handover {
         && missingHeights.remove(item.getHeight());
   }
 
-  /** Returns the time that is added to the allowance for the replica's headers and reports. */
-  long getExtensionMs() {
+  /**
+   * Returns the time that is added to the allowance for the replica's headers and reports. It is
+   * long unless the replica is {@code needed}: one that q members have overtaken delays no receipt.
+   */
+  long getExtensionMs(boolean needed) {
     if (getNowMs() <= excusedUntilMs) {
       return Integer.MAX_VALUE;
     }
-    return getNowMs() - lastGapMs <= clock.getGapAllowanceMs() ? clock.getGapAllowanceMs() : 0;
+    if (getNowMs() - lastGapMs > clock.getGapAllowanceMs()) {
+      return 0;
+    }
+    return needed ? clock.getGapAllowanceMs() : clock.getBacklogAllowanceMs();
   }
 
   boolean isVoterLate(MemberStatus voter) {

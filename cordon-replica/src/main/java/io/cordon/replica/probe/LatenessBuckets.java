@@ -1,16 +1,13 @@
 package io.cordon.replica.probe;
 
-import io.cordon.protocol.proto.Parameters;
 import java.util.HashMap;
 import java.util.Map;
 
 /**
  * One leaky bucket of lateness for each object and domain, so that a new replica id or another host
- * does not empty it. A pause of half the suspicion timeout fits, and a lasting delay does not.
+ * does not empty it.
  */
 final class LatenessBuckets {
-  /** A member that is late for more than a fifth of the time fills its bucket. */
-  private static final int LEAK_DIVISOR = 4;
 
   private record Key(int object, int domain) {}
 
@@ -18,9 +15,12 @@ final class LatenessBuckets {
 
   private final Map<Key, Level> levels = new HashMap<>();
   private final long capacityMs;
+  private final int leakDivisor;
 
-  LatenessBuckets(Parameters parameters) {
-    capacityMs = parameters.getSuspicionTimeoutMs() * 3L / 4;
+  /** A bucket leaks 1 ms in each {@code leakDivisor} ms without lateness. */
+  LatenessBuckets(long capacityMs, int leakDivisor) {
+    this.capacityMs = capacityMs;
+    this.leakDivisor = leakDivisor;
   }
 
   /**
@@ -32,7 +32,7 @@ final class LatenessBuckets {
     long latenessMs = lateMs;
     if (levels.get(key) instanceof Level level) {
       latenessMs +=
-          Math.max(0, level.latenessMs() - (activeTimeMs - lateMs - level.timeMs()) / LEAK_DIVISOR);
+          Math.max(0, level.latenessMs() - (activeTimeMs - lateMs - level.timeMs()) / leakDivisor);
     }
     levels.put(key, new Level(Math.min(latenessMs, capacityMs), activeTimeMs));
     return latenessMs >= capacityMs;

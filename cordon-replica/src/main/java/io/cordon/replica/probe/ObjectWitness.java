@@ -132,7 +132,7 @@ final class ObjectWitness {
           handoversByReplica.values().stream().anyMatch(item -> item.isVoterLate(member));
       if (probes.get(replicaId) instanceof Probe probe) {
         sendDemand(member.getMember(), probe.takeDemand());
-        late |= probe.isLate(getExtensionMs(replicaId));
+        late |= probe.isLate(getExtensionMs(member, status));
         if (!probe.isEmpty()) {
           probesByReplica.put(replicaId, probe);
         }
@@ -172,9 +172,9 @@ final class ObjectWitness {
     }
   }
 
-  private long getExtensionMs(long replicaId) {
-    return handoversByReplica.get(replicaId) instanceof Handover handover
-        ? handover.getExtensionMs()
+  private long getExtensionMs(MemberStatus member, ObjectStatus status) {
+    return handoversByReplica.get(member.getMember().getReplicaId()) instanceof Handover handover
+        ? handover.getExtensionMs(member.getReportedHeight() >= status.getCertifiedHeight())
         : 0;
   }
 

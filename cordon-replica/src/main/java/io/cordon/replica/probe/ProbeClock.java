@@ -58,6 +58,11 @@ final class ProbeClock {
     return 3 * allowanceMs;
   }
 
+  /** Returns the time in which witnesses hand over the largest backlog that the log allows. */
+  long getBacklogAllowanceMs() {
+    return 24 * allowanceMs;
+  }
+
   Instant getNow() {
     return now;
   }

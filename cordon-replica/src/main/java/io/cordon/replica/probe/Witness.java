@@ -34,7 +34,13 @@ public final class Witness {
   private final Consumer<OrderQuery> querySender;
   private final LongConsumer complaintSender;
   private final ProbeClock clock;
-  private final LatenessBuckets buckets;
+
+  /** Holds one pause of half the suspicion timeout, and not a lasting delay. */
+  private final LatenessBuckets shortTermBuckets;
+
+  /** Holds about ten such pauses, and not periodic ones. */
+  private final LatenessBuckets longTermBuckets;
+
   private final WitnessBudget budget;
   private final AnswerValidator validator;
   private final LongConsumer latenessCounter;
@@ -54,7 +60,9 @@ public final class Witness {
     this.querySender = querySender;
     this.complaintSender = complaintSender;
     clock = new ProbeClock(context.host().cluster().getParameters());
-    buckets = new LatenessBuckets(context.host().cluster().getParameters());
+    long timeoutMs = context.host().cluster().getParameters().getSuspicionTimeoutMs();
+    shortTermBuckets = new LatenessBuckets(timeoutMs * 3 / 4, /* leakDivisor= */ 4);
+    longTermBuckets = new LatenessBuckets(timeoutMs * 4, /* leakDivisor= */ 64);
     budget = new WitnessBudget(context);
     validator = new AnswerValidator(context);
     Metrics metrics = context.host().environment().getMetrics();
@@ -123,7 +131,9 @@ public final class Witness {
   private void chargeLateness(int object, MemberStatus status, long lateMs, long activeTimeMs) {
     Member member = status.getMember();
     latenessCounter.accept(1);
-    if (buckets.addLateness(object, member.getDomain(), lateMs, activeTimeMs)
+    boolean full = shortTermBuckets.addLateness(object, member.getDomain(), lateMs, activeTimeMs);
+    full |= longTermBuckets.addLateness(object, member.getDomain(), lateMs, activeTimeMs);
+    if (full
         && !status.getComplained()
         && submittedComplaints.putIfAbsent(member.getReplicaId(), clock.getNow()) == null) {
       complaintCounter.accept(1);
