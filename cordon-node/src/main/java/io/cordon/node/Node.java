@@ -209,7 +209,7 @@ public final class Node implements EventHandler {
     return status.build();
   }
 
-  /** See {@link io.cordon.consensus.ConsensusLog#permitResumeAfterStateLoss}. */
+  /** See {@link io.cordon.consensus.host.ConsensusLog#permitResumeAfterStateLoss}. */
   public void permitResumeAfterStateLoss() {
     standby.permitResumeAfterStateLoss();
   }

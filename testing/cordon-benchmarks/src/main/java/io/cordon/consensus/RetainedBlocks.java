@@ -1,8 +1,13 @@
 package io.cordon.consensus;
 
 import io.cordon.cluster.DomainBlock;
+import io.cordon.consensus.commit.Committer;
+import io.cordon.consensus.dag.BlockLimits;
+import io.cordon.consensus.log.LocalLog;
 import io.cordon.consensus.proto.BlockContent;
 import io.cordon.consensus.proto.ConsensusState;
+import io.cordon.consensus.validator.BlockBuilder;
+import io.cordon.consensus.validator.ParentSelection;
 import io.cordon.protocol.PayloadLimits;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.runtime.HostContext;

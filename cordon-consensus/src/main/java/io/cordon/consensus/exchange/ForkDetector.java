@@ -1,0 +1,141 @@
+package io.cordon.consensus.exchange;
+
+import io.cordon.consensus.commit.Committer;
+import io.cordon.consensus.commit.Timelines;
+import io.cordon.consensus.log.LocalLog;
+import io.cordon.consensus.proto.ConsensusMessage;
+import io.cordon.consensus.proto.HistoryConflict;
+import io.cordon.consensus.proto.Progress;
+import io.cordon.consensus.proto.Snapshot;
+import io.cordon.consensus.proto.SnapshotManifest;
+import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.Roster;
+import io.cordon.protocol.runtime.Channel;
+import io.cordon.protocol.runtime.Environment;
+import io.cordon.protocol.runtime.HistoryConflictException;
+import io.cordon.protocol.runtime.HostContext;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the two branches of a forked log apart, and halts the host once the fork is certain: a
+ * certified state contradicts its commits, or f + 1 domains are in conflict with it. Hostile
+ * domains alone can cause neither. See {@link Timelines}.
+ */
+public final class ForkDetector {
+  /** A conflict lapses after this time, in which its domain gets one reply and one verification. */
+  private static final int CONFLICT_LIFETIME_MS = 5_000;
+
+  /** The time for the last messages to leave, so that the other hosts halt too. */
+  private static final int HALT_DELAY_MS = 500;
+
+  private static final int MAX_MANIFESTS = 2;
+
+  private static final class Conflict {
+    private final long startMs;
+    private boolean verified;
+
+    private Conflict(long startMs) {
+      this.startMs = startMs;
+    }
+  }
+
+  private final HostContext context;
+  private final Environment environment;
+  private final LocalLog log;
+  private final Peers peers;
+  private final Map<Integer, Conflict> conflictsByDomain = new TreeMap<>();
+  private boolean halting;
+
+  public ForkDetector(HostContext context, LocalLog log, Peers peers) {
+    this.context = context;
+    this.environment = context.environment();
+    this.log = log;
+    this.peers = peers;
+    environment
+        .getMetrics()
+        .registerGauge(
+            "consensus_conflicting_domains",
+            "Domains that claim another history than this host's",
+            conflictsByDomain::size);
+  }
+
+  public boolean isHalting() {
+    return halting;
+  }
+
+  public void onTick() {
+    long nowMs = environment.getMonotonicTimeMs();
+    conflictsByDomain
+        .values()
+        .removeIf(conflict -> nowMs - conflict.startMs >= CONFLICT_LIFETIME_MS);
+  }
+
+  /** Returns whether the message has a position or an unverified state of another history. */
+  public boolean isConflicting(ConsensusMessage message) {
+    Committer committer = log.getCurrent().committer;
+    Progress other = message.getProgress();
+    return findContradictingManifest(message) != null
+        || committer
+            .getTimelines()
+            .contradictsPosition(
+                committer.getCommitIndex(), other.getCommitIndex(), other.getTimelineId());
+  }
+
+  /** Handles a message for which {@link #isConflicting} holds, in place of its body. */
+  public void onConflict(int host, int domain, ConsensusMessage message)
+      throws InvalidMessageException {
+    Conflict conflict = conflictsByDomain.get(domain);
+    if (conflict == null) {
+      conflict = new Conflict(environment.getMonotonicTimeMs());
+      conflictsByDomain.put(domain, conflict);
+      peers.sendMessage(host, Channel.CONSENSUS, createReport(List.of()));
+    }
+    Roster roster = log.getChain().getRoster();
+    conflictsByDomain.keySet().retainAll(roster.getActiveDomains());
+    if (!conflict.verified
+        && findContradictingManifest(message) instanceof SnapshotManifest manifest
+        && log.isCoveredByChain(manifest.getState())) {
+      conflict.verified = true;
+      haltHost(
+          log.describeConflict(manifest.getState()),
+          List.of(SnapshotDownload.verifyManifest(log, manifest)));
+    } else if (conflictsByDomain.size() > roster.getMaxFaulty()) {
+      haltHost(
+          "the history of domains %s contradicts this host's commit %d"
+              .formatted(conflictsByDomain.keySet(), log.getProgress().getCommitIndex()),
+          List.of());
+    }
+  }
+
+  private @Nullable SnapshotManifest findContradictingManifest(ConsensusMessage message) {
+    List<SnapshotManifest> manifests = message.getHistoryConflict().getManifestsList();
+    for (int index = 0; index < Math.min(manifests.size(), MAX_MANIFESTS); index++) {
+      if (log.contradictsState(manifests.get(index).getState())) {
+        return manifests.get(index);
+      }
+    }
+    return null;
+  }
+
+  private void haltHost(String reason, List<SnapshotManifest> otherManifests) {
+    halting = true;
+    peers.sendToValidators(createReport(otherManifests));
+    peers.sendToOwnStandbys(Channel.CONSENSUS, createReport(otherManifests));
+    environment.schedule(
+        HALT_DELAY_MS,
+        () -> {
+          throw new HistoryConflictException(reason);
+        });
+  }
+
+  private ConsensusMessage.Builder createReport(List<SnapshotManifest> otherManifests) {
+    HistoryConflict.Builder report = HistoryConflict.newBuilder().addAllManifests(otherManifests);
+    if (log.getSnapshot() instanceof Snapshot own) {
+      report.addManifests(own.getManifest());
+    }
+    return ConsensusMessage.newBuilder().setHistoryConflict(report);
+  }
+}

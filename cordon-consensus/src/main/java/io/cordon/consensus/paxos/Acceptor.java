@@ -1,0 +1,234 @@
+package io.cordon.consensus.paxos;
+
+import static io.cordon.protocol.Invariants.checkInvariant;
+
+import com.google.protobuf.ByteString;
+import io.cordon.consensus.dag.Block;
+import io.cordon.consensus.dag.BlockKey;
+import io.cordon.consensus.log.EpochLog;
+import io.cordon.consensus.log.LocalLog;
+import io.cordon.consensus.proto.AcceptorRecord;
+import io.cordon.consensus.proto.Acknowledgement;
+import io.cordon.consensus.proto.Promise;
+import io.cordon.consensus.proto.Proposal;
+import io.cordon.protocol.Messages;
+import io.cordon.protocol.runtime.Environment;
+import io.cordon.protocol.runtime.Storage;
+import io.cordon.protocol.runtime.StorageKey;
+import io.cordon.protocol.runtime.Table;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One standby's promise and accepted proposal, as in Paxos. A proposal is accepted only together
+ * with its ancestors, so a successor can obtain everything that the domain's last block needs.
+ *
+ * <p>After a restart the disk can be old, so the standby is not <em>recovered</em>: its answers do
+ * not count toward a majority until a validator admits it.
+ */
+public final class Acceptor {
+  private static final int FORMAT_VERSION = 1;
+  private static final StorageKey RECORD_KEY = new StorageKey(Table.CONSENSUS_STATE, 0, 0);
+
+  /** A proposal that waits for ancestors which {@code holder} has. */
+  private record Offer(Proposal proposal, List<Block> blocks, int holder) {}
+
+  private final Environment environment;
+  private final Storage storage;
+  private final LocalLog log;
+  private final Runnable onDurable;
+  private final long incarnation;
+  private final long startMs;
+  private int pendingSyncCount;
+  private int stuckTickCount;
+  private AcceptorRecord state;
+  private AcceptorRecord durable = AcceptorRecord.getDefaultInstance();
+  private @Nullable Offer offer;
+  private @Nullable Proposal admission;
+  private boolean recovered;
+
+  /** Loads the record. {@code onDurable} runs whenever a change has been synced. */
+  public Acceptor(Environment environment, LocalLog log, Runnable onDurable) {
+    this.environment = environment;
+    this.storage = environment.getLogStorage();
+    this.log = log;
+    this.onDurable = onDurable;
+    this.incarnation = environment.getRandom().nextLong();
+    this.startMs = environment.getMonotonicTimeMs();
+    ByteString record = storage.get(RECORD_KEY);
+    this.state =
+        record == null
+            ? AcceptorRecord.newBuilder().setFormatVersion(FORMAT_VERSION).build()
+            : Messages.parseTrusted(AcceptorRecord.parser(), record);
+    checkInvariant(
+        state.getFormatVersion() == FORMAT_VERSION,
+        "consensus records have format version %d, expected %d",
+        state.getFormatVersion(),
+        FORMAT_VERSION);
+    // The storage reports a loss only once, but it matters until this standby has recovered.
+    boolean diskLost = state.getDiskLost() || storage.getOrigin() == Storage.Origin.LOST;
+    saveState(state.toBuilder().setDiskLost(diskLost));
+  }
+
+  /**
+   * Starts over for the list of standbys that took effect in {@code standbyEpoch}. The blocks of
+   * earlier epochs are not this list's to remember.
+   */
+  public void setStandbyEpoch(long standbyEpoch) {
+    if (standbyEpoch != state.getStandbyEpoch()) {
+      offer = null;
+      admission = null;
+      recovered = false;
+      saveState(
+          state.toBuilder()
+              .setStandbyEpoch(standbyEpoch)
+              .clearPromisedBallot()
+              .setAccepted(Proposal.newBuilder().setEpoch(standbyEpoch)));
+    }
+  }
+
+  /** Refuses all lower ballots from now on. */
+  public void promiseBallot(long ballot) {
+    checkInvariant(ballot >= getPromisedBallot(), "ballot %d is below the promise", ballot);
+    if (ballot > getPromisedBallot()) {
+      offer = null;
+      admission = null;
+      saveState(state.toBuilder().setPromisedBallot(ballot));
+    }
+  }
+
+  /** Returns the promise for {@code ballot}, if it is durable and still the highest. */
+  public @Nullable Promise createPromise(long ballot) {
+    if (ballot != getPromisedBallot() || ballot != durable.getPromisedBallot()) {
+      return null;
+    }
+    return Promise.newBuilder()
+        .setBallot(ballot)
+        .setAccepted(state.getAccepted())
+        .setIncarnation(incarnation)
+        .setRecovered(recovered)
+        .setDiskLost(state.getDiskLost())
+        .build();
+  }
+
+  /** Takes a proposal of the promised ballot; it is accepted once its ancestors are in the DAG. */
+  public void offerProposal(Proposal proposal, int holder) {
+    Proposal latest = offer == null ? state.getAccepted() : offer.proposal();
+    if (proposal.getBallot() == getPromisedBallot() && isLater(proposal, latest)) {
+      List<Block> blocks = proposal.getBlocksList().stream().map(Block::decodeTrusted).toList();
+      offer = new Offer(proposal, blocks, holder);
+      tryAcceptOffer();
+    }
+  }
+
+  public void tryAcceptOffer() {
+    if (offer != null && storage.isWritable() && hasAncestors(offer)) {
+      Proposal proposal = offer.proposal();
+      offer = null;
+      log.flushBlocks();
+      saveState(state.toBuilder().setAccepted(proposal));
+    }
+  }
+
+  /** Makes the standby recovered once proposal {@code number} of the promised ballot is durable. */
+  public void admitAtProposal(long number) {
+    if (!recovered && admission == null) {
+      admission = Proposal.newBuilder().setBallot(getPromisedBallot()).setNumber(number).build();
+      tryRecover();
+    }
+  }
+
+  /** Reports the durable state for the promised ballot, in reply to message {@code sequence}. */
+  public Acknowledgement createAcknowledgement(long sequence) {
+    Proposal accepted = durable.getAccepted();
+    return Acknowledgement.newBuilder()
+        .setBallot(getPromisedBallot())
+        .setSequence(sequence)
+        .setProposalNumber(accepted.getBallot() == getPromisedBallot() ? accepted.getNumber() : 0)
+        .setIncarnation(incarnation)
+        .setRecovered(recovered)
+        .setAdmissible(environment.getMonotonicTimeMs() - startMs >= Election.MAX_DURATION_MS)
+        .build();
+  }
+
+  /** Orders proposals by ballot, then by number. */
+  static boolean isLater(Proposal first, Proposal second) {
+    return first.getBallot() == second.getBallot()
+        ? first.getNumber() > second.getNumber()
+        : first.getBallot() > second.getBallot();
+  }
+
+  public long getPromisedBallot() {
+    return state.getPromisedBallot();
+  }
+
+  public long getStandbyEpoch() {
+    return state.getStandbyEpoch();
+  }
+
+  public long getIncarnation() {
+    return incarnation;
+  }
+
+  public boolean isRecovered() {
+    return recovered;
+  }
+
+  boolean hasPendingOffer() {
+    return offer != null;
+  }
+
+  public boolean isSyncing() {
+    return pendingSyncCount > 0;
+  }
+
+  public void onTick() {
+    stuckTickCount = isSyncing() || !storage.isWritable() ? stuckTickCount + 1 : 0;
+  }
+
+  /** Returns for how many ticks the disk has been unwritable, or has finished no pending sync. */
+  public int getStuckTickCount() {
+    return stuckTickCount;
+  }
+
+  private boolean hasAncestors(Offer pending) {
+    EpochLog current = log.getCurrent();
+    if (pending.proposal().getEpoch() != current.getEpoch()) {
+      return pending.proposal().getEpoch() < current.getEpoch();
+    }
+    List<BlockKey> missing = new ArrayList<>();
+    pending.blocks().forEach(block -> missing.addAll(current.dag.findMissingParents(block)));
+    pending.blocks().forEach(block -> missing.remove(block.getKey()));
+    current
+        .intake
+        .getSuspended()
+        .requireBlocks(missing, pending.holder(), environment.getMonotonicTimeMs());
+    return missing.isEmpty();
+  }
+
+  private void saveState(AcceptorRecord.Builder builder) {
+    AcceptorRecord record = builder.build();
+    state = record;
+    storage.put(RECORD_KEY, record.toByteString());
+    pendingSyncCount++;
+    storage.sync(
+        () -> {
+          pendingSyncCount--;
+          stuckTickCount = 0;
+          durable = record;
+          tryRecover();
+          onDurable.run();
+        });
+  }
+
+  private void tryRecover() {
+    if (admission != null && !isLater(admission, durable.getAccepted())) {
+      admission = null;
+      recovered = true;
+      if (state.getDiskLost()) {
+        saveState(state.toBuilder().clearDiskLost());
+      }
+    }
+  }
+}

@@ -1,0 +1,92 @@
+package io.cordon.consensus.validator;
+
+import io.cordon.protocol.proto.Parameters;
+import java.util.Arrays;
+
+/**
+ * Adapts the interval between rounds to the validators' processors. Without it the fastest Q
+ * validators would set the pace, and the others would fall behind until they count as silent.
+ *
+ * <p>Each validator requests the interval at which its event loop would be busy for {@link
+ * #TARGET_BUSY_PERCENT} of the time, and all use the (f + 1)-th longest request, which hostile
+ * domains cannot move outside the range of the correct ones. For a validator that is close to
+ * saturation they add up to a half, which is also the most that hostile domains can add. See
+ * journal/round-pacing.md.
+ */
+public final class RoundInterval {
+  static final int TARGET_BUSY_PERCENT = 60;
+  static final int SAMPLE_INTERVAL_MS = 250;
+
+  /**
+   * Bounds the request of a loop that also serves replicas, whose load longer rounds only delay. A
+   * round's own cost grows with the number of domains.
+   */
+  static final int MAX_MS_PER_DOMAIN = 3;
+
+  /** A loop that stays busy at any interval must still leave a failover this many rounds. */
+  private static final int MIN_ROUNDS_PER_SUSPICION_TIMEOUT = 16;
+
+  /** The interval grows if the slowest validator would be busier than this. */
+  static final int MAX_BUSY_PERCENT = 85;
+
+  /** A sample closes this share of the gap to the request, so a request falls more slowly. */
+  private static final double INCREASE_WEIGHT = 0.3;
+
+  private static final double DECREASE_WEIGHT = 0.1;
+
+  /** The loop's cumulative busy time, and the DAG's quorum round, at one time. */
+  record Sample(long timeMs, long busyTimeMs, long round) {}
+
+  private final Parameters parameters;
+  private Sample previous;
+  private double requestedMs;
+  private long intervalMs;
+
+  RoundInterval(Parameters parameters, Sample first) {
+    this.parameters = parameters;
+    this.previous = first;
+    this.intervalMs = parameters.getRoundIntervalMs();
+  }
+
+  boolean isSampleDue(long nowMs) {
+    return nowMs - previous.timeMs() >= SAMPLE_INTERVAL_MS;
+  }
+
+  /** Updates the own request. A stalled log or a new epoch says nothing about a round's cost. */
+  void addSample(Sample sample, int domainCount, boolean loopShared) {
+    long roundCount = sample.round() - previous.round();
+    if (roundCount > 0) {
+      double busyMsPerRound = (double) (sample.busyTimeMs() - previous.busyTimeMs()) / roundCount;
+      int limitMs =
+          loopShared
+              ? Math.min(MAX_MS_PER_DOMAIN * domainCount, parameters.getIdleRoundIntervalMs())
+              : parameters.getSuspicionTimeoutMs() / MIN_ROUNDS_PER_SUSPICION_TIMEOUT;
+      double neededMs = Math.min(busyMsPerRound * 100 / TARGET_BUSY_PERCENT, limitMs);
+      requestedMs +=
+          (neededMs - requestedMs) * (neededMs > requestedMs ? INCREASE_WEIGHT : DECREASE_WEIGHT);
+    }
+    previous = sample;
+  }
+
+  /**
+   * Selects the interval.
+   *
+   * @param requestsMs one untrusted request for each active domain, 0 for a silent one
+   */
+  void selectInterval(long[] requestsMs, int maxFaulty) {
+    long[] sorted = requestsMs.clone();
+    Arrays.sort(sorted);
+    long baseMs = sorted[sorted.length - 1 - maxFaulty];
+    long slowestMs = sorted[sorted.length - 1] * TARGET_BUSY_PERCENT / MAX_BUSY_PERCENT;
+    long neededMs = Math.clamp(slowestMs, baseMs, baseMs * 3 / 2);
+    intervalMs = Math.max(parameters.getRoundIntervalMs(), neededMs);
+  }
+
+  public int getRequestedMs() {
+    return (int) Math.round(requestedMs);
+  }
+
+  public long getIntervalMs() {
+    return intervalMs;
+  }
+}

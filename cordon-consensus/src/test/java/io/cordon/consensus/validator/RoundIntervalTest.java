@@ -1,0 +1,102 @@
+package io.cordon.consensus.validator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cordon.consensus.host.LogCluster;
+import io.cordon.protocol.Limits;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RoundIntervalTest {
+  private RoundInterval.Sample sample = new RoundInterval.Sample(0, 0, 0);
+  private final RoundInterval interval = new RoundInterval(Limits.DEFAULT_PARAMETERS, sample);
+
+  private int domainCount = 40;
+  private boolean loopShared;
+
+  @Test
+  void requestConvergesOnTheTargetShareAndFallsAgainWithTheCost() {
+    addSamples(40, 5, 18);
+    assertThat(interval.getRequestedMs()).isEqualTo(1800 / RoundInterval.TARGET_BUSY_PERCENT);
+    addSamples(80, 5, 6);
+    assertThat(interval.getRequestedMs()).isEqualTo(600 / RoundInterval.TARGET_BUSY_PERCENT);
+  }
+
+  @Test
+  void stalledLogAndNewEpochLeaveTheRequest() {
+    addSamples(40, 5, 18);
+    int expectedMs = interval.getRequestedMs();
+    interval.addSample(new RoundInterval.Sample(20_000, 19_000, sample.round()), 40, false);
+    interval.addSample(new RoundInterval.Sample(21_000, 20_000, 1), 40, false);
+    assertThat(interval.getRequestedMs()).isEqualTo(expectedMs);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1, 40, 30",
+    "1, 4000000000, 45",
+    "13, 4000000000, 45",
+    "14, 90, 90",
+    "14, 190, 190",
+    "13, 0, 30",
+    "26, 0, 30",
+    "27, 0, 20"
+  })
+  void thirteenOfFortyDomainsCanAddAtMostAHalf(int count, long requestMs, long expectedMs) {
+    long[] requestsMs = new long[40];
+    Arrays.fill(requestsMs, 30);
+    Arrays.fill(requestsMs, 0, count, requestMs);
+    interval.selectInterval(requestsMs, 13);
+    assertThat(interval.getIntervalMs()).isEqualTo(expectedMs);
+  }
+
+  @Test
+  void busyValidatorsOfASmallClusterKeepTheConfiguredInterval() {
+    domainCount = 4;
+    loopShared = true;
+    addSamples(40, 5, 54);
+    long[] requestsMs = new long[domainCount];
+    Arrays.fill(requestsMs, interval.getRequestedMs());
+    interval.selectInterval(requestsMs, 1);
+    assertThat(interval.getIntervalMs()).isEqualTo(20);
+  }
+
+  @Test
+  void dedicatedValidatorRequestsUpToASixteenthOfTheSuspicionTimeout() {
+    addSamples(40, 1, 114);
+    assertThat(interval.getRequestedMs()).isEqualTo(190);
+    addSamples(40, 1, 250);
+    assertThat(interval.getRequestedMs()).isEqualTo(250);
+  }
+
+  @Test
+  void logSlowsDownWhileMoreThanFValidatorsAreBusy() {
+    LogCluster cluster = new LogCluster(13, 1, 1).startCluster();
+    for (int host = 0; host < 4; host++) {
+      cluster.getMachine(host).setBusyPercent(100);
+    }
+    cluster.runForMs(3_000);
+    assertThat(cluster.countCommits(1_000)).isBetween(48L, 51L);
+
+    cluster.getMachine(4).setBusyPercent(100);
+    cluster.runForMs(3_000);
+    assertThat(cluster.countCommits(1_000)).isBetween(24L, 27L);
+
+    cluster.getMachine(4).setBusyPercent(0);
+    cluster.runForMs(5_000);
+    assertThat(cluster.countCommits(1_000)).isBetween(48L, 51L);
+  }
+
+  private void addSamples(int sampleCount, int roundsPerSample, int busyMsPerRound) {
+    for (int index = 0; index < sampleCount; index++) {
+      sample =
+          new RoundInterval.Sample(
+              sample.timeMs() + RoundInterval.SAMPLE_INTERVAL_MS,
+              sample.busyTimeMs() + (long) roundsPerSample * busyMsPerRound,
+              sample.round() + roundsPerSample);
+      interval.addSample(sample, domainCount, loopShared);
+    }
+  }
+}
