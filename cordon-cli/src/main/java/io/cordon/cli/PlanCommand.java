@@ -2,7 +2,7 @@ package io.cordon.cli;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cordon.cli.setup.GenesisBuilder;
-import io.cordon.cluster.Placement;
+import io.cordon.cluster.state.Placement;
 import io.cordon.manager.ClusterFiles;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Roster;

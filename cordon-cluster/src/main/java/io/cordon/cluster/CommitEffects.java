@@ -1,5 +1,6 @@
 package io.cordon.cluster;
 
+import io.cordon.cluster.state.AcceptedRecord;
 import io.cordon.protocol.proto.ClusterUpdate;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.Membership;

@@ -1,6 +1,8 @@
 package io.cordon.cluster;
 
 import com.google.protobuf.ByteString;
+import io.cordon.cluster.state.DomainBlock;
+import io.cordon.cluster.state.Timeouts;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Messages;

@@ -2,6 +2,7 @@ package io.cordon.cluster;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
+import io.cordon.cluster.ordering.PackedVotes;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.PayloadSection;
 import io.cordon.protocol.proto.ChangeFragment;

@@ -2,6 +2,7 @@ package io.cordon.cluster;
 
 import com.google.protobuf.ByteString;
 import io.cordon.cluster.proto.StateRecord;
+import io.cordon.cluster.state.CheckpointSet;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.proto.Checkpoint;
 import io.cordon.protocol.proto.ExecutionConfig;

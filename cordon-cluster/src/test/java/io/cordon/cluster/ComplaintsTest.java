@@ -3,6 +3,7 @@ package io.cordon.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.cluster.proto.StateRecord;
+import io.cordon.cluster.state.ComplaintLevel;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.proto.Member;
 import java.util.List;

@@ -2,6 +2,7 @@ package io.cordon.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cordon.cluster.state.ReplicaIds;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.proto.Genesis;

@@ -3,6 +3,9 @@ package io.cordon.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.cordon.cluster.state.DomainBlock;
+import io.cordon.cluster.state.Placement;
+import io.cordon.cluster.state.ReplicaIds;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.Batches;
 import io.cordon.protocol.InvalidMessageException;
@@ -46,7 +49,7 @@ import java.util.function.Predicate;
  * candidates join unless a test says otherwise. Every commit is also applied to a copy that was
  * restored from a recent snapshot, and both must have the same effects.
  */
-final class LogDriver {
+public final class LogDriver {
   static final ByteString CORRECT_ROOT = createDigest(-1);
   static final ByteString WRONG_ROOT = createDigest(-2);
 
@@ -123,7 +126,7 @@ final class LogDriver {
     return driver;
   }
 
-  static ByteString createDigest(long number) {
+  public static ByteString createDigest(long number) {
     return Digests.computeDigest(Purpose.BATCH, Digests.encodeLong(number));
   }
 

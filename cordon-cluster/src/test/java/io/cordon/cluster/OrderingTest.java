@@ -3,7 +3,9 @@ package io.cordon.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.cordon.cluster.ordering.Ordering;
 import io.cordon.cluster.proto.StateRecord;
+import io.cordon.cluster.state.VoteTallies;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Messages;

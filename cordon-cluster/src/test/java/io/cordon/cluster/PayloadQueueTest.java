@@ -3,6 +3,7 @@ package io.cordon.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cordon.cluster.ordering.PackedVotes;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.PayloadLimits;
 import io.cordon.protocol.PayloadSection;

@@ -2,6 +2,8 @@ package io.cordon.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cordon.cluster.placement.HostSelector;
+import io.cordon.cluster.state.Placement;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.proto.Checkpoint;

@@ -1,6 +1,6 @@
 package io.cordon.manager;
 
-import io.cordon.cluster.GenesisValidator;
+import io.cordon.cluster.operator.GenesisValidator;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.crypto.Ed25519;

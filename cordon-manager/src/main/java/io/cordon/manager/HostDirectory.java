@@ -11,7 +11,7 @@ import io.cordon.protocol.files.InvalidFileException;
 import io.cordon.protocol.files.KeyFile;
 import io.cordon.protocol.proto.Genesis;
 import io.cordon.protocol.proto.Host;
-import io.cordon.replica.InitialStateSource;
+import io.cordon.replica.host.InitialStateSource;
 import io.cordon.storage.DataDirectory;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -3,7 +3,7 @@ package io.cordon.manager;
 import com.google.protobuf.ByteString;
 import io.cordon.execution.ObjectState;
 import io.cordon.protocol.proto.Genesis;
-import io.cordon.replica.InitialStateSource;
+import io.cordon.replica.host.InitialStateSource;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;

@@ -17,7 +17,7 @@ import io.cordon.protocol.proto.HostQuery;
 import io.cordon.protocol.proto.ManagerMessage;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.ClientConnection;
-import io.cordon.replica.InitialStateSource;
+import io.cordon.replica.host.InitialStateSource;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;

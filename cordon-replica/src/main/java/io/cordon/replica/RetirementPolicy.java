@@ -1,6 +1,7 @@
 package io.cordon.replica;
 
 import io.cordon.protocol.proto.Checkpoint;
+import io.cordon.replica.store.ReplicaRole;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -8,6 +8,7 @@ import io.cordon.fixtures.Latency;
 import io.cordon.fixtures.SimulatedNetwork;
 import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.ExecutionConfig;
+import io.cordon.replica.host.InitialStateSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -37,6 +37,8 @@ import io.cordon.protocol.proto.SignedHeader;
 import io.cordon.protocol.proto.SignedRequest;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.ClientConnection;
+import io.cordon.replica.host.InitialStateSource;
+import io.cordon.replica.host.ReplicaOutputs;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -49,12 +51,12 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 
 /** Ten one-host domains under a scripted log. Each object starts on hosts 0 to n - 1. */
-final class ReplicaHarness {
+public final class ReplicaHarness {
   record Accusation(int accuser, Evidence evidence) {}
 
   final TestCluster testCluster;
-  final SimulatedCluster cluster;
-  final ScriptedLog log;
+  public final SimulatedCluster cluster;
+  public final ScriptedLog log;
   final ScriptedGroup group;
   final Set<Integer> lyingHosts = new HashSet<>();
   final List<Accusation> accusations = new ArrayList<>();
@@ -65,11 +67,12 @@ final class ReplicaHarness {
   private final Map<Long, Long> sendTimesMs = new HashMap<>();
   private final Map<Long, Long> replyTimesMs = new HashMap<>();
 
-  ReplicaHarness(int replicaCount) {
+  public ReplicaHarness(int replicaCount) {
     this(createBuilder(replicaCount), _ -> InitialStateSource.NONE, 1);
   }
 
-  ReplicaHarness(TestCluster.Builder builder, IntFunction<InitialStateSource> sources, long seed) {
+  public ReplicaHarness(
+      TestCluster.Builder builder, IntFunction<InitialStateSource> sources, long seed) {
     testCluster = builder.build();
     cluster = new SimulatedCluster(testCluster, seed);
     log = new ScriptedLog(cluster);
@@ -91,7 +94,7 @@ final class ReplicaHarness {
         .setServiceName(CounterService.NAME);
   }
 
-  SimulatedHost getHost(int host) {
+  public SimulatedHost getHost(int host) {
     return cluster.getHost(host);
   }
 
@@ -103,7 +106,7 @@ final class ReplicaHarness {
     return getReplicas(host).getStatuses().getLast();
   }
 
-  long getMetric(int host, String name) {
+  public long getMetric(int host, String name) {
     return getHost(host).getEnvironment().getMetrics().getValue(name);
   }
 
@@ -115,7 +118,7 @@ final class ReplicaHarness {
     assertThat(cluster.runUntil(condition, timeoutMs)).as("condition in %d ms", timeoutMs).isTrue();
   }
 
-  SignedRequest createRequest(int client, int object, String payload) {
+  public SignedRequest createRequest(int client, int object, String payload) {
     return testCluster.signRequest(
         Request.newBuilder()
             .setClient(client)
@@ -127,11 +130,11 @@ final class ReplicaHarness {
   }
 
   /** Sends the request on its client's connection, and returns the call id. */
-  long sendRequest(int host, SignedRequest request) {
+  public long sendRequest(int host, SignedRequest request) {
     return sendRequest(host, request, request.getRequest().getClient());
   }
 
-  long sendRequest(int host, SignedRequest request, long connectionId) {
+  public long sendRequest(int host, SignedRequest request, long connectionId) {
     long callId = requests.size();
     requests.put(callId, request);
     sendTimesMs.put(callId, getTimeMs());
@@ -145,7 +148,7 @@ final class ReplicaHarness {
     return callId;
   }
 
-  long sendIncrement(int host) {
+  public long sendIncrement(int host) {
     return sendRequest(host, createRequest(0, 0, ""));
   }
 
@@ -165,13 +168,13 @@ final class ReplicaHarness {
     return replies.containsKey(callId);
   }
 
-  ManagerMessage waitForReply(long callId) {
+  public ManagerMessage waitForReply(long callId) {
     waitUntil(() -> hasReply(callId), 5_000);
     return replies.get(callId);
   }
 
   /** Returns the call's receipt after checking its path and its q signatures. */
-  Receipt waitForReceipt(long callId) {
+  public Receipt waitForReceipt(long callId) {
     ManagerMessage reply = waitForReply(callId);
     assertThat(reply.hasReceipt()).as("%s", reply).isTrue();
     Receipt receipt = reply.getReceipt();
@@ -203,7 +206,7 @@ final class ReplicaHarness {
   }
 
   /** Sends an increment every 20 ms, checks every receipt, and returns the highest count. */
-  long runLoad(int host, long durationMs) {
+  public long runLoad(int host, long durationMs) {
     List<Long> callIds = new ArrayList<>();
     for (long elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 20) {
       callIds.add(sendIncrement(host));

@@ -8,6 +8,8 @@ import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.RefusalReason;
 import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.SignedRequest;
+import io.cordon.replica.host.FeedMonitor;
+import io.cordon.replica.host.InitialStateSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;

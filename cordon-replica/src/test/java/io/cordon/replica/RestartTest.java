@@ -12,6 +12,7 @@ import io.cordon.protocol.proto.ClusterUpdate;
 import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.runtime.StorageKey;
 import io.cordon.protocol.runtime.Table;
+import io.cordon.replica.host.InitialStateSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;

@@ -31,7 +31,7 @@ import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 
 /** Stands for consensus, the cluster state and the feed: it commits a payload after four rounds. */
-final class ScriptedLog {
+public final class ScriptedLog {
   record Submission(int host, Payload payload, long round) {}
 
   private static final int COMMIT_ROUNDS = 4;
@@ -44,7 +44,7 @@ final class ScriptedLog {
   /** Returns false for a payload that is lost. */
   BiPredicate<Integer, Payload> filter = (host, payload) -> true;
 
-  long roundIntervalMs = 20;
+  public long roundIntervalMs = 20;
   boolean halted;
 
   /** Partial updates name no group, as those of an idle object do not. */

@@ -10,6 +10,8 @@ import io.cordon.protocol.runtime.ClientConnection;
 import io.cordon.protocol.runtime.Environment;
 import io.cordon.protocol.runtime.EventHandler;
 import io.cordon.protocol.runtime.HostContext;
+import io.cordon.replica.host.InitialStateSource;
+import io.cordon.replica.host.ReplicaOutputs;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;

@@ -12,6 +12,7 @@ import io.cordon.protocol.proto.Checkpoint;
 import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.Table;
+import io.cordon.replica.host.InitialStateSource;
 import io.cordon.replica.proto.ChunkReply;
 import io.cordon.replica.proto.ChunkRequest;
 import io.cordon.replica.proto.HistoryRequest;

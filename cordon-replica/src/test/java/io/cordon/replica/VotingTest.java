@@ -9,6 +9,8 @@ import io.cordon.protocol.proto.RefusalReason;
 import io.cordon.protocol.proto.SignedHeader;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.Table;
+import io.cordon.replica.execution.ExecutionPipeline;
+import io.cordon.replica.ordering.Voter;
 import io.cordon.replica.proto.ReplicaMessage;
 import java.util.Collections;
 import java.util.SplittableRandom;

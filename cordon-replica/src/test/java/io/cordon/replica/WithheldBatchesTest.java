@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.fixtures.Latency;
 import io.cordon.fixtures.NetworkConditions;
+import io.cordon.replica.host.InitialStateSource;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

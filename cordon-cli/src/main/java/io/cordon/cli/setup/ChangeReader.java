@@ -3,7 +3,7 @@ package io.cordon.cli.setup;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
-import io.cordon.cluster.GenesisValidator;
+import io.cordon.cluster.operator.GenesisValidator;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.Roster;

@@ -1,7 +1,7 @@
 package io.cordon.cli.setup;
 
 import com.google.protobuf.ByteString;
-import io.cordon.cluster.GenesisValidator;
+import io.cordon.cluster.operator.GenesisValidator;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.crypto.Digests;

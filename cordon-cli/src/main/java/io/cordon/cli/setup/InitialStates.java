@@ -1,6 +1,6 @@
 package io.cordon.cli.setup;
 
-import io.cordon.cluster.Placement;
+import io.cordon.cluster.state.Placement;
 import io.cordon.manager.HostDirectory;
 import io.cordon.manager.StateFile;
 import io.cordon.protocol.InvalidMessageException;

@@ -1,8 +1,8 @@
 package io.cordon.node.records;
 
-import io.cordon.cluster.AcceptedRecord;
 import io.cordon.cluster.ClusterStateMachine;
-import io.cordon.cluster.ReplicaIds;
+import io.cordon.cluster.state.AcceptedRecord;
+import io.cordon.cluster.state.ReplicaIds;
 import io.cordon.consensus.Commit;
 import io.cordon.evidence.BlockRecords;
 import io.cordon.protocol.Limits;

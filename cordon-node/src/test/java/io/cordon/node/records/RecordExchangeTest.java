@@ -14,7 +14,7 @@ import io.cordon.protocol.proto.CheckpointReport;
 import io.cordon.protocol.proto.RecordQuery;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.HostContext;
-import io.cordon.replica.InitialStateSource;
+import io.cordon.replica.host.InitialStateSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -11,7 +11,7 @@ import io.cordon.protocol.runtime.ClientConnection;
 import io.cordon.protocol.runtime.EventHandler;
 import io.cordon.protocol.runtime.HostContext;
 import io.cordon.protocol.runtime.TrafficClass;
-import io.cordon.replica.InitialStateSource;
+import io.cordon.replica.host.InitialStateSource;
 import java.util.List;
 import java.util.function.Consumer;
 

@@ -1,6 +1,6 @@
 package io.cordon.adversary;
 
-import io.cordon.cluster.ReplicaIds;
+import io.cordon.cluster.state.ReplicaIds;
 import io.cordon.protocol.Batches;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.crypto.Purpose;

@@ -1,7 +1,7 @@
 package io.cordon.adversary;
 
 import com.google.protobuf.ByteString;
-import io.cordon.cluster.ReplicaIds;
+import io.cordon.cluster.state.ReplicaIds;
 import io.cordon.consensus.LogApplication;
 import io.cordon.consensus.proto.BlockContent;
 import io.cordon.consensus.proto.BlockList;

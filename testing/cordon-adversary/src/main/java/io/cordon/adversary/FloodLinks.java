@@ -1,6 +1,6 @@
 package io.cordon.adversary;
 
-import io.cordon.cluster.ReplicaIds;
+import io.cordon.cluster.state.ReplicaIds;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.SourceLimiter;
 import io.cordon.protocol.runtime.DomainLimiter;

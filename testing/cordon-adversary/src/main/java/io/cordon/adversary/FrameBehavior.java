@@ -2,7 +2,7 @@ package io.cordon.adversary;
 
 import com.google.protobuf.ByteString;
 import io.cordon.adversary.Behavior.PeerMessageSink;
-import io.cordon.cluster.ReplicaIds;
+import io.cordon.cluster.state.ReplicaIds;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.proto.Checkpoint;

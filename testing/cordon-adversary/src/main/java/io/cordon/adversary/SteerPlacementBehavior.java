@@ -1,6 +1,6 @@
 package io.cordon.adversary;
 
-import io.cordon.cluster.ReplicaIds;
+import io.cordon.cluster.state.ReplicaIds;
 import io.cordon.protocol.proto.Checkpoint;
 import io.cordon.protocol.proto.CopyBinding;
 import io.cordon.protocol.proto.DrainRequest;

@@ -1,7 +1,7 @@
 package io.cordon.adversary;
 
 import com.google.protobuf.ByteString;
-import io.cordon.cluster.ReplicaIds;
+import io.cordon.cluster.state.ReplicaIds;
 import io.cordon.protocol.LruCache;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.proto.ManagerMessage;

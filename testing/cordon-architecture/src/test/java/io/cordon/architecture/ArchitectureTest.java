@@ -93,12 +93,14 @@ class ArchitectureTest {
   }
 
   @Test
-  void consensusPackagesHaveNoCycle() {
+  void corePackagesHaveNoCycle() {
     SlicesRuleDefinition.slices()
         .matching("io.cordon.(**)")
         .should()
         .beFreeOfCycles()
-        .check(CLASSES.that(resideInAnyPackage("io.cordon.consensus..")));
+        .check(
+            CLASSES.that(
+                resideInAnyPackage(toPackages(List.of("consensus", "cluster", "replica")))));
   }
 
   @Test

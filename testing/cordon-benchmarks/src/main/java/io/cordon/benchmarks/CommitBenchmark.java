@@ -3,7 +3,7 @@ package io.cordon.benchmarks;
 import com.google.protobuf.ByteString;
 import io.cordon.cluster.ClusterSnapshot;
 import io.cordon.cluster.ClusterStateMachine;
-import io.cordon.cluster.DomainBlock;
+import io.cordon.cluster.state.DomainBlock;
 import java.util.ArrayList;
 import java.util.List;
 import org.openjdk.jmh.annotations.Benchmark;

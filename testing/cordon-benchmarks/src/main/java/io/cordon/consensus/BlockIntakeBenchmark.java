@@ -3,7 +3,7 @@ package io.cordon.consensus;
 import com.google.protobuf.ByteString;
 import io.cordon.benchmarks.BenchmarkDefaults;
 import io.cordon.benchmarks.ReferenceLog;
-import io.cordon.cluster.DomainBlock;
+import io.cordon.cluster.state.DomainBlock;
 import io.cordon.consensus.commit.Committer;
 import io.cordon.consensus.dag.Block;
 import io.cordon.consensus.dag.BlockLimits;

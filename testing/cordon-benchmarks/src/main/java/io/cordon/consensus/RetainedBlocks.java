@@ -1,6 +1,6 @@
 package io.cordon.consensus;
 
-import io.cordon.cluster.DomainBlock;
+import io.cordon.cluster.state.DomainBlock;
 import io.cordon.consensus.commit.Committer;
 import io.cordon.consensus.dag.BlockLimits;
 import io.cordon.consensus.log.LocalLog;

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.cordon.cluster.ClusterStateMachine;
-import io.cordon.cluster.DomainBlock;
+import io.cordon.cluster.state.DomainBlock;
 import io.cordon.consensus.Commit;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.Limits;

@@ -5,7 +5,7 @@ import io.cordon.execution.ObjectState;
 import io.cordon.execution.StateBuilder;
 import io.cordon.protocol.Invariants;
 import io.cordon.protocol.proto.Genesis;
-import io.cordon.replica.InitialStateSource;
+import io.cordon.replica.host.InitialStateSource;
 import java.nio.charset.StandardCharsets;
 import java.util.Optional;
 

@@ -20,7 +20,7 @@ import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.Membership;
 import io.cordon.protocol.runtime.EventHandler;
 import io.cordon.protocol.runtime.HostContext;
-import io.cordon.replica.InitialStateSource;
+import io.cordon.replica.host.InitialStateSource;
 import io.cordon.simulator.checks.Invariant;
 import io.cordon.simulator.checks.InvariantMonitor;
 import io.cordon.simulator.checks.InvariantViolation;

@@ -69,13 +69,15 @@ class PlantedBugTest {
 
   @Test
   void detectsAVoteWithoutAnFsync() throws ReflectiveOperationException {
-    assertDetected(skipSync("replica.BatchStore", "syncWrites"), Invariant.DURABLE_BEFORE_VOTE);
+    assertDetected(
+        skipSync("replica.store.BatchStore", "syncWrites"), Invariant.DURABLE_BEFORE_VOTE);
   }
 
   @Test
   void detectsAVoteBeforeCatchUp() throws ReflectiveOperationException {
     assertDetected(
-        patchResult("replica.ExecutionPipeline", "isCaughtUp", code -> code.pop().iconst_1()),
+        patchResult(
+            "replica.execution.ExecutionPipeline", "isCaughtUp", code -> code.pop().iconst_1()),
         Invariant.CAUGHT_UP_BEFORE_VOTE);
   }
 

@@ -17,7 +17,7 @@ import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.HistoryConflictException;
-import io.cordon.replica.InitialStateSource;
+import io.cordon.replica.host.InitialStateSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

@@ -14,7 +14,7 @@ import io.cordon.prescriptions.PrescriptionService;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.runtime.Table;
-import io.cordon.replica.InitialStateSource;
+import io.cordon.replica.host.InitialStateSource;
 import io.cordon.simulator.checks.BoundsChecker;
 import java.util.ArrayList;
 import java.util.List;

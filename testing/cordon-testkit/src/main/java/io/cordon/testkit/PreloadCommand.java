@@ -1,6 +1,6 @@
 package io.cordon.testkit;
 
-import io.cordon.cluster.Placement;
+import io.cordon.cluster.state.Placement;
 import io.cordon.manager.HostDirectory;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.proto.View;

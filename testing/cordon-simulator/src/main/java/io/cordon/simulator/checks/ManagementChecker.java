@@ -1,7 +1,7 @@
 package io.cordon.simulator.checks;
 
 import io.cordon.cluster.CommitEffects;
-import io.cordon.cluster.DomainBlock;
+import io.cordon.cluster.state.DomainBlock;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.proto.Domain;

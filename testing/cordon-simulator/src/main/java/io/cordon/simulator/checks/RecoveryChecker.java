@@ -1,6 +1,6 @@
 package io.cordon.simulator.checks;
 
-import io.cordon.cluster.Placement;
+import io.cordon.cluster.state.Placement;
 import io.cordon.fixtures.SimulatedCluster;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.node.Node;

@@ -2,7 +2,7 @@ package io.cordon.simulator.checks;
 
 import io.cordon.cluster.ClusterStateMachine;
 import io.cordon.cluster.CommitEffects;
-import io.cordon.cluster.DomainBlock;
+import io.cordon.cluster.state.DomainBlock;
 import io.cordon.consensus.Commit;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.EpochChain;

@@ -1,7 +1,7 @@
 package io.cordon.simulator.checks;
 
 import com.google.protobuf.ByteString;
-import io.cordon.cluster.ReplicaIds;
+import io.cordon.cluster.state.ReplicaIds;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.node.Node;
 import io.cordon.protocol.Messages;

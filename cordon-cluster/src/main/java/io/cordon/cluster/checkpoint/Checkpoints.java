@@ -1,0 +1,287 @@
+package io.cordon.cluster.checkpoint;
+
+import static io.cordon.protocol.Invariants.checkInvariant;
+
+import com.google.protobuf.ByteString;
+import io.cordon.cluster.ordering.Ordering;
+import io.cordon.cluster.placement.ViewChanges;
+import io.cordon.cluster.proto.CertifiedCheckpoint;
+import io.cordon.cluster.proto.PendingCheckpoint;
+import io.cordon.cluster.proto.RootReport;
+import io.cordon.cluster.state.ClusterState;
+import io.cordon.cluster.state.ComplaintLevel;
+import io.cordon.cluster.state.GroupState;
+import io.cordon.cluster.state.MemberState;
+import io.cordon.protocol.crypto.Digests;
+import io.cordon.protocol.proto.Cause;
+import io.cordon.protocol.proto.Checkpoint;
+import io.cordon.protocol.proto.CheckpointReport;
+import io.cordon.protocol.proto.CheckpointVoided;
+import io.cordon.protocol.proto.ManagementRecord;
+import io.cordon.protocol.proto.WrongRoot;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Certifies, disputes and voids checkpoints.
+ *
+ * <p>A member reports every pending height in order, each from its own previous root. Its first
+ * wrong report therefore starts from a root that correct members have, and its block is evidence
+ * against it. The settled checkpoint stays listed until that evidence has had {@code disputeMs} to
+ * take effect.
+ */
+public final class Checkpoints {
+  /** Certified checkpoints that stay valid in a join or a refutation although not listed. */
+  private static final int MAX_RETAINED_CHECKPOINTS = 32;
+
+  private final ClusterState state;
+  private final ViewChanges viewChanges;
+  private final Disputes disputes;
+
+  public Checkpoints(ClusterState state, ViewChanges viewChanges) {
+    this.state = state;
+    this.viewChanges = viewChanges;
+    disputes = new Disputes(state, viewChanges);
+  }
+
+  /** Returns whether the report, of a member of {@code domain}, was added to a pending height. */
+  public boolean applyReport(int domain, CheckpointReport report) {
+    long height = report.getHeight();
+    if (!(state.findGroupOfReplica(report.getReplicaId()) instanceof GroupState group)
+        || !(group.findMember(report.getReplicaId(), domain) instanceof MemberState member)) {
+      return false;
+    }
+    if (height <= member.reportedHeight) {
+      return disputes.applyStep(group, report);
+    }
+    var next = group.checkpoints.pending.higherEntry(member.reportedHeight);
+    if (next != null
+        && next.getKey() == height
+        && report.getOrderHash().equals(next.getValue().getCheckpoint().getOrderHash())
+        && report.getStateRoot().size() == Digests.DIGEST_BYTES
+        && group.checkpoints.hasValidStart(report)) {
+      setReportedHeight(group, member, height);
+      addReport(next.getValue(), member, report.getStateRoot());
+      countReports(group, next.getValue());
+      return true;
+    }
+    if (height <= group.checkpoints.getSettled().getHeight()) {
+      setReportedHeight(group, member, height);
+    }
+    return false;
+  }
+
+  private void setReportedHeight(GroupState group, MemberState member, long height) {
+    member.reportedHeight = height;
+    state.changes.markGroupChanged(group);
+  }
+
+  /**
+   * A domain keeps its first and its last report, so rejoining neither ends a dispute nor grows it.
+   */
+  private static void addReport(
+      PendingCheckpoint.Builder pending, MemberState member, ByteString root) {
+    List<Integer> domains = pending.getReportsList().stream().map(RootReport::getDomain).toList();
+    if (domains.indexOf(member.domain) != domains.lastIndexOf(member.domain)) {
+      pending.removeReports(domains.lastIndexOf(member.domain));
+    }
+    pending.addReports(
+        RootReport.newBuilder()
+            .setReplicaId(member.id)
+            .setDomain(member.domain)
+            .setStateRoot(root));
+  }
+
+  /** Certifies a root that q current members report, and opens or ends the height's dispute. */
+  private void countReports(GroupState group, PendingCheckpoint.Builder pending) {
+    long height = pending.getCheckpoint().getHeight();
+    Map<ByteString, Integer> memberCounts = new HashMap<>();
+    for (RootReport report : pending.getReportsList()) {
+      int increment = group.findMember(report.getReplicaId()) == null ? 0 : 1;
+      if (state.roster.isActiveDomain(report.getDomain())
+          && memberCounts.merge(report.getStateRoot(), increment, Integer::sum) >= group.getQuorum()
+          && !group.checkpoints.certified.containsKey(height)) {
+        group.checkpoints.certified.put(
+            height,
+            CertifiedCheckpoint.newBuilder()
+                .setCheckpoint(
+                    pending.getCheckpoint().toBuilder().setStateRoot(report.getStateRoot())));
+        group.chain.discardBatchesUpTo(
+            Math.min(height, group.chain.getHeight() - Ordering.MAX_UNCERTIFIED_HEIGHTS));
+        state.changes.markGroupChanged(group);
+      }
+    }
+    if (group.checkpoints.certified.get(height) instanceof CertifiedCheckpoint.Builder certified) {
+      memberCounts.putIfAbsent(certified.getCheckpoint().getStateRoot(), 0);
+    }
+    boolean disputed = memberCounts.size() > 1;
+    if (disputed != (pending.getDisputeEndMs() != 0)) {
+      pending
+          .clearStepsDemanded()
+          .setDisputeEndMs(disputed ? state.getActiveMs() + state.timeouts.disputeMs : 0);
+      state.changes.markGroupChanged(group);
+    }
+  }
+
+  /** Counts a domain's corroboration of a proof that one certified root does not follow another. */
+  public void applyRefutation(int domain, WrongRoot proof) {
+    GroupState group = state.findGroup(proof.getObject());
+    CertifiedCheckpoint.Builder target =
+        group == null ? null : group.checkpoints.certified.get(proof.getHeight());
+    if (group != null
+        && target != null
+        && target.getCheckpoint().getStateRoot().equals(proof.getStateRoot())
+        && target.getCheckpoint().getOrderHash().equals(proof.getOrderHash())
+        && proof.getStartHeight() < proof.getHeight()
+        && group.checkpoints.isCertified(proof.getStartHeight(), proof.getStartStateRoot())
+        && !target.getRefutingDomainsList().contains(domain)) {
+      target.addRefutingDomains(domain);
+      state.changes.refutedObjects.add(group.object);
+    }
+  }
+
+  public void voidRefutedCheckpoints() {
+    for (int object : state.changes.refutedObjects) {
+      GroupState group = state.groups.get(object);
+      group.checkpoints.listVoidable().stream()
+          .filter(
+              item ->
+                  item.getRefutingDomainsList().stream()
+                          .filter(state.roster::isActiveDomain)
+                          .count()
+                      > state.roster.getMaxFaulty())
+          .findFirst()
+          .ifPresent(item -> voidCheckpoints(group, item.getCheckpoint().getHeight()));
+    }
+  }
+
+  /** Settles the certified checkpoints below the first that is incomplete or in dispute. */
+  public void settleCheckpoints(GroupState group) {
+    advanceDisputes(group);
+    for (PendingCheckpoint.Builder pending : List.copyOf(group.checkpoints.pending.values())) {
+      long height = pending.getCheckpoint().getHeight();
+      countReports(group, pending);
+      if (state.getActiveMs() < pending.getDisputeEndMs() || !isComplete(group, height)) {
+        return;
+      }
+      if (group.checkpoints.certified.containsKey(height)) {
+        group.checkpoints.settleThrough(height);
+        state.changes.markGroupChanged(group);
+        discardSettledState(group);
+      }
+    }
+  }
+
+  /** A dispute's time starts when the earlier ones have ended: most are only their consequences. */
+  private void advanceDisputes(GroupState group) {
+    boolean earlierOpen = false;
+    for (PendingCheckpoint.Builder pending : group.checkpoints.pending.values()) {
+      if (pending.getDisputeEndMs() != 0 && !earlierOpen) {
+        countReports(group, pending);
+      }
+      if (pending.getDisputeEndMs() == 0) {
+        continue;
+      }
+      long height = pending.getCheckpoint().getHeight();
+      if (earlierOpen) {
+        pending.setDisputeEndMs(state.getActiveMs() + state.timeouts.disputeMs);
+      }
+      if ((!earlierOpen
+              && group.checkpoints.certified.containsKey(height)
+              && !hasActiveCertifier(group, pending))
+          || disputes.advanceDispute(group, pending)) {
+        voidCheckpoints(group, height);
+        return;
+      }
+      earlierOpen = state.getActiveMs() < pending.getDisputeEndMs();
+    }
+  }
+
+  private boolean hasActiveCertifier(GroupState group, PendingCheckpoint.Builder pending) {
+    return pending.getReportsList().stream()
+        .anyMatch(
+            report ->
+                state.roster.isActiveDomain(report.getDomain())
+                    && group.checkpoints.isCertified(
+                        pending.getCheckpoint().getHeight(), report.getStateRoot()));
+  }
+
+  private static boolean isComplete(GroupState group, long height) {
+    return group.members.stream()
+        .allMatch(
+            member ->
+                member.reportedHeight >= height
+                    || member.complaintLevel.isAtLeast(ComplaintLevel.DISPLACE));
+  }
+
+  /**
+   * Returns whether the member reported another root for a pending height than the certified one.
+   */
+  private static boolean isDissenter(GroupState group, MemberState member, long height) {
+    return group.checkpoints.findReportedRoot(height, member.id) instanceof ByteString root
+        && !group.checkpoints.isCertified(height, root);
+  }
+
+  /**
+   * Voids the checkpoint at {@code height} and all later ones, and removes the replicas whose state
+   * descends from it. The heights are pending again, for the remaining and the new members to
+   * certify.
+   */
+  void voidCheckpoints(GroupState group, long height) {
+    viewChanges.removeMembers(
+        group,
+        member -> member.reportedHeight >= height && !isDissenter(group, member, height),
+        Cause.CAUSE_CHECKPOINT_VOIDED);
+    // The log does not know which checkpoint a candidate has loaded.
+    viewChanges.cancelCandidates(group, candidate -> true);
+    Map<Long, CertifiedCheckpoint.Builder> voided = group.checkpoints.certified.tailMap(height);
+    voided.forEach(
+        (voidedHeight, item) -> {
+          group.checkpoints.pending.putIfAbsent(
+              voidedHeight,
+              PendingCheckpoint.newBuilder()
+                  .setCheckpoint(item.getCheckpoint().toBuilder().clearStateRoot()));
+          state.addRecord(
+              ManagementRecord.newBuilder()
+                  .setCheckpointVoided(
+                      CheckpointVoided.newBuilder()
+                          .setObject(group.object)
+                          .setHeight(voidedHeight)));
+        });
+    voided.clear();
+    checkInvariant(
+        !group.checkpoints.certified.isEmpty(),
+        "object %d has no checkpoint below %d",
+        group.object,
+        height);
+    state.changes.markGroupChanged(group);
+  }
+
+  private static void discardSettledState(GroupState group) {
+    Checkpoint settled = group.checkpoints.getSettled();
+    group.chain.discardBatchesUpTo(settled.getHeight());
+    group.formerMembers.removeIf(former -> former.getView() < settled.getView());
+
+    Iterator<Long> heights =
+        group
+            .checkpoints
+            .certified
+            .headMap(group.checkpoints.getFirstRecentHeight())
+            .keySet()
+            .iterator();
+    // Only a candidate can still use a checkpoint that is not listed.
+    int retainedCount =
+        group.listPinnedHeights().isEmpty()
+            ? MAX_RETAINED_CHECKPOINTS / 8
+            : MAX_RETAINED_CHECKPOINTS;
+    while (group.checkpoints.certified.size() > retainedCount && heights.hasNext()) {
+      long height = heights.next();
+      if (!group.listPinnedHeights().contains(height)) {
+        heights.remove();
+        group.checkpoints.recordDiscarded(height);
+      }
+    }
+  }
+}

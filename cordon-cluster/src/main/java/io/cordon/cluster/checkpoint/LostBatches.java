@@ -1,0 +1,132 @@
+package io.cordon.cluster.checkpoint;
+
+import io.cordon.cluster.ordering.Ordering;
+import io.cordon.cluster.placement.ViewChanges;
+import io.cordon.cluster.proto.CandidateRecord;
+import io.cordon.cluster.proto.FormerMember;
+import io.cordon.cluster.proto.LostBatchRecord;
+import io.cordon.cluster.state.ClusterState;
+import io.cordon.cluster.state.GroupState;
+import io.cordon.cluster.state.MemberState;
+import io.cordon.cluster.state.OrderedBatch;
+import io.cordon.protocol.proto.Cause;
+import io.cordon.protocol.proto.Domain;
+import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.MissingBatch;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Abandons a batch that a captured group ordered and that only excluded domains hold. Its height
+ * then executes as the empty batch; the order itself is never rewritten.
+ *
+ * <p>A quorum of the view that ordered it is excluded, and every other host that could have signed
+ * the height says that it lacks the batch, so no correct replica signed it or a later one. All
+ * members take new replica ids, so that no id signs on both sides of the height, which the holders
+ * of the batch could present as wrong execution.
+ */
+public final class LostBatches {
+  private final ClusterState state;
+  private final ViewChanges viewChanges;
+  private final Ordering ordering;
+  private final Checkpoints checkpoints;
+
+  public LostBatches(
+      ClusterState state, ViewChanges viewChanges, Ordering ordering, Checkpoints checkpoints) {
+    this.state = state;
+    this.viewChanges = viewChanges;
+    this.ordering = ordering;
+    this.checkpoints = checkpoints;
+  }
+
+  /** Counts the statement of a member or candidate of {@code domain} that it lacks a batch. */
+  public void applyMissingBatch(int domain, MissingBatch missing) {
+    long replicaId = missing.getReplicaId();
+    if (!(state.findGroupOfReplica(replicaId) instanceof GroupState group)) {
+      return;
+    }
+    if (group.findMember(replicaId, domain) instanceof MemberState member) {
+      countLackingHost(member.host, group, missing.getHeight());
+    } else if (group.findCandidate(replicaId, domain)
+        instanceof CandidateRecord.Builder candidate) {
+      countLackingHost(candidate.getMember().getHost(), group, missing.getHeight());
+    }
+  }
+
+  private void countLackingHost(int host, GroupState group, long height) {
+    OrderedBatch ordered = group.chain.findByHeight(height);
+    if (ordered == null
+        || ordered.voterMask != 0
+        || !group.chain.needsBatch(ordered)
+        || group.checkpoints.certified.lowerKey(height) == null) {
+      return;
+    }
+    long view = ordered.view;
+    List<Member> signers = listPossibleSigners(group, view);
+    // Domains that joined later did not vote, so they do not show that the group was captured.
+    long excludedVoterCount =
+        signers.stream()
+            .filter(signer -> signer.getJoinHeight() < height)
+            .map(Member::getDomain)
+            .distinct()
+            .filter(this::isDisconnected)
+            .count();
+    if (signers.stream().noneMatch(signer -> signer.getHost() == host)
+        || excludedVoterCount < group.getQuorum()
+        || mayHaveEvictedSigner(group, view)) {
+      return;
+    }
+    LostBatchRecord.Builder claims = group.lostBatch;
+    // The lowest height is tracked. A claim for it is stale once a peer has supplied the batch.
+    if (height < claims.getHeight() || state.getActiveMs() >= claims.getExpiryMs()) {
+      claims.clear().setHeight(height).setExpiryMs(state.getActiveMs() + state.timeouts.stallMs);
+    }
+    if (height == claims.getHeight() && !claims.getLackingHostsList().contains(host)) {
+      claims.addLackingHosts(host);
+      if (signers.stream()
+          .allMatch(
+              signer ->
+                  isDisconnected(signer.getDomain())
+                      || claims.getLackingHostsList().contains(signer.getHost()))) {
+        state.changes.lostHeightsByObject.put(group.object, height);
+      }
+    }
+  }
+
+  public void abandonLostBatches() {
+    state.changes.lostHeightsByObject.forEach(
+        (object, height) -> {
+          GroupState group = state.groups.get(object);
+          group.lostBatch.clear();
+          checkpoints.voidCheckpoints(group, height);
+          viewChanges.removeMembers(group, _ -> true, Cause.CAUSE_CHECKPOINT_VOIDED);
+          ordering.orderAbandonment(group, height);
+          // No replica reports the heights from the lost one to the abandonment.
+          group.checkpoints.pending.tailMap(height).clear();
+          group.chain.checkpointRequired = true;
+        });
+  }
+
+  /** Returns the members of {@code view} or a later one. */
+  private static List<Member> listPossibleSigners(GroupState group, long view) {
+    return Stream.concat(
+            group.members.stream().map(member -> member.member),
+            group.formerMembers.stream()
+                .filter(former -> former.getView() >= view)
+                .map(FormerMember::getMember))
+        .toList();
+  }
+
+  /** The list of former members is in view order, and evicts its oldest entry when it is full. */
+  private static boolean mayHaveEvictedSigner(GroupState group, long view) {
+    return group.formerMembers.size() == ViewChanges.MAX_FORMER_MEMBERS
+        && group.formerMembers.getFirst().getView() >= view;
+  }
+
+  /** An excluded domain could still supply the batch just after an earlier claim was made. */
+  private boolean isDisconnected(int domain) {
+    Domain record = state.roster.getDomain(domain);
+    return record.hasExclusion()
+        && state.getLogTimeMs() >= record.getExclusion().getLogTimeMs() + state.timeouts.maxLagMs;
+  }
+}

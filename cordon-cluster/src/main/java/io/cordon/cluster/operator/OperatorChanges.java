@@ -1,0 +1,173 @@
+package io.cordon.cluster.operator;
+
+import com.google.protobuf.ByteString;
+import io.cordon.cluster.placement.ViewChanges;
+import io.cordon.cluster.proto.DomainRecord;
+import io.cordon.cluster.state.ClusterState;
+import io.cordon.cluster.state.GroupState;
+import io.cordon.cluster.suspicion.Epochs;
+import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.Limits;
+import io.cordon.protocol.MessageDigests;
+import io.cordon.protocol.Messages;
+import io.cordon.protocol.crypto.Purpose;
+import io.cordon.protocol.proto.Cause;
+import io.cordon.protocol.proto.ChangeFragment;
+import io.cordon.protocol.proto.ExecutionConfig;
+import io.cordon.protocol.proto.ManagementRecord;
+import io.cordon.protocol.proto.OperatorChangeOutcome;
+import io.cordon.protocol.proto.OperatorPolicy;
+import io.cordon.protocol.proto.OperatorSignature;
+import io.cordon.protocol.proto.SignedOperatorChange;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.Set;
+
+/** Verifies operator changes and applies them, whole or not at all. */
+public final class OperatorChanges {
+
+  private final ClusterState state;
+  private final Epochs epochs;
+  private final Restoration restoration;
+
+  public OperatorChanges(ClusterState state, Epochs epochs, ViewChanges viewChanges) {
+    this.restoration = new Restoration(state, viewChanges);
+    this.state = state;
+    this.epochs = epochs;
+  }
+
+  /** Checks the sequence number and signatures, not the actions. */
+  public void verifyChange(SignedOperatorChange signedChange) throws InvalidMessageException {
+    OperatorPolicy policy = state.operators.getPolicy();
+    if (signedChange.getSerializedSize() > Limits.MAX_OPERATOR_CHANGE_BYTES) {
+      throw new InvalidMessageException(
+          "the change has %d bytes, limit %d",
+          signedChange.getSerializedSize(), Limits.MAX_OPERATOR_CHANGE_BYTES);
+    }
+    if (signedChange.getChange().getSequence() != state.operators.getSequence()) {
+      throw new InvalidMessageException(
+          "the change has sequence %d, expected %d",
+          signedChange.getChange().getSequence(), state.operators.getSequence());
+    }
+    ByteString digest = MessageDigests.hashOperatorChange(signedChange.getChange());
+    // The history repeats the signatures, so surplus ones must not make its pages undecodable.
+    if (signedChange.getSignaturesCount() > policy.getPublicKeysCount()) {
+      throw new InvalidMessageException(
+          "change has %d signatures, but there are %d operator keys",
+          signedChange.getSignaturesCount(), policy.getPublicKeysCount());
+    }
+    BitSet triedKeys = new BitSet();
+    int validCount = 0;
+    for (OperatorSignature signature : signedChange.getSignaturesList()) {
+      int index = signature.getKeyIndex();
+      if (index >= 0 && index < policy.getPublicKeysCount() && !triedKeys.get(index)) {
+        triedKeys.set(index);
+        if (state.cluster.isValidSignature(
+            policy.getPublicKeys(index),
+            Purpose.OPERATOR_CHANGE,
+            digest,
+            signature.getSignature())) {
+          validCount++;
+        }
+      }
+    }
+    if (validCount < policy.getThreshold()) {
+      throw new InvalidMessageException(
+          "the change has valid signatures of %d operators, expected %d",
+          validCount, policy.getThreshold());
+    }
+  }
+
+  /** A fragment that does not continue the domain's buffer discards it. */
+  public void applyFragment(int domain, ChangeFragment fragment) {
+    DomainRecord.Builder record = state.domains.get(domain);
+    ByteString prefix = fragment.getOffset() == 0 ? ByteString.EMPTY : record.getChangePrefix();
+    ByteString encoding = prefix.concat(fragment.getData());
+    record.clearChangePrefix();
+    if (fragment.getOffset() != prefix.size()
+        || encoding.size() > Limits.MAX_OPERATOR_CHANGE_BYTES) {
+      return;
+    }
+    if (fragment.getLast()) {
+      applySubmission(record, encoding);
+    } else {
+      record.setChangePrefix(encoding);
+    }
+  }
+
+  /** A domain that posts a forged change has its changes ignored for a while. */
+  private void applySubmission(DomainRecord.Builder record, ByteString encoding) {
+    if (state.operators.hasPendingChange()
+        || state.getActiveMs() < record.getNextOperatorCheckMs()) {
+      return;
+    }
+    try {
+      SignedOperatorChange change = Messages.parseMessage(SignedOperatorChange.parser(), encoding);
+      if (change.getChange().getSequence() == state.operators.getSequence()) {
+        verifyChange(change);
+        state.operators.setPendingChange(change);
+      }
+    } catch (InvalidMessageException e) {
+      record.setNextOperatorCheckMs(state.getActiveMs() + state.timeouts.maxLagMs);
+    }
+  }
+
+  /** A refused change uses up its sequence number too, so it cannot take effect later. */
+  public void applyPendingChange() {
+    if (!state.operators.hasPendingChange() || state.changes.update.hasMembership()) {
+      return;
+    }
+    SignedOperatorChange change = state.operators.getPendingChange();
+    state.operators.clearPendingChange().setSequence(state.operators.getSequence() + 1);
+    state.changes.markStandingChanged();
+    OperatorChangeOutcome.Builder outcome = OperatorChangeOutcome.newBuilder().setChange(change);
+    OperatorPlan plan = null;
+    try {
+      plan = OperatorPlan.createPlan(ChangeContext.createContext(state), change.getChange());
+    } catch (InvalidMessageException e) {
+      outcome.setError(String.valueOf(e.getMessage()));
+    }
+    state.addRecord(ManagementRecord.newBuilder().setOperatorChange(outcome));
+    if (plan != null) {
+      applyPlan(plan);
+    }
+  }
+
+  private void applyPlan(OperatorPlan plan) {
+    state.operators.setPolicy(plan.policy).setProtocolVersion(plan.protocolVersion);
+    if (plan.confirmedTimeMs != 0) {
+      state.operators.setConfirmedTimeMs(plan.confirmedTimeMs);
+    }
+    plan.restoredRoots.forEach(
+        (object, root) -> restoration.restoreObject(state.groups.get(object), root));
+    plan.replicaCounts.forEach(
+        (object, replicaCount) -> {
+          GroupState group = state.groups.get(object);
+          group.placement.setTargetCount(replicaCount);
+          if (replicaCount < group.getView().getReplicaCount()) {
+            state.changes.markViewChanged(group);
+          }
+        });
+    ExecutionConfig config = plan.buildConfig(state.configs.getCurrent());
+    if (!config.equals(state.configs.getCurrent())) {
+      state.configs.addConfig(config.toBuilder().setVersion(config.getVersion() + 1).build());
+      state.changes.update.addConfigs(state.configs.getCurrent());
+      state.progress.setLastConfigChangeLogTimeMs(state.getLogTimeMs());
+      discardUnusedConfigs();
+    }
+    if (!plan.membership.build().equals(state.roster.getMembership())) {
+      epochs.startEpoch(plan.membership, Cause.CAUSE_OPERATOR);
+    }
+  }
+
+  private void discardUnusedConfigs() {
+    Set<Long> neededVersions = new HashSet<>();
+    for (GroupState group : state.groups) {
+      // Voiding can list any retained checkpoint again.
+      long oldestHeight = group.checkpoints.certified.firstKey();
+      group.chain.lastHeightByConfig.values().removeIf(lastHeight -> lastHeight <= oldestHeight);
+      neededVersions.addAll(group.chain.lastHeightByConfig.keySet());
+    }
+    state.configs.retainVersions(neededVersions);
+  }
+}

@@ -1,0 +1,277 @@
+package io.cordon.cluster.operator;
+
+import com.google.protobuf.ByteString;
+import io.cordon.cluster.operator.ChangeContext.ObjectStatus;
+import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.Limits;
+import io.cordon.protocol.Quorums;
+import io.cordon.protocol.Roster;
+import io.cordon.protocol.Views;
+import io.cordon.protocol.crypto.Digests;
+import io.cordon.protocol.proto.Client;
+import io.cordon.protocol.proto.Domain;
+import io.cordon.protocol.proto.ExecutionConfig;
+import io.cordon.protocol.proto.Host;
+import io.cordon.protocol.proto.Membership;
+import io.cordon.protocol.proto.MoveHost;
+import io.cordon.protocol.proto.OperatorAction;
+import io.cordon.protocol.proto.OperatorChange;
+import io.cordon.protocol.proto.OperatorPolicy;
+import io.cordon.protocol.proto.RestoreObject;
+import io.cordon.protocol.proto.ServiceVersion;
+import io.cordon.protocol.proto.SetReplicaCount;
+import io.cordon.protocol.proto.SetStandbys;
+import io.cordon.protocol.proto.View;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+
+/** The result of an operator change, computed on copies so that a failure changes nothing. */
+final class OperatorPlan {
+  private static final int MAX_CLIENT_OVERRIDES = 1 << 16;
+
+  /** Bounds the encoding of one operator's signature in a signed change. */
+  private static final int SIGNATURE_BYTES = 76;
+
+  final Membership.Builder membership;
+  final TreeMap<Integer, Integer> replicaCounts = new TreeMap<>();
+  final TreeMap<Integer, ByteString> restoredRoots = new TreeMap<>();
+  OperatorPolicy policy;
+  int protocolVersion;
+
+  /** 0 unless the change confirms a time. */
+  long confirmedTimeMs;
+
+  private final ChangeContext context;
+  private final TreeMap<Integer, Client> clientOverrides = new TreeMap<>();
+  private ServiceVersion service;
+
+  private OperatorPlan(ChangeContext context) {
+    this.context = context;
+    membership = context.roster().getMembership().toBuilder();
+    policy = context.standing().getOperators();
+    protocolVersion = context.standing().getProtocolVersion();
+    service = context.standing().getService();
+    context.clientOverrides().forEach(client -> clientOverrides.put(client.getId(), client));
+  }
+
+  static OperatorPlan createPlan(ChangeContext context, OperatorChange change)
+      throws InvalidMessageException {
+    OperatorPlan plan = new OperatorPlan(context);
+    int maxBytes =
+        Limits.MAX_OPERATOR_CHANGE_BYTES - SIGNATURE_BYTES * plan.policy.getPublicKeysCount();
+    if (change.getSerializedSize() > maxBytes) {
+      throw new InvalidMessageException(
+          "the change has %d bytes, limit %d; split it", change.getSerializedSize(), maxBytes);
+    }
+    for (int i = 0; i < change.getActionsCount(); i++) {
+      try {
+        plan.applyAction(change.getActions(i));
+      } catch (InvalidMessageException e) {
+        throw new InvalidMessageException("action %d: %s", i + 1, String.valueOf(e.getMessage()));
+      }
+    }
+    GenesisValidator.validateMembership(plan.membership.build());
+    Roster roster = new Roster(plan.membership.build());
+    plan.validateGroups(roster);
+    if (!change.getAllowStall()
+        && !roster.getMembership().equals(context.roster().getMembership())) {
+      plan.validateLogQuorum(roster);
+    }
+    return plan;
+  }
+
+  /** Returns the planned configuration, with the version of the one in force. */
+  ExecutionConfig buildConfig(ExecutionConfig current) {
+    return current.toBuilder()
+        .setService(service)
+        .clearClientOverrides()
+        .addAllClientOverrides(clientOverrides.values())
+        .build();
+  }
+
+  private void applyAction(OperatorAction action) throws InvalidMessageException {
+    switch (action.getActionCase()) {
+      case ADD_DOMAIN -> membership.addDomainsBuilder().setName(action.getAddDomain());
+      case REMOVE_DOMAIN -> removeAllHosts(findDomain(action.getRemoveDomain())).setRemoved(true);
+      case READMIT_DOMAIN -> readmitDomain(action.getReadmitDomain());
+      case ADD_HOST ->
+          membership.addHosts(
+              action.getAddHost().getHost().toBuilder()
+                  .setDomain(findDomain(action.getAddHost().getDomain()))
+                  .clearRemoved());
+      case REMOVE_HOST ->
+          membership.getHostsBuilder(findHost(action.getRemoveHost())).setRemoved(true);
+      case MOVE_HOST -> moveHost(action.getMoveHost());
+      case SET_PROTOCOL_VERSION -> setProtocolVersion(action.getSetProtocolVersion());
+      case SET_STANDBYS -> setStandbys(action.getSetStandbys());
+      case SET_REPLICA_COUNT -> setReplicaCount(action.getSetReplicaCount());
+      case RESTORE_OBJECT -> restoreObject(action.getRestoreObject());
+      case CONFIRM_TIME_MS -> confirmedTimeMs = action.getConfirmTimeMs();
+      case PUT_CLIENT -> putClient(action.getPutClient());
+      case SET_SERVICE -> {
+        GenesisValidator.validateService(action.getSetService());
+        if (Integer.compareUnsigned(action.getSetService().getRevision(), service.getRevision())
+            < 0) {
+          throw new InvalidMessageException(
+              "service revision is lower than the stored data's, %d", service.getRevision());
+        }
+        service = action.getSetService();
+      }
+      case SET_OPERATORS -> {
+        GenesisValidator.validateOperators(action.getSetOperators());
+        policy = action.getSetOperators();
+      }
+      case ACTION_NOT_SET -> throw new InvalidMessageException("the action is empty or unknown");
+    }
+  }
+
+  private void moveHost(MoveHost action) throws InvalidMessageException {
+    membership
+        .getHostsBuilder(findHost(action.getHost()))
+        .setAddress(action.getAddress())
+        .setPort(action.getPort())
+        .setHttpPort(action.getHttpPort());
+  }
+
+  /** The outcome must not depend on the versions that this build supports. */
+  private void setProtocolVersion(int version) throws InvalidMessageException {
+    int expectedVersion = context.standing().getProtocolVersion() + 1;
+    if (version != expectedVersion) {
+      throw new InvalidMessageException(
+          "protocol version is %d, expected the next one, %d", version, expectedVersion);
+    }
+    protocolVersion = version;
+  }
+
+  private void readmitDomain(String name) throws InvalidMessageException {
+    int domain = findDomain(name);
+    if (!membership.getDomains(domain).hasExclusion()) {
+      throw new InvalidMessageException("domain %s is not excluded", name);
+    }
+    removeAllHosts(domain).clearExclusion();
+  }
+
+  private Domain.Builder removeAllHosts(int domain) {
+    for (Host.Builder host : membership.getHostsBuilderList()) {
+      if (host.getDomain() == domain) {
+        host.setRemoved(true);
+      }
+    }
+    return membership.getDomainsBuilder(domain).clearStandbys();
+  }
+
+  private void setStandbys(SetStandbys action) throws InvalidMessageException {
+    List<Integer> standbys = new ArrayList<>();
+    for (String name : action.getHostsList()) {
+      standbys.add(findHost(name));
+    }
+    membership
+        .getDomainsBuilder(findDomain(action.getDomain()))
+        .clearStandbys()
+        .addAllStandbys(standbys);
+  }
+
+  private void setReplicaCount(SetReplicaCount action) throws InvalidMessageException {
+    findObject(action.getObject());
+    replicaCounts.put(action.getObject(), action.getReplicaCount());
+  }
+
+  private void restoreObject(RestoreObject action) throws InvalidMessageException {
+    ObjectStatus status = findObject(action.getObject());
+    if (Views.hasQuorum(status.view())) {
+      throw new InvalidMessageException(
+          "object %d has a quorum, so a restore would discard confirmed writes",
+          action.getObject());
+    }
+    if (action.getExpectedHeight() != status.height()) {
+      throw new InvalidMessageException(
+          "object %d is at height %d, expected %d",
+          action.getObject(), status.height(), action.getExpectedHeight());
+    }
+    if (action.getStateRoot().size() != Digests.DIGEST_BYTES) {
+      throw new InvalidMessageException(
+          "state_root has %d bytes, expected %d",
+          action.getStateRoot().size(), Digests.DIGEST_BYTES);
+    }
+    restoredRoots.put(action.getObject(), action.getStateRoot());
+  }
+
+  private void putClient(Client client) throws InvalidMessageException {
+    GenesisValidator.validateClient(client);
+    clientOverrides.put(client.getId(), client);
+    if (clientOverrides.size() > MAX_CLIENT_OVERRIDES) {
+      throw new InvalidMessageException(
+          "more than %d clients differ from the genesis file", MAX_CLIENT_OVERRIDES);
+    }
+  }
+
+  private int findDomain(String name) throws InvalidMessageException {
+    return new Roster(membership.build())
+        .findDomain(name)
+        .orElseThrow(() -> new InvalidMessageException("domain %s does not exist", name));
+  }
+
+  private int findHost(String name) throws InvalidMessageException {
+    return new Roster(membership.build())
+        .findHost(name)
+        .orElseThrow(() -> new InvalidMessageException("host %s does not exist", name));
+  }
+
+  private ObjectStatus findObject(int object) throws InvalidMessageException {
+    if (object < 0 || object >= context.objects().size()) {
+      throw new InvalidMessageException("object %d does not exist", object);
+    }
+    return context.objects().get(object);
+  }
+
+  private void validateGroups(Roster roster) throws InvalidMessageException {
+    boolean fewerDomains =
+        roster.getActiveDomains().size() < context.roster().getActiveDomains().size();
+    for (ObjectStatus status : context.objects()) {
+      View view = status.view();
+      int replicaCount = replicaCounts.getOrDefault(view.getObject(), status.targetCount());
+      if (fewerDomains || replicaCounts.containsKey(view.getObject())) {
+        GenesisValidator.validateReplicaCount(roster, view.getObject(), replicaCount);
+      }
+      long remainingCount =
+          view.getMembersList().stream()
+              .filter(member -> roster.isActiveHost(member.getHost()))
+              .count();
+      int quorum = Quorums.getGroupQuorum(Math.min(replicaCount, view.getReplicaCount()));
+      if (remainingCount < view.getMembersCount() && remainingCount < quorum) {
+        throw new InvalidMessageException(
+            "object %d would keep %d members and needs %d; drain the hosts first, or remove fewer at a time",
+            view.getObject(), remainingCount, quorum);
+      }
+    }
+  }
+
+  /** A stalled log cannot commit the change that would repair it. */
+  private void validateLogQuorum(Roster roster) throws InvalidMessageException {
+    List<String> stoppedNames =
+        roster.getActiveDomains().stream()
+            .filter(domain -> !keepsRunning(roster, domain))
+            .map(domain -> roster.getDomain(domain).getName())
+            .toList();
+    int domainCount = roster.getActiveDomains().size();
+    if (domainCount - stoppedNames.size() < roster.getQuorum()) {
+      throw new InvalidMessageException(
+          "the log would need %d of %d domains, but these would not be running: %s; start or remove the stopped domains, change fewer at a time, or prepare with --allow-stall",
+          roster.getQuorum(), domainCount, String.join(" ", stoppedNames));
+    }
+  }
+
+  /** A host that the change adds or moves can start only after the change. */
+  private boolean keepsRunning(Roster roster, int domain) {
+    List<Integer> standbys = roster.getStandbys(domain);
+    long runningCount =
+        standbys.stream()
+            .filter(context.roster()::isActiveHost)
+            .filter(host -> roster.getHost(host).equals(context.roster().getHost(host)))
+            .filter(host -> !context.standing().getDownHostsList().contains(host))
+            .count();
+    return context.runningDomains().contains(domain)
+        && runningCount >= Quorums.getMajority(standbys.size());
+  }
+}

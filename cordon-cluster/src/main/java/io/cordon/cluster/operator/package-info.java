@@ -1,0 +1,2 @@
+/** Validates the genesis, and verifies and applies operator changes. */
+package io.cordon.cluster.operator;

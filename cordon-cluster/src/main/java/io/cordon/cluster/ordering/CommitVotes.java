@@ -1,0 +1,145 @@
+package io.cordon.cluster.ordering;
+
+import com.google.protobuf.ByteString;
+import io.cordon.cluster.state.DomainBlock;
+import io.cordon.cluster.state.ReplicaIds;
+import io.cordon.cluster.state.VoteTallies;
+import io.cordon.protocol.Limits;
+import io.cordon.protocol.crypto.Digests;
+import io.cordon.protocol.proto.Payload;
+import java.util.Arrays;
+import java.util.BitSet;
+
+/**
+ * The votes of the commit that is being applied, as one linked list for each object. A block has
+ * votes for many objects, so tallying in block order would miss the processor's caches for each.
+ */
+final class CommitVotes {
+  /** The end of a list. Vote indexes start at 1. */
+  static final int NO_VOTE = 0;
+
+  private static final int INITIAL_CAPACITY = 256;
+
+  /** Larger arrays are freed after the commit. */
+  private static final int MAX_RETAINED_CAPACITY = 1 << 14;
+
+  private final int[] firstVotes;
+  private final int[] lastVotes;
+  private int[] nextVotes = {};
+  private long[] replicaIds = {};
+  private long[] expiriesMs = {};
+  private int[] batchKibs = {};
+  private final BitSet proposerVotes = new BitSet();
+  private byte[] digests = {};
+  private DomainBlock[] blocks = {};
+  private int voteCount;
+
+  CommitVotes(int objectCount) {
+    firstVotes = new int[objectCount];
+    lastVotes = new int[objectCount];
+    setCapacity(INITIAL_CAPACITY);
+  }
+
+  /** Appends the votes of {@code payload} for known objects and legal sizes. */
+  void addVotes(DomainBlock block, Payload payload) {
+    PackedVotes.visitVotes(
+        payload,
+        (replicaId, expiryMs, batchKib, byProposer, source, offset) ->
+            addVote(block, replicaId, expiryMs, batchKib, byProposer, source, offset));
+  }
+
+  @SuppressWarnings("deprecation") // The replacement allocates a substring.
+  private void addVote(
+      DomainBlock block,
+      long replicaId,
+      long expiryMs,
+      int batchKib,
+      boolean byProposer,
+      ByteString source,
+      int offset) {
+    int object = ReplicaIds.getObject(replicaId);
+    if (object >= firstVotes.length || batchKib < 1 || batchKib > Limits.MAX_BATCH_BYTES >> 10) {
+      return;
+    }
+    int vote = ++voteCount;
+    if (vote == nextVotes.length) {
+      setCapacity(2 * vote);
+    }
+    nextVotes[vote] = NO_VOTE;
+    replicaIds[vote] = replicaId;
+    expiriesMs[vote] = expiryMs;
+    batchKibs[vote] = batchKib;
+    proposerVotes.set(vote, byProposer);
+    blocks[vote] = block;
+    source.copyTo(digests, offset, vote * Digests.DIGEST_BYTES, Digests.DIGEST_BYTES);
+    if (firstVotes[object] == NO_VOTE) {
+      firstVotes[object] = vote;
+    } else {
+      nextVotes[lastVotes[object]] = vote;
+    }
+    lastVotes[object] = vote;
+  }
+
+  int getFirstVote(int object) {
+    return firstVotes[object];
+  }
+
+  int getNextVote(int vote) {
+    return nextVotes[vote];
+  }
+
+  DomainBlock getBlock(int vote) {
+    return blocks[vote];
+  }
+
+  long getReplicaId(int vote) {
+    return replicaIds[vote];
+  }
+
+  long getExpiryMs(int vote) {
+    return expiriesMs[vote];
+  }
+
+  boolean isByProposer(int vote) {
+    return proposerVotes.get(vote);
+  }
+
+  VoteTallies.Key createKey(int vote) {
+    return new VoteTallies.Key(
+        ByteString.copyFrom(digests, vote * Digests.DIGEST_BYTES, Digests.DIGEST_BYTES),
+        expiriesMs[vote],
+        batchKibs[vote]);
+  }
+
+  boolean haveSameKey(int first, int second) {
+    int firstOffset = first * Digests.DIGEST_BYTES;
+    int secondOffset = second * Digests.DIGEST_BYTES;
+    return expiriesMs[first] == expiriesMs[second]
+        && batchKibs[first] == batchKibs[second]
+        && Arrays.equals(
+            digests,
+            firstOffset,
+            firstOffset + Digests.DIGEST_BYTES,
+            digests,
+            secondOffset,
+            secondOffset + Digests.DIGEST_BYTES);
+  }
+
+  void clear() {
+    Arrays.fill(firstVotes, NO_VOTE);
+    Arrays.fill(blocks, 0, voteCount + 1, null);
+    voteCount = 0;
+    if (nextVotes.length > MAX_RETAINED_CAPACITY) {
+      setCapacity(INITIAL_CAPACITY);
+    }
+  }
+
+  private void setCapacity(int capacity) {
+    nextVotes = Arrays.copyOf(nextVotes, capacity);
+    replicaIds = Arrays.copyOf(replicaIds, capacity);
+    expiriesMs = Arrays.copyOf(expiriesMs, capacity);
+    digests = Arrays.copyOf(digests, capacity * Digests.DIGEST_BYTES);
+    batchKibs = Arrays.copyOf(batchKibs, capacity);
+    blocks = Arrays.copyOf(blocks, capacity);
+  }
+}

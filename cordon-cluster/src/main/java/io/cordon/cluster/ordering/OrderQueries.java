@@ -1,0 +1,83 @@
+package io.cordon.cluster.ordering;
+
+import io.cordon.cluster.proto.TallyRecordOrBuilder;
+import io.cordon.cluster.state.ClusterState;
+import io.cordon.cluster.state.GroupState;
+import io.cordon.cluster.state.MemberState;
+import io.cordon.cluster.state.OrderedBatch;
+import io.cordon.cluster.state.VoteTallies;
+import io.cordon.protocol.proto.MemberStatus;
+import io.cordon.protocol.proto.ObjectQuery;
+import io.cordon.protocol.proto.ObjectStatus;
+import io.cordon.protocol.proto.OpenTally;
+import io.cordon.protocol.proto.OrderQuery;
+import io.cordon.protocol.proto.OrderStatus;
+import io.cordon.protocol.proto.OrderedHeight;
+import io.cordon.protocol.proto.Vote;
+
+/** Tells a witness of the local domain what the log holds about the objects that it probes. */
+public final class OrderQueries {
+  private OrderQueries() {}
+
+  public static OrderStatus answerQuery(ClusterState state, int domain, OrderQuery query) {
+    OrderStatus.Builder status =
+        OrderStatus.newBuilder()
+            .setSequence(query.getSequence())
+            .setEpoch(state.roster.getEpoch())
+            .setCommitIndex(state.progress.getCommitIndex())
+            .setActiveTimeMs(state.getActiveMs());
+    for (ObjectQuery objectQuery : query.getObjectsList()) {
+      if (state.findGroup(objectQuery.getObject()) instanceof GroupState group) {
+        ObjectStatus.Builder objectStatus = describeGroup(state, domain, group);
+        objectQuery.getBatchesList().forEach(vote -> addTally(group, vote, objectStatus));
+        objectQuery.getHeightsList().forEach(height -> addHeight(group, height, objectStatus));
+        status.addObjects(objectStatus);
+      }
+    }
+    return status.build();
+  }
+
+  private static ObjectStatus.Builder describeGroup(
+      ClusterState state, int domain, GroupState group) {
+    ObjectStatus.Builder status =
+        ObjectStatus.newBuilder()
+            .setObject(group.object)
+            .setCertifiedHeight(group.checkpoints.getLatestHeight())
+            .setHeadHeight(group.chain.getHeight())
+            .setLastCheckpointHeight(group.chain.lastCheckpointHeight)
+            .setSettledHeight(group.checkpoints.getSettled().getHeight())
+            .setOldestListedHeight(group.getOldestListedHeight());
+    for (MemberState member : group.members) {
+      long graceEndMs = Math.max(member.graceEndMs, state.hosts.get(member.host).getGraceEndMs());
+      status.addMembers(
+          MemberStatus.newBuilder()
+              .setMember(member.member)
+              .setVoterMask(member.voterMask)
+              .setReportedHeight(member.reportedHeight)
+              .setInGracePeriod(state.getActiveMs() < graceEndMs)
+              .setComplained(member.complaints.get(domain)));
+    }
+    return status;
+  }
+
+  private static void addTally(GroupState group, Vote vote, ObjectStatus.Builder status) {
+    if (group.tallies.findTally(new VoteTallies.Key(vote)) instanceof TallyRecordOrBuilder tally) {
+      status.addTallies(
+          OpenTally.newBuilder()
+              .setBatch(vote)
+              .setVoterMask(tally.getVoterMask())
+              .setFirstCommitIndex(tally.getFirstCommitIndex()));
+    }
+  }
+
+  private static void addHeight(GroupState group, long height, ObjectStatus.Builder status) {
+    if (group.chain.findByHeight(height) instanceof OrderedBatch batch) {
+      status.addHeights(
+          OrderedHeight.newBuilder()
+              .setHeight(batch.height)
+              .setBatchDigest(batch.getBatchDigest())
+              .setVoterMask(batch.voterMask)
+              .setBatchKib(batch.batchKib));
+    }
+  }
+}

@@ -1,0 +1,286 @@
+package io.cordon.cluster.ordering;
+
+import io.cordon.cluster.proto.PendingCheckpoint;
+import io.cordon.cluster.state.ClusterState;
+import io.cordon.cluster.state.DomainBlock;
+import io.cordon.cluster.state.GroupState;
+import io.cordon.cluster.state.MemberState;
+import io.cordon.cluster.state.OrderChain;
+import io.cordon.cluster.state.OrderedBatch;
+import io.cordon.cluster.state.VoteTallies;
+import io.cordon.cluster.suspicion.Suspicion;
+import io.cordon.protocol.Batches;
+import io.cordon.protocol.Limits;
+import io.cordon.protocol.MessageDigests;
+import io.cordon.protocol.crypto.Digests;
+import io.cordon.protocol.proto.Batch;
+import io.cordon.protocol.proto.Checkpoint;
+import io.cordon.protocol.proto.HeaderMarker;
+import io.cordon.protocol.proto.OrderEntry;
+import io.cordon.protocol.proto.OrderHead;
+import io.cordon.protocol.proto.Payload;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** Gives heights to batches that have a quorum of votes . */
+public final class Ordering {
+  /** Bounds the batches that one piece of wrong-execution evidence must hold. */
+  static final int MAX_CHECKPOINT_DISTANCE = 128;
+
+  /** The state proof for this many KiB of requests still fits in one piece of evidence. */
+  static final int MAX_CHECKPOINT_KIB = 512;
+
+  /** How long a batch that asks for it waits, after its quorum, for the remaining votes. */
+  public static final int MAX_WAIT_COMMITS = 3;
+
+  /** An object whose members certify nothing stops ordering at these limits. */
+  public static final int MAX_UNCERTIFIED_HEIGHTS = 4096;
+
+  private static final int MAX_PENDING_CHECKPOINTS = 256;
+
+  /** A height that stays pending pins every later certified checkpoint. */
+  private static final int MAX_CERTIFIED_CHECKPOINTS = 512;
+
+  /** The voters of one batch in one commit, and those of them that say that they proposed it. */
+  private record Voters(long voterMask, long proposerMask) {
+    static final Voters NONE = new Voters(0, 0);
+
+    Voters addVoters(Voters other) {
+      return new Voters(voterMask | other.voterMask, proposerMask | other.proposerMask);
+    }
+  }
+
+  /** With 4 MiB that some member has not reported, an object orders 1 MiB/s at most. */
+  private static final int MAX_UNTHROTTLED_PENDING = 8;
+
+  private static final long PENDING_INTERVAL_MS = 500;
+
+  /** With 1.5 MiB that no quorum has reported, it orders 256 KiB/s at most. */
+  private static final int MAX_UNTHROTTLED_UNCERTIFIED = 3;
+
+  private static final long UNCERTIFIED_INTERVAL_MS = 2_000;
+
+  private final CommitVotes votes;
+  private final ClusterState state;
+  private final Suspicion suspicion;
+  private final long checkpointIntervalMs;
+
+  /** Twice the batch lifetime, for proposers that estimate log time with their own clock. */
+  private final long maxExpiryDistanceMs;
+
+  public Ordering(ClusterState state, Suspicion suspicion) {
+    this.state = state;
+    this.suspicion = suspicion;
+    votes = new CommitVotes(state.groups.size());
+    checkpointIntervalMs = state.cluster.getParameters().getCheckpointIntervalMs();
+    maxExpiryDistanceMs = 2L * state.cluster.getParameters().getBatchLifetimeMs();
+  }
+
+  public void collectVotes(DomainBlock block, Payload payload) {
+    votes.addVotes(block, payload);
+  }
+
+  /** Follows the last block of a commit, so that the votes beyond a batch's quorum count too. */
+  public void orderVotedBatches() {
+    LinkedHashMap<VoteTallies.Key, Voters> votersByBatch = new LinkedHashMap<>();
+    for (int object = 0; object < state.groups.size(); object++) {
+      GroupState group = state.groups.get(object);
+      if (votes.getFirstVote(object) != CommitVotes.NO_VOTE) {
+        mergeVotes(group, votersByBatch);
+        while (!votersByBatch.isEmpty()) {
+          Map.Entry<VoteTallies.Key, Voters> batch = votersByBatch.pollFirstEntry();
+          applyVotes(group, batch.getKey(), batch.getValue());
+        }
+      }
+      for (VoteTallies.Key key : group.tallies.listDueTallies(state.progress.getCommitIndex())) {
+        if (isValidExpiry(key.expiryMs())) {
+          applyVotes(group, key, Voters.NONE);
+        }
+      }
+    }
+    votes.clear();
+  }
+
+  /**
+   * Adds the group's valid votes to {@code votersByBatch}. A run of equal keys needs one lookup.
+   */
+  private void mergeVotes(GroupState group, Map<VoteTallies.Key, Voters> votersByBatch) {
+    long runMask = 0;
+    long proposerMask = 0;
+    for (int vote = votes.getFirstVote(group.object); vote != CommitVotes.NO_VOTE; ) {
+      DomainBlock block = votes.getBlock(vote);
+      MemberState voter = group.findMember(votes.getReplicaId(vote), block.domain());
+      if (voter != null && isValidExpiry(votes.getExpiryMs(vote))) {
+        suspicion.recordReplicaHeard(block, voter);
+        runMask |= voter.voterMask;
+        proposerMask |= votes.isByProposer(vote) ? voter.voterMask : 0;
+      }
+      int next = votes.getNextVote(vote);
+      if (runMask != 0 && (next == CommitVotes.NO_VOTE || !votes.haveSameKey(vote, next))) {
+        votersByBatch.merge(
+            votes.createKey(vote), new Voters(runMask, proposerMask), Voters::addVoters);
+        proposerMask = 0;
+        runMask = 0;
+      }
+      vote = next;
+    }
+  }
+
+  private void applyVotes(GroupState group, VoteTallies.Key key, Voters voters) {
+    if (group.chain.findByDigest(key.batchDigest()) instanceof OrderedBatch ordered) {
+      for (MemberState member : group.members) {
+        if (member.isAccountable(ordered.height)) {
+          ordered.voterMask |= voters.voterMask() & member.voterMask;
+        }
+      }
+      return;
+    }
+    long commitIndex = state.progress.getCommitIndex();
+    long voterMask = voters.voterMask() | group.tallies.getVoterMask(key);
+    int voterCount = Long.bitCount(voterMask);
+    boolean hasQuorum = voterCount >= group.getQuorum() && canOrder(group);
+    if (hasQuorum && !awaitsVotes(group, key, voterCount)) {
+      group.tallies.removeTally(key);
+      appendEntry(
+          group,
+          OrderEntry.newBuilder()
+              .setBatchDigest(key.batchDigest())
+              .setBatchKib(key.batchKib())
+              .setAuthenticated(isAuthenticated(group, voterCount, key.expiryMs())),
+          voterMask);
+      return;
+    }
+    group.tallies.addVotes(key, voters.voterMask(), voters.proposerMask(), commitIndex);
+    if (hasQuorum) {
+      group.tallies.startWait(key, commitIndex + MAX_WAIT_COMMITS);
+    }
+  }
+
+  /**
+   * Returns whether the batch asks to wait for further votes, and they can still authenticate it.
+   */
+  private boolean awaitsVotes(GroupState group, VoteTallies.Key key, int voterCount) {
+    return Batches.awaitsAllVotes(key.expiryMs())
+        && !isAuthenticated(group, voterCount, key.expiryMs())
+        && isAuthenticated(group, group.members.size(), key.expiryMs())
+        && !group.tallies.isWaitOver(key, state.progress.getCommitIndex());
+  }
+
+  /**
+   * Returns whether the voters include a correct member, if the group has any, and that member
+   * authenticated the batch under the configuration in force. A member votes only for an expiry
+   * within {@code maxExpiryDistanceMs} of its own log time, so for a later one it knew the change.
+   */
+  private boolean isAuthenticated(GroupState group, int voterCount, long expiryMs) {
+    int groupSize = Math.max(group.getView().getReplicaCount(), group.members.size());
+    return (voterCount >= groupSize || voterCount > state.roster.getMaxFaulty())
+        && expiryMs > state.progress.getLastConfigChangeLogTimeMs() + maxExpiryDistanceMs;
+  }
+
+  /** Orders an empty batch if no request has come to carry a checkpoint that is due. */
+  public void checkpointIdleObject(GroupState group) {
+    OrderChain chain = group.chain;
+    boolean uncovered = chain.checkpointRequired || chain.getHeight() > chain.lastCheckpointHeight;
+    if (uncovered
+        && group.hasQuorum()
+        && hasRoomForCheckpoint(group)
+        && state.getLogTimeMs() - chain.lastCheckpointLogTimeMs >= 2 * checkpointIntervalMs) {
+      orderEmptyBatch(group, OrderEntry.newBuilder().setCheckpoint(true));
+    }
+  }
+
+  /** Orders the entry that abandons {@code height}. */
+  public void orderAbandonment(GroupState group, long height) {
+    orderEmptyBatch(group, OrderEntry.newBuilder().setAbandonedHeight(height));
+  }
+
+  /** Orders an entry that marks a header, at most once in {@code suspicionMs} for each member. */
+  public void applyMarker(int domain, HeaderMarker marker) {
+    if (state.findGroupOfReplica(marker.getReplicaId()) instanceof GroupState group
+        && group.findMember(marker.getReplicaId(), domain) instanceof MemberState member
+        && state.getActiveMs() >= member.nextMarkerMs
+        && marker.getHeaderDigest().size() == Digests.DIGEST_BYTES
+        && hasRoomForCheckpoint(group)) {
+      member.nextMarkerMs = state.getActiveMs() + state.timeouts.suspicionMs;
+      orderEmptyBatch(
+          group, OrderEntry.newBuilder().setMarkedHeaderDigest(marker.getHeaderDigest()));
+    }
+  }
+
+  private void orderEmptyBatch(GroupState group, OrderEntry.Builder entry) {
+    Batch emptyBatch = Batch.newBuilder().setObject(group.object).build();
+    entry.setBatchDigest(MessageDigests.hashBatch(emptyBatch));
+    appendEntry(group, entry, /* voterMask= */ 0);
+  }
+
+  private boolean isValidExpiry(long expiryMs) {
+    return expiryMs >= state.getLogTimeMs()
+        && expiryMs <= state.getLogTimeMs() + maxExpiryDistanceMs;
+  }
+
+  private static boolean hasRoomForCheckpoint(GroupState group) {
+    return group.checkpoints.pending.size() < MAX_PENDING_CHECKPOINTS
+        && group.checkpoints.certified.size() < MAX_CERTIFIED_CHECKPOINTS;
+  }
+
+  /**
+   * Delays the batch that would force a checkpoint, so that witnesses can supply starved members.
+   */
+  private boolean isThrottled(GroupState group) {
+    if (group.chain.kibSinceCheckpoint + (Limits.MAX_BATCH_BYTES >> 10) < MAX_CHECKPOINT_KIB) {
+      return false;
+    }
+    long elapsedMs = state.getLogTimeMs() - group.chain.lastCheckpointLogTimeMs;
+    int uncertifiedCount =
+        group.checkpoints.pending.tailMap(group.checkpoints.getLatestHeight(), false).size();
+    return (group.checkpoints.pending.size() >= MAX_UNTHROTTLED_PENDING
+            && elapsedMs < PENDING_INTERVAL_MS)
+        || (uncertifiedCount >= MAX_UNTHROTTLED_UNCERTIFIED && elapsedMs < UNCERTIFIED_INTERVAL_MS);
+  }
+
+  private boolean canOrder(GroupState group) {
+    return group.hasQuorum()
+        && !isThrottled(group)
+        && group.chain.getHeight() - group.checkpoints.getLatestHeight() < MAX_UNCERTIFIED_HEIGHTS
+        && hasRoomForCheckpoint(group);
+  }
+
+  private OrderedBatch appendEntry(GroupState group, OrderEntry.Builder entry, long voterMask) {
+    OrderChain chain = group.chain;
+    chain.kibSinceCheckpoint += entry.getBatchKib();
+    boolean checkpoint =
+        entry.getCheckpoint()
+            || chain.kibSinceCheckpoint >= MAX_CHECKPOINT_KIB
+            || chain.getHeight() == 0
+            || chain.getHeight() + 1 - chain.lastCheckpointHeight >= MAX_CHECKPOINT_DISTANCE
+            || state.getLogTimeMs() - chain.lastCheckpointLogTimeMs >= checkpointIntervalMs;
+    long configVersion = state.configs.getCurrent().getVersion();
+    entry
+        .setView(group.getView().getNumber())
+        .setLogTimeMs(state.getLogTimeMs())
+        .setConfigDigest(state.configs.getDigest(configVersion))
+        .setCheckpoint(checkpoint);
+    OrderedBatch ordered = chain.appendEntry(entry, configVersion, voterMask);
+    state.changes.getGroupUpdate(group).addEntries(entry.build());
+    if (checkpoint) {
+      startCheckpoint(group);
+    }
+    return ordered;
+  }
+
+  private void startCheckpoint(GroupState group) {
+    OrderHead head = group.chain.getHead();
+    group.chain.lastCheckpointHeight = head.getHeight();
+    group.chain.lastCheckpointLogTimeMs = state.getLogTimeMs();
+    group.chain.checkpointRequired = false;
+    group.chain.kibSinceCheckpoint = 0;
+    group.checkpoints.pending.put(
+        head.getHeight(),
+        PendingCheckpoint.newBuilder()
+            .setCheckpoint(
+                Checkpoint.newBuilder()
+                    .setHeight(head.getHeight())
+                    .setView(group.getView().getNumber())
+                    .setOrderHash(head.getOrderHash())));
+  }
+}

@@ -1,0 +1,49 @@
+package io.cordon.cluster.ordering;
+
+import io.cordon.cluster.state.ClusterState;
+import io.cordon.cluster.state.GroupState;
+import io.cordon.cluster.state.MemberState;
+import io.cordon.cluster.state.VoteTallies;
+import io.cordon.protocol.crypto.Digests;
+import io.cordon.protocol.proto.CheckpointReport;
+import io.cordon.protocol.proto.Vote;
+
+/**
+ * Recognizes queued items that the log has overtaken. Hosts repeat what has had no effect yet, so
+ * after a stall most of a validator's backlog is of this kind. Dropping an item is like losing it.
+ */
+public final class StaleItems {
+
+  private final ClusterState state;
+
+  public StaleItems(ClusterState state) {
+    this.state = state;
+  }
+
+  public boolean isStale(Object item) {
+    return switch (item) {
+      case Vote vote -> isStaleVote(vote);
+      case CheckpointReport report -> isStaleReport(report);
+      default -> false;
+    };
+  }
+
+  private boolean isStaleVote(Vote vote) {
+    GroupState group = state.findGroupOfReplica(vote.getReplicaId());
+    if (group == null || !(group.findMember(vote.getReplicaId()) instanceof MemberState voter)) {
+      return true;
+    }
+    VoteTallies.Key key = new VoteTallies.Key(vote);
+    return vote.getExpiryMs() < state.getLogTimeMs()
+        || (group.tallies.getVoterMask(key) & voter.voterMask) != 0
+        || (vote.getBatchDigest().size() == Digests.DIGEST_BYTES
+            && group.chain.findByDigest(vote.getBatchDigest()) != null);
+  }
+
+  private boolean isStaleReport(CheckpointReport report) {
+    return !(state.findGroupOfReplica(report.getReplicaId()) instanceof GroupState group
+        && group.findMember(report.getReplicaId()) instanceof MemberState member
+        && (report.getHeight() > member.reportedHeight
+            || group.checkpoints.findStepDemand(report.getHeight()) != null));
+  }
+}

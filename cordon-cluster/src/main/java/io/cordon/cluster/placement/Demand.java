@@ -1,0 +1,61 @@
+package io.cordon.cluster.placement;
+
+import io.cordon.cluster.proto.DomainRecord;
+import io.cordon.cluster.state.ClusterState;
+import io.cordon.cluster.state.ComplaintLevel;
+import io.cordon.cluster.state.GroupState;
+import io.cordon.cluster.state.MemberState;
+
+/**
+ * The replacements that one group needs.
+ *
+ * @param vacancyCount members that are missing, draining or displaceable; a ready candidate joins
+ *     for each
+ * @param unresponsiveCount other members whose domain is unresponsive
+ * @param suspectedCount other members with complaints from f + 1 domains
+ * @param quorumMargin the members that are not displaceable, less the quorum
+ */
+record Demand(int vacancyCount, int unresponsiveCount, int suspectedCount, int quorumMargin) {
+  static Demand computeDemand(ClusterState state, GroupState group) {
+    int vacancyCount = group.placement.getTargetCount() - group.members.size();
+    int unresponsiveCount = 0;
+    int suspectedCount = 0;
+    int quorumMargin = -group.getQuorum();
+    for (MemberState member : group.members) {
+      quorumMargin += isDisplaceable(member) ? 0 : 1;
+      if (isLeaving(state, member)) {
+        vacancyCount++;
+      } else if (isUnresponsive(state, member.domain)) {
+        unresponsiveCount++;
+      } else if (member.complaintLevel == ComplaintLevel.SUBSTITUTE) {
+        suspectedCount++;
+      }
+    }
+    return new Demand(vacancyCount, unresponsiveCount, suspectedCount, quorumMargin);
+  }
+
+  static boolean isDisplaceable(MemberState member) {
+    return member.complaintLevel.isAtLeast(ComplaintLevel.DISPLACE);
+  }
+
+  /** Returns whether the member stays only until a candidate is ready. */
+  static boolean isLeaving(ClusterState state, MemberState member) {
+    return isDisplaceable(member) || state.hosts.get(member.host).getDraining();
+  }
+
+  static boolean hasRemainingMember(ClusterState state, GroupState group, int domain) {
+    return group.findMemberInDomain(domain) instanceof MemberState member
+        && !isLeaving(state, member);
+  }
+
+  /** Returns whether the domain has been silent for maxLagMs, outside a grace period. */
+  static boolean isUnresponsive(ClusterState state, int domain) {
+    DomainRecord.Builder record = state.domains.get(domain);
+    return state.getActiveMs() >= record.getGraceEndMs()
+        && state.getActiveMs() - record.getLastHeardMs() > state.timeouts.maxLagMs;
+  }
+
+  boolean lacksQuorum() {
+    return quorumMargin < 0;
+  }
+}

@@ -1,0 +1,196 @@
+package io.cordon.cluster.placement;
+
+import io.cordon.cluster.proto.CandidateRecord;
+import io.cordon.cluster.proto.HostRecord;
+import io.cordon.cluster.state.Candidates;
+import io.cordon.cluster.state.ClusterState;
+import io.cordon.cluster.state.GroupState;
+import io.cordon.cluster.state.MemberState;
+import io.cordon.cluster.state.Placement;
+import io.cordon.protocol.Limits;
+import io.cordon.protocol.proto.MemoryReport;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+
+/** Chooses a candidate's host within a domain, by capacity, memory and running transfers. */
+public final class HostSelector {
+  static final int NO_HOST = -1;
+  public static final int MAX_TRANSFERS_PER_HOST = 4;
+
+  /** The budget of transfers for spares and moves is one for this many hosts. */
+  private static final int HOSTS_PER_BACKGROUND_TRANSFER = 6;
+
+  private static final int MIN_BACKGROUND_TRANSFERS = 16;
+  private static final int URGENT_TRANSFER_WEIGHT = 8;
+
+  /** A spare's download is paced, so it keeps its slot for this many attempts. */
+  private static final int SPARE_TRANSFER_ATTEMPTS = 2;
+
+  private final ClusterState state;
+
+  // Recomputed for each plan.
+  private final int[] transferCounts = new int[Limits.MAX_HOSTS];
+  private final int[] evictableCounts = new int[Limits.MAX_HOSTS];
+  private int urgentCount;
+  private int backgroundCount;
+
+  public HostSelector(ClusterState state) {
+    this.state = state;
+  }
+
+  /** A domain can only refuse its own replicas with this, as it can by reporting a host down. */
+  public void applyMemoryReport(int domain, MemoryReport report) {
+    if (state.isHostOfDomain(report.getHost(), domain) && report.getCopyLimit() >= 0) {
+      state
+          .hosts
+          .get(report.getHost())
+          .setCopyLimit(report.getCopyLimit())
+          .setCopyLimitEndMs(state.getActiveMs() + state.timeouts.candidateLifetimeMs);
+    }
+  }
+
+  void countTransfers() {
+    Arrays.fill(transferCounts, 0, state.hosts.size(), 0);
+    Arrays.fill(evictableCounts, 0, state.hosts.size(), 0);
+    urgentCount = 0;
+    backgroundCount = 0;
+    for (GroupState group : state.groups) {
+      for (CandidateRecord.Builder candidate : group.candidates) {
+        recordCandidate(candidate, group.placement.getUrgent());
+      }
+    }
+  }
+
+  /** A stalled transfer releases its slot, or a few would block all others. */
+  boolean isTransferring(CandidateRecord.Builder candidate) {
+    int attemptCount = Candidates.pinsCheckpoint(candidate) ? 1 : SPARE_TRANSFER_ATTEMPTS;
+    return !candidate.getLoaded()
+        && state.getActiveMs() < candidate.getPlacedMs() + attemptCount * state.timeouts.attemptMs;
+  }
+
+  void recordCandidate(CandidateRecord.Builder candidate, boolean urgent) {
+    int host = candidate.getMember().getHost();
+    evictableCounts[host] += Candidates.pinsCheckpoint(candidate) ? 0 : 1;
+    if (isTransferring(candidate)) {
+      transferCounts[host]++;
+      urgentCount += urgent ? 1 : 0;
+      backgroundCount += urgent ? 0 : 1;
+    }
+  }
+
+  void recordEviction(int host) {
+    evictableCounts[host]--;
+  }
+
+  boolean isAvailable(int host) {
+    HostRecord.Builder record = state.hosts.get(host);
+    return !record.hasPurgatory() && !record.getDown() && !record.getDraining();
+  }
+
+  /** Returns whether a further candidate needs the eviction of a spare or an expired candidate. */
+  boolean isFull(int host, boolean lastResort) {
+    return state.hostLoads[host] >= getCopyLimit(host, lastResort);
+  }
+
+  /** Returns whether the host can take a member, if need be by evictions. */
+  boolean hasMemberCapacity(int host, boolean lastResort) {
+    return state.hostLoads[host] - evictableCounts[host] < getCopyLimit(host, lastResort);
+  }
+
+  /** Returns whether the host can take a spare, and then still a member. */
+  boolean hasSpareCapacity(int host) {
+    return !isDedicatedStandby(host)
+        && state.hostLoads[host] + 1 < getCopyLimit(host, /* lastResort= */ false);
+  }
+
+  /**
+   * Returns the hosts that can take a member of {@code group}, in order of preference. The
+   * validator's host is eligible only alone.
+   *
+   * @param lastResort whether to ignore memory reports, which count copies of any size
+   */
+  List<Integer> findEligibleHosts(GroupState group, int domain, boolean lastResort) {
+    MemberState member = group.findMemberInDomain(domain);
+    List<Integer> hosts = new ArrayList<>();
+    for (int host : state.roster.getActiveHosts(domain)) {
+      if (isAvailable(host)
+          && hasMemberCapacity(host, lastResort)
+          && (member == null || member.host != host)) {
+        hosts.add(host);
+      }
+    }
+    hosts.sort(Placement.createHostOrder(state.roster, domain, state.hostLoads));
+    if (hosts.size() > 1) {
+      hosts.remove(state.roster.getStandbys(domain).getFirst());
+      // A wait for a transfer slot is better than a transfer that silences the domain's validator.
+      if (!isDedicatedStandby(hosts.getFirst())) {
+        hosts.removeIf(this::isDedicatedStandby);
+      }
+    }
+    return hosts;
+  }
+
+  /** A receiver's core limits a transfer, so an idle host is preferred to a less loaded one. */
+  int selectUrgentHost(List<Integer> hosts, int maxTransferCount) {
+    return hosts.stream()
+        .filter(host -> transferCounts[host] < maxTransferCount)
+        .min(
+            Comparator.<Integer, Boolean>comparing(this::isDedicatedStandby)
+                .thenComparingInt(host -> transferCounts[host])
+                .thenComparingInt(host -> state.hostLoads[host]))
+        .orElse(NO_HOST);
+  }
+
+  /**
+   * A spare or move waits for a least loaded host, which builds one at a time. The host of a former
+   * member still has the copy, so it needs no transfer slot.
+   */
+  int selectBackgroundHost(GroupState group, List<Integer> hosts) {
+    for (int host : hosts) {
+      if (isFormerHost(group, host)) {
+        return host;
+      }
+    }
+    if (!hasBackgroundSlot()) {
+      return NO_HOST;
+    }
+    int minLoad = hosts.stream().mapToInt(host -> state.hostLoads[host]).min().orElse(0);
+    return hosts.stream()
+        .filter(host -> state.hostLoads[host] == minLoad && transferCounts[host] == 0)
+        .findFirst()
+        .orElse(NO_HOST);
+  }
+
+  static boolean isFormerHost(GroupState group, int host) {
+    return group.formerMembers.stream().anyMatch(former -> former.getMember().getHost() == host);
+  }
+
+  /**
+   * Each transfer loads the hosts of a whole group and the log, so urgent ones and a slow log
+   * displace the others. A part of the budget always stays, or hostile domains could prevent all
+   * spares.
+   */
+  private boolean hasBackgroundSlot() {
+    int budget =
+        Math.max(
+            MIN_BACKGROUND_TRANSFERS, state.roster.getHostCount() / HOSTS_PER_BACKGROUND_TRANSFER);
+    boolean logSlow = state.progress.getMeanRoundMs() > state.timeouts.maxRoundMs;
+    int unusedBudget = logSlow ? 0 : budget - URGENT_TRANSFER_WEIGHT * urgentCount;
+    return backgroundCount < Math.max(budget / URGENT_TRANSFER_WEIGHT, unusedBudget);
+  }
+
+  private int getCopyLimit(int host, boolean lastResort) {
+    int capacity = state.roster.getHost(host).getCapacity();
+    HostRecord.Builder record = state.hosts.get(host);
+    return !lastResort && state.getActiveMs() < record.getCopyLimitEndMs()
+        ? Math.min(capacity, record.getCopyLimit())
+        : capacity;
+  }
+
+  private boolean isDedicatedStandby(int host) {
+    return state.roster.isStandby(host)
+        && Placement.hasDedicatedStandbys(state.roster, state.roster.getDomainOf(host));
+  }
+}

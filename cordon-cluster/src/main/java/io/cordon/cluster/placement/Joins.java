@@ -1,0 +1,72 @@
+package io.cordon.cluster.placement;
+
+import io.cordon.cluster.proto.CandidateRecord;
+import io.cordon.cluster.state.Candidates;
+import io.cordon.cluster.state.ClusterState;
+import io.cordon.cluster.state.GroupState;
+import io.cordon.cluster.state.OrderedBatch;
+import io.cordon.protocol.proto.Join;
+
+/**
+ * Decides whether a candidate's join shows a copy that may become a member. No dispute blocks a
+ * join.
+ */
+public final class Joins {
+  /** A candidate that is at the head sees it, and its join commits, within this many rounds. */
+  private static final int JOIN_ROUNDS = 10;
+
+  private final ClusterState state;
+
+  public Joins(ClusterState state) {
+    this.state = state;
+  }
+
+  /** Returns whether the join, of a candidate of {@code domain}, was recorded and can admit it. */
+  public boolean applyJoin(int domain, Join join) {
+    if (!(state.findGroupOfReplica(join.getReplicaId()) instanceof GroupState group)
+        || !(group.findCandidate(join.getReplicaId(), domain)
+            instanceof CandidateRecord.Builder candidate)) {
+      return false;
+    }
+    if (candidate.getCopyId() == 0 && join.getCopyId() != 0) {
+      candidate.setCopyId(join.getCopyId());
+      state.changes.markGroupChanged(group);
+    }
+    if (join.getCopyId() != candidate.getCopyId() || !isCaughtUp(group, join)) {
+      return false;
+    }
+    Candidates.recordJoin(state, group, candidate);
+    state.changes.placementRequired |=
+        Candidates.pinsCheckpoint(candidate) && !isReady(group, candidate);
+    candidate.setJoin(join);
+    return isReady(group, candidate);
+  }
+
+  /**
+   * Members have the state of a listed checkpoint, so a proof against the candidate can start
+   * there.
+   */
+  boolean isReady(GroupState group, CandidateRecord.Builder candidate) {
+    Join join = candidate.getJoin();
+    return candidate.hasJoin()
+        && isCaughtUp(group, join)
+        && group.getListedCheckpoints().stream()
+            .anyMatch(
+                listed ->
+                    listed.getHeight() == join.getCheckpointHeight()
+                        && listed.getOrderHash().equals(join.getCheckpointOrderHash()));
+  }
+
+  private boolean isCaughtUp(GroupState group, Join join) {
+    if (!group.checkpoints.isCertified(join.getCheckpointHeight(), join.getCheckpointStateRoot())
+        || join.getHeight() < join.getCheckpointHeight()
+        || join.getHeight() > group.chain.getHeight()) {
+      return false;
+    }
+    long maxLagMs =
+        Math.max(state.timeouts.maxLagMs, JOIN_ROUNDS * state.progress.getMeanRoundMs());
+    OrderedBatch next = group.chain.findByHeight(join.getHeight() + 1);
+    return join.getHeight() == group.chain.getHeight()
+        || (next != null && state.getLogTimeMs() - next.logTimeMs <= maxLagMs);
+  }
+}

@@ -1,0 +1,124 @@
+package io.cordon.cluster.placement;
+
+import io.cordon.cluster.proto.DomainPenalty;
+import io.cordon.cluster.proto.DomainRecord;
+import io.cordon.cluster.state.ClusterState;
+import io.cordon.cluster.state.GroupState;
+import io.cordon.cluster.state.MemberState;
+import io.cordon.cluster.state.Timeouts;
+import io.cordon.protocol.proto.Cause;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts offences by object and domain, so that further hosts gain a domain nothing. From its
+ * second offence the domain is <em>ineligible</em> for the object: it ranks after all eligible
+ * domains, for a time that doubles with each offence. A slow transfer is no offence, because the
+ * sources can cause it.
+ */
+public final class Penalties {
+  /** The first offence is free, so that a lost disk or host is replaced within its domain. */
+  static final int INELIGIBLE_OFFENCE_COUNT = 2;
+
+  private Penalties() {}
+
+  static void recordRemoval(ClusterState state, GroupState group, MemberState member, Cause cause) {
+    if (Demand.isDisplaceable(member) || cause == Cause.CAUSE_EXPIRED) {
+      addOffences(state, group, member.domain, INELIGIBLE_OFFENCE_COUNT);
+    } else if (cause == Cause.CAUSE_RESIGNED || cause == Cause.CAUSE_HOST_SILENT) {
+      addOffences(state, group, member.domain, 1);
+    }
+  }
+
+  /**
+   * A domain has one free drain for each host, which covers a rolling reboot at any speed, and
+   * regains one per purgatoryMs. Any other drain is an offence for each replica of {@code host}.
+   */
+  public static void recordDrain(ClusterState state, int host) {
+    int domain = state.roster.getDomainOf(host);
+    DomainRecord.Builder record = state.domains.get(domain);
+    long nowMs = state.getActiveMs();
+    long chargeMs = state.timeouts.purgatoryMs;
+    long refillMs = Math.max(nowMs, record.getDrainRefillMs()) + chargeMs;
+    if (refillMs <= nowMs + chargeMs * state.roster.getActiveHosts(domain).size()) {
+      record.setDrainRefillMs(refillMs);
+      return;
+    }
+    for (GroupState group : state.groups) {
+      if (group.members.stream().anyMatch(member -> member.host == host)
+          || group.candidates.stream().anyMatch(other -> other.getMember().getHost() == host)) {
+        addOffences(state, group, domain, 1);
+      }
+    }
+  }
+
+  static void addOffences(ClusterState state, GroupState group, int domain, int offenceCount) {
+    group.penalties.put(
+        domain,
+        DomainPenalty.newBuilder()
+            .setDomain(domain)
+            .setOffenceCount(countOffences(state, group.penalties.get(domain)) + offenceCount)
+            .setLastOffenceMs(state.getActiveMs())
+            .build());
+  }
+
+  static void removeDecayedPenalties(ClusterState state, GroupState group) {
+    group.penalties.values().removeIf(penalty -> countOffences(state, penalty) == 0);
+  }
+
+  public static boolean isIneligible(ClusterState state, GroupState group, int domain) {
+    return getRemainingMs(state, group, domain) > 0;
+  }
+
+  /** Returns whether the domain has been ineligible, and its offences have not yet decayed. */
+  static boolean wasIneligible(GroupState group, int domain) {
+    return group.penalties.get(domain) instanceof DomainPenalty penalty
+        && penalty.getOffenceCount() >= INELIGIBLE_OFFENCE_COUNT;
+  }
+
+  /** Even as the last resort, an ineligible domain gets no candidate for attemptMs. */
+  static boolean isSuspended(ClusterState state, GroupState group, int domain) {
+    return group.penalties.get(domain) instanceof DomainPenalty penalty
+        && state.getActiveMs()
+            < Math.min(
+                getEndMs(state, penalty), penalty.getLastOffenceMs() + state.timeouts.attemptMs);
+  }
+
+  /** Returns the eligible domains by rank, followed by the others by their remaining time. */
+  static List<Integer> rankDomains(ClusterState state, GroupState group) {
+    if (group.penalties.keySet().stream().noneMatch(domain -> isIneligible(state, group, domain))
+        && group.members.stream().noneMatch(Demand::isDisplaceable)) {
+      return group.getRanking();
+    }
+    List<Integer> ranking = new ArrayList<>(group.getRanking());
+    ranking.sort(Comparator.comparingLong(domain -> getRemainingMs(state, group, domain)));
+    return ranking;
+  }
+
+  private static long getRemainingMs(ClusterState state, GroupState group, int domain) {
+    if (group.findMemberInDomain(domain) instanceof MemberState member
+        && Demand.isDisplaceable(member)) {
+      return Long.MAX_VALUE;
+    }
+    return group.penalties.get(domain) instanceof DomainPenalty penalty
+        ? Math.max(0, getEndMs(state, penalty) - state.getActiveMs())
+        : 0;
+  }
+
+  private static long getEndMs(ClusterState state, DomainPenalty penalty) {
+    int doublingCount = penalty.getOffenceCount() - INELIGIBLE_OFFENCE_COUNT;
+    return penalty.getLastOffenceMs()
+        + (doublingCount < 0
+            ? 0
+            : Timeouts.doubleDuration(state.timeouts.purgatoryMs, doublingCount));
+  }
+
+  private static int countOffences(ClusterState state, @Nullable DomainPenalty penalty) {
+    return penalty == null
+        ? 0
+        : state.timeouts.decayOffences(
+            penalty.getOffenceCount(), state.getActiveMs() - getEndMs(state, penalty));
+  }
+}

@@ -1,0 +1,329 @@
+package io.cordon.cluster.placement;
+
+import io.cordon.cluster.placement.TransferQueue.Priority;
+import io.cordon.cluster.placement.TransferQueue.Request;
+import io.cordon.cluster.proto.CandidateRecord;
+import io.cordon.cluster.proto.CandidateRecord.State;
+import io.cordon.cluster.proto.PlacementRecord;
+import io.cordon.cluster.state.Candidates;
+import io.cordon.cluster.state.ClusterState;
+import io.cordon.cluster.state.GroupState;
+import io.cordon.cluster.state.MemberState;
+import io.cordon.protocol.proto.Cause;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves every group toward its goal: members in its first n eligible domains, and a spare in the
+ * next. It is level-triggered: each pass derives what to do from the current state alone.
+ */
+public final class PlacementReconciler {
+  /** From then on an attempt covers any number of domains. */
+  private static final int MAX_MISSED_ATTEMPTS = 8;
+
+  /** For a group without a quorum, whose candidates may stall too; see journal/reconciler.md. */
+  private static final int RESERVE_CANDIDATES = 3;
+
+  private final ClusterState state;
+  private final ViewChanges viewChanges;
+  private final Purgatory purgatory;
+  private final HostSelector hostSelector;
+  private final Promotions promotions;
+  private final TransferQueue queue;
+
+  public PlacementReconciler(
+      ClusterState state,
+      ViewChanges viewChanges,
+      Purgatory purgatory,
+      HostSelector hostSelector,
+      Joins joins) {
+    this.state = state;
+    this.viewChanges = viewChanges;
+    this.purgatory = purgatory;
+    this.hostSelector = hostSelector;
+    promotions = new Promotions(state, viewChanges, joins);
+    queue = new TransferQueue(state, viewChanges, hostSelector);
+  }
+
+  /** Publishes the commit's views, and then places and cancels candidates. */
+  public void reconcileGroups() {
+    purgatory.convictOnComplaints();
+    state.groups.forEach(this::updateMembers);
+    viewChanges.publishViews();
+    hostSelector.countTransfers();
+    for (GroupState group : state.groups) {
+      Demand demand = Demand.computeDemand(state, group);
+      advanceAttempt(group, demand);
+      if (demand.vacancyCount() > 0) {
+        planVacancies(group, demand);
+      } else {
+        planFullGroup(group, demand);
+      }
+    }
+    queue.placeCandidates();
+    state.groups.forEach(this::publishUrgency);
+  }
+
+  /** Returns a description of a group that is not on its first n eligible domains, or null. */
+  public @Nullable String findProblem() {
+    hostSelector.countTransfers();
+    for (GroupState group : state.groups) {
+      int memberCount = 0;
+      for (int domain : Penalties.rankDomains(state, group)) {
+        if (Demand.hasRemainingMember(state, group, domain)) {
+          memberCount++;
+        } else if (memberCount < group.placement.getTargetCount()
+            && !Penalties.isIneligible(state, group, domain)
+            && (group.findCandidateInDomain(domain) != null
+                || !findHosts(group, domain, /* lastResort= */ false).isEmpty())) {
+          return "object %d has no member in the eligible domain %d, and %d in better-ranked ones"
+              .formatted(group.object, domain, memberCount);
+        }
+      }
+    }
+    return null;
+  }
+
+  private void updateMembers(GroupState group) {
+    Penalties.removeDecayedPenalties(state, group);
+    while (group.members.size() > group.placement.getTargetCount()) {
+      MemberState worst = Promotions.findWorstMember(group, Penalties.rankDomains(state, group));
+      viewChanges.removeMember(group, worst, Cause.CAUSE_OPERATOR);
+    }
+    advanceAttempt(group, Demand.computeDemand(state, group));
+    viewChanges.cancelCandidates(
+        group,
+        candidate ->
+            !hostSelector.isAvailable(candidate.getMember().getHost())
+                || Demand.hasRemainingMember(state, group, candidate.getMember().getDomain()));
+    group.candidates.forEach(candidate -> Candidates.checkDeadline(state, group, candidate));
+    promotions.promoteCandidates(group);
+  }
+
+  private void advanceAttempt(GroupState group, Demand demand) {
+    PlacementRecord.Builder placement = group.placement;
+    long nowMs = state.getActiveMs();
+    if (demand.lacksQuorum()) {
+      placement.setReserveEndMs(nowMs + state.timeouts.observationMs);
+    }
+    if (demand.vacancyCount() == 0) {
+      placement.clearAttemptDeadlineMs().clearMissedAttemptCount();
+    } else if (nowMs >= placement.getAttemptDeadlineMs()) {
+      int missedCount = placement.getMissedAttemptCount() + (group.hasVacancy() ? 1 : 0);
+      placement
+          .setMissedAttemptCount(Math.min(MAX_MISSED_ATTEMPTS, missedCount))
+          .setAttemptDeadlineMs(nowMs + state.timeouts.attemptMs);
+    }
+  }
+
+  /** Successive attempts cover the first 1, 3, 7, 15, ... free domains for each vacancy. */
+  private void planVacancies(GroupState group, Demand demand) {
+    int domainsPerVacancy = (2 << group.placement.getMissedAttemptCount()) - 1;
+    int quorumWidth = -demand.quorumMargin() * domainsPerVacancy;
+    int reserveWidth = demand.lacksQuorum() ? quorumWidth + RESERVE_CANDIDATES : 0;
+    int width = demand.vacancyCount() * domainsPerVacancy + demand.unresponsiveCount();
+    List<Integer> skippedDomains = new ArrayList<>();
+    int index = 0;
+    for (int domain : Penalties.rankDomains(state, group)) {
+      if (index >= Math.max(width, reserveWidth)) {
+        return;
+      }
+      if (Demand.hasRemainingMember(state, group, domain)) {
+        continue;
+      }
+      boolean responsive = !Demand.isUnresponsive(state, domain);
+      if (group.findCandidateInDomain(domain) instanceof CandidateRecord.Builder candidate) {
+        index += responsive && candidate.getState() != State.EXPIRED ? 1 : 0;
+      } else if (responsive
+          && requestMember(group, demand, domain, index, /* lastResort= */ false)) {
+        index++;
+      } else {
+        skippedDomains.add(domain);
+      }
+    }
+    List<Integer> hostlessDomains = new ArrayList<>();
+    for (int domain : skippedDomains) {
+      if (index < width && requestMember(group, demand, domain, index, /* lastResort= */ true)) {
+        index++;
+      } else if (acceptsCandidate(group, domain)) {
+        hostlessDomains.add(domain);
+      }
+    }
+    purgatory.releaseEarly(group, hostlessDomains, quorumWidth - index);
+  }
+
+  /** Returns false if the domain has no eligible host. */
+  private boolean requestMember(
+      GroupState group, Demand demand, int domain, int index, boolean lastResort) {
+    List<Integer> hosts = findHosts(group, domain, lastResort);
+    if (!hosts.isEmpty()) {
+      Priority priority = demand.lacksQuorum() ? Priority.QUORUM : Priority.VACANCY;
+      int quorumMargin = demand.quorumMargin() + index;
+      queue.addRequest(
+          new Request(priority, quorumMargin, group, State.AWAITED, hosts, lastResort));
+    }
+    return !hosts.isEmpty();
+  }
+
+  /** A new spare waits for the group's other transfers, because a move also serves as a spare. */
+  private void planFullGroup(GroupState group, Demand demand) {
+    List<Integer> ranking = Penalties.rankDomains(state, group);
+    int worstRank = ranking.indexOf(Promotions.findWorstMember(group, ranking).domain);
+    boolean transferring =
+        requestMoves(group, demand, ranking.subList(0, worstRank)) > 0
+            || group.candidates.stream().anyMatch(hostSelector::isTransferring);
+    List<Integer> lowerDomains = ranking.subList(worstRank + 1, ranking.size());
+    BitSet spareDomains = planSpares(group, demand, lowerDomains, transferring);
+    // The new members of a group that lacked a quorum may withhold too, so its candidates stay.
+    if (state.getActiveMs() < group.placement.getReserveEndMs()) {
+      return;
+    }
+    for (CandidateRecord.Builder candidate : group.candidates) {
+      if (spareDomains.get(candidate.getMember().getDomain())
+          && Candidates.pinsCheckpoint(candidate)) {
+        Candidates.transitionTo(State.SPARE, state, group, candidate);
+      }
+    }
+    viewChanges.cancelCandidates(
+        group,
+        other ->
+            !spareDomains.get(other.getMember().getDomain())
+                && lowerDomains.contains(other.getMember().getDomain()));
+  }
+
+  /** Requests a candidate in each free one of the first n eligible domains, and counts them. */
+  private int requestMoves(GroupState group, Demand demand, List<Integer> higherDomains) {
+    int requestCount = 0;
+    int occupiedCount = 0;
+    for (int domain : higherDomains) {
+      if (group.findMemberInDomain(domain) != null) {
+        occupiedCount++;
+      } else if (group.findCandidateInDomain(domain) instanceof CandidateRecord.Builder candidate) {
+        occupiedCount += candidate.getState() == State.EXPIRED ? 0 : 1;
+      } else if (occupiedCount < group.placement.getTargetCount()
+          && !Penalties.isIneligible(state, group, domain)) {
+        List<Integer> hosts = findHosts(group, domain, /* lastResort= */ false);
+        if (!hosts.isEmpty()) {
+          addRequest(
+              getBackgroundPriority(group), demand.quorumMargin(), group, State.AWAITED, hosts);
+          occupiedCount++;
+          requestCount++;
+        }
+      }
+    }
+    return requestCount;
+  }
+
+  /**
+   * Requests the missing spares, and returns those of {@code lowerDomains} whose candidate stays.
+   * Spares follow the ranking too, or they would accumulate in the domains that never fail.
+   */
+  private BitSet planSpares(
+      GroupState group, Demand demand, List<Integer> lowerDomains, boolean transferring) {
+    int configuredCount = state.cluster.getParameters().getSpareCount();
+    int earlyCount = configuredCount == 0 ? 0 : demand.unresponsiveCount();
+    int spareCount = Math.max(configuredCount, earlyCount + demand.suspectedCount());
+    List<CandidateRecord.Builder> usable =
+        group.candidates.stream()
+            .filter(other -> other.getState() != State.EXPIRED)
+            .filter(
+                other ->
+                    earlyCount == 0 || !Demand.isUnresponsive(state, other.getMember().getDomain()))
+            .toList();
+    BitSet spareDomains = new BitSet();
+    int requestCount = 0;
+    int foundCount = 0;
+    int loadedCount = 0;
+    for (int domain : lowerDomains) {
+      if (foundCount + requestCount == spareCount) {
+        break;
+      }
+      if (group.findCandidateInDomain(domain) instanceof CandidateRecord.Builder candidate) {
+        spareDomains.set(domain);
+        if (usable.stream().anyMatch(other -> other.getMember().getDomain() == domain)) {
+          foundCount++;
+          loadedCount += candidate.getLoaded() ? 1 : 0;
+        }
+        continue;
+      }
+      List<Integer> hosts = findSpareHosts(group, domain);
+      if (hosts.isEmpty()) {
+        continue;
+      }
+      int uncoveredCount = earlyCount - usable.size() - requestCount;
+      if (uncoveredCount > 0) {
+        addRequest(
+            Priority.EARLY_SPARE,
+            demand.quorumMargin() - uncoveredCount,
+            group,
+            State.SPARE,
+            hosts);
+      } else if (!transferring && requestCount == 0) {
+        addRequest(getBackgroundPriority(group), demand.quorumMargin(), group, State.SPARE, hosts);
+      }
+      requestCount++;
+    }
+    // A worse-ranked spare stays until its successor has the state.
+    usable.stream()
+        .filter(other -> other.getState() == State.SPARE)
+        .sorted(Comparator.comparing(other -> !other.getLoaded()))
+        .map(other -> other.getMember().getDomain())
+        .filter(domain -> !spareDomains.get(domain))
+        .limit((long) spareCount - loadedCount)
+        .forEach(spareDomains::set);
+    return spareDomains;
+  }
+
+  private void addRequest(
+      Priority priority,
+      int quorumMargin,
+      GroupState group,
+      State initialState,
+      List<Integer> hosts) {
+    queue.addRequest(
+        new Request(priority, quorumMargin, group, initialState, hosts, /* lastResort= */ false));
+  }
+
+  private static Priority getBackgroundPriority(GroupState group) {
+    return group.candidates.isEmpty() ? Priority.FIRST_CANDIDATE : Priority.FURTHER_CANDIDATE;
+  }
+
+  /** Hosts order and pace their downloads by these flags. */
+  private void publishUrgency(GroupState group) {
+    Demand demand = Demand.computeDemand(state, group);
+    boolean observed = state.getActiveMs() < group.placement.getReserveEndMs();
+    boolean urgent =
+        demand.vacancyCount() > 0
+            || ((observed || demand.unresponsiveCount() > 0)
+                && group.candidates.stream().anyMatch(other -> !other.getLoaded()));
+    boolean atRisk = urgent && (observed || demand.quorumMargin() < demand.unresponsiveCount());
+    if (urgent != group.placement.getUrgent() || atRisk != group.placement.getQuorumAtRisk()) {
+      group.placement.setUrgent(urgent).setQuorumAtRisk(atRisk);
+      state.changes.markGroupChanged(group);
+    }
+  }
+
+  private boolean acceptsCandidate(GroupState group, int domain) {
+    return state.roster.isActiveDomain(domain)
+        && state.getActiveMs() - state.domains.get(domain).getLastHeardMs()
+            < state.timeouts.suspicionMs
+        && !Penalties.isSuspended(state, group, domain);
+  }
+
+  private List<Integer> findHosts(GroupState group, int domain, boolean lastResort) {
+    return acceptsCandidate(group, domain)
+        ? hostSelector.findEligibleHosts(group, domain, lastResort)
+        : List.of();
+  }
+
+  private List<Integer> findSpareHosts(GroupState group, int domain) {
+    return Demand.isUnresponsive(state, domain) || Penalties.isIneligible(state, group, domain)
+        ? List.of()
+        : findHosts(group, domain, /* lastResort= */ false).stream()
+            .filter(hostSelector::hasSpareCapacity)
+            .toList();
+  }
+}

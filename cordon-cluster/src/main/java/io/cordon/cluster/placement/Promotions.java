@@ -1,0 +1,130 @@
+package io.cordon.cluster.placement;
+
+import io.cordon.cluster.proto.CandidateRecord;
+import io.cordon.cluster.proto.CandidateRecord.State;
+import io.cordon.cluster.state.Candidates;
+import io.cordon.cluster.state.ClusterState;
+import io.cordon.cluster.state.GroupState;
+import io.cordon.cluster.state.MemberState;
+import io.cordon.protocol.proto.Cause;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Makes ready candidates members, in order of rank. */
+final class Promotions {
+  private final ClusterState state;
+  private final ViewChanges viewChanges;
+  private final Joins joins;
+
+  Promotions(ClusterState state, ViewChanges viewChanges, Joins joins) {
+    this.state = state;
+    this.viewChanges = viewChanges;
+    this.joins = joins;
+  }
+
+  /**
+   * A hostile candidate can claim to be ready without a transfer. So a ready candidate waits while
+   * better-ranked ones that are within their attempt could fill all vacancies.
+   */
+  void promoteCandidates(GroupState group) {
+    List<Integer> ranking = Penalties.rankDomains(state, group);
+    List<CandidateRecord.Builder> candidates =
+        group.candidates.stream()
+            .sorted(Comparator.comparingInt(item -> ranking.indexOf(item.getMember().getDomain())))
+            .toList();
+    activateSpares(group, candidates, ranking);
+    int awaitedCount = 0;
+    for (CandidateRecord.Builder candidate : candidates) {
+      if (!Candidates.pinsCheckpoint(candidate)) {
+        continue;
+      }
+      Demand demand = Demand.computeDemand(state, group);
+      if (!joins.isReady(group, candidate)) {
+        awaitedCount += isAwaited(group, candidate, demand) ? 1 : 0;
+      } else if (mayJoin(group, candidate, demand, awaitedCount)) {
+        promoteCandidate(group, candidate, ranking);
+      }
+    }
+  }
+
+  static MemberState findWorstMember(GroupState group, List<Integer> ranking) {
+    return Collections.max(
+        group.members, Comparator.comparingInt(member -> ranking.indexOf(member.domain)));
+  }
+
+  /** A spare was chosen by rank before the vacancy, so one for each vacancy waits for nobody. */
+  private void activateSpares(
+      GroupState group, List<CandidateRecord.Builder> candidates, List<Integer> ranking) {
+    int vacancyCount = Demand.computeDemand(state, group).vacancyCount();
+    long activatedCount =
+        candidates.stream().filter(other -> other.getState() == State.ACTIVATED).count();
+    List<CandidateRecord.Builder> spares =
+        candidates.stream()
+            .filter(spare -> spare.getState() == State.SPARE)
+            .filter(spare -> vacancyCount > 0 || selectDisplaced(group, spare, ranking) != null)
+            .sorted(
+                Comparator.<CandidateRecord.Builder, Boolean>comparing(
+                        spare -> Demand.isUnresponsive(state, spare.getMember().getDomain()))
+                    .thenComparing(spare -> !spare.getLoaded()))
+            .toList();
+    for (CandidateRecord.Builder spare : spares) {
+      State next = activatedCount++ < vacancyCount ? State.ACTIVATED : State.AWAITED;
+      Candidates.transitionTo(next, state, group, spare);
+    }
+  }
+
+  /**
+   * Members that resign together must not stop their object for the attempt of their successors.
+   */
+  private static boolean isAwaited(
+      GroupState group, CandidateRecord.Builder candidate, Demand demand) {
+    return Candidates.isWithinAttempt(candidate)
+        && !(demand.lacksQuorum()
+            && group.penalties.containsKey(candidate.getMember().getDomain()));
+  }
+
+  private boolean mayJoin(
+      GroupState group, CandidateRecord.Builder candidate, Demand demand, int awaitedCount) {
+    if (demand.vacancyCount() > 0) {
+      return awaitedCount < demand.vacancyCount() || candidate.getState() == State.ACTIVATED;
+    }
+    // Domains that were ineligible return one at a time, or together they could block again.
+    return !Penalties.wasIneligible(group, candidate.getMember().getDomain())
+        || state.getActiveMs() >= group.placement.getNextReturnMs();
+  }
+
+  private void promoteCandidate(
+      GroupState group, CandidateRecord.Builder candidate, List<Integer> ranking) {
+    MemberState displaced = group.findMemberInDomain(candidate.getMember().getDomain());
+    if (displaced == null && group.members.size() == group.placement.getTargetCount()) {
+      displaced = selectDisplaced(group, candidate, ranking);
+      if (displaced == null) {
+        return;
+      }
+    }
+    if (displaced != null) {
+      viewChanges.removeMember(
+          group,
+          displaced,
+          Demand.isDisplaceable(displaced) ? Cause.CAUSE_COMPLAINTS : Cause.CAUSE_DISPLACED);
+    }
+    viewChanges.promoteCandidate(group, candidate);
+    if (Penalties.wasIneligible(group, candidate.getMember().getDomain())) {
+      group.placement.setNextReturnMs(state.getActiveMs() + state.timeouts.observationMs);
+    }
+  }
+
+  /** Returns the member of a full group that {@code candidate} would replace, or null. */
+  private @Nullable MemberState selectDisplaced(
+      GroupState group, CandidateRecord.Builder candidate, List<Integer> ranking) {
+    MemberState worst = findWorstMember(group, ranking);
+    boolean ranksBetter =
+        ranking.indexOf(candidate.getMember().getDomain()) < ranking.indexOf(worst.domain);
+    return group.members.stream()
+        .filter(member -> Demand.isLeaving(state, member))
+        .max(Comparator.comparing(member -> member.complaintLevel))
+        .orElse(ranksBetter ? worst : null);
+  }
+}

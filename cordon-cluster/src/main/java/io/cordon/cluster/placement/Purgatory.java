@@ -1,0 +1,160 @@
+package io.cordon.cluster.placement;
+
+import io.cordon.cluster.proto.HostRecord;
+import io.cordon.cluster.state.ClusterState;
+import io.cordon.cluster.state.ComplaintLevel;
+import io.cordon.cluster.state.GroupState;
+import io.cordon.cluster.state.MemberState;
+import io.cordon.cluster.state.Placement;
+import io.cordon.cluster.state.Timeouts;
+import io.cordon.protocol.proto.Cause;
+import io.cordon.protocol.proto.ManagementRecord;
+import io.cordon.protocol.proto.PurgatoryChange;
+import io.cordon.protocol.proto.PurgatoryEntry;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** A host in purgatory has no candidate and gets none. */
+public final class Purgatory {
+  private final ClusterState state;
+  private final ViewChanges viewChanges;
+
+  public Purgatory(ClusterState state, ViewChanges viewChanges) {
+    this.state = state;
+    this.viewChanges = viewChanges;
+  }
+
+  /** Puts the hosts in purgatory and removes all their replicas. */
+  public void convictHosts(Collection<Integer> hosts, Cause cause) {
+    addEntries(hosts, cause);
+    if (hosts.stream().anyMatch(host -> state.hostLoads[host] > 0)) {
+      viewChanges.removeReplicas(hosts::contains, cause);
+    }
+  }
+
+  /** The hosts keep their members, so that one object's complaints cost no other its quorum. */
+  void convictOnComplaints() {
+    BitSet hosts = findHostsWithComplaints();
+    if (!hosts.isEmpty()) {
+      addEntries(hosts.stream().boxed().toList(), Cause.CAUSE_COMPLAINTS);
+    }
+  }
+
+  /**
+   * Releases one reachable host in each of the first {@code maxCount} of {@code domains} that have
+   * one, for a group that lacks a quorum and has no other domain left.
+   */
+  void releaseEarly(GroupState group, List<Integer> domains, int maxCount) {
+    if (maxCount <= 0) {
+      return;
+    }
+    BitSet hostsWithComplaints = findHostsWithComplaints();
+    List<Integer> hosts = new ArrayList<>();
+    for (int domain : domains) {
+      // The minimum stay bounds the records that a host causes by offending again.
+      state.roster.getActiveHosts(domain).stream()
+          .filter(host -> !hostsWithComplaints.get(host) && !state.hosts.get(host).getDraining())
+          .filter(host -> isReleasable(host, state.timeouts.maxLagMs))
+          .min(
+              Comparator.<Integer, Boolean>comparing(
+                      host -> !HostSelector.isFormerHost(group, host))
+                  .thenComparing(Placement.createHostOrder(state.roster, domain, state.hostLoads)))
+          .ifPresent(hosts::add);
+    }
+    removeEntries(hosts.stream().limit(maxCount).toList());
+  }
+
+  /** A host that is already in purgatory keeps its current entry. */
+  private void addEntries(Collection<Integer> hosts, Cause cause) {
+    List<Integer> newHosts =
+        hosts.stream()
+            .filter(
+                host -> state.roster.isActiveHost(host) && !state.hosts.get(host).hasPurgatory())
+            .toList();
+    if (newHosts.isEmpty()) {
+      return;
+    }
+    long nowMs = state.getActiveMs();
+    for (int host : newHosts) {
+      HostRecord.Builder record = state.hosts.get(host);
+      int offenceCount =
+          state.timeouts.decayOffences(record.getOffenceCount(), nowMs - record.getLastReleaseMs());
+      record
+          .setOffenceCount(offenceCount + 1)
+          .setPurgatory(
+              PurgatoryEntry.newBuilder()
+                  .setHost(host)
+                  .setStartTimeMs(state.getLogTimeMs())
+                  .setEndActiveMs(
+                      nowMs + Timeouts.doubleDuration(state.timeouts.purgatoryMs, offenceCount)));
+    }
+    recordChange(
+        PurgatoryChange.newBuilder().addAllHosts(newHosts).setEntered(true).setCause(cause));
+  }
+
+  /**
+   * Releases the hosts whose entry has expired and whose fault has ended, and inactive hosts.
+   * Doubling keeps a repeatedly convicted host behind better hosts. Where there is none it would
+   * only endanger an object, so there an entry lasts as long as a first one.
+   */
+  public void releaseHosts() {
+    boolean hostsNeeded = state.groups.stream().anyMatch(Purgatory::lacksEligibleHost);
+    long maxDurationMs = hostsNeeded ? state.timeouts.purgatoryMs : Long.MAX_VALUE;
+    BitSet hostsWithComplaints = findHostsWithComplaints();
+    removeEntries(
+        IntStream.range(0, state.hosts.size())
+            .filter(host -> state.hosts.get(host).hasPurgatory() && !hostsWithComplaints.get(host))
+            .filter(host -> !state.roster.isActiveHost(host) || isReleasable(host, maxDurationMs))
+            .boxed()
+            .toList());
+  }
+
+  private void removeEntries(List<Integer> hosts) {
+    hosts.forEach(
+        host -> state.hosts.get(host).clearPurgatory().setLastReleaseMs(state.getActiveMs()));
+    if (!hosts.isEmpty()) {
+      recordChange(PurgatoryChange.newBuilder().addAllHosts(hosts).setCause(Cause.CAUSE_EXPIRED));
+    }
+  }
+
+  private BitSet findHostsWithComplaints() {
+    BitSet hosts = new BitSet();
+    for (GroupState group : state.groups) {
+      for (MemberState member : group.members) {
+        if (member.complaintLevel == ComplaintLevel.PURGATORY) {
+          hosts.set(member.host);
+        }
+      }
+    }
+    return hosts;
+  }
+
+  /** The group cannot lose another member, and a whole attempt has found it no candidate. */
+  private static boolean lacksEligibleHost(GroupState group) {
+    return group.members.size() <= group.getQuorum()
+        && group.candidates.isEmpty()
+        && group.placement.getMissedAttemptCount() > 0;
+  }
+
+  private boolean isReleasable(int host, long maxDurationMs) {
+    HostRecord.Builder record = state.hosts.get(host);
+    if (!record.hasPurgatory()) {
+      return false;
+    }
+    long durationMs =
+        Timeouts.doubleDuration(state.timeouts.purgatoryMs, record.getOffenceCount() - 1);
+    long reductionMs = Math.max(0, durationMs - maxDurationMs);
+    return state.getActiveMs() >= record.getPurgatory().getEndActiveMs() - reductionMs
+        && !record.getDown()
+        && !state.domains.get(state.roster.getDomainOf(host)).getSilent();
+  }
+
+  private void recordChange(PurgatoryChange.Builder change) {
+    state.changes.markStandingChanged();
+    state.addRecord(ManagementRecord.newBuilder().setPurgatoryChange(change));
+  }
+}

@@ -1,0 +1,144 @@
+package io.cordon.cluster.placement;
+
+import io.cordon.cluster.proto.CandidateRecord;
+import io.cordon.cluster.proto.CandidateRecord.State;
+import io.cordon.cluster.proto.DomainRecord;
+import io.cordon.cluster.state.Candidates;
+import io.cordon.cluster.state.ClusterState;
+import io.cordon.cluster.state.GroupState;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.function.Predicate;
+
+/**
+ * The candidates that all groups request in one reconciliation. A request that gets no transfer
+ * slot is dropped, and the next reconciliation repeats it, so its domain keeps its rank.
+ */
+final class TransferQueue {
+  /** The most urgent first. */
+  enum Priority {
+    /** A vacancy of a group that lacks a quorum. It needs no transfer slot. */
+    QUORUM,
+    VACANCY,
+    /** A spare for a member whose domain is unresponsive. */
+    EARLY_SPARE,
+    /** A move or spare of a group that has no candidate. */
+    FIRST_CANDIDATE,
+    /** Any other move or spare. */
+    FURTHER_CANDIDATE
+  }
+
+  /**
+   * @param quorumMargin the group's margin once its better-ranked candidates have joined
+   * @param hosts the eligible hosts of one domain, in order of preference
+   * @param lastResort whether to ignore memory reports
+   */
+  record Request(
+      Priority priority,
+      int quorumMargin,
+      GroupState group,
+      State initialState,
+      List<Integer> hosts,
+      boolean lastResort) {}
+
+  private final ClusterState state;
+  private final ViewChanges viewChanges;
+  private final HostSelector hostSelector;
+  private final PriorityQueue<Request> requests =
+      new PriorityQueue<>(
+          Comparator.comparing(Request::priority)
+              .thenComparingInt(Request::quorumMargin)
+              .thenComparingInt(request -> request.group().object));
+
+  TransferQueue(ClusterState state, ViewChanges viewChanges, HostSelector hostSelector) {
+    this.state = state;
+    this.viewChanges = viewChanges;
+    this.hostSelector = hostSelector;
+  }
+
+  void addRequest(Request request) {
+    requests.add(request);
+  }
+
+  void placeCandidates() {
+    if (!requests.isEmpty()) {
+      hostSelector.countTransfers();
+    }
+    while (requests.poll() instanceof Request request) {
+      int host = selectHost(request);
+      if (host == HostSelector.NO_HOST
+          || (request.priority() == Priority.EARLY_SPARE
+              && !tryChargeEarlySpare(request.group()))) {
+        continue;
+      }
+      while (hostSelector.isFull(host, request.lastResort())) {
+        evictCandidate(host);
+      }
+      CandidateRecord.Builder candidate = viewChanges.addCandidate(request.group(), host);
+      Candidates.transitionTo(request.initialState(), state, request.group(), candidate);
+      hostSelector.recordCandidate(
+          candidate, /* urgent= */ request.priority().compareTo(Priority.EARLY_SPARE) <= 0);
+    }
+  }
+
+  private int selectHost(Request request) {
+    boolean spare = request.initialState() == State.SPARE;
+    List<Integer> hosts =
+        request.hosts().stream()
+            .filter(
+                host ->
+                    spare
+                        ? hostSelector.hasSpareCapacity(host)
+                        : !hostSelector.isFull(host, request.lastResort()))
+            .toList();
+    if (hosts.isEmpty() && !spare) {
+      hosts =
+          request.hosts().stream()
+              .filter(host -> hostSelector.hasMemberCapacity(host, request.lastResort()))
+              .toList();
+    }
+    return switch (request.priority()) {
+      case QUORUM -> hostSelector.selectUrgentHost(hosts, Integer.MAX_VALUE);
+      case VACANCY, EARLY_SPARE ->
+          hostSelector.selectUrgentHost(hosts, HostSelector.MAX_TRANSFERS_PER_HOST);
+      case FIRST_CANDIDATE, FURTHER_CANDIDATE ->
+          hostSelector.selectBackgroundHost(request.group(), hosts);
+    };
+  }
+
+  private void evictCandidate(int host) {
+    Predicate<CandidateRecord.Builder> isEvictable =
+        candidate ->
+            !Candidates.pinsCheckpoint(candidate) && candidate.getMember().getHost() == host;
+    GroupState owner =
+        state.groups.stream()
+            .filter(group -> group.candidates.stream().anyMatch(isEvictable))
+            .findFirst()
+            .orElseThrow();
+    viewChanges.cancelCandidates(owner, isEvictable);
+    hostSelector.recordEviction(host);
+  }
+
+  /**
+   * A silence below the timeout has no sanction, so a budget limits the transfers that it causes: a
+   * domain's even share of the members per decayMs. Its free resignations allow as many.
+   */
+  private boolean tryChargeEarlySpare(GroupState group) {
+    DomainRecord.Builder payer =
+        group.members.stream()
+            .filter(member -> Demand.isUnresponsive(state, member.domain))
+            .map(member -> state.domains.get(member.domain))
+            .min(Comparator.comparingLong(DomainRecord.Builder::getEarlySpareRefillMs))
+            .orElseThrow();
+    int memberCount = state.groups.size() * group.placement.getTargetCount();
+    long chargeMs =
+        state.timeouts.decayMs / Math.ceilDiv(memberCount, state.roster.getActiveDomains().size());
+    long refillMs = Math.max(state.getActiveMs(), payer.getEarlySpareRefillMs()) + chargeMs;
+    if (refillMs > state.getActiveMs() + state.timeouts.decayMs) {
+      return false;
+    }
+    payer.setEarlySpareRefillMs(refillMs);
+    return true;
+  }
+}

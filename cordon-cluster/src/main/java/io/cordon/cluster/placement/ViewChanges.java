@@ -1,0 +1,212 @@
+package io.cordon.cluster.placement;
+
+import static io.cordon.protocol.Invariants.checkInvariant;
+
+import io.cordon.cluster.proto.CandidateRecord;
+import io.cordon.cluster.proto.FormerMember;
+import io.cordon.cluster.proto.ReplicaRecord;
+import io.cordon.cluster.state.ClusterState;
+import io.cordon.cluster.state.GroupState;
+import io.cordon.cluster.state.MemberState;
+import io.cordon.cluster.state.ReplicaIds;
+import io.cordon.protocol.Limits;
+import io.cordon.protocol.proto.CandidateChange;
+import io.cordon.protocol.proto.Cause;
+import io.cordon.protocol.proto.ManagementRecord;
+import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.Removal;
+import io.cordon.protocol.proto.View;
+import io.cordon.protocol.proto.ViewChange;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+
+/** Adds and removes replicas, and publishes at most one new view per object and commit. */
+public final class ViewChanges {
+  public static final int MAX_FORMER_MEMBERS = 2 * Limits.MAX_REPLICA_COUNT;
+
+  private final ClusterState state;
+
+  public ViewChanges(ClusterState state) {
+    this.state = state;
+  }
+
+  /** Removes the members and candidates of all objects that are on the matching hosts. */
+  public void removeReplicas(IntPredicate hostFilter, Cause cause) {
+    for (GroupState group : state.groups) {
+      removeMembers(group, member -> hostFilter.test(member.host), cause);
+      cancelCandidates(group, candidate -> hostFilter.test(candidate.getMember().getHost()));
+    }
+  }
+
+  public void applyResignation(int domain, long replicaId) {
+    GroupState group = state.findGroupOfReplica(replicaId);
+    if (group != null
+        && (group.findMember(replicaId, domain) != null
+            || group.findCandidate(replicaId, domain) != null)) {
+      state.changes.resignedReplicaIds.add(replicaId);
+    }
+  }
+
+  public void removeResignedReplicas() {
+    for (long replicaId : state.changes.resignedReplicaIds) {
+      GroupState group = state.groups.get(ReplicaIds.getObject(replicaId));
+      removeMembers(group, member -> member.id == replicaId, Cause.CAUSE_RESIGNED);
+      for (CandidateRecord.Builder candidate : group.candidates) {
+        if (candidate.getMember().getReplicaId() == replicaId) {
+          Penalties.addOffences(state, group, candidate.getMember().getDomain(), 1);
+        }
+      }
+      cancelCandidates(group, candidate -> candidate.getMember().getReplicaId() == replicaId);
+    }
+  }
+
+  public void removeMembers(GroupState group, Predicate<MemberState> filter, Cause cause) {
+    for (MemberState member : group.members.stream().filter(filter).toList()) {
+      removeMember(group, member, cause);
+    }
+  }
+
+  void removeMember(GroupState group, MemberState member, Cause cause) {
+    group.tallies.removeVoter(member.voterMask);
+    Penalties.recordRemoval(state, group, member, cause);
+    group.chain.removeVoter(member.voterMask);
+    group.members.remove(member);
+    state.hostLoads[member.host]--;
+    group.formerMembers.removeIf(former -> former.getMember().getHost() == member.host);
+    if (group.formerMembers.size() == MAX_FORMER_MEMBERS) {
+      group.formerMembers.removeFirst();
+    }
+    group.formerMembers.add(
+        FormerMember.newBuilder()
+            .setMember(member.member)
+            .setView(group.getView().getNumber())
+            .build());
+    state
+        .changes
+        .markViewChanged(group)
+        .add(Removal.newBuilder().setMember(member.member).setCause(cause).build());
+  }
+
+  /** Returns the new candidate, which is a spare. */
+  CandidateRecord.Builder addCandidate(GroupState group, int host) {
+    checkInvariant(
+        state.hostLoads[host] < state.roster.getHost(host).getCapacity(),
+        "host %d has no free capacity",
+        host);
+    group.placement.setLastSerial(group.placement.getLastSerial() + 1);
+    Member member =
+        Member.newBuilder()
+            .setReplicaId(ReplicaIds.createReplicaId(group.object, group.placement.getLastSerial()))
+            .setHost(host)
+            .setDomain(state.roster.getDomainOf(host))
+            .build();
+    CandidateRecord.Builder added =
+        CandidateRecord.newBuilder()
+            .setMember(member)
+            .setPlacedMs(state.getActiveMs())
+            .setState(CandidateRecord.State.SPARE)
+            .setDeadlineMs(state.getActiveMs() + state.timeouts.candidateLifetimeMs);
+    group.candidates.add(added);
+    group.candidates.sort(
+        Comparator.comparingInt(candidate -> group.getRank(candidate.getMember().getDomain())));
+    state.hostLoads[host]++;
+    recordCandidate(group, member, false);
+    return added;
+  }
+
+  public void cancelCandidates(GroupState group, Predicate<CandidateRecord.Builder> filter) {
+    for (CandidateRecord.Builder candidate : group.candidates.stream().filter(filter).toList()) {
+      group.candidates.removeIf(other -> other.getMember().equals(candidate.getMember()));
+      state.hostLoads[candidate.getMember().getHost()]--;
+      recordCandidate(group, candidate.getMember(), true);
+    }
+  }
+
+  /** Makes a ready candidate a member. The caller has made room for it. */
+  void promoteCandidate(GroupState group, CandidateRecord.Builder candidate) {
+    Member member = candidate.getMember();
+    checkInvariant(
+        group.findMemberInDomain(member.getDomain()) == null,
+        "object %d already has a member in domain %d",
+        group.object,
+        member.getDomain());
+    checkInvariant(
+        !state.hosts.get(member.getHost()).hasPurgatory(),
+        "host %d is in purgatory",
+        member.getHost());
+    long usedBits = 0;
+    for (MemberState other : group.members) {
+      usedBits |= other.voterMask;
+    }
+    group.candidates.removeIf(other -> other.getMember().equals(candidate.getMember()));
+    group.members.add(
+        new MemberState(
+            ReplicaRecord.newBuilder()
+                .setMember(member.toBuilder().setJoinHeight(group.chain.getHeight()))
+                .setVoterBit(Long.numberOfTrailingZeros(~usedBits))
+                .setCopyId(candidate.getCopyId())
+                .setReportedHeight(candidate.getJoin().getCheckpointHeight())
+                .build()));
+    state.changes.markViewChanged(group);
+  }
+
+  void publishViews() {
+    state.changes.viewChanges.forEach(
+        (object, removals) -> publishView(state.groups.get(object), removals));
+  }
+
+  /** Forgets the views that a client can no longer accept. */
+  public void removeExpiredViews(GroupState group) {
+    long oldestEndMs = state.getLogTimeMs() - state.cluster.getParameters().getViewWindowMs();
+    while (group.views.getViewsCount() > 1
+        && group.views.getViews(0).getEndTimeMs() < oldestEndMs) {
+      group.views = group.views.toBuilder().removeViews(0).build();
+    }
+  }
+
+  private void publishView(GroupState group, List<Removal> removals) {
+    View previous = group.getView();
+    // A growing group raises n only to the number of its members, so that it keeps a quorum.
+    int replicaCount =
+        Math.min(
+            group.placement.getTargetCount(),
+            Math.max(previous.getReplicaCount(), group.members.size()));
+    checkInvariant(
+        group.members.size() <= replicaCount,
+        "object %d has more than %d members",
+        group.object,
+        replicaCount);
+    View.Builder view =
+        View.newBuilder()
+            .setObject(group.object)
+            .setNumber(previous.getNumber() + 1)
+            .setReplicaCount(replicaCount)
+            .setStartTimeMs(state.getLogTimeMs());
+    group.members.forEach(member -> view.addMembers(member.member));
+    group.views =
+        group.views.toBuilder()
+            .setViews(
+                group.views.getViewsCount() - 1,
+                previous.toBuilder().setEndTimeMs(Math.max(1, state.getLogTimeMs())))
+            .addViews(view)
+            .build();
+    group.chain.checkpointRequired = true;
+    state.progress.setViewsChanged(true);
+    state.addRecord(
+        ManagementRecord.newBuilder()
+            .setViewChange(ViewChange.newBuilder().setView(view).addAllRemovals(removals)));
+  }
+
+  private void recordCandidate(GroupState group, Member candidate, boolean cancelled) {
+    state.changes.markPlacementChanged(group);
+    state.addRecord(
+        ManagementRecord.newBuilder()
+            .setCandidateChange(
+                CandidateChange.newBuilder()
+                    .setObject(group.object)
+                    .setCandidate(candidate)
+                    .setCancelled(cancelled)));
+  }
+}

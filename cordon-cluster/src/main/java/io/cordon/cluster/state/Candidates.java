@@ -1,0 +1,78 @@
+package io.cordon.cluster.state;
+
+import io.cordon.cluster.proto.CandidateRecord;
+import io.cordon.cluster.proto.CandidateRecord.State;
+
+/**
+ * The transitions between the states of a candidate. A candidate in any state can be cancelled.
+ *
+ * <pre>
+ * placed    -> AWAITED, SPARE
+ * SPARE     -> ACTIVATED, AWAITED  the group needs it
+ * ACTIVATED -> OVERDUE             at the end of its attempt
+ * AWAITED   -> OVERDUE             at the end of its attempt
+ * OVERDUE   -> EXPIRED             after candidateLifetimeMs
+ * SPARE     -> EXPIRED             after candidateLifetimeMs without a join
+ * EXPIRED   -> OVERDUE             at a join
+ * ACTIVATED, AWAITED, OVERDUE -> member, SPARE
+ * </pre>
+ */
+public final class Candidates {
+  private Candidates() {}
+
+  /** Returns whether the candidate may become a member in its state. Only then it has a pin. */
+  public static boolean pinsCheckpoint(CandidateRecord.Builder candidate) {
+    return candidate.getState() != State.SPARE && candidate.getState() != State.EXPIRED;
+  }
+
+  public static boolean isWithinAttempt(CandidateRecord.Builder candidate) {
+    return candidate.getState() == State.AWAITED || candidate.getState() == State.ACTIVATED;
+  }
+
+  /** Records a valid join, by which the candidate claims to have the object's state. */
+  public static void recordJoin(
+      ClusterState state, GroupState group, CandidateRecord.Builder candidate) {
+    candidate.setLoaded(true);
+    if (candidate.getState() == State.SPARE) {
+      candidate.setDeadlineMs(state.getActiveMs() + state.timeouts.candidateLifetimeMs);
+    } else if (candidate.getState() == State.EXPIRED) {
+      transitionTo(State.OVERDUE, state, group, candidate);
+    }
+  }
+
+  public static void checkDeadline(
+      ClusterState state, GroupState group, CandidateRecord.Builder candidate) {
+    if (state.getActiveMs() >= candidate.getDeadlineMs()) {
+      transitionTo(
+          isWithinAttempt(candidate) ? State.OVERDUE : State.EXPIRED, state, group, candidate);
+    }
+  }
+
+  public static void transitionTo(
+      State next, ClusterState state, GroupState group, CandidateRecord.Builder candidate) {
+    if (candidate.getState() == next) {
+      return;
+    }
+    boolean wasPinning = pinsCheckpoint(candidate);
+    candidate.setState(next);
+    long nowMs = state.getActiveMs();
+    if (!isWithinAttempt(candidate)) {
+      candidate.setDeadlineMs(nowMs + state.timeouts.candidateLifetimeMs);
+    } else if (group.hasVacancy()) {
+      // With a deadline each, hostile domains could become eligible in turn and chain their waits.
+      candidate.setDeadlineMs(group.placement.getAttemptDeadlineMs());
+    } else {
+      candidate.setDeadlineMs(nowMs + state.timeouts.attemptMs);
+    }
+    if (pinsCheckpoint(candidate) != wasPinning) {
+      // A spare's last join does not show that its host is still running.
+      candidate.clearJoin();
+      pinCheckpoint(group, candidate);
+      state.changes.markPlacementChanged(group);
+    }
+  }
+
+  private static void pinCheckpoint(GroupState group, CandidateRecord.Builder candidate) {
+    candidate.setPinnedHeight(group.checkpoints.getLastUndisputedHeight());
+  }
+}

@@ -1,0 +1,202 @@
+package io.cordon.cluster.state;
+
+import static io.cordon.protocol.Invariants.checkInvariant;
+
+import com.google.protobuf.ByteString;
+import io.cordon.cluster.proto.DomainRecord;
+import io.cordon.cluster.proto.GroupRecord;
+import io.cordon.cluster.proto.HostRecord;
+import io.cordon.cluster.proto.OperatorRecord;
+import io.cordon.cluster.proto.ProgressRecord;
+import io.cordon.cluster.proto.StateRecord;
+import io.cordon.protocol.ClusterIdentity;
+import io.cordon.protocol.Limits;
+import io.cordon.protocol.MessageDigests;
+import io.cordon.protocol.Roster;
+import io.cordon.protocol.proto.Genesis;
+import io.cordon.protocol.proto.ManagementRecord;
+import io.cordon.protocol.proto.Standing;
+import io.cordon.protocol.proto.View;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The replicated state on which the rules operate, and its encoding. */
+public final class ClusterState {
+  private static final int FORMAT_VERSION = 2;
+
+  /** The same in all builds, or two of them would derive different states from one genesis. */
+  private static final int INITIAL_PROTOCOL_VERSION = 2;
+
+  public final ClusterIdentity cluster;
+  public final Timeouts timeouts;
+  public final ProgressRecord.Builder progress;
+  public final OperatorRecord.Builder operators;
+  public final ConfigHistory configs;
+  public final List<DomainRecord.Builder> domains = new ArrayList<>();
+  public final List<HostRecord.Builder> hosts = new ArrayList<>();
+  public final List<GroupState> groups = new ArrayList<>();
+
+  /** Members and candidates by host index. */
+  public final int[] hostLoads = new int[Limits.MAX_HOSTS];
+
+  public Roster roster;
+  public CommitChanges changes = new CommitChanges();
+
+  private final Placement placement;
+
+  public ClusterState(ClusterIdentity cluster, Placement placement, StateRecord record) {
+    checkInvariant(
+        record.getFormatVersion() == FORMAT_VERSION,
+        "cluster state has format_version %d, expected %d",
+        record.getFormatVersion(),
+        FORMAT_VERSION);
+    this.cluster = cluster;
+    this.placement = placement;
+    timeouts = new Timeouts(cluster.getParameters());
+    progress = record.getProgress().toBuilder();
+    operators = record.getOperators().toBuilder();
+    checkProtocolVersion(operators.getProtocolVersion());
+    configs = new ConfigHistory(record.getConfigsList());
+    record.getDomainsList().forEach(domain -> domains.add(domain.toBuilder()));
+    record.getHostsList().forEach(host -> hosts.add(host.toBuilder()));
+    for (GroupRecord groupRecord : record.getGroupsList()) {
+      GroupState group = new GroupState(groups.size(), groupRecord, configs);
+      group.members.forEach(member -> hostLoads[member.host]++);
+      group.candidates.forEach(candidate -> hostLoads[candidate.getMember().getHost()]++);
+      groups.add(group);
+    }
+    roster = new Roster(record.getMembership());
+    extendToRoster();
+  }
+
+  /** Returns the state at commit 0, before the records of the initial views. */
+  public static StateRecord createInitialRecord(ClusterIdentity cluster, Placement placement) {
+    Genesis genesis = cluster.getGenesis();
+    StateRecord.Builder state =
+        StateRecord.newBuilder()
+            .setFormatVersion(FORMAT_VERSION)
+            .setProgress(ProgressRecord.newBuilder().setHistoryDigest(cluster.getClusterId()))
+            .setMembership(genesis.getMembership())
+            .setOperators(
+                OperatorRecord.newBuilder()
+                    .setPolicy(genesis.getOperators())
+                    .setProtocolVersion(INITIAL_PROTOCOL_VERSION))
+            .addConfigs(cluster.getInitialConfig());
+    for (View view : placement.getInitialViews()) {
+      ByteString orderHash = cluster.computeInitialOrderHash(view.getObject());
+      GroupRecord.Builder group = state.addGroupsBuilder();
+      group
+          .getPlacementBuilder()
+          .setTargetCount(view.getReplicaCount())
+          .setLastSerial(view.getMembersCount());
+      group.getViewsBuilder().addViews(view);
+      group.getChainBuilder().setFirstHeight(1).setPreviousOrderHash(orderHash);
+      group
+          .addCheckpointsBuilder()
+          .getCheckpointBuilder()
+          .setOrderHash(orderHash)
+          .setStateRoot(genesis.getObjects(view.getObject()).getInitialStateRoot());
+      for (int i = 0; i < view.getMembersCount(); i++) {
+        group.addMembersBuilder().setMember(view.getMembers(i)).setVoterBit(i);
+      }
+    }
+    return state.build();
+  }
+
+  /** A build that lacks the active rules stops, because it would attest a different state. */
+  public static void checkProtocolVersion(int version) {
+    if (version < Limits.MIN_PROTOCOL_VERSION || version > Limits.MAX_PROTOCOL_VERSION) {
+      throw new IllegalStateException(Limits.describeUnsupportedVersion(version));
+    }
+  }
+
+  public StateRecord toRecord() {
+    StateRecord.Builder record =
+        StateRecord.newBuilder()
+            .setFormatVersion(FORMAT_VERSION)
+            .setProgress(progress)
+            .setMembership(roster.getMembership())
+            .setOperators(operators)
+            .addAllConfigs(configs.getConfigs());
+    domains.forEach(record::addDomains);
+    hosts.forEach(record::addHosts);
+    groups.forEach(group -> record.addGroups(group.toRecord()));
+    return record.build();
+  }
+
+  public long getActiveMs() {
+    return progress.getActiveMs();
+  }
+
+  public long getLogTimeMs() {
+    return progress.getLogTimeMs();
+  }
+
+  public @Nullable GroupState findGroup(int object) {
+    return cluster.isKnownObject(object) ? groups.get(object) : null;
+  }
+
+  public @Nullable GroupState findGroupOfReplica(long replicaId) {
+    return findGroup(ReplicaIds.getObject(replicaId));
+  }
+
+  /** Returns whether {@code host} is an active host of {@code domain}. */
+  public boolean isHostOfDomain(int host, int domain) {
+    return roster.isActiveHost(host) && roster.getDomainOf(host) == domain;
+  }
+
+  /** Appends {@code event} to the management history. */
+  public void addRecord(ManagementRecord.Builder event) {
+    ManagementRecord record =
+        event
+            .setSequence(progress.getHistoryLength())
+            .setCommitIndex(progress.getCommitIndex())
+            .setLogTimeMs(getLogTimeMs())
+            .setActiveTimeMs(getActiveMs())
+            .build();
+    progress
+        .setHistoryLength(record.getSequence() + 1)
+        .setHistoryDigest(MessageDigests.extendHistory(progress.getHistoryDigest(), record));
+    changes.records.add(record);
+  }
+
+  /** Creates the state of the roster's new domains and hosts, each with a grace period. */
+  public void extendToRoster() {
+    long graceEndMs = getActiveMs() + timeouts.graceMs;
+    while (domains.size() < roster.getDomainCount()) {
+      domains.add(DomainRecord.newBuilder().setGraceEndMs(graceEndMs));
+    }
+    while (hosts.size() < roster.getHostCount()) {
+      hosts.add(HostRecord.newBuilder().setGraceEndMs(graceEndMs));
+    }
+    for (GroupState group : groups) {
+      if (group.getRanking().size() != roster.getDomainCount()) {
+        group.setRanking(placement.computeRanking(group.object, roster.getDomainCount()));
+      }
+    }
+  }
+
+  public Standing buildStanding() {
+    Standing.Builder standing =
+        Standing.newBuilder()
+            .setOperatorSequence(operators.getSequence())
+            .setOperators(operators.getPolicy())
+            .setProtocolVersion(operators.getProtocolVersion())
+            .setService(configs.getCurrent().getService())
+            .setExclusionAlarm(operators.getExclusionAlarm());
+    for (int host = 0; host < hosts.size(); host++) {
+      HostRecord.Builder record = hosts.get(host);
+      if (record.hasPurgatory()) {
+        standing.addPurgatory(record.getPurgatory());
+      }
+      if (record.getDown()) {
+        standing.addDownHosts(host);
+      }
+      if (record.getDraining()) {
+        standing.addDrainingHosts(host);
+      }
+    }
+    return standing.build();
+  }
+}

@@ -1,0 +1,66 @@
+package io.cordon.cluster.state;
+
+import com.google.protobuf.ByteString;
+import io.cordon.cluster.proto.ReplicaRecord;
+import io.cordon.protocol.proto.Member;
+import java.util.BitSet;
+
+/** A member of a current view. */
+public final class MemberState {
+  public final Member member;
+  public final long id;
+  public final int host;
+  public final int domain;
+
+  /** The replica's bit in its group's voter masks. */
+  public final long voterMask;
+
+  final long copyId;
+
+  /** The domains that have complained in the current period of {@code Complaints}. */
+  public final BitSet complaints;
+
+  public final BitSet previousComplaints;
+  public ComplaintLevel complaintLevel;
+
+  /** The last checkpoint height that the replica has reported, or that its join named. */
+  public long reportedHeight;
+
+  public long graceEndMs;
+  public long nextMarkerMs;
+
+  public MemberState(ReplicaRecord record) {
+    member = record.getMember();
+    id = member.getReplicaId();
+    host = member.getHost();
+    domain = member.getDomain();
+    voterMask = 1L << record.getVoterBit();
+
+    copyId = record.getCopyId();
+    graceEndMs = record.getGraceEndMs();
+    nextMarkerMs = record.getNextMarkerMs();
+    reportedHeight = record.getReportedHeight();
+    complaints = BitSet.valueOf(record.getComplaints().asReadOnlyByteBuffer());
+    previousComplaints = BitSet.valueOf(record.getPreviousComplaints().asReadOnlyByteBuffer());
+    complaintLevel = ComplaintLevel.values()[record.getComplaintLevel()];
+  }
+
+  ReplicaRecord toRecord() {
+    return ReplicaRecord.newBuilder()
+        .setMember(member)
+        .setCopyId(copyId)
+        .setVoterBit(Long.numberOfTrailingZeros(voterMask))
+        .setNextMarkerMs(nextMarkerMs)
+        .setGraceEndMs(graceEndMs)
+        .setReportedHeight(reportedHeight)
+        .setComplaints(ByteString.copyFrom(complaints.toByteArray()))
+        .setPreviousComplaints(ByteString.copyFrom(previousComplaints.toByteArray()))
+        .setComplaintLevel(complaintLevel.ordinal())
+        .build();
+  }
+
+  /** Returns whether the replica was a member when {@code height} was ordered. */
+  public boolean isAccountable(long height) {
+    return height > member.getJoinHeight();
+  }
+}

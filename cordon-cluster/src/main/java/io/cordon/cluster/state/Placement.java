@@ -1,0 +1,198 @@
+package io.cordon.cluster.state;
+
+import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.Roster;
+import io.cordon.protocol.crypto.Digests;
+import io.cordon.protocol.crypto.Purpose;
+import io.cordon.protocol.proto.Genesis;
+import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.ObjectSpec;
+import io.cordon.protocol.proto.View;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** Every object's ranking of domains and its initial view, as a function of the genesis alone. */
+public final class Placement {
+  private static final int MIN_HOSTS_PER_DEDICATED_STANDBY = 3;
+
+  private final Genesis genesis;
+  private final Roster roster;
+  private final int[] hostLoads;
+  private final int[] domainLoads;
+  private final List<List<Integer>> leadingDomains = new ArrayList<>();
+  private final List<View> initialViews = new ArrayList<>();
+
+  private Placement(Genesis genesis) {
+    this.genesis = genesis;
+    this.roster = new Roster(genesis.getMembership());
+    this.hostLoads = new int[roster.getHostCount()];
+    this.domainLoads = new int[roster.getDomainCount()];
+  }
+
+  /**
+   * Places every object, on its pinned domains and then on the least loaded ones.
+   *
+   * @param genesis accepted by {@code GenesisValidator}, except possibly for its capacity
+   * @throws InvalidMessageException if the hosts' capacity is too small
+   */
+  public static Placement createPlacement(Genesis genesis) throws InvalidMessageException {
+    Placement placement = new Placement(genesis);
+    List<View.Builder> views = new ArrayList<>();
+    // Pinned replicas come first, so that other objects cannot use up the capacity that they need.
+    for (ObjectSpec spec : genesis.getObjectsList()) {
+      View.Builder view =
+          View.newBuilder().setObject(views.size()).setReplicaCount(spec.getReplicaCount());
+      for (int domain : spec.getPinnedDomainsList()) {
+        if (view.getMembersCount() < spec.getReplicaCount()
+            && !placement.tryAddMember(view, domain)) {
+          throw new InvalidMessageException(
+              "pinned domain %s has no capacity for object %d",
+              placement.roster.getDomain(domain).getName(), view.getObject());
+        }
+      }
+      views.add(view);
+    }
+    for (View.Builder view : views) {
+      placement.completeView(view);
+    }
+    for (int object = 0; object < views.size(); object++) {
+      placement.rankSpareDomain(object);
+    }
+    return placement;
+  }
+
+  /** Returns view 0 of every object. */
+  public List<View> getInitialViews() {
+    return List.copyOf(initialViews);
+  }
+
+  /** Returns the object's ranking of the genesis domains, best first. */
+  public List<Integer> computeRanking(int object) {
+    return computeRanking(object, roster.getDomainCount());
+  }
+
+  /**
+   * Returns the ranking after operators have added domains. Each added domain takes over one
+   * leading rank, other than a pinned one, with probability n / D (reservoir sampling). The draw
+   * depends only on the seed, the object and the domain's index, none of which a domain chooses.
+   */
+  public List<Integer> computeRanking(int object, int domainCount) {
+    List<Integer> leaders = new ArrayList<>(leadingDomains.get(object));
+    int pinnedCount = genesis.getObjects(object).getPinnedDomainsCount();
+    for (int domain = roster.getDomainCount(); domain < domainCount; domain++) {
+      int rank = pinnedCount + Math.floorMod(hashDomain(object, domain), domain + 1 - pinnedCount);
+      if (rank < leaders.size()) {
+        leaders.set(rank, domain);
+      }
+    }
+    Set<Integer> ranking = new LinkedHashSet<>(leaders);
+    ranking.addAll(shuffleDomains(object, domainCount));
+    return List.copyOf(ranking);
+  }
+
+  /**
+   * Orders a domain's hosts for a new replica: the preferred validator last, others by load. In a
+   * domain with enough other hosts, a standby counts as three quarters full: it applies the whole
+   * log, and after a failover its replicas would slow the domain's blocks.
+   *
+   * @param hostLoads members and candidates by host index
+   */
+  public static Comparator<Integer> createHostOrder(Roster roster, int domain, int[] hostLoads) {
+    List<Integer> standbys = roster.getStandbys(domain);
+    int validatorHost = standbys.getFirst();
+    boolean dedicated = hasDedicatedStandbys(roster, domain);
+    return Comparator.<Integer, Boolean>comparing(host -> host == validatorHost)
+        .thenComparingLong(
+            host ->
+                hostLoads[host]
+                    + (dedicated && standbys.contains(host)
+                        ? 3L * roster.getHost(host).getCapacity() / 4
+                        : 0))
+        .thenComparingInt(host -> host);
+  }
+
+  /** Returns whether the domain has enough other hosts to keep replicas off its standbys. */
+  public static boolean hasDedicatedStandbys(Roster roster, int domain) {
+    return roster.getActiveHosts(domain).size()
+        >= MIN_HOSTS_PER_DEDICATED_STANDBY * roster.getStandbys(domain).size();
+  }
+
+  private void completeView(View.Builder view) throws InvalidMessageException {
+    int object = view.getObject();
+    Set<Integer> leaders = new LinkedHashSet<>(genesis.getObjects(object).getPinnedDomainsList());
+    List<Integer> domains = shuffleDomains(object, roster.getDomainCount());
+    domains.sort(Comparator.comparingInt(domain -> domainLoads[domain]));
+    for (int domain : domains) {
+      if (view.getMembersCount() < view.getReplicaCount()
+          && !leaders.contains(domain)
+          && tryAddMember(view, domain)) {
+        leaders.add(domain);
+      }
+    }
+    if (view.getMembersCount() < view.getReplicaCount()) {
+      throw new InvalidMessageException(
+          "object %d has replica_count %d, but only %d domains have a host with free capacity",
+          object, view.getReplicaCount(), view.getMembersCount());
+    }
+    leadingDomains.add(new ArrayList<>(leaders));
+    initialViews.add(view.build());
+  }
+
+  /** Gives the rank after the members to the least loaded domain, so that spares spread evenly. */
+  private void rankSpareDomain(int object) {
+    List<Integer> leaders = leadingDomains.get(object);
+    if (leaders.size() == genesis.getObjects(object).getReplicaCount()) {
+      shuffleDomains(object, roster.getDomainCount()).stream()
+          .filter(domain -> !leaders.contains(domain))
+          .min(Comparator.comparingInt(domain -> domainLoads[domain]))
+          .ifPresent(
+              domain -> {
+                leaders.add(domain);
+                domainLoads[domain]++;
+              });
+    }
+  }
+
+  private boolean tryAddMember(View.Builder view, int domain) {
+    Optional<Integer> host =
+        roster.getActiveHosts(domain).stream()
+            .filter(index -> hostLoads[index] < roster.getHost(index).getCapacity())
+            .min(createHostOrder(roster, domain, hostLoads));
+    if (host.isEmpty()) {
+      return false;
+    }
+    hostLoads[host.get()]++;
+    domainLoads[domain]++;
+    view.addMembers(
+        Member.newBuilder()
+            .setReplicaId(ReplicaIds.createReplicaId(view.getObject(), view.getMembersCount() + 1L))
+            .setHost(host.get())
+            .setDomain(domain));
+    return true;
+  }
+
+  private List<Integer> shuffleDomains(int object, int domainCount) {
+    long[] keys = new long[domainCount];
+    List<Integer> domains = new ArrayList<>();
+    for (int domain = 0; domain < domainCount; domain++) {
+      keys[domain] = hashDomain(object, domain);
+      domains.add(domain);
+    }
+    domains.sort(Comparator.comparingLong(domain -> keys[domain]));
+    return domains;
+  }
+
+  private long hashDomain(int object, int domain) {
+    return Digests.computeDigest(
+            Purpose.PLACEMENT,
+            genesis.getSeed(),
+            Digests.encodeLong(object),
+            Digests.encodeLong(domain))
+        .asReadOnlyByteBuffer()
+        .getLong();
+  }
+}

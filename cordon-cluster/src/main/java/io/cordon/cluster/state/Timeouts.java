@@ -1,0 +1,79 @@
+package io.cordon.cluster.state;
+
+import io.cordon.protocol.Limits;
+import io.cordon.protocol.proto.Parameters;
+
+/** Durations derived from the genesis parameters. The comments give the default values. */
+public final class Timeouts {
+  private static final int MAX_DOUBLINGS = 10;
+
+  /** Limit on a domain's silence : 4 s. */
+  public final long suspicionMs;
+
+  /** Replaces the suspicion timeout until first heard after the start or a stall: 20 s. */
+  public final long graceMs;
+
+  /** Cap on one increment of active time: 500 ms. */
+  public final long maxIncrementMs;
+
+  /** A gap in log time that counts as a log stall: 2 s. */
+  public final long stallMs;
+
+  /** Interval between checks of all deadlines: 100 ms. */
+  public final long sweepMs;
+
+  /** The largest lag of a block that ends a silence, or of a candidate that joins: 1 s. */
+  public final long maxLagMs;
+
+  /** Rounds that take longer than this count only this much toward suspicion: 125 ms. */
+  public final long maxRoundMs;
+
+  /** A complaint lapses after one to two of these: 16 s. */
+  public final long complaintPeriodMs;
+
+  /** One attempt to fill a vacancy: 5 s. */
+  public final long attemptMs;
+
+  /** Complaints about a new member that withholds reach a majority within this time: 10 s. */
+  public final long observationMs;
+
+  /** An overdue candidate, or a spare that sends no join, expires after this time: 60 s. */
+  public final long candidateLifetimeMs;
+
+  /** Time for evidence about a disputed checkpoint to be corroborated: 20 s. */
+  public final long disputeMs;
+
+  /** The first purgatory entry: 30 s. */
+  public final long purgatoryMs;
+
+  /** Time without an offence after which one offence is forgotten: 5 min. */
+  public final long decayMs;
+
+  public Timeouts(Parameters parameters) {
+    suspicionMs = parameters.getSuspicionTimeoutMs();
+    graceMs = parameters.getGracePeriodMs();
+    maxIncrementMs = suspicionMs / 8;
+    stallMs = suspicionMs / 2;
+    sweepMs = suspicionMs / 40;
+    maxLagMs = suspicionMs / 4;
+    maxRoundMs = Limits.getMaxCountedRoundMs(parameters);
+    complaintPeriodMs = suspicionMs * 4;
+    attemptMs = suspicionMs * 5 / 4;
+    observationMs = attemptMs * 2;
+    candidateLifetimeMs = suspicionMs * 15;
+    disputeMs = suspicionMs * 5;
+    purgatoryMs = parameters.getPurgatoryMs();
+    decayMs = purgatoryMs * 10;
+  }
+
+  /** Returns {@code durationMs} doubled once per earlier offence, up to a limit. */
+  public static long doubleDuration(long durationMs, int offenceCount) {
+    return durationMs << Math.min(offenceCount, MAX_DOUBLINGS);
+  }
+
+  /** Returns the offences that are still counted after {@code elapsedMs} without one. */
+  public int decayOffences(int offenceCount, long elapsedMs) {
+    return (int)
+        Math.max(0, Math.min(offenceCount, MAX_DOUBLINGS + 1) - Math.max(0, elapsedMs) / decayMs);
+  }
+}

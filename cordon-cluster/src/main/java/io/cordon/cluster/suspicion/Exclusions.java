@@ -1,0 +1,95 @@
+package io.cordon.cluster.suspicion;
+
+import io.cordon.cluster.proto.Accusation;
+import io.cordon.cluster.proto.DomainRecord;
+import io.cordon.cluster.state.ClusterState;
+import io.cordon.protocol.Quorums;
+import io.cordon.protocol.Roster;
+import io.cordon.protocol.crypto.Digests;
+import io.cordon.protocol.proto.Cause;
+import io.cordon.protocol.proto.Corroboration;
+import io.cordon.protocol.proto.Corroborator;
+import io.cordon.protocol.proto.Exclusion;
+import io.cordon.protocol.proto.Membership;
+
+/** Excludes a domain once f + 1 domains, so at least one correct one, have verified evidence. */
+public final class Exclusions {
+  private final ClusterState state;
+  private final Epochs epochs;
+
+  public Exclusions(ClusterState state, Epochs epochs) {
+    this.state = state;
+    this.epochs = epochs;
+  }
+
+  public void applyCorroboration(int domain, Corroboration corroboration) {
+    int host = corroboration.getAccusedHost();
+    if (!state.roster.isActiveHost(host)
+        || (corroboration.hasSecondHost()
+            && !state.roster.isActiveHost(corroboration.getSecondHost()))
+        || corroboration.getEvidenceDigest().size() != Digests.DIGEST_BYTES) {
+      return;
+    }
+    DomainRecord.Builder accused = state.domains.get(state.roster.getDomainOf(host));
+    if (accused.getAccusationsList().stream()
+        .noneMatch(other -> other.getCorroborator().getDomain() == domain)) {
+      Accusation.Builder accusation =
+          accused
+              .addAccusationsBuilder()
+              .setAccusedHost(host)
+              .setCorroborator(
+                  Corroborator.newBuilder()
+                      .setDomain(domain)
+                      .setEvidenceDigest(corroboration.getEvidenceDigest()));
+      if (corroboration.hasSecondHost()) {
+        accusation.setSecondHost(corroboration.getSecondHost());
+      }
+      state.changes.accusationsChanged = true;
+    }
+  }
+
+  /** Excludes the corroborated domains, up to f of the configured ones, in one epoch change. */
+  public void excludeDomains() {
+    Roster roster = state.roster;
+    int threshold = roster.getMaxFaulty() + 1;
+    int configuredCount =
+        (int)
+            roster.getMembership().getDomainsList().stream()
+                .filter(domain -> !domain.getRemoved())
+                .count();
+    int allowedCount =
+        Quorums.getMaxFaulty(configuredCount)
+            - (configuredCount - roster.getActiveDomains().size());
+    Membership.Builder membership = roster.getMembership().toBuilder();
+    int excludedCount = 0;
+    boolean alarm = false;
+    for (int domain : roster.getActiveDomains()) {
+      DomainRecord.Builder record = state.domains.get(domain);
+      if (record.getAccusationsCount() < threshold) {
+        continue;
+      }
+      if (excludedCount >= allowedCount) {
+        alarm = true;
+        continue;
+      }
+      excludedCount++;
+      Exclusion.Builder exclusion =
+          membership
+              .getDomainsBuilder(domain)
+              .getExclusionBuilder()
+              .setCommitIndex(state.progress.getCommitIndex())
+              .setLogTimeMs(state.getLogTimeMs());
+      record
+          .getAccusationsList()
+          .subList(0, threshold)
+          .forEach(accusation -> exclusion.addCorroborators(accusation.getCorroborator()));
+    }
+    if (alarm != state.operators.getExclusionAlarm()) {
+      state.operators.setExclusionAlarm(alarm);
+      state.changes.markStandingChanged();
+    }
+    if (excludedCount > 0) {
+      epochs.startEpoch(membership, Cause.CAUSE_EXCLUDED);
+    }
+  }
+}

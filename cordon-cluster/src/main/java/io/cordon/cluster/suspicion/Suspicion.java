@@ -1,0 +1,238 @@
+package io.cordon.cluster.suspicion;
+
+import io.cordon.cluster.placement.Penalties;
+import io.cordon.cluster.placement.Purgatory;
+import io.cordon.cluster.proto.DomainRecord;
+import io.cordon.cluster.proto.HostRecord;
+import io.cordon.cluster.proto.ProgressRecord;
+import io.cordon.cluster.proto.RoundSample;
+import io.cordon.cluster.state.ClusterState;
+import io.cordon.cluster.state.DomainBlock;
+import io.cordon.cluster.state.GroupState;
+import io.cordon.cluster.state.MemberState;
+import io.cordon.cluster.state.Timeouts;
+import io.cordon.protocol.proto.Cause;
+import io.cordon.protocol.proto.DrainRequest;
+import io.cordon.protocol.proto.HostReport;
+import java.util.List;
+
+/** Keeps active time, and finds silent domains and hosts. */
+public final class Suspicion {
+  /** Blocks this many rounds above the commit that ends a stall may have been signed before it. */
+  private static final int PRE_STALL_ROUNDS = 2;
+
+  private final ClusterState state;
+  private final Timeouts timeouts;
+  private final Purgatory purgatory;
+
+  public Suspicion(ClusterState state, Purgatory purgatory) {
+    this.state = state;
+    this.timeouts = state.timeouts;
+    this.purgatory = purgatory;
+  }
+
+  public void advanceTime(long logTimeMs, List<DomainBlock> blocks) {
+    ProgressRecord.Builder progress = state.progress;
+    long gapMs = progress.getCommitIndex() == 1 ? 0 : logTimeMs - progress.getLogTimeMs();
+    progress
+        .setLogTimeMs(logTimeMs)
+        .setActiveMs(progress.getActiveMs() + Math.min(gapMs, timeouts.maxIncrementMs));
+    for (DomainBlock block : blocks) {
+      progress.setHighestRound(Math.max(progress.getHighestRound(), block.round()));
+    }
+    if (gapMs >= timeouts.stallMs) {
+      long graceEndMs = state.getActiveMs() + timeouts.graceMs;
+      progress.setFirstResumedRound(progress.getHighestRound() + PRE_STALL_ROUNDS + 1);
+      state.domains.forEach(domain -> domain.setGraceEndMs(graceEndMs));
+      state.hosts.forEach(host -> host.setGraceEndMs(graceEndMs));
+      for (GroupState group : state.groups) {
+        for (MemberState member : group.members) {
+          member.graceEndMs = graceEndMs;
+        }
+      }
+    }
+  }
+
+  /**
+   * A block shows that its domain was alive when the log reached the block's round. Its timestamp
+   * shows nothing: a correct clock may be wrong, and a hostile one says anything.
+   */
+  public void applyBlock(DomainBlock block) {
+    long nowMs = state.getActiveMs();
+    long heardMs = nowMs;
+    for (int i = state.progress.getRoundSamplesCount() - 1;
+        i >= 0 && state.progress.getRoundSamples(i).getRound() >= block.round();
+        i--) {
+      heardMs = state.progress.getRoundSamples(i).getActiveMs();
+    }
+    DomainRecord.Builder domain = state.domains.get(block.domain());
+    domain.setLastHeardMs(Math.max(domain.getLastHeardMs(), heardMs));
+    if (nowMs - heardMs <= timeouts.maxLagMs && isAfterStall(block)) {
+      domain.setSilent(false).setGraceEndMs(shortenGrace(domain.getGraceEndMs()));
+    }
+    if (block.twin()) {
+      state.changes.twinDomains.add(block.domain());
+    }
+  }
+
+  /** A replica that votes has replayed its disk, so it and its host need no more grace. */
+  public void recordReplicaHeard(DomainBlock block, MemberState member) {
+    if (isAfterStall(block)) {
+      member.graceEndMs = shortenGrace(member.graceEndMs);
+      recordHostHeard(state.hosts.get(member.host));
+    }
+  }
+
+  public void applyHostReport(int domain, HostReport report) {
+    if (!state.isHostOfDomain(report.getHost(), domain)) {
+      return;
+    }
+    HostRecord.Builder host = state.hosts.get(report.getHost());
+    if (host.getDown() != report.getDown()) {
+      host.setDown(report.getDown());
+      state.changes.markStandingChanged();
+      if (report.getDown()) {
+        state.changes.downHosts.add(report.getHost());
+      } else {
+        recordHostHeard(host);
+      }
+    }
+  }
+
+  /** The state changes at most once per suspicion timeout, which bounds the records it causes. */
+  public void applyDrainRequest(int domain, DrainRequest request) {
+    if (!state.isHostOfDomain(request.getHost(), domain)) {
+      return;
+    }
+    HostRecord.Builder host = state.hosts.get(request.getHost());
+    if (host.getDraining() != request.getDraining()
+        && state.getActiveMs() >= host.getNextDrainChangeMs()
+        && !(request.getDraining() && request.getByOperator() && hasOperatorDrainOutside(domain))) {
+      host.setDraining(request.getDraining())
+          .setDrainedByOperator(request.getByOperator())
+          .setNextDrainChangeMs(state.getActiveMs() + timeouts.suspicionMs);
+      state.changes.markStandingChanged();
+      if (request.getDraining()) {
+        Penalties.recordDrain(state, request.getHost());
+      }
+    }
+  }
+
+  /**
+   * One operator key must not steer placement by emptying many domains. A compromised domain can
+   * occupy this limit, but that blocks no drain that a host's own key signs.
+   */
+  private boolean hasOperatorDrainOutside(int domain) {
+    for (int host = 0; host < state.roster.getHostCount(); host++) {
+      HostRecord.Builder record = state.hosts.get(host);
+      if (record.getDraining()
+          && record.getDrainedByOperator()
+          && state.roster.getDomainOf(host) != domain) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Measures the rounds of the last {@code elapsedMs}, and takes their time above {@code
+   * maxRoundMs} off every domain's silence. What slows most validators also slows a failover, and
+   * replacing a domain would add to the load.
+   */
+  public void discountSlowRounds(long elapsedMs) {
+    ProgressRecord.Builder progress = state.progress;
+    long roundCount = progress.getCommitIndex() - progress.getLastSweepCommitIndex();
+    progress
+        .setLastSweepCommitIndex(progress.getCommitIndex())
+        .setMeanRoundMs((3 * progress.getMeanRoundMs() + elapsedMs / roundCount) / 4);
+    long delayMs = elapsedMs - roundCount * timeouts.maxRoundMs;
+    if (delayMs <= 0) {
+      return;
+    }
+    long nowMs = state.getActiveMs();
+    for (DomainRecord.Builder domain : state.domains) {
+      if (!domain.getSilent()) {
+        domain.setLastHeardMs(Math.min(nowMs, domain.getLastHeardMs() + delayMs));
+      }
+    }
+    for (RoundSample.Builder sample : state.progress.getRoundSamplesBuilderList()) {
+      sample.setActiveMs(sample.getActiveMs() + delayMs);
+    }
+  }
+
+  /** Samples the highest round, and finds down hosts whose grace period has ended. */
+  public void sweepHosts() {
+    ProgressRecord.Builder progress = state.progress;
+    progress.addRoundSamples(
+        RoundSample.newBuilder()
+            .setRound(progress.getHighestRound())
+            .setActiveMs(state.getActiveMs()));
+    while (progress.getRoundSamplesCount() > 1
+        && progress.getRoundSamples(1).getActiveMs()
+            <= state.getActiveMs() - timeouts.suspicionMs) {
+      progress.removeRoundSamples(0);
+    }
+    for (int host = 0; host < state.hosts.size(); host++) {
+      if (state.hosts.get(host).getDown()
+          && (!state.hosts.get(host).hasPurgatory() || state.hostLoads[host] > 0)) {
+        state.changes.downHosts.add(host);
+      }
+    }
+  }
+
+  /** Applies the commit's suspicions, the widest cause first, so that a host is convicted once. */
+  public void convictSuspects() {
+    long nowMs = state.getActiveMs();
+    for (int domain : state.roster.getActiveDomains()) {
+      DomainRecord.Builder record = state.domains.get(domain);
+      if (!record.getSilent()
+          && nowMs
+              >= Math.max(record.getLastHeardMs() + timeouts.suspicionMs, record.getGraceEndMs())) {
+        record.setSilent(true);
+        convictSilentHosts(state.roster.getActiveHosts(domain), Cause.CAUSE_DOMAIN_SILENT);
+      }
+    }
+    for (int domain : state.changes.twinDomains) {
+      purgatory.convictHosts(state.roster.getActiveHosts(domain), Cause.CAUSE_TWIN_BLOCKS);
+    }
+    if (!state.changes.downHosts.isEmpty()) {
+      convictSilentHosts(
+          state.changes.downHosts.stream()
+              .filter(
+                  host ->
+                      state.hosts.get(host).getDown()
+                          && nowMs >= state.hosts.get(host).getGraceEndMs())
+              .toList(),
+          Cause.CAUSE_HOST_SILENT);
+    }
+  }
+
+  /** Rounds start again, and each domain gets at least half a timeout to reach the new epoch. */
+  void startEpoch() {
+    state.progress.clearRoundSamples().clearHighestRound().clearFirstResumedRound();
+    long graceEndMs = state.getActiveMs() + timeouts.suspicionMs / 2;
+    state.domains.forEach(
+        domain -> domain.setGraceEndMs(Math.max(domain.getGraceEndMs(), graceEndMs)));
+  }
+
+  private void convictSilentHosts(List<Integer> hosts, Cause cause) {
+    purgatory.convictHosts(
+        hosts.stream()
+            .filter(host -> !state.hosts.get(host).getDraining() || state.hostLoads[host] > 0)
+            .toList(),
+        cause);
+  }
+
+  private boolean isAfterStall(DomainBlock block) {
+    return block.round() >= state.progress.getFirstResumedRound();
+  }
+
+  private void recordHostHeard(HostRecord.Builder host) {
+    host.setGraceEndMs(shortenGrace(host.getGraceEndMs()));
+  }
+
+  /** One timeout remains, so that items which fell due during the grace period can be answered. */
+  private long shortenGrace(long graceEndMs) {
+    return Math.min(graceEndMs, state.getActiveMs() + timeouts.suspicionMs);
+  }
+}

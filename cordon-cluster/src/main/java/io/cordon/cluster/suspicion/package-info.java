@@ -1,0 +1,2 @@
+/** Counts silence, complaints and corroborations against hosts and domains. */
+package io.cordon.cluster.suspicion;

@@ -1,0 +1,267 @@
+package io.cordon.replica.dispute;
+
+import com.google.protobuf.ByteString;
+import io.cordon.evidence.BlockRecords;
+import io.cordon.evidence.EvidenceBuilders;
+import io.cordon.evidence.EvidenceLimits;
+import io.cordon.protocol.MessageDigests;
+import io.cordon.protocol.ResultHeaders;
+import io.cordon.protocol.Roster;
+import io.cordon.protocol.proto.BlockRecord;
+import io.cordon.protocol.proto.CertifiedState;
+import io.cordon.protocol.proto.HeaderMarker;
+import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.RecordQuery;
+import io.cordon.protocol.proto.ResultHeader;
+import io.cordon.protocol.proto.SignedHeader;
+import io.cordon.protocol.proto.WrongExecution;
+import io.cordon.replica.host.ComputeQueue;
+import io.cordon.replica.host.ReplicaContext;
+import io.cordon.replica.store.OrderLog;
+import io.cordon.replica.store.ReplicaRole;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns validly signed headers that differ from one copy's own into evidence against their signers.
+ * A signing host has one dispute of each {@link Kind}, so a flood of wrong headers costs a bounded
+ * amount of work, and one that is hard to prove hides no other.
+ */
+public final class HeaderDisputes {
+  private static final long RETRY_INTERVAL_MS = 500;
+  private static final long DISPUTE_LIFETIME_MS = 8_000;
+
+  private enum Kind {
+    /** The height is above the head. An entry that marks the header proves that it came first. */
+    UNORDERED,
+    /** The order hash or view is wrong. A certified head proves that. */
+    WRONG_ORDER,
+    /** The previous root is right or follows from the genesis, so the proof covers one height. */
+    WRONG_RESULT,
+    /** The previous root is wrong, so the proof starts at the signer's last report or join. */
+    WRONG_START
+  }
+
+  private record Key(int host, Kind kind) {}
+
+  private static final class Dispute {
+    final SignedHeader header;
+    final long createdAtMs;
+    int attemptCount;
+
+    /** No entry below this height marks the header. */
+    long markerHeight;
+
+    Dispute(SignedHeader header, long nowMs, long markerHeight) {
+      this.header = header;
+      this.createdAtMs = nowMs;
+      this.markerHeight = markerHeight;
+    }
+  }
+
+  private final ReplicaContext context;
+  private final ReplicaRole role;
+  private final OrderLog order;
+  private final ExecutionProver prover;
+  private final Map<Key, Dispute> disputes = new LinkedHashMap<>();
+
+  public HeaderDisputes(
+      ReplicaContext context, ReplicaRole role, OrderLog order, ExecutionProver prover) {
+    this.context = context;
+    this.role = role;
+    this.order = order;
+    this.prover = prover;
+  }
+
+  /** Takes a header, whose signature is not verified, from the peer {@code source}. */
+  void reportHeader(int source, SignedHeader header) {
+    if (findNewKey(header) != null
+        && context.disputeLimiter.tryAcquire(
+            context.clusterState.getRoster(), source, 1, context.getNowMs())) {
+      context.disputeQueue.addJob(source, new VerificationJob(header));
+    }
+  }
+
+  /**
+   * Takes a header from a client's receipt. One that {@code precedesStart} of this process is not
+   * compared with the order: if most disks were rolled back, correct hosts signed it in the lost
+   * history.
+   */
+  public void reportReceiptHeader(long connectionId, SignedHeader header, boolean precedesStart) {
+    if (findNewKey(header) instanceof Key key
+        && !(precedesStart && (key.kind() == Kind.UNORDERED || key.kind() == Kind.WRONG_ORDER))) {
+      context.disputeQueue.addJob(~connectionId, new VerificationJob(header));
+    }
+  }
+
+  public void handleTick() {
+    disputes
+        .values()
+        .removeIf(
+            dispute ->
+                !context.canAccuse(dispute.header.getSignature().getHost())
+                    || context.getNowMs() - dispute.createdAtMs > DISPUTE_LIFETIME_MS
+                    || classifyHeader(dispute.header) == null);
+    disputes.values().forEach(this::advanceDispute);
+  }
+
+  private @Nullable Key findNewKey(SignedHeader header) {
+    int host = header.getSignature().getHost();
+    if (!context.canAccuse(host) || !(classifyHeader(header) instanceof Kind kind)) {
+      return null;
+    }
+    Key key = new Key(host, kind);
+    // The start record of an old header may have expired, so a later header replaces it.
+    return !(disputes.get(key) instanceof Dispute open)
+            || (kind == Kind.WRONG_START
+                && open.attemptCount > 1
+                && header.getHeader().getHeight() > open.header.getHeader().getHeight())
+        ? key
+        : null;
+  }
+
+  /** Returns null for a header that is right, or that this copy cannot prove wrong at present. */
+  private @Nullable Kind classifyHeader(SignedHeader signed) {
+    ResultHeader header = signed.getHeader();
+    long height = header.getHeight();
+    if (ResultHeaders.isStartHeader(header)) {
+      return null;
+    } else if (height > order.getOrderedHeight()) {
+      return role.isMember() ? Kind.UNORDERED : null;
+    }
+    if (height > order.getConfirmedHeight()
+        || !(order.findPosition(height) instanceof OrderLog.Position position)) {
+      return null;
+    } else if (!header.getOrderHash().equals(position.orderHash)
+        || header.getView() != position.entry.getView()) {
+      return order.getOrderedHeight() - height < EvidenceLimits.MAX_ORDER_ENTRIES
+          ? Kind.WRONG_ORDER
+          : null;
+    }
+    if (!(order.findHeader(height) instanceof ResultHeader own)
+        || own.equals(header)
+        || !prover.canRecompute(height - 1)) {
+      return null;
+    } else if (height == 1 || header.getPreviousStateRoot().equals(own.getPreviousStateRoot())) {
+      return Kind.WRONG_RESULT;
+    }
+    return role.findSigner(order.getPosition(height).entry, signed.getSignature().getReplicaId())
+                instanceof Member signer
+            && signer.getHost() == signed.getSignature().getHost()
+        ? Kind.WRONG_START
+        : null;
+  }
+
+  private void advanceDispute(Dispute dispute) {
+    SignedHeader disputed = dispute.header;
+    if (context.getNowMs() < dispute.createdAtMs + dispute.attemptCount * RETRY_INTERVAL_MS
+        || !(classifyHeader(disputed) instanceof Kind kind)) {
+      return;
+    }
+    boolean retry = dispute.attemptCount++ > 0;
+    long height = disputed.getHeader().getHeight();
+    switch (kind) {
+      case UNORDERED -> proveUnordered(dispute);
+      case WRONG_ORDER ->
+          context.outputs.fetchCertifiedState(state -> proveContradiction(disputed, height, state));
+      case WRONG_RESULT ->
+          prover.proveStatement(
+              disputed.getSignature().getHost(),
+              WrongExecution.newBuilder().setDisputed(disputed).build(),
+              height - 1,
+              height);
+      case WRONG_START ->
+          context.outputs.fetchRecords(
+              RecordQuery.newBuilder()
+                  .setObject(role.getObject())
+                  .setHeight(height)
+                  .setReplicaId(disputed.getSignature().getReplicaId())
+                  .build(),
+              retry,
+              start -> proveFromRecord(start, disputed));
+    }
+  }
+
+  /** A start with a wrong root is itself a wrong report, which {@link CheckpointDispute} proves. */
+  private void proveFromRecord(BlockRecord start, SignedHeader disputed) {
+    int host = disputed.getSignature().getHost();
+    if (start.getBlock().getHeader().getDomain()
+        == context.clusterState.getRoster().getDomainOf(host)) {
+      prover.proveStatement(
+          host,
+          WrongExecution.newBuilder().setStartRecord(start).setDisputed(disputed).build(),
+          BlockRecords.getStatedCheckpoint(start).getHeight(),
+          disputed.getHeader().getHeight());
+    }
+  }
+
+  private void proveUnordered(Dispute dispute) {
+    ByteString digest = MessageDigests.hashResultHeader(dispute.header.getHeader());
+    while (order.findPosition(dispute.markerHeight) instanceof OrderLog.Position position) {
+      if (position.entry.getMarkedHeaderDigest().equals(digest)) {
+        context.outputs.fetchCertifiedState(
+            state -> proveContradiction(dispute.header, dispute.markerHeight, state));
+        return;
+      }
+      dispute.markerHeight++;
+    }
+    // At the first attempt the feed may only be late.
+    if (dispute.attemptCount > 1) {
+      context
+          .outbox
+          .getPayload()
+          .addHeaderMarkers(
+              HeaderMarker.newBuilder().setReplicaId(role.getReplicaId()).setHeaderDigest(digest));
+    }
+  }
+
+  /** Does nothing until a certified head covers {@code firstHeight}; the dispute tries again. */
+  private void proveContradiction(SignedHeader disputed, long firstHeight, CertifiedState state) {
+    if (role.getObject() >= state.getHeadsCount()
+        || !context.canAccuse(disputed.getSignature().getHost())) {
+      return;
+    }
+    long headHeight = state.getHeads(role.getObject()).getHeight();
+    if (firstHeight >= order.getFirstHeight()
+        && firstHeight <= headHeight
+        && headHeight - firstHeight < EvidenceLimits.MAX_ORDER_ENTRIES
+        && headHeight <= order.getConfirmedHeight()) {
+      context.submitAccusation(
+          EvidenceBuilders.buildOrderContradiction(
+              disputed,
+              state.getCertificate(),
+              state.getHeadsList(),
+              order.getEntries(firstHeight, headHeight)));
+    }
+  }
+
+  private final class VerificationJob implements ComputeQueue.Job<Boolean> {
+    private final SignedHeader header;
+
+    VerificationJob(SignedHeader header) {
+      this.header = header;
+    }
+
+    /** Another header may have led to an accusation while this one waited. */
+    @Override
+    public @Nullable Supplier<Boolean> prepareTask() {
+      Roster roster = context.clusterState.getRoster();
+      return findNewKey(header) == null
+          ? null
+          : () -> context.isValidDisputedHeader(roster, header);
+    }
+
+    @Override
+    public void acceptResult(Boolean valid) {
+      if (!valid) {
+        context.metrics.rejectedItems.accept(1);
+      } else if (findNewKey(header) instanceof Key key) {
+        Dispute dispute = new Dispute(header, context.getNowMs(), order.getLastHeight() + 1);
+        disputes.put(key, dispute);
+        advanceDispute(dispute);
+      }
+    }
+  }
+}

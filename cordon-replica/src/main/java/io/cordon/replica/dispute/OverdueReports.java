@@ -1,0 +1,46 @@
+package io.cordon.replica.dispute;
+
+import io.cordon.protocol.Views;
+import io.cordon.protocol.proto.Group;
+import io.cordon.protocol.proto.Parameters;
+import io.cordon.replica.store.ReplicaRole;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Finds the members that have not reported a checkpoint long after this member has. */
+public final class OverdueReports {
+  /** By active time, the height up to which the log had accepted this member's reports. */
+  private final TreeMap<Long, Long> ownHeights = new TreeMap<>();
+
+  /** Exceeds the suspicion timeout, so that a silent host is convicted without a probe. */
+  private final long delayMs;
+
+  public OverdueReports(Parameters parameters) {
+    delayMs = parameters.getSuspicionTimeoutMs() * 3L / 2;
+  }
+
+  public List<Long> findOverdueMembers(ReplicaRole role, long activeTimeMs) {
+    if (!role.isMember()) {
+      ownHeights.clear();
+      return List.of();
+    }
+    Group group = role.getGroup();
+    long ownHeight = Views.getReportedHeight(group, role.getReplicaId());
+    if (ownHeights.isEmpty() || ownHeights.lastEntry().getValue() != ownHeight) {
+      ownHeights.put(activeTimeMs, ownHeight);
+    }
+    if (!(ownHeights.floorEntry(activeTimeMs - delayMs) instanceof Map.Entry<Long, Long> due)) {
+      return List.of();
+    }
+    ownHeights.headMap(due.getKey()).clear();
+    List<Long> replicaIds = new ArrayList<>();
+    for (int i = 0; i < group.getReportedHeightsCount(); i++) {
+      if (group.getReportedHeights(i) < due.getValue()) {
+        replicaIds.add(group.getView().getMembers(i).getReplicaId());
+      }
+    }
+    return replicaIds;
+  }
+}

@@ -1,0 +1,306 @@
+package io.cordon.replica.execution;
+
+import io.cordon.api.Service;
+import io.cordon.evidence.ExecutionInput;
+import io.cordon.execution.BatchExecutor;
+import io.cordon.execution.ExecutedBatch;
+import io.cordon.execution.ObjectState;
+import io.cordon.execution.ServiceFailures;
+import io.cordon.protocol.ClientDirectory;
+import io.cordon.protocol.proto.OrderEntry;
+import io.cordon.protocol.proto.ResultHeader;
+import io.cordon.replica.host.ReplicaContext;
+import io.cordon.replica.store.BatchStore;
+import io.cordon.replica.store.BatchStore.StoredBatch;
+import io.cordon.replica.store.OrderLog;
+import io.cordon.replica.store.OrderLog.Position;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Executes one copy's heights in order, one task at a time, and releases their headers for signing.
+ *
+ * <p>A header is released once the feed has confirmed its entry and its batch is durable here. A
+ * checkpoint also waits for the entries, because the cluster state forgets them when it is
+ * certified.
+ */
+public final class ExecutionPipeline {
+  /** A replica that lags more than this stops voting. */
+  public static final long MAX_LAG_MS = 1_000;
+
+  static final int FAULT_TICKS = (int) (2_500 / ReplicaContext.TICK_MS);
+
+  private static final int MAX_TASK_HEIGHTS = 64;
+  private static final int MAX_TASK_REQUESTS = 512;
+
+  /** Receives each height once, in order. */
+  public interface Listener {
+    void handleExecuted(OrderEntry entry, ExecutedBatch executed);
+
+    void handleReleased(OrderEntry entry, ResultHeader header);
+
+    /** Follows each run of the other calls. */
+    void handleProgress();
+  }
+
+  /** Everything that executing one height needs besides the state. */
+  public record Step(ExecutionInput input, Service service, BatchExecutor executor) {
+    public ExecutedBatch executeBatch(ObjectState state) {
+      return executor.executeBatch(state, input.entry(), input.batch(), input.clients(), service);
+    }
+  }
+
+  /** Consecutive heights on a worker. The event loop can take the outcomes of a task that hangs. */
+  private static final class Task {
+    final Queue<ExecutedBatch> outcomes = new ConcurrentLinkedQueue<>();
+    int tickCount;
+    @Nullable OrderEntry hungEntry;
+
+    /** Returns the failure of this host, such as a lack of memory, that ended the task early. */
+    Optional<String> executeSteps(ObjectState startState, List<Step> steps) {
+      ObjectState state = startState;
+      try {
+        for (Step step : steps) {
+          ExecutedBatch executed = step.executeBatch(state);
+          outcomes.add(executed);
+          state = executed.state();
+        }
+        return Optional.empty();
+      } catch (VirtualMachineError | LinkageError e) {
+        return Optional.of(ServiceFailures.describeFailure(e));
+      }
+    }
+  }
+
+  private final ReplicaContext context;
+  private final OrderLog order;
+  private final BatchStore batches;
+  private final Listener listener;
+  private @Nullable ObjectState state;
+  private long executedHeight;
+  private long releasedHeight;
+  private long syncedHeight;
+  private long syncRequestedHeight;
+
+  /** The ordered height when the chain last became complete, or -1 while it is not. */
+  private long catchUpHeight = -1;
+
+  private @Nullable Task task;
+  private boolean failed;
+  private boolean stopped;
+
+  public ExecutionPipeline(
+      ReplicaContext context,
+      OrderLog order,
+      BatchStore batches,
+      long baseHeight,
+      Listener listener) {
+    this.context = context;
+    this.order = order;
+    this.batches = batches;
+    this.listener = listener;
+    executedHeight = baseHeight;
+    releasedHeight = baseHeight;
+    syncedHeight = baseHeight;
+    syncRequestedHeight = baseHeight;
+  }
+
+  /** Supplies the state at the base height. */
+  public void startExecution(ObjectState baseState) {
+    state = baseState;
+    advanceExecution();
+  }
+
+  public void stopExecution() {
+    stopped = true;
+  }
+
+  /** Continues as far as the entries and batches allow. */
+  public void advanceExecution() {
+    if (!order.isComplete()) {
+      catchUpHeight = -1;
+    } else if (catchUpHeight < 0) {
+      catchUpHeight = order.getOrderedHeight();
+    }
+    if (state == null || stopped) {
+      return;
+    }
+    releaseHeaders();
+    if (task == null && !failed) {
+      startTask(state);
+    }
+  }
+
+  public void handleTick() {
+    if (task != null && ++task.tickCount >= FAULT_TICKS) {
+      if (task.tickCount == FAULT_TICKS) {
+        context.signer.recordExecutionEnd();
+      }
+      acceptOutcomes(task);
+      if (task.hungEntry == null
+          && order.findPosition(executedHeight + 1) instanceof Position next) {
+        task.hungEntry = next.entry;
+        context.serviceFaults.addHungEntry(next.entry);
+      }
+    }
+    advanceExecution();
+  }
+
+  /** Returns the inputs of {@code height}, or null if one of them is not available. */
+  public @Nullable Step findStep(long height) {
+    if (!(order.findPosition(height) instanceof Position position)
+        || !((position.abandoned
+                ? batches.getEmptyBatch()
+                : batches.findBatch(position.entry.getBatchDigest()))
+            instanceof StoredBatch stored)
+        || !(context.clusterState.findClients(position.entry.getConfigDigest())
+            instanceof ClientDirectory clients)) {
+      return null;
+    }
+    Service service = context.services.findService(clients.getConfig().getService()).orElse(null);
+    if (service == null) {
+      return null;
+    }
+    boolean verified = position.authentic || batches.isAuthentic(position.entry);
+    return new Step(
+        new ExecutionInput(position.entry, batches.loadBatch(stored), clients),
+        service,
+        verified ? context.verifiedBatchExecutor : context.executor);
+  }
+
+  public boolean hasState() {
+    return state != null;
+  }
+
+  public long getStateBytes() {
+    return state == null ? 0 : state.getByteCount();
+  }
+
+  public long getExecutedHeight() {
+    return executedHeight;
+  }
+
+  public long getReleasedHeight() {
+    return releasedHeight;
+  }
+
+  /**
+   * Returns whether the service has failed on this host or hangs. A hang ends if the call returns.
+   */
+  public boolean isFaulted() {
+    return failed
+        || (order.findPosition(executedHeight + 1) instanceof Position next
+            && context.serviceFaults.isHung(next.entry))
+        || (task != null && task.tickCount >= FAULT_TICKS);
+  }
+
+  /** Returns how far execution is behind the order, in time. */
+  public long getLagMs() {
+    if (!(order.findPosition(executedHeight + 1) instanceof Position next)) {
+      return 0;
+    }
+    long lastLogTimeMs = order.getPosition(order.getLastHeight()).entry.getLogTimeMs();
+    return Math.max(
+        context.getNowMs() - next.appendedAtMs, lastLogTimeMs - next.entry.getLogTimeMs());
+  }
+
+  public boolean isCaughtUp() {
+    return state != null
+        && !stopped
+        && catchUpHeight >= 0
+        && executedHeight >= catchUpHeight
+        && getLagMs() <= MAX_LAG_MS;
+  }
+
+  private void startTask(ObjectState startState) {
+    List<Step> steps = new ArrayList<>();
+    int requestCount = 0;
+    while (steps.size() < MAX_TASK_HEIGHTS
+        && requestCount < MAX_TASK_REQUESTS
+        && findStep(executedHeight + steps.size() + 1) instanceof Step step
+        && !context.serviceFaults.isHung(step.input().entry())) {
+      steps.add(step);
+      requestCount += step.input().batch().getRequestsCount();
+    }
+    if (steps.isEmpty()) {
+      return;
+    }
+    if (steps.stream().anyMatch(step -> needsSync(step.input().entry()))) {
+      requestSync(executedHeight + steps.size());
+    }
+    Task started = new Task();
+    task = started;
+    context.signer.recordExecutionStart();
+    context.environment.compute(
+        () -> started.executeSteps(startState, steps), failure -> finishTask(started, failure));
+  }
+
+  private void finishTask(Task finished, Optional<String> failure) {
+    task = null;
+    if (finished.tickCount < FAULT_TICKS) {
+      context.signer.recordExecutionEnd();
+    } else if (finished.hungEntry != null) {
+      context.serviceFaults.removeHungEntry(finished.hungEntry);
+    }
+    if (stopped) {
+      return;
+    }
+    acceptOutcomes(finished);
+    if (failure.isPresent()) {
+      failed = true;
+      context.serviceFaults.reportFault(order.getPosition(executedHeight + 1).entry, failure.get());
+    }
+    advanceExecution();
+    listener.handleProgress();
+  }
+
+  private void acceptOutcomes(Task source) {
+    while (source.outcomes.poll() instanceof ExecutedBatch executed) {
+      Position position = order.getPosition(++executedHeight);
+      position.header = executed.header();
+      state = executed.state();
+      if (batches.findBatch(position.entry.getBatchDigest()) instanceof StoredBatch stored) {
+        batches.evictFromCache(stored);
+      }
+      context.metrics.executedBatches.accept(1);
+      context.serviceFaults.reportRejections(position.entry, executed.failures());
+      listener.handleExecuted(position.entry, executed);
+    }
+  }
+
+  private boolean needsSync(OrderEntry entry) {
+    return entry.getHeight() > syncedHeight
+        && (entry.getCheckpoint()
+            || !(batches.findBatch(entry.getBatchDigest()) instanceof StoredBatch stored
+                && batches.isDurable(stored)));
+  }
+
+  private void requestSync(long height) {
+    if (height > syncRequestedHeight) {
+      syncRequestedHeight = height;
+      batches.syncWrites(
+          () -> {
+            syncedHeight = height;
+            if (!stopped) {
+              releaseHeaders();
+              listener.handleProgress();
+            }
+          });
+    }
+  }
+
+  private void releaseHeaders() {
+    while (order.findHeader(releasedHeight + 1) instanceof ResultHeader header) {
+      OrderEntry entry = order.getPosition(releasedHeight + 1).entry;
+      if (needsSync(entry)) {
+        return;
+      }
+      releasedHeight++;
+      listener.handleReleased(entry, header);
+    }
+  }
+}

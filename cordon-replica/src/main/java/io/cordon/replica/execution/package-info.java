@@ -1,0 +1,2 @@
+/** Executes one copy's heights in order. */
+package io.cordon.replica.execution;

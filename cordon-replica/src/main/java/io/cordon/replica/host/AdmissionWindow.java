@@ -1,0 +1,99 @@
+package io.cordon.replica.host;
+
+import io.cordon.protocol.runtime.Environment;
+
+/**
+ * Limits the unanswered calls of a host that is short of processor time to those that it has
+ * recently completed in {@link #TARGET_LATENCY_MS}. By Little's law that is also their latency.
+ *
+ * <p>A limit on the delay of admitted calls is not enough: admission is several times faster than
+ * completion, so seconds of work enter before the first of it is late. The shortage is measured on
+ * this host alone, so other members cannot shrink the window by answering slowly.
+ */
+public final class AdmissionWindow {
+  static final long TARGET_LATENCY_MS = 1_500;
+  static final int MIN_CALLS = 32;
+
+  /** The host is short of processor time if a timer and an empty task are this late on average. */
+  static final long SATURATED_DELAY_MS = 30;
+
+  /** The window stays for this long, because it removes the delay that caused it. */
+  static final long HOLD_MS = 3_000;
+
+  private static final long PROBE_INTERVAL_MS = 50;
+
+  /** One pause, however long, does not reach {@link #SATURATED_DELAY_MS}. */
+  private static final long MAX_SAMPLE_MS = 100;
+
+  private static final double SAMPLE_WEIGHT = 0.125;
+
+  private final Environment environment;
+  private int callCount;
+  private double delayMs;
+  private long limitedUntilMs = Long.MIN_VALUE;
+  private boolean probing;
+
+  /** Receipts, decayed with the time constant {@link #TARGET_LATENCY_MS}. */
+  private double receiptCount;
+
+  private long decayedAtMs;
+
+  AdmissionWindow(Environment environment) {
+    this.environment = environment;
+  }
+
+  /** Returns the used share of the window, or 0 if the host has processor time to spare. */
+  public double getLoad() {
+    return isLimited() ? callCount / getCapacity() : 0;
+  }
+
+  /**
+   * Returns how many requests are worth verifying at a time, since those that find the window full
+   * afterwards are refused. A mostly empty window sets no limit, so forgeries clear quickly.
+   */
+  int getVerificationLimit() {
+    return getLoad() < 0.5 ? Integer.MAX_VALUE : Math.max(1, (int) getCapacity() - callCount);
+  }
+
+  boolean isLimited() {
+    return environment.getMonotonicTimeMs() < limitedUntilMs;
+  }
+
+  public void addCall() {
+    callCount++;
+    if (!probing) {
+      probing = true;
+      scheduleProbe();
+    }
+  }
+
+  public void removeCall(boolean hasReceipt) {
+    callCount--;
+    receiptCount += hasReceipt ? 1 : 0;
+  }
+
+  private double getCapacity() {
+    return Math.max(MIN_CALLS, receiptCount);
+  }
+
+  private void scheduleProbe() {
+    long nowMs = environment.getMonotonicTimeMs();
+    receiptCount *= StrictMath.exp((decayedAtMs - nowMs) / (double) TARGET_LATENCY_MS);
+    decayedAtMs = nowMs;
+    environment.schedule(
+        PROBE_INTERVAL_MS,
+        () -> environment.compute(() -> nowMs + PROBE_INTERVAL_MS, this::finishProbe));
+  }
+
+  private void finishProbe(long dueMs) {
+    long nowMs = environment.getMonotonicTimeMs();
+    delayMs += SAMPLE_WEIGHT * (Math.min(MAX_SAMPLE_MS, nowMs - dueMs) - delayMs);
+    if (delayMs >= SATURATED_DELAY_MS) {
+      limitedUntilMs = nowMs + HOLD_MS;
+    }
+    probing = callCount > 0;
+    if (probing) {
+      scheduleProbe();
+    }
+  }
+}

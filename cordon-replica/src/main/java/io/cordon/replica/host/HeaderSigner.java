@@ -1,0 +1,83 @@
+package io.cordon.replica.host;
+
+import io.cordon.protocol.ResultHeaders;
+import io.cordon.protocol.proto.ResultHeader;
+import io.cordon.protocol.proto.SignedHeader;
+import io.cordon.protocol.runtime.HostContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Covers the headers of all of a host's replicas with one signature. While other executions run, a
+ * header waits briefly for theirs, so that one commit costs one signature and one frame per peer.
+ */
+public final class HeaderSigner {
+  private static final long MAX_WAIT_MS = 2;
+
+  private final HostContext host;
+  private final ReplicaOutputs outputs;
+  private List<ResultHeaders.Unsigned> headers = new ArrayList<>();
+  private List<Consumer<SignedHeader>> callbacks = new ArrayList<>();
+  private int executionCount;
+  private boolean flushDeferred;
+  private boolean timerRunning;
+
+  HeaderSigner(HostContext host, ReplicaOutputs outputs) {
+    this.host = host;
+    this.outputs = outputs;
+  }
+
+  public void recordExecutionStart() {
+    executionCount++;
+  }
+
+  public void recordExecutionEnd() {
+    executionCount--;
+    scheduleFlush();
+  }
+
+  /** Does nothing before {@link ReplicaOutputs#isHistoryConfirmed}, as if the header were lost. */
+  public void signHeader(long replicaId, ResultHeader header, Consumer<SignedHeader> callback) {
+    if (!outputs.isHistoryConfirmed()) {
+      return;
+    }
+    headers.add(new ResultHeaders.Unsigned(replicaId, header));
+    callbacks.add(callback);
+    scheduleFlush();
+  }
+
+  private void scheduleFlush() {
+    if (headers.isEmpty() || flushDeferred) {
+      return;
+    }
+    if (executionCount == 0) {
+      flushDeferred = true;
+      host.environment()
+          .defer(
+              () -> {
+                flushDeferred = false;
+                flushHeaders();
+              });
+    } else if (!timerRunning) {
+      timerRunning = true;
+      host.environment()
+          .schedule(
+              MAX_WAIT_MS,
+              () -> {
+                timerRunning = false;
+                flushHeaders();
+              });
+    }
+  }
+
+  private void flushHeaders() {
+    List<SignedHeader> signed = ResultHeaders.signHeaders(host.signer(), host.host(), headers);
+    List<Consumer<SignedHeader>> readyCallbacks = callbacks;
+    headers = new ArrayList<>();
+    callbacks = new ArrayList<>();
+    for (int i = 0; i < signed.size(); i++) {
+      readyCallbacks.get(i).accept(signed.get(i));
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package io.cordon.replica.host;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import io.cordon.protocol.proto.Batch;
+import io.cordon.protocol.proto.Payload;
+import io.cordon.protocol.proto.SignedHeader;
+import io.cordon.protocol.runtime.Channel;
+import io.cordon.protocol.runtime.Environment;
+import io.cordon.replica.proto.ProbeMessage;
+import io.cordon.replica.proto.ReplicaMessage;
+import io.cordon.replica.proto.TransferMessage;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Coalesces the output of one event loop iteration into one frame per peer and channel, and one
+ * submission. Concatenated protobuf encodings merge, so a batch is encoded once for all its peers.
+ */
+public final class Outbox {
+  /** A frame is sent early once it reaches this size, which is far below each channel's limit. */
+  private static final int FRAME_BYTES = 512 << 10;
+
+  private record Destination(int host, Channel channel) {}
+
+  private final Environment environment;
+  private final ReplicaOutputs outputs;
+  private final Map<Destination, ByteString> frames = new LinkedHashMap<>();
+  private Payload.@Nullable Builder payload;
+  private boolean flushScheduled;
+
+  Outbox(Environment environment, ReplicaOutputs outputs) {
+    this.environment = environment;
+    this.outputs = outputs;
+  }
+
+  public void sendBatch(List<Integer> hosts, Batch batch, IntFunction<ByteString> tagsByHost) {
+    ByteString item = ReplicaMessage.newBuilder().addBatches(batch).build().toByteString();
+    for (int host : hosts) {
+      MessageLite tags = ReplicaMessage.newBuilder().addBatchTags(tagsByHost.apply(host)).build();
+      appendItem(new Destination(host, Channel.REPLICA), item.concat(tags.toByteString()));
+    }
+  }
+
+  public void sendHeader(int host, SignedHeader header) {
+    MessageLite item = ReplicaMessage.newBuilder().addHeaders(header).build();
+    appendItem(new Destination(host, Channel.REPLICA), item.toByteString());
+  }
+
+  void sendProbe(int host, ProbeMessage.Builder items) {
+    appendItem(new Destination(host, Channel.PROBE), items.build().toByteString());
+  }
+
+  public void sendTransfer(int host, TransferMessage.Builder items) {
+    appendItem(new Destination(host, Channel.TRANSFER), items.build().toByteString());
+  }
+
+  /** Returns this iteration's submission, for the caller to add items to at once. */
+  public Payload.Builder getPayload() {
+    if (payload == null) {
+      payload = Payload.newBuilder();
+      scheduleFlush();
+    }
+    return payload;
+  }
+
+  private void appendItem(Destination destination, ByteString item) {
+    ByteString frame = frames.merge(destination, item, ByteString::concat);
+    if (frame.size() >= FRAME_BYTES) {
+      frames.remove(destination);
+      environment.getNetwork().send(destination.host(), destination.channel(), frame);
+    }
+    scheduleFlush();
+  }
+
+  private void scheduleFlush() {
+    if (!flushScheduled) {
+      flushScheduled = true;
+      environment.defer(this::flushItems);
+    }
+  }
+
+  private void flushItems() {
+    flushScheduled = false;
+    Map<Destination, ByteString> readyFrames = new LinkedHashMap<>(frames);
+    frames.clear();
+    if (payload != null) {
+      Payload readyPayload = payload.build();
+      payload = null;
+      outputs.submitPayload(readyPayload);
+    }
+    for (Map.Entry<Destination, ByteString> frame : readyFrames.entrySet()) {
+      Destination destination = frame.getKey();
+      environment.getNetwork().send(destination.host(), destination.channel(), frame.getValue());
+    }
+  }
+}

@@ -1,0 +1,162 @@
+package io.cordon.replica.host;
+
+import io.cordon.evidence.WrongExecutionBuilder;
+import io.cordon.execution.BatchExecutor;
+import io.cordon.execution.RequestAuthenticator;
+import io.cordon.execution.ServiceResolver;
+import io.cordon.protocol.ClusterIdentity;
+import io.cordon.protocol.LocalClusterState;
+import io.cordon.protocol.ResultHeaders;
+import io.cordon.protocol.Roster;
+import io.cordon.protocol.proto.Evidence;
+import io.cordon.protocol.proto.SignedHeader;
+import io.cordon.protocol.runtime.DomainLimiter;
+import io.cordon.protocol.runtime.Environment;
+import io.cordon.protocol.runtime.HostContext;
+import io.cordon.replica.probe.ProbeContext;
+
+/** What all replicas of one host share. */
+public final class ReplicaContext {
+  /**
+   * The period of retransmissions and timeouts. Timeouts that end a replica count ticks, not
+   * milliseconds, so a pause of the process does not expire them.
+   */
+  public static final long TICK_MS = 50;
+
+  public final ClusterIdentity cluster;
+  public final Environment environment;
+  public final int localHost;
+
+  public final LocalClusterState clusterState;
+  public final ReplicaOutputs outputs;
+  public final ServiceResolver services;
+  public final InitialStateSource initialStates;
+  public final Outbox outbox;
+  public final ProbeContext probes;
+  public final FeedMonitor feed;
+  public final AdmissionWindow admissionWindow;
+  public final RoundSchedule schedule = new RoundSchedule(this);
+  public final HeaderSigner signer;
+  public final ServiceFaults serviceFaults;
+  public final TransferPacer transferPacer;
+  public final ReplicaMetrics metrics;
+  public final DomainLimiter disputeLimiter =
+      new DomainLimiter(/* tokensPerSecond= */ 8, /* burstTokens= */ 16);
+  public final VoteWaitPolicy.HostRate executionRate = new VoteWaitPolicy.HostRate();
+  public final RequestAuthenticator authenticator;
+  public final SessionAuthenticator sessions;
+  public final BatchExecutor executor;
+
+  /** Executes batches whose signatures this host has verified before. */
+  public final BatchExecutor verifiedBatchExecutor;
+
+  public final WrongExecutionBuilder wrongExecutionBuilder;
+
+  /** Client signatures of new requests, by connection. The capacity bounds the queueing delay. */
+  public final ComputeQueue requestQueue;
+
+  /** Client signatures of other proposers' batches, by host. */
+  public final ComputeQueue batchQueue;
+
+  /** Signatures of headers for receipts, by host. */
+  public final ComputeQueue headerQueue;
+
+  /** Signatures of disputed headers, by source. */
+  public final ComputeQueue disputeQueue;
+
+  /** Construction of wrong-execution evidence, by accused host. */
+  public final ComputeQueue evidenceQueue;
+
+  /** Encoding of chunks, by requesting host. */
+  public final ComputeQueue exportQueue;
+
+  /** A copy is writing a snapshot. One at a time keeps the disk free for the log storage. */
+  public boolean snapshotInProgress;
+
+  private final ResultHeaders resultHeaders;
+  private final ResultHeaders disputedHeaders;
+
+  public ReplicaContext(
+      HostContext host,
+      LocalClusterState clusterState,
+      ServiceResolver services,
+      InitialStateSource initialStates,
+      ReplicaOutputs outputs) {
+    this.cluster = host.cluster();
+    this.environment = host.environment();
+    this.localHost = host.host();
+    this.clusterState = clusterState;
+    this.outputs = outputs;
+    this.services = services;
+    this.initialStates = initialStates;
+    outbox = new Outbox(environment, outputs);
+    probes = new ProbeContext(host, clusterState, outbox::sendProbe);
+    feed =
+        new FeedMonitor(
+            environment, clusterState, cluster.getParameters().getIdleRoundIntervalMs());
+    admissionWindow = new AdmissionWindow(environment);
+    environment
+        .getMetrics()
+        .registerGauge(
+            "replica_admission_limited",
+            "1 while a shortage of processor time limits the unanswered calls",
+            () -> admissionWindow.isLimited() ? 1 : 0);
+    serviceFaults = new ServiceFaults(host.environment());
+    signer = new HeaderSigner(host, outputs);
+    transferPacer = new TransferPacer(environment);
+    metrics = new ReplicaMetrics(environment.getMetrics());
+    resultHeaders = new ResultHeaders(cluster);
+    disputedHeaders = new ResultHeaders(cluster.createSanctionIdentity());
+    authenticator = new RequestAuthenticator(cluster);
+    sessions = new SessionAuthenticator(localHost, authenticator);
+    executor = new BatchExecutor(cluster, authenticator);
+    verifiedBatchExecutor =
+        new BatchExecutor(cluster, RequestAuthenticator.createForVerifiedRequests(cluster));
+    wrongExecutionBuilder = new WrongExecutionBuilder(executor, services);
+    requestQueue = createQueue("request", 4096, 4, 32);
+    batchQueue = createQueue("batch", 4096, 4, 32);
+    // Each admitted request costs every member a verification, so admitted work goes first.
+    requestQueue.setPriorityQueue(batchQueue);
+    requestQueue.setJobLimit(admissionWindow::getVerificationLimit);
+    headerQueue = createQueue("header", 16_384, 2, 256);
+    disputeQueue = createQueue("dispute", 1024, 1, 8);
+    evidenceQueue = createQueue("evidence", 32, 1, 1);
+    exportQueue = createQueue("export", 256, 2, 1);
+  }
+
+  public long getNowMs() {
+    return environment.getMonotonicTimeMs();
+  }
+
+  /** Verifies the signature of {@code header}. It may run off the event loop. */
+  public boolean isValidHeader(Roster roster, SignedHeader header) {
+    return resultHeaders.isValidHeader(roster, header);
+  }
+
+  /** As {@link #isValidHeader}, but counts toward the cost of sanctions. */
+  public boolean isValidDisputedHeader(Roster roster, SignedHeader header) {
+    return disputedHeaders.isValidHeader(roster, header);
+  }
+
+  /** Returns whether evidence against {@code host} would add to what this host distributes. */
+  public boolean canAccuse(int host) {
+    Roster roster = clusterState.getRoster();
+    return host != localHost
+        && roster.isActiveHost(host)
+        && !outputs.isAccusing(roster.getDomainOf(host));
+  }
+
+  public void submitAccusation(Evidence evidence) {
+    metrics.accusations.accept(1);
+    outputs.submitAccusation(evidence);
+  }
+
+  private ComputeQueue createQueue(String name, int capacity, int maxTasks, int taskCost) {
+    ComputeQueue queue = new ComputeQueue(environment, capacity, maxTasks, taskCost);
+    environment
+        .getMetrics()
+        .registerGauge(
+            "replica_queued_" + name + "_jobs", "Jobs that wait for a thread", queue::getSize);
+    return queue;
+  }
+}

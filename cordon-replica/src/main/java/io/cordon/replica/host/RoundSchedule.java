@@ -1,0 +1,72 @@
+package io.cordon.replica.host;
+
+import io.cordon.replica.store.BatchStore;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Times a busy host's proposals and syncs by its submissions, which leave just before each block.
+ * Work that is done earlier in the round reaches no earlier block, and is shared by fewer requests.
+ */
+public final class RoundSchedule {
+  /** The time for a batch to reach the other members and be stored there. */
+  private static final long MAX_PROPOSAL_LEAD_MS = 20;
+
+  private static final int ROUNDS_PER_PROPOSAL_LEAD = 3;
+  private static final long MIN_SYNC_LEAD_MS = 3;
+  private static final double SYNC_SAMPLE_WEIGHT = 0.125;
+
+  private final ReplicaContext context;
+  private List<Runnable> waitingSyncs = new ArrayList<>();
+  private long lastSyncMs = Long.MIN_VALUE / 2;
+  private double syncLatencyMs;
+
+  RoundSchedule(ReplicaContext context) {
+    this.context = context;
+  }
+
+  /** Returns the delay until the next proposal time that is half a round after the previous one. */
+  public long getProposalDelayMs(long lastProposalMs) {
+    long roundMs = getRoundMs();
+    long leadMs = Math.min(MAX_PROPOSAL_LEAD_MS, roundMs / ROUNDS_PER_PROPOSAL_LEAD);
+    long delayMs = Math.floorMod(context.outputs.getSubmissionDelayMs() - leadMs, roundMs);
+    return context.getNowMs() + delayMs < lastProposalMs + roundMs / 2
+        ? delayMs + roundMs
+        : delayMs;
+  }
+
+  /**
+   * Runs {@code callback} once the writes of {@code batches} are durable. A sync after a pause, or
+   * close to the submission, starts at once.
+   */
+  public void syncBeforeSubmission(BatchStore batches, Runnable callback) {
+    waitingSyncs.add(() -> batches.syncWrites(callback));
+    if (waitingSyncs.size() > 1) {
+      return;
+    }
+    long leadMs = MIN_SYNC_LEAD_MS + (long) (2 * syncLatencyMs);
+    long delayMs = context.outputs.getSubmissionDelayMs() - leadMs;
+    if (delayMs <= 0 || context.getNowMs() - lastSyncMs > 2 * getRoundMs()) {
+      startSyncs();
+    } else {
+      context.environment.schedule(Math.min(delayMs, getRoundMs()), this::startSyncs);
+    }
+  }
+
+  private void startSyncs() {
+    long startMs = context.getNowMs();
+    lastSyncMs = startMs;
+    List<Runnable> syncs = waitingSyncs;
+    waitingSyncs = new ArrayList<>();
+    syncs.forEach(Runnable::run);
+    context.environment.getLogStorage().sync(() -> recordSync(context.getNowMs() - startMs));
+  }
+
+  private void recordSync(long latencyMs) {
+    syncLatencyMs += SYNC_SAMPLE_WEIGHT * (Math.min(latencyMs, getRoundMs()) - syncLatencyMs);
+  }
+
+  private long getRoundMs() {
+    return Math.max(1, context.feed.getRoundIntervalMs());
+  }
+}

@@ -1,0 +1,86 @@
+package io.cordon.replica.ordering;
+
+import io.cordon.protocol.Limits;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** One proposer's unanswered calls: those that wait for a batch, and a count for each client. */
+final class CallQueue {
+  /** Leaves room for the batch's own fields. */
+  private static final int MAX_CONTENT_BYTES = Limits.MAX_BATCH_BYTES - 64;
+
+  private static final int FIELD_OVERHEAD_BYTES = 4;
+
+  private final ArrayDeque<ClientCall> waitingCalls = new ArrayDeque<>();
+  private final Map<Integer, Integer> countsByClient = new HashMap<>();
+  private int unansweredCount;
+  private long waitingBytes;
+
+  void addCall(ClientCall call, long nowMs) {
+    unansweredCount++;
+    countsByClient.merge(call.getClient(), 1, Integer::sum);
+    requeueCall(call, nowMs);
+  }
+
+  /** Queues an unanswered call for another batch. */
+  void requeueCall(ClientCall call, long nowMs) {
+    call.queuedAtMs = nowMs;
+    waitingCalls.addLast(call);
+    waitingBytes += getEncodedBytes(call);
+  }
+
+  /** Stops counting a call that {@link #takeBatch} has returned. */
+  void finishCall(ClientCall call) {
+    unansweredCount--;
+    countsByClient.computeIfPresent(call.getClient(), (id, count) -> count == 1 ? null : count - 1);
+  }
+
+  /** Removes and returns the oldest calls that fit in one batch. */
+  List<ClientCall> takeBatch() {
+    List<ClientCall> calls = new ArrayList<>();
+    int byteCount = 0;
+    while (calls.size() < Limits.MAX_BATCH_REQUESTS
+        && waitingCalls.peekFirst() instanceof ClientCall call
+        && byteCount + getEncodedBytes(call) <= MAX_CONTENT_BYTES) {
+      waitingCalls.removeFirst();
+      waitingBytes -= getEncodedBytes(call);
+      calls.add(call);
+      byteCount += getEncodedBytes(call);
+    }
+    return calls;
+  }
+
+  boolean hasWaitingCalls() {
+    return !waitingCalls.isEmpty();
+  }
+
+  boolean hasFullBatch() {
+    return waitingCalls.size() >= Limits.MAX_BATCH_REQUESTS || waitingBytes >= MAX_CONTENT_BYTES;
+  }
+
+  /** Returns how long the oldest waiting call has waited, or 0 if there is none. */
+  long getWaitMs(long nowMs) {
+    return waitingCalls.peekFirst() instanceof ClientCall call ? nowMs - call.queuedAtMs : 0;
+  }
+
+  long getWaitingBytes() {
+    return waitingBytes;
+  }
+
+  int getUnansweredCount() {
+    return unansweredCount;
+  }
+
+  /** Returns whether {@code client} has at least the average number of unanswered calls. */
+  boolean hasUsedFairShare(int client) {
+    long count = countsByClient.getOrDefault(client, 0);
+    return count > 0 && count * countsByClient.size() >= unansweredCount;
+  }
+
+  private static int getEncodedBytes(ClientCall call) {
+    return call.request.getSerializedSize() + FIELD_OVERHEAD_BYTES;
+  }
+}

@@ -1,0 +1,122 @@
+package io.cordon.replica.ordering;
+
+import static io.cordon.protocol.crypto.SessionKeys.TAG_BYTES;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.cordon.protocol.Limits;
+import io.cordon.protocol.proto.ManagerMessage;
+import io.cordon.protocol.proto.Receipt;
+import io.cordon.protocol.proto.Refusal;
+import io.cordon.protocol.proto.RefusalReason;
+import io.cordon.protocol.proto.RequestTags;
+import io.cordon.protocol.proto.SignedRequest;
+import io.cordon.protocol.runtime.ClientConnection;
+import io.cordon.replica.host.AdmissionWindow;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A client request that this host has received and not yet answered. */
+public final class ClientCall {
+  /** Why a call is refused. */
+  public record Rejection(RefusalReason reason, String detail) {}
+
+  public final ClientConnection connection;
+  public final SignedRequest request;
+  private final long callId;
+  private final RequestTags tags;
+  private final Consumer<ManagerMessage> replyRecorder;
+
+  /** The digest of the configuration under which the request was found authentic. */
+  public @Nullable ByteString authenticConfigDigest;
+
+  /** The request has left this host in a batch, so it may execute and cannot be refused. */
+  boolean forwarded;
+
+  long queuedAtMs;
+
+  private @Nullable AdmissionWindow window;
+
+  public ClientCall(
+      ClientConnection connection,
+      long callId,
+      SignedRequest request,
+      RequestTags tags,
+      Consumer<ManagerMessage> replyRecorder) {
+    this.replyRecorder = replyRecorder;
+    this.connection = connection;
+    this.callId = callId;
+    this.request = request;
+    boolean wellFormed =
+        tags.getHostsCount() <= Limits.MAX_REPLICA_COUNT
+            && tags.getTags().size() == tags.getHostsCount() * TAG_BYTES;
+    this.tags = wellFormed ? tags : RequestTags.getDefaultInstance();
+  }
+
+  /** Returns the tag of each of {@code calls} for {@code host}, or nothing if none has one. */
+  static ByteString collectTags(List<ClientCall> calls, int host) {
+    byte[] collected = new byte[calls.size() * TAG_BYTES];
+    boolean found = false;
+    for (int i = 0; i < calls.size(); i++) {
+      found |= calls.get(i).copyTag(host, collected, i * TAG_BYTES);
+    }
+    return found ? UnsafeByteOperations.unsafeWrap(collected) : ByteString.EMPTY;
+  }
+
+  public int getClient() {
+    return request.getRequest().getClient();
+  }
+
+  public int getObject() {
+    return request.getRequest().getObject();
+  }
+
+  /** Counts the call in {@code hostWindow} until its reply. */
+  public void enterWindow(AdmissionWindow hostWindow) {
+    window = hostWindow;
+    hostWindow.addCall();
+  }
+
+  void sendReceipt(Receipt.Builder receipt) {
+    sendReply(ManagerMessage.newBuilder().setReceipt(receipt));
+  }
+
+  /** Refuses the call, unless it was forwarded: then it may still execute. */
+  public void sendRefusal(Rejection rejection) {
+    if (forwarded) {
+      sendUnknownOutcome();
+    } else {
+      sendReply(
+          ManagerMessage.newBuilder()
+              .setRefusal(
+                  Refusal.newBuilder()
+                      .setReason(rejection.reason())
+                      .setDetail(rejection.detail())));
+    }
+  }
+
+  void sendUnknownOutcome() {
+    sendReply(ManagerMessage.newBuilder().setOutcomeUnknown(true));
+  }
+
+  private boolean copyTag(int host, byte[] target, int offset) {
+    for (int i = 0; i < tags.getHostsCount(); i++) {
+      if (tags.getHosts(i) == host) {
+        tags.getTags().substring(i * TAG_BYTES, (i + 1) * TAG_BYTES).copyTo(target, offset);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void sendReply(ManagerMessage.Builder reply) {
+    if (window != null) {
+      window.removeCall(reply.hasReceipt());
+      window = null;
+    }
+    ManagerMessage message = reply.setCallId(callId).build();
+    replyRecorder.accept(message);
+    connection.send(message.toByteString());
+  }
+}

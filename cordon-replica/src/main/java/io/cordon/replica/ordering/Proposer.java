@@ -1,0 +1,387 @@
+package io.cordon.replica.ordering;
+
+import com.google.protobuf.ByteString;
+import io.cordon.execution.ExecutedBatch;
+import io.cordon.protocol.Batches;
+import io.cordon.protocol.MessageDigests;
+import io.cordon.protocol.Views;
+import io.cordon.protocol.proto.Batch;
+import io.cordon.protocol.proto.Group;
+import io.cordon.protocol.proto.HeaderSignature;
+import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.OrderEntry;
+import io.cordon.protocol.proto.RefusalReason;
+import io.cordon.replica.execution.ExecutionPipeline;
+import io.cordon.replica.host.ReplicaContext;
+import io.cordon.replica.host.RoundSchedule;
+import io.cordon.replica.host.VoteWaitPolicy;
+import io.cordon.replica.ordering.ClientCall.Rejection;
+import io.cordon.replica.store.BatchStore;
+import io.cordon.replica.store.BatchStore.StoredBatch;
+import io.cordon.replica.store.ReplicaRole;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Batches one object's requests and returns their receipts.
+ *
+ * <p>A lone request leaves at once, and a busy object sends one batch a round, at the time that
+ * {@link RoundSchedule} gives. A backlog makes batches larger, not more frequent. Stalled batches
+ * are the subject of probes.
+ */
+public final class Proposer {
+  /** Below the number of own batches whose votes the log keeps for a member. */
+  static final int MAX_UNORDERED_BATCHES = 28;
+
+  /** The batches that can leave at once after idle rounds. */
+  static final int BURST_BATCHES = 6;
+
+  static final int MAX_UNANSWERED_CALLS = 16_384;
+
+  public static final Rejection NOT_MEMBER =
+      new Rejection(RefusalReason.REFUSAL_REASON_NOT_MEMBER, "this host has no member replica");
+  public static final Rejection NO_QUORUM =
+      new Rejection(RefusalReason.REFUSAL_REASON_NO_QUORUM, "the group has fewer than q members");
+  public static final Rejection OVERLOADED =
+      new Rejection(RefusalReason.REFUSAL_REASON_OVERLOADED, "the request queue is full");
+
+  private static final long INTERVAL_PER_UNORDERED_BATCH_MS = 6;
+
+  /** With this many unordered batches, the next one may wait for a whole round. */
+  private static final int UNORDERED_BATCHES_PER_ROUND = 2;
+
+  private static final long MAX_WAITING_BYTES = 4 << 20;
+
+  /** Above this delay only clients below their fair share are admitted; above twice it, none. */
+  private static final long PRESSURE_DELAY_MS = 300;
+
+  /** Longer than a reservation, so that probes work off the backlog of stalled batches. */
+  private static final int ROUNDS_PER_STALLED_BATCH = 4;
+
+  private static final long RENEWAL_MS = 1_000;
+  private static final long MAX_PENDING_MS = 15_000;
+
+  private final ReplicaContext context;
+  private final ReplicaRole role;
+  private final BatchStore batches;
+  private final ExecutionPipeline execution;
+  private final Voter voter;
+  private final VoteWaitPolicy voteWaits;
+  private final CallQueue calls = new CallQueue();
+  private final Map<ByteString, PendingBatch> pendingBatches = new LinkedHashMap<>();
+  private final Map<ByteString, PendingBatch> unorderedBatches = new LinkedHashMap<>();
+  private final RoundBucket proposalTokens = new RoundBucket(BURST_BATCHES);
+  private long lastProposalMs;
+  private long lastExpiryMs;
+  private boolean proposalScheduled;
+
+  public Proposer(
+      ReplicaContext context,
+      ReplicaRole role,
+      BatchStore batches,
+      ExecutionPipeline execution,
+      Voter voter) {
+    this.context = context;
+    this.role = role;
+    this.batches = batches;
+    this.execution = execution;
+    this.voter = voter;
+    voteWaits = new VoteWaitPolicy(context.executionRate);
+  }
+
+  /** Returns why {@code call} would be refused now, or null if it would be queued. */
+  public @Nullable Rejection checkAdmission(ClientCall call) {
+    if (findRejection() instanceof Rejection rejection) {
+      return rejection;
+    }
+    long delayMs = Math.max(calls.getWaitMs(context.getNowMs()), execution.getLagMs());
+    double load =
+        Math.max(
+            delayMs / (2.0 * PRESSURE_DELAY_MS),
+            Math.max(
+                calls.getUnansweredCount() / (double) MAX_UNANSWERED_CALLS,
+                calls.getWaitingBytes() / (double) MAX_WAITING_BYTES));
+    load = Math.max(load, context.admissionWindow.getLoad());
+    return load >= 1 || (load >= 0.5 && calls.hasUsedFairShare(call.getClient()))
+        ? OVERLOADED
+        : null;
+  }
+
+  public void enqueueCall(ClientCall call) {
+    calls.addCall(call, context.getNowMs());
+    scheduleProposal();
+  }
+
+  public void recordOrdered(OrderEntry entry) {
+    if (unorderedBatches.remove(entry.getBatchDigest()) instanceof PendingBatch pending) {
+      context.feed.recordOrderLatency(context.getNowMs() - pending.proposedAtMs);
+      scheduleProposal();
+    }
+  }
+
+  /** A batch that is ordered again after a checkpoint has covered it executes a second time. */
+  public void recordExecuted(OrderEntry entry, ExecutedBatch executed) {
+    recordOrdered(entry);
+    voteWaits.recordExecuted(
+        entry.getAuthenticated(), executed.results().size(), context.getNowMs());
+    if (pendingBatches.get(entry.getBatchDigest()) instanceof PendingBatch pending) {
+      PendingBatch.Outcome outcome = new PendingBatch.Outcome(executed);
+      pending.outcome = outcome;
+      pending.collector =
+          new SignatureCollector(
+              context, role, entry, signatures -> sendReceipts(pending, outcome, signatures));
+      // Members that had to be probed for their votes are probed for their headers at once.
+      if (!pending.stalled) {
+        pending.restartWait(context);
+      }
+    }
+  }
+
+  /** Returns the collector of an executed entry whose batch has calls that wait, or null. */
+  public @Nullable SignatureCollector findCollector(OrderEntry entry) {
+    PendingBatch pending = pendingBatches.get(entry.getBatchDigest());
+    return pending != null
+            && pending.outcome != null
+            && pending.outcome.header().getHeight() == entry.getHeight()
+        ? pending.collector
+        : null;
+  }
+
+  public void handleTick() {
+    for (PendingBatch pending : List.copyOf(pendingBatches.values())) {
+      pending.stalled = isStalled(pending);
+      boolean unordered = unorderedBatches.containsKey(pending.getDigest());
+      if (context.getNowMs() - pending.proposedAtMs > MAX_PENDING_MS) {
+        abandonBatch(pending, /* retry= */ false);
+      } else if (unordered && pending.stored.expiryMs < context.clusterState.getLogTimeMs()) {
+        abandonBatch(pending, /* retry= */ true);
+      } else if (needsNewHeight(pending) || needsLaterExpiry(pending)) {
+        abandonBatch(pending, /* retry= */ true);
+      }
+    }
+    scheduleProposal();
+  }
+
+  /** Restarts the stall timers, because the log may have lost votes. */
+  public void restartWaits() {
+    pendingBatches.values().forEach(pending -> pending.restartWait(context));
+  }
+
+  /**
+   * Returns the stalled batches that are neither ordered nor about to expire, by digest and oldest
+   * first.
+   */
+  public Map<ByteString, Batch> listStalledBatches() {
+    Map<ByteString, Batch> stalledBatches = new LinkedHashMap<>();
+    for (PendingBatch pending : unorderedBatches.values()) {
+      if (pending.stalled
+          && pending.stored.expiryMs > context.clusterState.getLogTimeMs() + RENEWAL_MS) {
+        stalledBatches.put(pending.getDigest(), pending.batch);
+      }
+    }
+    return stalledBatches;
+  }
+
+  /** Returns, by member, the heights of the stalled batches that lack its header. */
+  public Map<Long, List<Long>> listMissingHeaders() {
+    Map<Long, List<Long>> heightsByReplica = new TreeMap<>();
+    for (PendingBatch pending : pendingBatches.values()) {
+      if (pending.stalled && pending.outcome != null && pending.collector != null) {
+        for (long replicaId : pending.collector.listMissingSigners()) {
+          heightsByReplica
+              .computeIfAbsent(replicaId, _ -> new ArrayList<>())
+              .add(pending.outcome.header().getHeight());
+        }
+      }
+    }
+    return heightsByReplica;
+  }
+
+  /** Replies to every unanswered call, because the copy is being closed. */
+  public void abortCalls() {
+    List.copyOf(pendingBatches.values())
+        .forEach(pending -> abandonBatch(pending, /* retry= */ false));
+    refuseWaitingCalls(NOT_MEMBER);
+  }
+
+  public int getUnansweredCount() {
+    return calls.getUnansweredCount();
+  }
+
+  private @Nullable Rejection findRejection() {
+    if (!role.isMember()) {
+      return NOT_MEMBER;
+    }
+    if (!Views.hasQuorum(role.getGroup().getView())) {
+      return NO_QUORUM;
+    }
+    if (execution.isFaulted()) {
+      return createUnavailable("the object is faulted: its service does not return");
+    }
+    if (!context.environment.getLogStorage().isWritable()) {
+      return createUnavailable("the log storage is not writable");
+    }
+    return execution.isCaughtUp() ? null : createUnavailable("the replica is catching up");
+  }
+
+  /** Call it at each update of the group too, because a new round allows another batch. */
+  public void scheduleProposal() {
+    if (proposalScheduled || !calls.hasWaitingCalls()) {
+      return;
+    }
+    proposalScheduled = true;
+    Runnable task =
+        () -> {
+          proposalScheduled = false;
+          proposeDueBatches();
+        };
+    long delayMs = getProposalDelayMs();
+    if (delayMs <= 0) {
+      context.environment.defer(task);
+    } else {
+      context.environment.schedule(delayMs, task);
+    }
+  }
+
+  private long getProposalDelayMs() {
+    if (unorderedBatches.isEmpty() || calls.hasFullBatch()) {
+      return 0;
+    }
+    long intervalMs =
+        Math.max(
+            INTERVAL_PER_UNORDERED_BATCH_MS,
+            context.feed.getRoundIntervalMs() / UNORDERED_BATCHES_PER_ROUND);
+    long limitMs = lastProposalMs + intervalMs * unorderedBatches.size() - context.getNowMs();
+    return Math.min(limitMs, context.schedule.getProposalDelayMs(lastProposalMs));
+  }
+
+  private void proposeDueBatches() {
+    if (findRejection() instanceof Rejection rejection) {
+      refuseWaitingCalls(rejection);
+    }
+    while (calls.hasWaitingCalls()
+        && unorderedBatches.size() < MAX_UNORDERED_BATCHES
+        && proposalTokens.getTokenCount(context.clusterState.getCommitIndex()) > 0) {
+      proposalTokens.takeTokens(
+          listStalledBatches().isEmpty() ? 1 : ROUNDS_PER_STALLED_BATCH,
+          context.clusterState.getCommitIndex());
+      proposeBatch(calls.takeBatch());
+    }
+  }
+
+  private void proposeBatch(List<ClientCall> batchCalls) {
+    // The margin lets validators whose log time lags accept it. Distinct expiries make the digests
+    // of repeated requests distinct.
+    long lifetimeMs = context.cluster.getParameters().getBatchLifetimeMs() * 3L / 4;
+    lastExpiryMs = Math.max(lastExpiryMs + 1, context.clusterState.getLogTimeMs() + lifetimeMs);
+    if (Batches.awaitsAllVotes(lastExpiryMs)
+        != voteWaits.shouldAwaitAllVotes(batchCalls.size(), context.getNowMs())) {
+      lastExpiryMs++;
+    }
+    Batch.Builder builder =
+        Batch.newBuilder()
+            .setObject(role.getObject())
+            .setProposerReplicaId(role.getReplicaId())
+            .setExpiryMs(lastExpiryMs);
+    ByteString configDigest = context.clusterState.getClients().getConfigDigest();
+    boolean authentic = true;
+    for (ClientCall call : batchCalls) {
+      builder.addRequests(call.request);
+      call.forwarded = true;
+      authentic &= configDigest.equals(call.authenticConfigDigest);
+    }
+    Batch batch = builder.build();
+    StoredBatch stored = batches.addBatch(MessageDigests.hashBatch(batch), batch);
+    stored.authenticated = authentic;
+    stored.authenticConfigDigest = authentic ? configDigest : null;
+    PendingBatch pending = new PendingBatch(batch, stored, batchCalls, context);
+    pendingBatches.put(stored.digest, pending);
+    unorderedBatches.put(stored.digest, pending);
+    lastProposalMs = context.getNowMs();
+    context.metrics.proposedBatches.accept(1);
+    Group group = role.getGroup();
+    List<Member> recipients = new ArrayList<>(group.getView().getMembersList());
+    recipients.addAll(group.getCandidatesList());
+    context.outbox.sendBatch(
+        ReplicaRole.listOtherHosts(recipients, context.localHost),
+        batch,
+        host -> ClientCall.collectTags(batchCalls, host));
+    context.schedule.syncBeforeSubmission(batches, () -> voter.startVoting(stored));
+  }
+
+  private boolean isStalled(PendingBatch pending) {
+    boolean waitsForPeers = !pending.stored.isOrdered() || pending.outcome != null;
+    return waitsForPeers && execution.isCaughtUp() && pending.countTick(context);
+  }
+
+  /**
+   * Returns whether the calls would get their receipts sooner in a new batch. A member that has
+   * joined since signs only later heights.
+   */
+  private boolean needsNewHeight(PendingBatch pending) {
+    if (pending.outcome == null || !pending.stalled) {
+      return false;
+    }
+    long height = pending.outcome.header().getHeight();
+    return role.getGroup().getView().getMembersList().stream()
+        .anyMatch(member -> member.getJoinHeight() >= height);
+  }
+
+  /**
+   * A witness demands a vote only until its batch expires, so a blocked proposer keeps one fresh.
+   */
+  private boolean needsLaterExpiry(PendingBatch pending) {
+    return pending.stalled
+        && pending.outcome == null
+        && pending.stored.expiryMs == lastExpiryMs
+        && !calls.hasWaitingCalls()
+        && context.getNowMs() - lastProposalMs > context.feed.getStallDelayMs() + RENEWAL_MS;
+  }
+
+  private void sendReceipts(
+      PendingBatch pending, PendingBatch.Outcome outcome, List<HeaderSignature> signatures) {
+    if (!pendingBatches.remove(pending.getDigest(), pending)) {
+      return;
+    }
+    for (int index = 0; index < pending.calls.size(); index++) {
+      ClientCall call = pending.calls.get(index);
+      calls.finishCall(call);
+      call.sendReceipt(outcome.createReceipt(index, signatures));
+    }
+    context.metrics.receipts.accept(pending.calls.size());
+  }
+
+  private void abandonBatch(PendingBatch pending, boolean retry) {
+    pendingBatches.remove(pending.getDigest());
+    unorderedBatches.remove(pending.getDigest());
+    for (ClientCall call : pending.calls) {
+      if (retry
+          && call.request.getRequest().getDeadlineMs() > context.clusterState.getLogTimeMs()) {
+        calls.requeueCall(call, context.getNowMs());
+      } else {
+        calls.finishCall(call);
+        call.sendUnknownOutcome();
+      }
+    }
+  }
+
+  private void refuseWaitingCalls(Rejection rejection) {
+    while (calls.hasWaitingCalls()) {
+      calls.takeBatch().forEach(call -> refuseCall(call, rejection));
+    }
+  }
+
+  private void refuseCall(ClientCall call, Rejection rejection) {
+    calls.finishCall(call);
+    context.metrics.refusals.accept(1);
+    call.sendRefusal(rejection);
+  }
+
+  private static Rejection createUnavailable(String detail) {
+    return new Rejection(RefusalReason.REFUSAL_REASON_UNAVAILABLE, detail);
+  }
+}

@@ -1,0 +1,244 @@
+package io.cordon.replica.ordering;
+
+import com.google.protobuf.ByteString;
+import io.cordon.protocol.Batches;
+import io.cordon.protocol.ClientDirectory;
+import io.cordon.protocol.Limits;
+import io.cordon.protocol.Views;
+import io.cordon.protocol.crypto.SessionKeys;
+import io.cordon.protocol.proto.Batch;
+import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.Vote;
+import io.cordon.replica.execution.ExecutionPipeline;
+import io.cordon.replica.host.ComputeQueue;
+import io.cordon.replica.host.ReplicaContext;
+import io.cordon.replica.host.SessionAuthenticator.Verdict;
+import io.cordon.replica.store.BatchStore;
+import io.cordon.replica.store.BatchStore.StoredBatch;
+import io.cordon.replica.store.ReplicaRole;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stores proposed batches, and votes for those that are authentic and durable. Each proposer gets
+ * one vote a round, so that none can fill the domain's vote quota.
+ */
+public final class Voter {
+  /** Twice what a correct proposer has in flight, because this host's feed can lag its feed. */
+  public static final int MAX_UNORDERED_PER_PROPOSER = 2 * Proposer.MAX_UNORDERED_BATCHES;
+
+  /** Above a proposer's burst, because this host's feed can lag the proposer's. */
+  public static final int BURST_VOTES = 3 * Proposer.BURST_BATCHES;
+
+  private static final long REPEAT_INTERVAL_MS = 500;
+  private static final long NOT_SUBMITTED = Long.MIN_VALUE;
+  private static final int MAX_TAG_BYTES = Limits.MAX_BATCH_REQUESTS * SessionKeys.TAG_BYTES;
+
+  private final ReplicaContext context;
+  private final ReplicaRole role;
+  private final BatchStore batches;
+  private final ExecutionPipeline execution;
+
+  /** For each batch that is authentic, durable and not ordered, when the vote is next submitted. */
+  private final Map<StoredBatch, Long> dueTimesMs = new LinkedHashMap<>();
+
+  /** The unexpired batches for which a witness has demanded a vote. */
+  private final Set<StoredBatch> demandedBatches = new LinkedHashSet<>();
+
+  private final Map<Integer, RoundBucket> tokensByDomain = new HashMap<>();
+  private boolean voted;
+
+  public Voter(
+      ReplicaContext context, ReplicaRole role, BatchStore batches, ExecutionPipeline execution) {
+    this.context = context;
+    this.role = role;
+    this.batches = batches;
+    this.execution = execution;
+  }
+
+  /** Handles a batch that is not known to be ordered. A candidate only keeps it. */
+  public void acceptProposal(int host, ByteString digest, Batch batch, ByteString tags) {
+    if (batches.findBatch(digest) != null || !(role.isMember() || role.isCandidate())) {
+      return;
+    }
+    if (!isValidProposal(host, batch)) {
+      context.metrics.rejectedItems.accept(1);
+      return;
+    }
+    StoredBatch stored = batches.addBatch(digest, batch);
+    if (role.isMember()) {
+      context.schedule.syncBeforeSubmission(batches, () -> startVoting(stored));
+      context.batchQueue.addJob(host, new AuthenticationJob(host, stored, batch, tags));
+    }
+  }
+
+  /** Votes for {@code stored} if it has become both authentic and durable. */
+  void startVoting(StoredBatch stored) {
+    if (stored.authenticated
+        && batches.isDurable(stored)
+        && !dueTimesMs.containsKey(stored)
+        && !isSettled(stored)) {
+      dueTimesMs.put(
+          stored,
+          trySubmitVote(stored, /* reservedTokenCount= */ 0) ? getRepeatTimeMs() : NOT_SUBMITTED);
+    }
+  }
+
+  /** See {@link io.cordon.replica.probe.ProbedCopy#voteForBatch}. Reservations limit the rate. */
+  public void voteOnDemand(ByteString digest, Batch batch, IntConsumer onRejected) {
+    if (!hasValidExpiry(batch)) {
+      return;
+    }
+    ClientDirectory clients = context.clusterState.getClients();
+    context.batchQueue.addJob(
+        batch.getProposerReplicaId(),
+        () -> context.sessions.findInvalidRequest(batch, clients),
+        index -> {
+          if (index >= 0) {
+            onRejected.accept(index);
+          } else if (role.isMember() && context.environment.getLogStorage().isWritable()) {
+            StoredBatch stored = batches.addBatch(digest, batch);
+            stored.authenticConfigDigest = clients.getConfigDigest();
+            batches.syncWrites(() -> submitDemandedVote(stored));
+          }
+        });
+  }
+
+  public boolean hasVoted() {
+    return voted;
+  }
+
+  /** Submits the votes that are due, or with {@code all} every vote that has had no effect yet. */
+  public void repeatVotes(boolean all) {
+    dueTimesMs.keySet().removeIf(this::isSettled);
+    demandedBatches.removeIf(this::isExpired);
+    if (all) {
+      tokensByDomain.clear();
+      dueTimesMs.replaceAll((_, _) -> NOT_SUBMITTED);
+      List.copyOf(demandedBatches).forEach(this::submitDemandedVote);
+    }
+    // Repeats leave half of the tokens to new batches.
+    dueTimesMs.replaceAll(
+        (stored, dueMs) ->
+            dueMs <= context.getNowMs()
+                    && trySubmitVote(stored, dueMs == NOT_SUBMITTED ? 0 : BURST_VOTES / 2)
+                ? getRepeatTimeMs()
+                : dueMs);
+  }
+
+  private boolean isValidProposal(int host, Batch batch) {
+    Member proposer = Views.findByHost(role.getGroup().getView().getMembersList(), host);
+    return proposer != null
+        && proposer.getReplicaId() == batch.getProposerReplicaId()
+        && batch.getRequestsCount() > 0
+        && Batches.isWithinLimits(batch)
+        && hasValidExpiry(batch)
+        && batches.getUnorderedCount(proposer.getReplicaId()) < MAX_UNORDERED_PER_PROPOSER;
+  }
+
+  private boolean isSettled(StoredBatch stored) {
+    return stored.isOrdered() || isExpired(stored) || !role.isMember();
+  }
+
+  private boolean hasValidExpiry(Batch batch) {
+    long logTimeMs = context.clusterState.getLogTimeMs();
+    long lifetimeMs = context.cluster.getParameters().getBatchLifetimeMs();
+    return batch.getExpiryMs() >= logTimeMs && batch.getExpiryMs() <= logTimeMs + 2 * lifetimeMs;
+  }
+
+  private boolean isExpired(StoredBatch stored) {
+    return stored.expiryMs < context.clusterState.getLogTimeMs();
+  }
+
+  private long getRepeatTimeMs() {
+    return context.getNowMs() + context.feed.getRepeatIntervalMs(REPEAT_INTERVAL_MS);
+  }
+
+  /** A replica that is behind withholds the vote until it catches up. */
+  private boolean trySubmitVote(StoredBatch stored, int reservedTokenCount) {
+    int domain =
+        role.findRecentMember(stored.proposerReplicaId) instanceof Member proposer
+            ? proposer.getDomain()
+            : 0;
+    RoundBucket tokens = tokensByDomain.computeIfAbsent(domain, _ -> new RoundBucket(BURST_VOTES));
+    long round = context.clusterState.getCommitIndex();
+    if (!execution.isCaughtUp() || tokens.getTokenCount(round) <= reservedTokenCount) {
+      return false;
+    }
+    tokens.takeTokens(1, round);
+    submitVote(stored, /* queueKey= */ domain);
+    return true;
+  }
+
+  /** Replica ids are above all domain indexes, so these votes wait behind no others. */
+  private void submitDemandedVote(StoredBatch stored) {
+    if (role.isMember() && !isExpired(stored)) {
+      demandedBatches.add(stored);
+      submitVote(stored, /* queueKey= */ stored.proposerReplicaId);
+    }
+  }
+
+  private void submitVote(StoredBatch stored, long queueKey) {
+    voted = true;
+    context
+        .outbox
+        .getPayload()
+        .addVotes(
+            Vote.newBuilder()
+                .setReplicaId(role.getReplicaId())
+                .setBatchDigest(stored.digest)
+                .setExpiryMs(stored.expiryMs)
+                .setBatchKib(stored.sizeKib)
+                .setByProposer(stored.proposerReplicaId == role.getReplicaId())
+                .setQueueKey(queueKey));
+  }
+
+  private final class AuthenticationJob implements ComputeQueue.Job<Verdict> {
+    private final int host;
+    private final StoredBatch stored;
+    private final Batch batch;
+    private final ByteString tags;
+
+    /** The log relies on this being the configuration at the check of the batch's expiry. */
+    private final ClientDirectory clients = context.clusterState.getClients();
+
+    AuthenticationJob(int host, StoredBatch stored, Batch batch, ByteString tags) {
+      this.host = host;
+      this.stored = stored;
+      this.batch = batch;
+      this.tags = tags.size() <= MAX_TAG_BYTES ? tags : ByteString.EMPTY;
+    }
+
+    @Override
+    public int getCost() {
+      return batch.getRequestsCount();
+    }
+
+    @Override
+    public @Nullable Supplier<Verdict> prepareTask() {
+      return isSettled(stored)
+          ? null
+          : () -> context.sessions.authenticateBatch(batch, tags, clients);
+    }
+
+    @Override
+    public void acceptResult(Verdict verdict) {
+      if (verdict == Verdict.NOT_AUTHENTIC) {
+        context.metrics.rejectedItems.accept(1);
+        return;
+      }
+      stored.authenticated = true;
+      if (verdict == Verdict.SIGNATURES) {
+        stored.authenticConfigDigest = clients.getConfigDigest();
+      }
+      startVoting(stored);
+    }
+  }
+}

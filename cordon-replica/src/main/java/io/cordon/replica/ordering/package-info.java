@@ -1,0 +1,2 @@
+/** Batches requests, votes for batches and collects their receipts. */
+package io.cordon.replica.ordering;

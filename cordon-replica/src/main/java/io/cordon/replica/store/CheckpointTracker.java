@@ -1,0 +1,186 @@
+package io.cordon.replica.store;
+
+import com.google.protobuf.ByteString;
+import io.cordon.execution.ObjectState;
+import io.cordon.protocol.Limits;
+import io.cordon.protocol.proto.Checkpoint;
+import io.cordon.protocol.proto.OrderEntry;
+import io.cordon.protocol.proto.ResultHeader;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares certified checkpoints with one copy's own results, and keeps the state versions that
+ * candidates, snapshots and evidence need. A checkpoint is <em>agreed</em> if the copy has its
+ * root.
+ */
+public final class CheckpointTracker {
+  /** A busy object can have 32 checkpoints ordered and not certified, and an idle one fewer. */
+  private static final int MAX_UNLISTED_STATES = 48;
+
+  private static final long PIN_IDLE_MS = 5_000;
+  private static final long MAX_PIN_MS = 120_000;
+
+  /** Each sample keeps a state version in memory, and a proof replays from the nearest one. */
+  private static final long SAMPLE_INTERVAL_MS = Limits.AUDIT_WINDOW_MS / 3;
+
+  /**
+   * The oldest listed checkpoint at one time. A proof against a later receipt starts at or above
+   * it.
+   */
+  private record Sample(long height, long timeMs) {}
+
+  /** One peer's claim on the checkpoint that it is fetching. */
+  private record Pin(long height, long createdAtMs, long usedAtMs) {}
+
+  private final ReplicaRole role;
+  private final OrderLog order;
+  private final TreeMap<Long, ObjectState> states = new TreeMap<>();
+  private final Map<Integer, Pin> pinsByHost = new HashMap<>();
+  private final ArrayDeque<Sample> auditSamples = new ArrayDeque<>();
+  private @Nullable Checkpoint lastAgreed;
+  private @Nullable Checkpoint firstDisputed;
+
+  public CheckpointTracker(ReplicaRole role, OrderLog order) {
+    this.role = role;
+    this.order = order;
+  }
+
+  public void addBaseState(long height, ObjectState state) {
+    states.put(height, state);
+  }
+
+  public void recordExecuted(OrderEntry entry, ObjectState state) {
+    if (entry.getCheckpoint()) {
+      states.put(entry.getHeight(), state);
+    }
+  }
+
+  /** Compares the listed checkpoints that execution has reached, and drops unneeded states. */
+  public void compareCheckpoints() {
+    Checkpoint agreed = null;
+    Checkpoint disputed = null;
+    for (Checkpoint checkpoint : role.getGroup().getCheckpointsList()) {
+      if (isAgreed(checkpoint)) {
+        agreed = checkpoint;
+        disputed = null;
+      } else if (disputed == null && hasOwnResult(checkpoint.getHeight())) {
+        disputed = checkpoint;
+      }
+    }
+    if (agreed != null) {
+      lastAgreed = agreed;
+      firstDisputed = disputed;
+    } else if (firstDisputed == null) {
+      firstDisputed = disputed;
+    }
+    dropStates();
+  }
+
+  public boolean isAgreed(Checkpoint checkpoint) {
+    if (states.get(checkpoint.getHeight()) instanceof ObjectState state) {
+      return state.hasRoot(checkpoint.getStateRoot());
+    }
+    return order.findHeader(checkpoint.getHeight()) instanceof ResultHeader header
+        && header.getStateRoot().equals(checkpoint.getStateRoot());
+  }
+
+  public @Nullable Checkpoint getLastAgreed() {
+    return lastAgreed;
+  }
+
+  /** Returns the first certified checkpoint after the last agreed one whose root the copy lacks. */
+  public @Nullable Checkpoint getFirstDisputed() {
+    return firstDisputed;
+  }
+
+  public @Nullable ObjectState findState(long height) {
+    return states.get(height);
+  }
+
+  /** Returns the newest kept state at or below {@code height}, with its height. */
+  public Map.@Nullable Entry<Long, ObjectState> findFloorState(long height) {
+    return states.floorEntry(height);
+  }
+
+  /** Returns the state that {@code host} is fetching, and keeps it while the host continues. */
+  public @Nullable ObjectState pinState(int host, long height, ByteString root, long nowMs) {
+    ObjectState state = states.get(height);
+    if (state == null || !state.hasRoot(root)) {
+      return null;
+    }
+    Pin pin = pinsByHost.get(host);
+    long createdAtMs = pin != null && pin.height() == height ? pin.createdAtMs() : nowMs;
+    pinsByHost.put(host, new Pin(height, createdAtMs, nowMs));
+    return state;
+  }
+
+  /** An overdue pin is removed and its state dropped in one step, so it cannot be renewed. */
+  public void expirePins(long nowMs) {
+    if (pinsByHost
+        .values()
+        .removeIf(
+            pin ->
+                nowMs - pin.usedAtMs() > PIN_IDLE_MS || nowMs - pin.createdAtMs() > MAX_PIN_MS)) {
+      dropStates();
+    }
+  }
+
+  /**
+   * Keeps a state below each height of the last {@link Limits#AUDIT_WINDOW_MS}, and drops older
+   * ones.
+   */
+  public void retainAuditedStates(long nowMs) {
+    if (role.isMember()
+        && (auditSamples.isEmpty() || nowMs - auditSamples.getLast().timeMs() >= SAMPLE_INTERVAL_MS)
+        && states.ceilingKey(role.getGroup().getCheckpoints(0).getHeight())
+            instanceof Long height) {
+      auditSamples.addLast(new Sample(height, nowMs));
+    }
+    if (auditSamples.removeIf(
+        sample -> nowMs - sample.timeMs() > Limits.AUDIT_WINDOW_MS + SAMPLE_INTERVAL_MS)) {
+      dropStates();
+    }
+  }
+
+  /** Returns the lowest height whose successors a proof or a peer that fetches a state needs. */
+  public long getLowestPinnedHeight() {
+    return Math.min(
+        auditSamples.stream().mapToLong(Sample::height).min().orElse(Long.MAX_VALUE),
+        pinsByHost.values().stream().mapToLong(Pin::height).min().orElse(Long.MAX_VALUE));
+  }
+
+  public int getStateCount() {
+    return states.size();
+  }
+
+  private boolean hasOwnResult(long height) {
+    return states.containsKey(height) || order.findHeader(height) != null;
+  }
+
+  /**
+   * Keeps the listed, pinned and last agreed states, and the newest of the others that may yet be
+   * certified.
+   */
+  private void dropStates() {
+    long agreedHeight = lastAgreed == null ? -1 : lastAgreed.getHeight();
+    int unlistedCount = 0;
+    for (long height : List.copyOf(states.descendingKeySet())) {
+      if (height != agreedHeight
+          && !isListedOrPinned(height)
+          && (height < agreedHeight || ++unlistedCount > MAX_UNLISTED_STATES)) {
+        states.remove(height);
+      }
+    }
+  }
+
+  private boolean isListedOrPinned(long height) {
+    return role.getGroup().getCheckpointsList().stream().anyMatch(c -> c.getHeight() == height)
+        || auditSamples.stream().anyMatch(sample -> sample.height() == height)
+        || pinsByHost.values().stream().anyMatch(pin -> pin.height() == height);
+  }
+}

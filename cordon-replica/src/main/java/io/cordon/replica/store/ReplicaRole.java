@@ -1,0 +1,247 @@
+package io.cordon.replica.store;
+
+import io.cordon.protocol.Views;
+import io.cordon.protocol.proto.Checkpoint;
+import io.cordon.protocol.proto.Group;
+import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.OrderEntry;
+import io.cordon.protocol.proto.View;
+import io.cordon.protocol.runtime.Storage;
+import io.cordon.protocol.runtime.StorageKey;
+import io.cordon.protocol.runtime.Table;
+import io.cordon.replica.proto.ReplicaRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replica id that one copy is bound to, and that id's position in the group.
+ *
+ * <p>An id signs with one copy only, and a copy changes only by execution, so the id's headers
+ * never conflict. The binding is durable before the id asks to join, and the log records it. A
+ * member id without such a binding, as after a lost or rolled-back disk, signs nothing and resigns.
+ */
+public final class ReplicaRole {
+  public static final int FORMAT_VERSION = 1;
+  private static final int MAX_RECENT_VIEWS = 16;
+
+  private final Storage storage;
+  private final long partition;
+  private final TreeMap<Long, View> recentViews = new TreeMap<>();
+  private ReplicaRecord record;
+  private Group group = Group.getDefaultInstance();
+  private boolean member;
+  private boolean candidate;
+  private boolean resigned;
+  private boolean rebound;
+  private boolean voidOrigin;
+  private long joinHeight = Long.MAX_VALUE;
+  private long lastViewAsMember = -1;
+  private long firstRetiredView = -1;
+
+  public ReplicaRole(Storage storage, long partition, ReplicaRecord record) {
+    this.storage = storage;
+    this.partition = partition;
+    this.record = record;
+  }
+
+  public void updateGroup(Group newGroup) {
+    group = newGroup;
+    View view = group.getView();
+    recentViews.put(view.getNumber(), view);
+    if (recentViews.size() > MAX_RECENT_VIEWS) {
+      recentViews.pollFirstEntry();
+    }
+    Member self = Views.findByReplicaId(view.getMembersList(), getReplicaId());
+    member = self != null && record.getMaySign() && !hasJoinedWithOtherCopy();
+    // The origin was listed when the copy was created, and only voiding lowers the latest one.
+    voidOrigin |=
+        hasGroup()
+            && record.getCommitIndex() > 0
+            && record.getOrigin().getHeight() > getLatestCheckpoint().getHeight();
+    candidate = Views.findByReplicaId(group.getCandidatesList(), getReplicaId()) != null;
+    if (self != null && member) {
+      joinHeight = self.getJoinHeight();
+      lastViewAsMember = view.getNumber();
+    }
+    if (self != null || candidate) {
+      firstRetiredView = -1;
+    } else if (firstRetiredView < 0) {
+      firstRetiredView = view.getNumber();
+    }
+  }
+
+  /** Returns whether the log has bound the id to this copy, so that no other will sign under it. */
+  public boolean isBound() {
+    return group.getCopyBindingsList().stream()
+        .anyMatch(
+            binding ->
+                binding.getReplicaId() == getReplicaId() && binding.getCopyId() == partition);
+  }
+
+  /** An old feed can make a host that lost its disk build a second copy for an id that joined. */
+  public boolean hasJoinedWithOtherCopy() {
+    return group.getCopyBindingsList().stream()
+        .anyMatch(
+            binding ->
+                binding.getReplicaId() == getReplicaId() && binding.getCopyId() != partition);
+  }
+
+  /** Returns whether the log has voided the checkpoint that the copy started from. */
+  public boolean hasVoidOrigin() {
+    return voidOrigin;
+  }
+
+  /** Binds the copy to a new candidate id, or with 0 to none. */
+  public void rebindId(long replicaId, long commitIndex) {
+    record =
+        record.toBuilder()
+            .setReplicaId(replicaId)
+            .setCommitIndex(commitIndex)
+            .setMaySign(false)
+            .build();
+    resigned = false;
+    rebound = true;
+    joinHeight = Long.MAX_VALUE;
+    lastViewAsMember = -1;
+    updateGroup(group);
+    writeRecord();
+  }
+
+  /** Commits the id to this copy. The caller syncs the log storage before it asks to join. */
+  public void allowSigning() {
+    record = record.toBuilder().setMaySign(true).build();
+    writeRecord();
+  }
+
+  public void writeRecord() {
+    storage.put(createRecordKey(partition), record.toByteString());
+  }
+
+  public static StorageKey createRecordKey(long partition) {
+    return new StorageKey(Table.REPLICA_STATE, partition, 0);
+  }
+
+  /** Ends the id's service. The copy stays, to serve candidates. */
+  public void resignId() {
+    resigned = true;
+  }
+
+  /** Returns whether the copy had another id earlier in this process. */
+  public boolean isRebound() {
+    return rebound;
+  }
+
+  public boolean isResigned() {
+    return resigned;
+  }
+
+  public boolean isMember() {
+    return member && !resigned;
+  }
+
+  public boolean isCandidate() {
+    return candidate && !resigned;
+  }
+
+  public boolean isSpare() {
+    return isCandidate() && group.getSpareReplicaIdsList().contains(getReplicaId());
+  }
+
+  /** Returns whether the feed has shown a group in which the id has no part. */
+  public boolean isRetired() {
+    return firstRetiredView >= 0;
+  }
+
+  public long getFirstRetiredView() {
+    return firstRetiredView;
+  }
+
+  /** Returns whether the entry's view has this id, which is a member from its join to its end. */
+  public boolean canSign(OrderEntry entry) {
+    return entry.getHeight() > joinHeight && entry.getView() <= lastViewAsMember;
+  }
+
+  /** Returns the member with this id that may sign {@code entry}, or null if none is known. */
+  public @Nullable Member findSigner(OrderEntry entry, long replicaId) {
+    View view = findViewAt(entry);
+    Member signer = Views.findByReplicaId(view.getMembersList(), replicaId);
+    return signer != null && signer.getJoinHeight() < entry.getHeight() ? signer : null;
+  }
+
+  /** Returns the entry's view, or if the feed skipped it, the next one that is known. */
+  public View findViewAt(OrderEntry entry) {
+    Map.Entry<Long, View> known = recentViews.ceilingEntry(entry.getView());
+    return known == null ? group.getView() : known.getValue();
+  }
+
+  public @Nullable Member findRecentMember(long replicaId) {
+    for (View view : recentViews.descendingMap().values()) {
+      if (Views.findByReplicaId(view.getMembersList(), replicaId) instanceof Member found) {
+        return found;
+      }
+    }
+    return null;
+  }
+
+  /** Returns whether {@code host} has a candidate or had a member recently. */
+  public boolean isRecentPeer(int host) {
+    for (View view : recentViews.descendingMap().values()) {
+      if (Views.findByHost(view.getMembersList(), host) != null) {
+        return true;
+      }
+    }
+    return Views.findByHost(group.getCandidatesList(), host) != null
+        || Views.findByHost(group.getFormerMembersList(), host) != null;
+  }
+
+  /** Returns the other hosts that should have the object's data, members first. */
+  public List<Integer> listSourceHosts(int localHost) {
+    List<Member> holders = new ArrayList<>(group.getView().getMembersList());
+    holders.addAll(group.getFormerMembersList());
+    return listOtherHosts(holders, localHost).stream().distinct().toList();
+  }
+
+  /** Returns the hosts of {@code replicas} other than {@code localHost}. */
+  public static List<Integer> listOtherHosts(List<Member> replicas, int localHost) {
+    List<Integer> hosts = new ArrayList<>();
+    for (Member replica : replicas) {
+      if (replica.getHost() != localHost) {
+        hosts.add(replica.getHost());
+      }
+    }
+    return hosts;
+  }
+
+  public boolean hasGroup() {
+    return group.getCheckpointsCount() > 0;
+  }
+
+  /** Returns the latest group, which is empty until an update concerns this copy. */
+  public Group getGroup() {
+    return group;
+  }
+
+  /** Returns the latest certified checkpoint, or the copy's origin if no group is known. */
+  public Checkpoint getLatestCheckpoint() {
+    return hasGroup() ? group.getCheckpointsList().getLast() : record.getOrigin();
+  }
+
+  public ReplicaRecord getRecord() {
+    return record;
+  }
+
+  public long getPartition() {
+    return partition;
+  }
+
+  public int getObject() {
+    return record.getObject();
+  }
+
+  public long getReplicaId() {
+    return record.getReplicaId();
+  }
+}

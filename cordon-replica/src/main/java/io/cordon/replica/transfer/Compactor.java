@@ -1,0 +1,139 @@
+package io.cordon.replica.transfer;
+
+import io.cordon.execution.ObjectState;
+import io.cordon.protocol.ClientDirectory;
+import io.cordon.protocol.proto.Checkpoint;
+import io.cordon.protocol.proto.OrderEntry;
+import io.cordon.replica.host.ReplicaContext;
+import io.cordon.replica.store.BatchStore;
+import io.cordon.replica.store.BatchStore.StoredBatch;
+import io.cordon.replica.store.CheckpointTracker;
+import io.cordon.replica.store.OrderLog;
+import io.cordon.replica.store.OrderLog.Position;
+import io.cordon.replica.store.ReplicaRole;
+
+/**
+ * Keeps one copy's disk and memory flat. A snapshot is always of the oldest listed checkpoint, and
+ * only if the copy agrees with it. Replay from it therefore recomputes every listed checkpoint and
+ * every header that can be demanded, and a copy that disputes a checkpoint keeps all batches since
+ * the last agreed one.
+ */
+public final class Compactor {
+  /** History stays this long for peers that were paused or restarted. */
+  static final long MIN_RETENTION_MS = 15_000;
+
+  static final long MIN_SNAPSHOT_LOG_BYTES = 256 << 10;
+
+  /**
+   * A snapshot is due when the log since the last one has this share of the state's size. Replaying
+   * that log is most of a restart; see journal/honest-faults.md.
+   */
+  private static final int STATE_BYTES_PER_LOG_BYTE = 8;
+
+  /** Approximates the memory of one height's entry, header and index records. */
+  private static final int HEIGHT_OVERHEAD_BYTES = 768;
+
+  /** The feed can omit a retired copy's entries until it learns that the host holds the object. */
+  private static final long RETIRED_EXPIRY_MARGIN_MS = 60_000;
+
+  /** The feed supplies the last eight configurations; a replay needs no more than half of them. */
+  private static final int MAX_CONFIG_AGE = 4;
+
+  private final ReplicaContext context;
+  private final ReplicaRole role;
+  private final OrderLog order;
+  private final BatchStore batches;
+  private final CheckpointTracker checkpoints;
+  private final SnapshotStore snapshots;
+
+  /** The size of the log from the last snapshot up to {@link #countedHeight}. */
+  private long logBytes;
+
+  private long countedHeight;
+
+  public Compactor(
+      ReplicaContext context,
+      ReplicaRole role,
+      OrderLog order,
+      BatchStore batches,
+      CheckpointTracker checkpoints,
+      SnapshotStore snapshots,
+      long baseHeight) {
+    this.context = context;
+    this.role = role;
+    this.order = order;
+    this.batches = batches;
+    this.checkpoints = checkpoints;
+    this.snapshots = snapshots;
+    countedHeight = baseHeight;
+  }
+
+  public void compactCopy() {
+    checkpoints.expirePins(context.getNowMs());
+    checkpoints.retainAuditedStates(context.getNowMs());
+    if (order.isComplete()) {
+      long marginMs = role.isRetired() ? RETIRED_EXPIRY_MARGIN_MS : 0;
+      batches.deleteExpired(context.clusterState.getLogTimeMs() - marginMs);
+    }
+    Checkpoint oldest = role.getGroup().getCheckpoints(0);
+    if (checkpoints.isAgreed(oldest)) {
+      startSnapshotIfDue(oldest);
+    }
+    pruneHistory(oldest.getHeight());
+  }
+
+  private void startSnapshotIfDue(Checkpoint checkpoint) {
+    if (!(checkpoints.findState(checkpoint.getHeight()) instanceof ObjectState state)
+        || checkpoint.getHeight() < countedHeight
+        || context.snapshotInProgress
+        || !context.environment.getSnapshotStorage().isWritable()) {
+      return;
+    }
+
+    while (countedHeight < checkpoint.getHeight()) {
+      OrderEntry entry = order.getPosition(++countedHeight).entry;
+
+      logBytes += HEIGHT_OVERHEAD_BYTES;
+      if (batches.findBatch(entry.getBatchDigest()) instanceof StoredBatch stored) {
+        logBytes += stored.sizeBytes;
+      }
+    }
+    // The source of the initial state may be gone at the next start.
+    boolean onlyInSource =
+        snapshots.getManifest() == null && !role.getRecord().getOrigin().getStateRoot().isEmpty();
+    long dueBytes =
+        Math.max(MIN_SNAPSHOT_LOG_BYTES, state.getByteCount() / STATE_BYTES_PER_LOG_BYTE);
+    if (onlyInSource || needsOldConfig(checkpoint) || logBytes >= dueBytes) {
+      logBytes = 0;
+      snapshots.writeSnapshot(checkpoint, order.findHeader(checkpoint.getHeight()), state);
+    }
+  }
+
+  /** Returns whether a replay up to {@code checkpoint} starts under a configuration that is old. */
+  private boolean needsOldConfig(Checkpoint checkpoint) {
+    long snapshotHeight = Math.max(0, snapshots.getCommittedHeight());
+    if (checkpoint.getHeight() == snapshotHeight) {
+      return false;
+    }
+    ClientDirectory first =
+        context.clusterState.findClients(
+            order.getPosition(snapshotHeight + 1).entry.getConfigDigest());
+    long currentVersion = context.clusterState.getClients().getConfig().getVersion();
+    return first == null || currentVersion - first.getConfig().getVersion() >= MAX_CONFIG_AGE;
+  }
+
+  /** Keeps the snapshot's own entry, whose header a witness can demand. */
+  private void pruneHistory(long firstNeededHeight) {
+    long limit =
+        Math.min(
+            Math.min(snapshots.getDurableHeight(), firstNeededHeight),
+            checkpoints.getLowestPinnedHeight());
+    long height = order.getFirstHeight();
+    while (height < limit
+        && order.findPosition(height) instanceof Position position
+        && context.getNowMs() - position.appendedAtMs > MIN_RETENTION_MS) {
+      height++;
+    }
+    order.pruneThrough(height - 1);
+  }
+}

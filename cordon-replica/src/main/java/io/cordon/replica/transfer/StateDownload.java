@@ -1,0 +1,265 @@
+package io.cordon.replica.transfer;
+
+import com.google.protobuf.ByteString;
+import io.cordon.execution.ObjectState;
+import io.cordon.execution.StateAssembler;
+import io.cordon.execution.StateChunk;
+import io.cordon.protocol.proto.Checkpoint;
+import io.cordon.replica.host.ReplicaContext;
+import io.cordon.replica.host.TransferPacer;
+import io.cordon.replica.host.TransferPacer.Priority;
+import io.cordon.replica.proto.ChunkReply;
+import io.cordon.replica.proto.ChunkRequest;
+import io.cordon.replica.proto.TransferMessage;
+import io.cordon.replica.store.ReplicaRole;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Fetches the chunks of one checkpoint from all sources at once, and stores them as they arrive.
+ *
+ * <p>A source gets its next request when it answers, so fast sources supply most chunks. An idle
+ * source repeats the oldest open request of another, so one that stalls or sends slowly delays the
+ * end by one hedge delay. A source that sends an invalid chunk is not asked again.
+ */
+final class StateDownload {
+  private static final int MAX_WINDOW = 4;
+  private static final int MIN_WINDOW = 2;
+
+  /** Chunks beyond what keeps the receiver busy only delay its other messages. */
+  private static final int TOTAL_WINDOW = 8;
+
+  private static final long MIN_HEDGE_DELAY_MS = 50;
+  private static final long REQUEST_TIMEOUT_MS = 1_000;
+  private static final long REFUSAL_BACKOFF_MS = 20;
+  private static final long NEVER_MS = Long.MIN_VALUE / 2;
+  private static final int PROGRESS_PERIOD_TICKS = (int) (2_000 / ReplicaContext.TICK_MS);
+  private static final int MIN_CHUNKS_PER_PERIOD = 4;
+
+  private static final class Source {
+    final int host;
+    final Map<Integer, Long> requestTimesMs = new HashMap<>();
+    int window = 1;
+    int verifyingCount;
+    int refusalCount;
+    long latencyMs;
+    long retryAtMs = NEVER_MS;
+    boolean corrupt;
+
+    Source(int host) {
+      this.host = host;
+    }
+  }
+
+  private final ReplicaContext context;
+  private final ReplicaRole role;
+  private final SnapshotStore snapshots;
+  private final Checkpoint checkpoint;
+  private final Consumer<ObjectState> onComplete;
+  private final StateAssembler assembler;
+  private final long downloadNumber;
+  private final Map<Integer, Source> sources = new LinkedHashMap<>();
+
+  /** When each missing chunk was last requested, oldest first. Empty until the count is known. */
+  private final LinkedHashMap<Integer, Long> missingChunks = new LinkedHashMap<>();
+
+  private boolean chunkCountKnown;
+  private int periodTicks;
+  private int periodChunkCount;
+  private boolean slow;
+  private boolean stopped;
+
+  StateDownload(
+      ReplicaContext context,
+      ReplicaRole role,
+      SnapshotStore snapshots,
+      Checkpoint checkpoint,
+      Consumer<ObjectState> onComplete) {
+    this.context = context;
+    this.role = role;
+    this.snapshots = snapshots;
+    this.checkpoint = checkpoint;
+    this.onComplete = onComplete;
+    assembler = new StateAssembler(checkpoint.getStateRoot());
+    downloadNumber = context.transferPacer.registerDownload();
+  }
+
+  void addSource(int host) {
+    if (!sources.containsKey(host)) {
+      Source source = new Source(host);
+      sources.put(host, source);
+      requestChunks(source);
+    }
+  }
+
+  void acceptReply(int host, ChunkReply reply) {
+    Source source = sources.get(host);
+    if (source == null
+        || source.corrupt
+        || !reply.getRequest().getStateRoot().equals(checkpoint.getStateRoot())) {
+      return;
+    }
+    int requestedIndex = reply.getRequest().getIndex();
+    Long requestedAtMs = source.requestTimesMs.remove(requestedIndex);
+    if (reply.getChunk().isEmpty()) {
+      source.window = 1;
+      source.refusalCount = Math.min(source.refusalCount + 1, 25);
+      source.retryAtMs = context.getNowMs() + REFUSAL_BACKOFF_MS * source.refusalCount;
+      if (requestedAtMs != null && missingChunks.containsKey(requestedIndex)) {
+        missingChunks.putFirst(requestedIndex, NEVER_MS);
+      }
+      return;
+    }
+    if (requestedAtMs != null) {
+      source.latencyMs = context.getNowMs() - requestedAtMs;
+    }
+    int index = reply.getIndex();
+    if (!assembler.hasChunk(index) && source.verifyingCount < 2 * MAX_WINDOW) {
+      source.verifyingCount++;
+      ByteString bytes = reply.getChunk();
+      context.environment.compute(
+          () -> SnapshotStore.verifyChunk(checkpoint, index, bytes),
+          chunk -> acceptChunk(source, bytes, chunk));
+    } else if (requestedAtMs != null) {
+      requestChunks(source);
+    }
+  }
+
+  void handleTick() {
+    if (++periodTicks == PROGRESS_PERIOD_TICKS) {
+      slow = periodChunkCount < MIN_CHUNKS_PER_PERIOD;
+      periodTicks = 0;
+      periodChunkCount = 0;
+    }
+    long nowMs = context.getNowMs();
+    // Sources take turns at a paced download, so that each keeps the checkpoint.
+    List<Source> rotatedSources = new ArrayList<>(sources.values());
+    Collections.rotate(rotatedSources, -periodChunkCount);
+    for (Source source : rotatedSources) {
+      if (source.requestTimesMs.values().removeIf(time -> nowMs - time > REQUEST_TIMEOUT_MS)) {
+        source.window = 1;
+      }
+      requestChunks(source);
+    }
+  }
+
+  /** Returns whether the sources need not keep the checkpoint, and are hardly supplying it. */
+  boolean isAbandonedBySources() {
+    return slow && !role.getGroup().getCheckpointsList().contains(checkpoint);
+  }
+
+  /** Returns the size of the state, rounded up to whole chunks, or 0 until the first chunk. */
+  long getExpectedBytes() {
+    return chunkCountKnown ? (long) assembler.getChunkCount() * StateChunk.SPAN_BYTES : 0;
+  }
+
+  void stopDownload() {
+    stopped = true;
+  }
+
+  private void acceptChunk(Source source, ByteString bytes, Optional<StateChunk> verified) {
+    source.verifyingCount--;
+    if (stopped) {
+      return;
+    }
+    if (verified.isEmpty()) {
+      source.corrupt = true;
+      context.metrics.rejectedItems.accept(1);
+      return;
+    }
+    StateChunk chunk = verified.get();
+    source.window = Math.clamp(TOTAL_WINDOW / sources.size(), MIN_WINDOW, MAX_WINDOW);
+    source.refusalCount = 0;
+    if (!chunkCountKnown) {
+      listMissingChunks(chunk.getChunkCount());
+    }
+    if (missingChunks.remove(chunk.getIndex()) != null) {
+      assembler.addChunk(chunk);
+      snapshots.putChunk(chunk.getIndex(), bytes);
+      periodChunkCount++;
+      context.transferPacer.recordChunk(Priority.getPriority(role), getPrecedence());
+      context.metrics.transferredBytes.accept(bytes.size());
+    }
+    if (missingChunks.isEmpty()) {
+      stopped = true;
+      context.transferPacer.recordCompletion();
+      onComplete.accept(assembler.buildState());
+    } else {
+      requestChunks(source);
+    }
+  }
+
+  /** The first requests were for the lowest indexes, so those come last. */
+  private void listMissingChunks(int chunkCount) {
+    chunkCountKnown = true;
+    Set<Integer> requestedIndexes = new HashSet<>();
+    sources.values().forEach(source -> requestedIndexes.addAll(source.requestTimesMs.keySet()));
+    for (int index = 0; index < chunkCount; index++) {
+      if (requestedIndexes.contains(index)) {
+        missingChunks.putLast(index, context.getNowMs());
+      } else {
+        missingChunks.putFirst(index, NEVER_MS);
+      }
+    }
+  }
+
+  private void requestChunks(Source source) {
+    long nowMs = context.getNowMs();
+    Priority priority = Priority.getPriority(role);
+    while (!stopped
+        && !source.corrupt
+        && nowMs >= source.retryAtMs
+        && source.requestTimesMs.size() + source.verifyingCount < source.window
+        && (!chunkCountKnown || context.transferPacer.hasCapacity(priority, getPrecedence()))
+        && context.environment.getSnapshotStorage().isWritable()) {
+      int index = chunkCountKnown ? selectChunk(source, nowMs) : selectFirstChunk(source);
+      if (index < 0) {
+        return;
+      }
+      source.requestTimesMs.put(index, nowMs);
+      context.transferPacer.recordRequest(priority, getPrecedence());
+      context.outbox.sendTransfer(
+          source.host,
+          TransferMessage.newBuilder()
+              .addChunkRequests(
+                  ChunkRequest.newBuilder()
+                      .setObject(role.getObject())
+                      .setHeight(checkpoint.getHeight())
+                      .setStateRoot(checkpoint.getStateRoot())
+                      .setIndex(index)));
+    }
+  }
+
+  /** Each source is first asked for a different chunk, which it reduces modulo the count. */
+  private int selectFirstChunk(Source source) {
+    return sources.keySet().stream().toList().indexOf(source.host);
+  }
+
+  /** Returns the chunk to request from {@code source}, or -1 if all are recently requested. */
+  private int selectChunk(Source source, long nowMs) {
+    long hedgeDelayMs = Math.max(MIN_HEDGE_DELAY_MS, 2 * source.latencyMs);
+    for (Map.Entry<Integer, Long> missing : missingChunks.entrySet()) {
+      int index = missing.getKey();
+      if (nowMs - missing.getValue() < hedgeDelayMs) {
+        return -1;
+      }
+      if (!source.requestTimesMs.containsKey(index)) {
+        missingChunks.putLast(index, nowMs);
+        return index;
+      }
+    }
+    return -1;
+  }
+
+  private long getPrecedence() {
+    return TransferPacer.computePrecedence(role, downloadNumber);
+  }
+}

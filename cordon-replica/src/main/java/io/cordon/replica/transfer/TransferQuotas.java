@@ -1,0 +1,80 @@
+package io.cordon.replica.transfer;
+
+import io.cordon.execution.ObjectState;
+import io.cordon.execution.StateChunk;
+import io.cordon.protocol.LruCache;
+import io.cordon.protocol.Roster;
+import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.runtime.DomainLimiter;
+import io.cordon.replica.host.ReplicaContext;
+import io.cordon.replica.store.BatchStore.StoredBatch;
+
+/**
+ * Decides what this host serves. A correct replica needs each entry, batch and chunk about once, so
+ * the first copy is free, and repeats are charged to a small budget of the requester's domain.
+ */
+public final class TransferQuotas {
+  static final int REPEAT_BYTES_PER_SECOND = 64 << 10;
+  static final int REPEAT_BURST_BYTES = 1 << 20;
+
+  /** For spares and members, whose transfer fills no vacancy. They use several sources at once. */
+  private static final int BACKGROUND_BYTES_PER_SECOND = 2 << 20;
+
+  /** A download can start again from a newer checkpoint. */
+  private static final int FREE_STATE_COPIES = 2;
+
+  private static final int FREE_EXTRA_CHUNKS = 4;
+  private static final int MAX_TRACKED_REQUESTERS = 4096;
+
+  private record Requester(int host, int object) {}
+
+  private final ReplicaContext context;
+  private final DomainLimiter repeatLimiter =
+      new DomainLimiter(REPEAT_BYTES_PER_SECOND, REPEAT_BURST_BYTES);
+  private final DomainLimiter backgroundLimiter =
+      new DomainLimiter(BACKGROUND_BYTES_PER_SECOND, BACKGROUND_BYTES_PER_SECOND);
+  private final LruCache<Requester, Long> servedHeights = new LruCache<>(MAX_TRACKED_REQUESTERS);
+  private final LruCache<Long, Integer> chunkCountsByReplica =
+      new LruCache<>(MAX_TRACKED_REQUESTERS);
+
+  public TransferQuotas(ReplicaContext context) {
+    this.context = context;
+  }
+
+  /** Returns the height above which entries are free, and records that {@code height} is served. */
+  public long advanceServedHeight(int host, int object, long height) {
+    Requester requester = new Requester(host, object);
+    long servedHeight = servedHeights.get(requester) instanceof Long known ? known : 0;
+    servedHeights.put(requester, Math.max(servedHeight, height));
+    return servedHeight;
+  }
+
+  /** Returns whether the domain of {@code host} gets {@code batch} for the first time. */
+  public boolean markServed(int host, StoredBatch batch) {
+    long mask = 1L << (context.clusterState.getRoster().getDomainOf(host) % Long.SIZE);
+    boolean first = (batch.servedDomainMask & mask) == 0;
+    batch.servedDomainMask |= mask;
+    return first;
+  }
+
+  public boolean tryChargeRepeat(int host, long byteCount) {
+    return repeatLimiter.tryAcquire(
+        context.clusterState.getRoster(), host, byteCount, context.getNowMs());
+  }
+
+  public boolean tryAdmitChunk(Member requester, boolean urgent, ObjectState state) {
+    Roster roster = context.clusterState.getRoster();
+    int host = requester.getHost();
+    long byteCount = Math.min(StateChunk.SPAN_BYTES, state.getByteCount());
+    int servedCount =
+        chunkCountsByReplica.get(requester.getReplicaId()) instanceof Integer count ? count : 0;
+    if (servedCount >= FREE_STATE_COPIES * state.getChunkCount() + FREE_EXTRA_CHUNKS) {
+      return tryChargeRepeat(host, byteCount);
+    }
+    if (!urgent && !backgroundLimiter.tryAcquire(roster, host, byteCount, context.getNowMs())) {
+      return false;
+    }
+    chunkCountsByReplica.put(requester.getReplicaId(), servedCount + 1);
+    return true;
+  }
+}
