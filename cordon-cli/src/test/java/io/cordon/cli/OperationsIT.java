@@ -108,7 +108,7 @@ class OperationsIT {
       assertThat(cluster.submitChange(enrolment).assertExitCode(1).error())
           .contains("already applied");
       assertThat(cluster.sendRequest(rotatedKey, REQUEST).assertExitCode(1).output())
-          .contains("NOT_AUTHENTIC");
+          .contains("key-revoked");
 
       cluster.applyChange(
           "rotate_operator_key: {index: 0, public_key: '%s'}"

@@ -1,0 +1,88 @@
+package io.cordon.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.cordon.fixtures.TestCluster;
+import io.cordon.protocol.crypto.Digests;
+import io.cordon.protocol.crypto.Purpose;
+import io.cordon.protocol.proto.Cause;
+import io.cordon.protocol.proto.Member;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Two builds with one protocol version must derive the same states from the same commits. See
+ * "Protocol versions" in CONTRIBUTING.md.
+ */
+class GoldenReplayTest {
+  private static final int OBJECT_COUNT = 4;
+
+  private final LogDriver driver =
+      new LogDriver(TestCluster.newBuilder().setDomains(10, 2).setObjects(OBJECT_COUNT, 5));
+  private ByteString outputDigest = ByteString.EMPTY;
+
+  @Test
+  void aFixedSequenceOfFaultsGivesTheRecordedStatesAndUpdates() throws IOException {
+    driver.transferMs = 700;
+    runCommits(60);
+    Member member = driver.getMembers(0).getFirst();
+    driver.getPayload(member.getDomain()).addResignedReplicaIds(member.getReplicaId());
+    member = driver.getMembers(1).getFirst();
+    driver
+        .getPayload(member.getDomain())
+        .addDrainRequestsBuilder()
+        .setHost(member.getHost())
+        .setDraining(true);
+    runCommits(30);
+    driver.addComplaints(driver.getMembers(2).getFirst(), 6);
+    member = driver.getMembers(3).getLast();
+    driver
+        .getPayload(member.getDomain())
+        .addHostReportsBuilder()
+        .setHost(member.getHost())
+        .setDown(true);
+    runCommits(30);
+    driver.silentDomains.add(1);
+    driver.stallingDomains.add(2);
+    driver.lyingDomains.add(3);
+    runCommits(120);
+    driver.addCorroborations(driver.clusterState.getRoster().getActiveDomains(), 6);
+    driver.silentDomains.clear();
+    driver.stallingDomains.clear();
+    runCommits(30);
+    driver.logTimeMs += 10_000;
+    runCommits(400);
+
+    assertThat(driver.getRemovalCauses())
+        .contains(
+            Cause.CAUSE_RESIGNED,
+            Cause.CAUSE_DISPLACED,
+            Cause.CAUSE_COMPLAINTS,
+            Cause.CAUSE_HOST_SILENT,
+            Cause.CAUSE_DOMAIN_SILENT,
+            Cause.CAUSE_EXCLUDED);
+    int version = driver.clusterState.getStanding().getProtocolVersion();
+    Path file = Path.of("src/test/resources/replay-protocol-" + version + ".txt");
+    if (Boolean.getBoolean("golden.update")) {
+      Files.writeString(file, Digests.formatHex(outputDigest) + "\n");
+    }
+    assertThat(Digests.formatHex(outputDigest))
+        .as("the rules of protocol version %d have changed; see CONTRIBUTING.md", version)
+        .isEqualTo(Files.readString(file).strip());
+  }
+
+  private void runCommits(int commitCount) {
+    for (int i = 0; i < commitCount; i++) {
+      driver.orderBatch(i % OBJECT_COUNT);
+      outputDigest =
+          Digests.computeDigest(
+              Purpose.CLUSTER_STATE,
+              outputDigest,
+              driver.machine.createSnapshot().summary().toByteString(),
+              driver.effects.update().toByteString());
+    }
+  }
+}
