@@ -60,3 +60,21 @@ A byte rate per author was designed and dropped. A correct domain would have to 
 an empty block tells the state machine that its quota for owed items is unused, so a flood of challenges could convict
 it. Colluding domains would bypass the limit by relaying each other's blocks, and charging relays would let them get a
 correct relay throttled. Memory is bounded by taking snapshots earlier; bandwidth is not.
+
+## Latency with hostile domains, as of 0.1.0
+
+These are in virtual time, from the harness of the module's tests: 40 domains, 20 ms rounds, delays of 0.1 to 1 ms and fsyncs of 0.2
+to 2 ms. They show the protocol's behaviour, not CPU cost. Latency runs from a block's creation to its commit in its
+own domain, over the 1.5 s after 13 domains turn hostile, for one seed.
+
+| 13 domains | commits (75 at most) | median | p99 |
+|---|---|---|---|
+| correct, for comparison | 74 | 42 ms | 62 ms |
+| crashed | 74 | 44 ms | 109 ms |
+| 22 to 28 ms late | 74 | 44 ms | 62 ms |
+| 0 to 60 ms late | 73 | 46 ms | 132 ms |
+| 300 to 400 ms late | 71 | 46 ms | 100 ms |
+| send blocks to half the domains | 73 | 44 ms | 126 ms |
+| send blocks to one domain | 74 | 44 ms | 62 ms |
+| two twins a round | 74 | 43 ms | 113 ms |
+| five twins a round | 74 | 43 ms | 120 ms |

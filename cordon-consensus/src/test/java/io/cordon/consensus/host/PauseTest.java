@@ -30,26 +30,28 @@ final class PauseTest {
 
     long startIndex = cluster.getHost(0).commitIndex;
     backlog.forEach(message -> deliverMessage(cluster, message));
-    assertThat(cluster.getHost(0).commitIndex - startIndex).isLessThan(20);
 
-    cluster.runForMs(10);
     assertThat(expectedIndex - startIndex).isGreaterThan(90);
-    assertThat(cluster.getHost(0).commitIndex).isGreaterThanOrEqualTo(expectedIndex);
+    assertThat(cluster.getHost(0).commitIndex - startIndex).isLessThan(20);
+    while (cluster.getHost(0).commitIndex < expectedIndex) {
+      long previousIndex = cluster.getHost(0).commitIndex;
+      cluster.waitUntil(() -> cluster.getHost(0).commitIndex > previousIndex, 2);
+      assertThat(cluster.getHost(0).commitIndex - previousIndex).isLessThanOrEqualTo(2);
+    }
   }
 
   @Test
   void validatorThatIsCatchingUpHasItsBlocksCommitted() {
     LogCluster cluster = new LogCluster(7, 1, 2).startCluster();
-    // Blocks arrive 30 rounds late, and the peers' positions at once.
+    // Blocks arrive 30 rounds late, with their senders' current positions.
     cluster.network.addFilter(
         (sender, receiver, channel, bytes) -> {
           if (receiver == 0) {
-            ConsensusMessage.Builder position =
-                Messages.parseTrusted(ConsensusMessage.parser(), bytes).toBuilder();
-            position.getAnnouncementBuilder();
-            ByteString announcement = position.build().toByteString();
-            scheduleDelivery(cluster, 1, new HeldMessage(sender, Channel.CONSENSUS, announcement));
-            scheduleDelivery(cluster, 600, new HeldMessage(sender, channel, bytes));
+            HeldMessage message = new HeldMessage(sender, channel, bytes);
+            cluster
+                .simulation
+                .getScheduler()
+                .scheduleMs(600, () -> deliverWithCurrentRound(cluster, message));
           }
           return receiver != 0;
         });
@@ -115,8 +117,13 @@ final class PauseTest {
     return held;
   }
 
-  private static void scheduleDelivery(LogCluster cluster, long delayMs, HeldMessage message) {
-    cluster.simulation.getScheduler().scheduleMs(delayMs, () -> deliverMessage(cluster, message));
+  private static void deliverWithCurrentRound(LogCluster cluster, HeldMessage held) {
+    ConsensusMessage.Builder message =
+        Messages.parseTrusted(ConsensusMessage.parser(), held.bytes()).toBuilder();
+    message
+        .getProgressBuilder()
+        .setQuorumRound(cluster.getHost(held.sender()).log.getStatus().round());
+    cluster.getHost(0).onPeerMessage(held.sender(), held.channel(), message.build().toByteString());
   }
 
   private static void deliverMessage(LogCluster cluster, HeldMessage message) {

@@ -176,6 +176,33 @@ class FailureCaseTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void hostsThatStartUpToFifteenSecondsApartAfterAPowerLossAreNotRemoved(int hostsPerDomain) {
+    TestCluster cluster =
+        TestCluster.newBuilder()
+            .setDomains(7, hostsPerDomain)
+            .setObjects(2, 5)
+            .setParameters(PARAMETERS)
+            .build();
+    runUnderLoad(
+        createSimulation(cluster),
+        simulation -> {
+          List<SimulatedHost> hosts = simulation.cluster.getHosts();
+          hosts.forEach(SimulatedHost::crash);
+          simulation.runForMs(4_000);
+          for (SimulatedHost host : hosts) {
+            host.restart();
+            simulation.runForMs(15_000 / hosts.size());
+          }
+          simulation.runForMs(25_000);
+          assertThat(simulation.monitor.getLog().getRecords())
+              .noneMatch(
+                  record ->
+                      record.hasPurgatoryChange() || record.getViewChange().getRemovalsCount() > 0);
+        });
+  }
+
   @Test
   void idleClusterSuspectsNobodyForAnHour() {
     Simulation simulation =
