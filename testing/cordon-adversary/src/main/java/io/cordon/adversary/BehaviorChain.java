@@ -4,8 +4,9 @@ import com.google.protobuf.ByteString;
 import io.cordon.consensus.LogApplication;
 import io.cordon.protocol.runtime.Channel;
 import java.util.Arrays;
+import java.util.function.Consumer;
 
-/** Passes peer messages through {@code first} and then {@code second}. */
+/** Passes peer messages, replies and commits through {@code first} and then {@code second}. */
 record BehaviorChain(Behavior first, Behavior second) implements Behavior {
   static Behavior chainBehaviors(Behavior... behaviors) {
     return Arrays.stream(behaviors).reduce(BehaviorChain::new).orElseThrow();
@@ -33,6 +34,11 @@ record BehaviorChain(Behavior first, Behavior second) implements Behavior {
         channel,
         message,
         (peer, route, bytes) -> second.receiveFromPeer(peer, route, bytes, next));
+  }
+
+  @Override
+  public void sendToClient(ByteString message, Consumer<ByteString> next) {
+    first.sendToClient(message, reply -> second.sendToClient(reply, next));
   }
 
   @Override

@@ -58,6 +58,14 @@ public final class Behaviors {
                       createFalseProbes(attack)),
               "batches_proposed",
               "probe_requests"),
+          defineBehavior(
+              "fill-probes",
+              attack ->
+                  chainBehaviors(
+                      new WithholdRepliesBehavior(attack, Tactic.DELAY),
+                      new FillProbesBehavior(attack)),
+              "answers_delayed",
+              "probe_requests"),
           defineBehavior("large-batches", LargeBatchesBehavior::new, "batches_proposed"),
           defineBehavior(
               "starve-members",

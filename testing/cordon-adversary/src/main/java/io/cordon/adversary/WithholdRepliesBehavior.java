@@ -25,6 +25,8 @@ import java.util.function.Consumer;
 final class WithholdRepliesBehavior implements Behavior {
   /** Every tactic answers as late as {@link ProbeTolerance} allows. */
   enum Tactic {
+    /** Answers every witness. */
+    DELAY,
     /** Answers every witness, except for each third object, where it answers none. */
     DELAY_OR_IGNORE,
     /** Answers only as many witnesses as keep the complaints below a majority. */

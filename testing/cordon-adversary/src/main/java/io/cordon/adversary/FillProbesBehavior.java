@@ -1,0 +1,52 @@
+package io.cordon.adversary;
+
+import com.google.protobuf.ByteString;
+import io.cordon.cluster.ReplicaIds;
+import io.cordon.protocol.Views;
+import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.runtime.Channel;
+import io.cordon.replica.proto.ProbeMessage;
+import java.util.List;
+import java.util.stream.LongStream;
+
+/**
+ * Asks every correct witness for the newest headers of a colluder before correct askers do, so that
+ * the witness's probe of that colluder is always full and relays only to the coalition.
+ */
+record FillProbesBehavior(AttackContext attack) implements Behavior {
+  /** A quarter of a witness's poll interval. */
+  private static final long INTERVAL_MS = 25;
+
+  private static final int HEADERS_PER_REQUEST = 64;
+
+  @Override
+  public void start() {
+    attack.repeatAction(INTERVAL_MS, () -> attack.listOwnMembers().forEach(this::askWitnesses));
+  }
+
+  private void askWitnesses(Member self) {
+    int object = ReplicaIds.getObject(self.getReplicaId());
+    List<Member> hostile = attack.listHostileMembers(object);
+    if (attack.listCorrectMembers(object).size()
+        >= Views.getQuorum(attack.getView().getGroup(object).getView())) {
+      return;
+    }
+    Member colluder = hostile.get((hostile.indexOf(self) + 1) % hostile.size());
+    long headHeight = attack.getView().getHead(object).getHeight();
+    ProbeMessage.Builder message = ProbeMessage.newBuilder();
+    message
+        .addRequestsBuilder()
+        .setObject(object)
+        .addMissingHeadersBuilder()
+        .setReplicaId(colluder.getReplicaId())
+        .addAllHeights(
+            LongStream.rangeClosed(Math.max(1, headHeight - HEADERS_PER_REQUEST + 1), headHeight)
+                .boxed()
+                .toList());
+    ByteString encoding = message.build().toByteString();
+    for (int witness : attack.listCorrectWitnesses(object)) {
+      attack.sendMessage(witness, Channel.PROBE, encoding);
+      attack.countAction("probe_requests", 1);
+    }
+  }
+}
