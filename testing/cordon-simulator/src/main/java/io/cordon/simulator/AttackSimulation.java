@@ -29,6 +29,10 @@ public final class AttackSimulation {
   private static final int HOSTS_PER_PAUSED_HOST = 20;
   private static final Set<String> PROVABLE_BEHAVIORS = Set.of("wrong-reply", "equivocate", "fork");
 
+  /** In a captured group they leave correct members too far behind to sign any receipt. */
+  private static final Set<String> STARVING_BEHAVIORS =
+      Set.of("starve-members", "starve-and-probe", "outrun-members");
+
   private final Attack attack;
   private final Scenario scenario;
   private final Simulation simulation;
@@ -38,6 +42,9 @@ public final class AttackSimulation {
     this.attack = attack;
     scenario = attack.createScenario();
     simulation = new Simulation(scenario, traceOptions);
+    if (STARVING_BEHAVIORS.contains(attack.behavior())) {
+      simulation.workload.assumeTruthfulCoalition();
+    }
     simulation.floodIntervalMs = attack.conditions().floodIntervalMs();
   }
 

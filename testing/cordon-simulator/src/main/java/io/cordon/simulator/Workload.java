@@ -47,6 +47,7 @@ final class Workload {
   private final List<SimulatedClient> clients;
   private final Set<String> registeredIds = new TreeSet<>();
   private boolean running;
+  private boolean truthfulCoalition;
   private long nextRequestId;
   private int certifiedCount;
   private int failedCount;
@@ -71,6 +72,11 @@ final class Workload {
   void startLoad(int requestsPerSecond) {
     running = true;
     scheduleRequest(1_000_000.0 / requestsPerSecond);
+  }
+
+  /** Checks and counts receipts without a correct signer too, because no behavior lies. */
+  void assumeTruthfulCoalition() {
+    truthfulCoalition = true;
   }
 
   void stopLoad() {
@@ -189,6 +195,7 @@ final class Workload {
             outcome -> {
               trace.printOutcome(request.getRequest(), outcome);
               if (outcome instanceof Outcome.Certified certified
+                  && !truthfulCoalition
                   && checker.isSignedByCoalitionAlone(certified.receipt())) {
                 callback.accept(new Outcome.Unknown("the receipt has no correct signer"));
                 return;
