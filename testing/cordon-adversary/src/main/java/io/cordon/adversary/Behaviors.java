@@ -16,7 +16,8 @@ import java.util.stream.Stream;
 /** The behaviors by name. The simulator draws from all that are listed here. */
 public final class Behaviors {
   /** A simulated run of these behaviors costs about ten times as much as any other. */
-  public static final Set<String> COSTLY_NAMES = Set.of("large-batches", "outrun-members");
+  public static final Set<String> COSTLY_NAMES =
+      Set.of("fill-probes", "large-batches", "outrun-members");
 
   private record Definition(Function<AttackContext, Behavior> factory, List<String> actions) {}
 

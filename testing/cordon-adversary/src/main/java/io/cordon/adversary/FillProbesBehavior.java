@@ -1,7 +1,7 @@
 package io.cordon.adversary;
 
 import com.google.protobuf.ByteString;
-import io.cordon.cluster.ReplicaIds;
+import io.cordon.cluster.state.ReplicaIds;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.runtime.Channel;
@@ -14,8 +14,8 @@ import java.util.stream.LongStream;
  * the witness's probe of that colluder is always full and relays only to the coalition.
  */
 record FillProbesBehavior(AttackContext attack) implements Behavior {
-  /** A quarter of a witness's poll interval. */
-  private static final long INTERVAL_MS = 25;
+  /** At each poll, a witness takes the askers in the order of their first requests. */
+  private static final long INTERVAL_MS = 5;
 
   private static final int HEADERS_PER_REQUEST = 64;
 

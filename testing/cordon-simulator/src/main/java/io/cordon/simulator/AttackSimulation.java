@@ -92,9 +92,9 @@ public final class AttackSimulation {
     if (!attack.withFaults()) {
       checkPurgatory();
       checkRemovals();
-      checkAvailability();
       checkExclusions();
       checkCounters();
+      checkAvailability();
     }
   }
 

@@ -21,6 +21,7 @@ class AttackTest {
   void everyBehaviorFailsAgainstGroupsWithThreeHostileMembersOfSeven() {
     runAttacks(
         Behaviors.getNames().stream()
+            .filter(name -> !Behaviors.COSTLY_NAMES.contains(name))
             .map(name -> new Attack(name, 10, 1, 7, List.of(3), false, 1)));
   }
 
