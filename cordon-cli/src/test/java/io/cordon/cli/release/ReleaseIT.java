@@ -100,9 +100,7 @@ class ReleaseIT {
     for (Path file : listFiles()) {
       if (file.toString().endsWith(".md")) {
         for (String link : findMatches("\\]\\(([^)#:]+)[)#]", Files.readString(file))) {
-          if (link.matches("(?!.*journal/).*\\.(md|png|yaml)|.*examples/.*")) {
-            assertThat(file.resolveSibling(link)).as("a link in %s", file).exists();
-          }
+          assertThat(file.resolveSibling(link)).as("a link in %s", file).exists();
         }
         if (file.getParent().endsWith("docs")) {
           assertThat(readme).contains("(docs/" + file.getFileName());
