@@ -1,5 +1,7 @@
-import { readFileSync } from "node:fs";
+import { existsSync, readFileSync } from "node:fs";
+import { dirname, join } from "node:path";
 import { parseGenesis } from "./codec.js";
+import { parseEpochs } from "./epochs.js";
 import { verifyRecord } from "./record.js";
 import { RuleViolation } from "./rules.js";
 
@@ -19,8 +21,15 @@ function readRecord(path) {
 
 try {
   const paths = process.argv.slice(2);
-  if (paths.length !== 2) throw new Error("usage: node cli.js GENESIS_FILE RECORD_FILE");
-  const report = verifyRecord(parseGenesis(readFileSync(paths[0], "utf8")), readRecord(paths[1]));
+  if (paths.length < 2 || paths.length > 3)
+    throw new Error("usage: node cli.js GENESIS_FILE RECORD_FILE [EPOCH_FILE]");
+  const genesis = parseGenesis(readFileSync(paths[0], "utf8"));
+  const epochFile = paths[2] ?? join(dirname(paths[0]), "epochs.json");
+  const report = verifyRecord(genesis, readRecord(paths[1]), () =>
+    paths.length === 3 || existsSync(epochFile)
+      ? parseEpochs(genesis, readFileSync(epochFile, "utf8"))
+      : [],
+  );
   console.log(JSON.stringify({ valid: true, ...report }));
 } catch (error) {
   if (error instanceof RuleViolation) {

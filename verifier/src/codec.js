@@ -4,7 +4,7 @@ import { fileURLToPath } from "node:url";
 import protobuf from "protobufjs";
 import { checkRule, RuleViolation } from "./rules.js";
 
-/** @import { Excerpts, Genesis, VerifiableRecord } from "./messages.js" */
+/** @import { Excerpts, Genesis, Membership, StoredEpochs, VerifiableRecord } from "./messages.js" */
 /** @typedef {"uint32" | "uint64" | "int64" | "fixed64" | "int32" | "bool" | "string" | "bytes"} ScalarType */
 
 const SCHEMA_DIRECTORY = new URL("../../cordon-protocol/src/main/proto/", import.meta.url);
@@ -22,7 +22,9 @@ const DELIMITED = 2;
 
 const schema = new protobuf.Root();
 schema.resolvePath = (_origin, target) => fileURLToPath(new URL(target, SCHEMA_DIRECTORY));
-schema.loadSync("cordon/evidence.proto", { keepCase: true }).resolveAll();
+schema
+  .loadSync(["cordon/evidence.proto", "cordon/epoch_file.proto"], { keepCase: true })
+  .resolveAll();
 
 /** @type {WeakMap<object, Buffer>} The encoding of each decoded message that is present. */
 const encodings = new WeakMap();
@@ -129,6 +131,28 @@ export function parseGenesis(text) {
 }
 
 /**
+ * @param {string} text
+ * @returns {StoredEpochs}
+ */
+export function parseStoredEpochs(text) {
+  const json = JSON.parse(text.replace(/^\uFEFF/, ""));
+  return /** @type {StoredEpochs} */ (
+    convertMessage(schema.lookupType("cordon.StoredEpochs"), json)
+  );
+}
+
+/**
+ * Returns a membership with its canonical encoding.
+ *
+ * @param {Membership} fields Its domains and hosts are decoded messages.
+ */
+export function createMembership(fields) {
+  return /** @type {Membership} */ (
+    convertMessage(schema.lookupType("cordon.Membership"), { ...fields })
+  );
+}
+
+/**
  * Converts the JSON form to a message that has every field, and records its canonical encoding.
  *
  * @param {protobuf.Type} type
@@ -136,6 +160,7 @@ export function parseGenesis(text) {
  * @returns {object}
  */
 function convertMessage(type, json) {
+  if (json !== undefined && isPresent(json)) return json;
   const unread = new Map(
     Object.entries(json ?? {}).map(([name, value]) => [
       name.replace(/[A-Z]/g, (letter) => `_${letter.toLowerCase()}`),

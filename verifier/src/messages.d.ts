@@ -2,6 +2,7 @@
 // matters is tested with isPresent.
 
 export interface Genesis {
+  clients: { id: number; name: string }[];
   format_version: number;
   parameters: { max_request_lifetime_ms: number; view_window_ms: number };
   membership: Membership;
@@ -143,6 +144,12 @@ export interface Evidence {
     batches: { requests: object[] }[];
     configs: object[];
   };
+}
+
+export interface StoredEpochs {
+  format_version: number;
+  epochs: EpochChange[];
+  deltas: (EpochChange & { domain_indexes: number[]; host_indexes: number[] })[];
 }
 
 export interface VerifiableRecord {

@@ -61,6 +61,7 @@ export function verifyReceipt(
   return {
     kind: "receipt",
     client: request.client,
+    client_name: chain.genesis.clients.find(({ id }) => id === request.client)?.name,
     object: header.object,
     height: String(result.height),
     index: result.index,

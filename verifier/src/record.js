@@ -1,5 +1,6 @@
 import { EpochChain } from "./chain.js";
 import { decodeRecord, isPresent } from "./codec.js";
+import { hashMessage } from "./digests.js";
 import { verifyExclusion } from "./exclusion.js";
 import { verifyReceipt } from "./receipt.js";
 import { checkRule } from "./rules.js";
@@ -9,19 +10,48 @@ import { checkRule } from "./rules.js";
  *
  * @param {import("./messages.js").Genesis} genesis
  * @param {Buffer} file
+ * @param {() => import("./messages.js").EpochChange[]} readEpochs Reads the epoch file, for a receipt of version 2.
  * @throws {import("./rules.js").RuleViolation}
  */
-export function verifyRecord(genesis, file) {
+export function verifyRecord(genesis, file, readEpochs = () => []) {
   const { format_version, epochs, receipt, exclusion } = decodeRecord(file);
-  const maxVersion = isPresent(exclusion) ? 2 : 1;
+  const maxVersion = isPresent(receipt) && epochs.length > 0 ? 1 : 2;
   checkRule(
     "F3",
     format_version >= getMinFormatVersion(exclusion.evidence) && format_version <= maxVersion,
     `format_version is ${format_version}, expected ${maxVersion}`,
   );
   checkRule("F4", isPresent(receipt) || isPresent(exclusion), "the record has no kind");
-  const chain = new EpochChain(genesis, epochs);
+  const usesEpochFile = isPresent(receipt) && format_version === 2;
+  const chain = new EpochChain(
+    genesis,
+    usesEpochFile ? selectEpochs(genesis, readEpochs(), receipt.certificate) : epochs,
+  );
   return isPresent(receipt) ? verifyReceipt(chain, receipt) : verifyExclusion(chain, exclusion);
+}
+
+/**
+ * Returns the changes up to the membership that the certificate states.
+ *
+ * @param {import("./messages.js").Genesis} genesis
+ * @param {import("./messages.js").EpochChange[]} changes
+ * @param {import("./messages.js").CommitCertificate} certificate
+ */
+function selectEpochs(genesis, changes, { statement }) {
+  let epoch = Number(statement.epoch);
+  const membership = epoch === 0 ? genesis.membership : changes[epoch - 1]?.membership;
+  if (
+    membership &&
+    !hashMessage("membership", membership).equals(statement.summary.membership_digest)
+  ) {
+    epoch++;
+  }
+  checkRule(
+    "C2",
+    epoch <= changes.length,
+    `the receipt needs epoch ${epoch}, but the known epochs end at ${changes.length}: epochs.json is missing or outdated, or the receipt is not of this cluster`,
+  );
+  return changes.slice(0, epoch);
 }
 
 /** @param {import("./messages.js").Evidence} evidence */

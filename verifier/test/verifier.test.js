@@ -7,6 +7,7 @@ import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { getEncoding, parseGenesis } from "../src/codec.js";
 import { isValidEd25519 } from "../src/digests.js";
+import { parseEpochs } from "../src/epochs.js";
 import { verifyRecord } from "../src/record.js";
 import { RuleViolation } from "../src/rules.js";
 
@@ -24,19 +25,21 @@ function readVectors(name) {
 
 const generated = readVectors("generated");
 const cluster = readVectors("real-receipt");
+const epochText = readFileSync(join(generated.genesisFile, "../epochs.json"), "utf8");
+const readEpochs = () => parseEpochs(generated.genesis, epochText);
 
 for (const { genesis, vectors } of [generated, cluster, readVectors("real-exclusion")]) {
   for (const { name, broken_rule, record } of vectors) {
     const file = Buffer.from(record, "base64");
     if (broken_rule === "" || broken_rule === "W4") {
       test(`${name} is accepted${broken_rule && " without a replay"}`, () => {
-        const report = verifyRecord(genesis, file);
+        const report = verifyRecord(genesis, file, readEpochs);
         assert.equal(report.kind, name.includes("receipt") ? "receipt" : "exclusion");
         assert.equal("execution_replayed" in report, name.includes("execution"));
       });
     } else {
       test(`${name} breaks ${broken_rule}`, () => {
-        assert.throws(() => verifyRecord(genesis, file), { rule: broken_rule });
+        assert.throws(() => verifyRecord(genesis, file, readEpochs), { rule: broken_rule });
       });
     }
   }
@@ -55,6 +58,22 @@ test("a record with any one byte changed is rejected", () => {
       assert.throws(() => verifyRecord(generated.genesis, changed), RuleViolation);
     }
   }
+});
+
+test("a receipt of version 2 needs an unaltered epoch file, and names its client", () => {
+  const { genesis, vectors } = generated;
+  const file = Buffer.from(
+    vectors.find(({ name }) => name === "version 2 receipt in epoch 2")?.record ?? "",
+    "base64",
+  );
+  const report = verifyRecord(genesis, file, readEpochs);
+  assert.ok("client_name" in report);
+  assert.equal(report.client_name, genesis.clients[report.client].name);
+  assert.throws(() => verifyRecord(genesis, file), { rule: "C2" });
+  const altered = epochText.replace('"removed": true', '"removed": false');
+  assert.throws(() => verifyRecord(genesis, file, () => parseEpochs(genesis, altered)), {
+    rule: "E2",
+  });
 });
 
 test("signatures follow the shared vectors", () => {

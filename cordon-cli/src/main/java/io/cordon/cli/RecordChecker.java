@@ -84,12 +84,8 @@ public final class RecordChecker {
 
   /** Verifies an exclusion record, a receipt record or a gateway response, and describes it. */
   public ObjectNode verifyFile(ByteString file) throws InvalidMessageException {
-    // A record starts with the tag of format_version, which no JSON text does.
-    boolean binary =
-        !file.isEmpty() && file.byteAt(0) == VerifiableRecord.FORMAT_VERSION_FIELD_NUMBER << 3;
-    ObjectNode response = binary ? null : parseResponse(file);
-    VerifiableRecord record =
-        RecordVerifier.parseRecord(response == null ? file : ReceiptJson.extractRecord(response));
+    ObjectNode response = parseResponse(file);
+    VerifiableRecord record = parseRecord(file, response);
     if (response == null && record.hasExclusion()) {
       return describeExclusion(verifier.verifyExclusion(file));
     }
@@ -115,11 +111,13 @@ public final class RecordChecker {
   private ObjectNode describeReceiptRecord(
       ServiceCodec codec, @Nullable ObjectNode response, VerifiableRecord record, Roster roster)
       throws InvalidMessageException {
+    int clientId = record.getReceipt().getRequest().getRequest().getClient();
     ObjectNode report =
-        Json.createObject()
-            .put("valid", true)
-            .put("kind", "receipt")
-            .put("client", record.getReceipt().getRequest().getRequest().getClient());
+        Json.createObject().put("valid", true).put("kind", "receipt").put("client", clientId);
+    cluster.getGenesis().getClientsList().stream()
+        .filter(client -> client.getId() == clientId)
+        .findFirst()
+        .ifPresent(client -> report.put("client_name", client.getName()));
     byte[] payload = record.getReceipt().getRequest().getRequest().getPayload().toByteArray();
     Optional<Map<String, Object>> signedFields = codec.decodeRequest(payload);
     signedFields.ifPresentOrElse(
@@ -154,8 +152,10 @@ public final class RecordChecker {
                   report.path("accused_host").asText(),
                   report.path("corroborator_count")));
     }
-    List<String> lines =
-        new ArrayList<>(List.of("Valid receipt for client " + report.path("client") + "."));
+    String clientName =
+        report.path("client_name").asText("enrolled after genesis; see 'cordon clients'");
+    List<String> lines = new ArrayList<>();
+    lines.add("Valid receipt for client %s (%s).".formatted(report.path("client"), clientName));
     lines.add(
         report.has("request")
             ? "Request: " + report.path("request")
@@ -189,7 +189,24 @@ public final class RecordChecker {
     }
   }
 
-  private static ObjectNode parseResponse(ByteString file) throws InvalidMessageException {
+  /** Returns whether {@link #verifyFile} needs an identity that has the epoch file's epochs. */
+  static boolean usesEpochFile(ByteString file) throws InvalidMessageException {
+    return ReceiptRecords.usesEpochFile(parseRecord(file, parseResponse(file)));
+  }
+
+  private static VerifiableRecord parseRecord(ByteString file, @Nullable ObjectNode response)
+      throws InvalidMessageException {
+    return RecordVerifier.parseRecord(
+        response == null ? file : ReceiptJson.extractRecord(response));
+  }
+
+  /** Returns null for a binary record. */
+  private static @Nullable ObjectNode parseResponse(ByteString file)
+      throws InvalidMessageException {
+    // A record starts with the tag of format_version, which no JSON text does.
+    if (!file.isEmpty() && file.byteAt(0) == VerifiableRecord.FORMAT_VERSION_FIELD_NUMBER << 3) {
+      return null;
+    }
     try {
       return Json.parseObject(file.toByteArray());
     } catch (IllegalArgumentException e) {

@@ -56,6 +56,7 @@ final class RequestCommand implements Callable<Integer> {
   String requestText;
 
   @Mixin OutputOptions output;
+  @CommandLine.Spec CommandLine.Model.CommandSpec command;
 
   @Override
   public Integer call() throws IOException {
@@ -74,8 +75,13 @@ final class RequestCommand implements Callable<Integer> {
           client.loadKey(keyOptions.keyFile),
           codec.encodeRequest(Json.convertToMap(request)),
           options)) {
-        case Outcome.Certified certified ->
-            printResponse(ReceiptJson.formatResponse(codec, request, certified, true));
+        case Outcome.Certified certified -> {
+          if (receiptFile != null) {
+            new EpochFileUpdater(client.getCluster(), genesis.file, command.commandLine().getErr())
+                .saveEpochs(certified.state().getChain());
+          }
+          yield printResponse(ReceiptJson.formatResponse(codec, request, certified, true));
+        }
         case Outcome.Refused refused ->
             printProblem(
                 Problem.classifyRefusal(refused), "Refused, not executed", refused.reason());

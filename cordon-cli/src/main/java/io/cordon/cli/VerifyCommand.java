@@ -6,12 +6,14 @@ import io.cordon.cli.backup.BackupDirectory;
 import io.cordon.gateway.Json;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.files.EpochFile;
 import io.cordon.protocol.files.InvalidFileException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -32,6 +34,13 @@ final class VerifyCommand implements Callable<Integer> {
           "An exclusion record, a receipt record, a saved gateway response, or a backup directory.")
   Path recordFile;
 
+  @CommandLine.Option(
+      names = "--epochs",
+      paramLabel = "FILE",
+      description =
+          "The proof of membership for receipts. Default: epochs.json next to the genesis file.")
+  @Nullable Path epochFile;
+
   @Mixin ObjectOptions objects;
   @Mixin OutputOptions output;
 
@@ -46,10 +55,17 @@ final class VerifyCommand implements Callable<Integer> {
     if (Files.size(recordFile) > MAX_FILE_BYTES) {
       throw new InvalidFileException(recordFile, "is larger than " + MAX_FILE_BYTES + " bytes");
     }
-    RecordChecker checker =
-        new RecordChecker(genesis.readIdentity(), services.createCatalog(genesis.file));
+    ByteString file = ByteString.copyFrom(Files.readAllBytes(recordFile));
+    ClusterIdentity cluster = genesis.readIdentity();
     try {
-      ObjectNode report = checker.verifyFile(ByteString.copyFrom(Files.readAllBytes(recordFile)));
+      if (RecordChecker.usesEpochFile(file)) {
+        cluster =
+            epochFile == null
+                ? EpochFile.loadEpochs(cluster, genesis.file)
+                : EpochFile.readEpochs(cluster, epochFile);
+      }
+      ObjectNode report =
+          new RecordChecker(cluster, services.createCatalog(genesis.file)).verifyFile(file);
       output.printReport(report, RecordChecker.describeReport(report));
       return CordonCommand.EXIT_SUCCESS;
     } catch (InvalidMessageException e) {

@@ -35,7 +35,7 @@ public sealed interface Outcome {
           .toList();
     }
 
-    /** Returns a record that anyone can verify with the genesis file alone. */
+    /** Returns a record that anyone can verify with the genesis file and the epoch file. */
     public VerifiableRecord toRecord() {
       return ReceiptRecords.createRecord(this);
     }

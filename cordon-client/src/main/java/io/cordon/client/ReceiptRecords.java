@@ -15,15 +15,17 @@ import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.ResultStatus;
 import io.cordon.protocol.proto.VerifiableRecord;
 
-/** Builds and verifies self-contained receipts. */
+/**
+ * Builds and verifies receipt records. Version 1 contains its epochs, and version 2 takes them from
+ * the epoch file.
+ */
 public final class ReceiptRecords {
   private ReceiptRecords() {}
 
   static VerifiableRecord createRecord(Outcome.Certified outcome) {
     VerifiedState state = outcome.state();
     return VerifiableRecord.newBuilder()
-        .setFormatVersion(Limits.RECORD_FORMAT_VERSION)
-        .addAllEpochs(state.getChain().getChanges())
+        .setFormatVersion(Limits.RECEIPT_FORMAT_VERSION)
         .setReceipt(
             ReceiptRecord.newBuilder()
                 .setRequest(outcome.request().toBuilder().clearSignature())
@@ -42,14 +44,10 @@ public final class ReceiptRecords {
    */
   public static Roster verifyRecord(ClusterIdentity cluster, VerifiableRecord record)
       throws InvalidMessageException {
-    if (record.getFormatVersion() != Limits.RECORD_FORMAT_VERSION || !record.hasReceipt()) {
-      throw new InvalidMessageException(
-          "record is not a receipt of format_version %d", Limits.RECORD_FORMAT_VERSION);
+    if (!record.hasReceipt()) {
+      throw new InvalidMessageException("record is not a receipt");
     }
-    EpochChain chain = new EpochChain(cluster).extendChain(record.getEpochsList());
-    if (chain.getChanges().size() != record.getEpochsCount()) {
-      throw new InvalidMessageException("record repeats an epoch");
-    }
+    EpochChain chain = selectChain(cluster, record);
     ReceiptRecord content = record.getReceipt();
     if (!content.getRequest().getSignature().isEmpty()) {
       throw new InvalidMessageException("record has a client signature, expected none");
@@ -83,5 +81,50 @@ public final class ReceiptRecords {
           "receipt has status %s, expected an execution", receipt.getResult().getStatus());
     }
     return chain.getRoster();
+  }
+
+  /** Returns whether {@code record} is verified against {@link ClusterIdentity#getKnownChain}. */
+  public static boolean usesEpochFile(VerifiableRecord record) {
+    return record.hasReceipt()
+        && record.getFormatVersion() == Limits.RECEIPT_FORMAT_VERSION
+        && record.getEpochsCount() == 0;
+  }
+
+  private static EpochChain selectChain(ClusterIdentity cluster, VerifiableRecord record)
+      throws InvalidMessageException {
+    if (usesEpochFile(record)) {
+      return selectPrefix(
+          cluster.getKnownChain(), record.getReceipt().getCertificate().getStatement());
+    }
+    if (record.getFormatVersion() != 1) {
+      throw new InvalidMessageException(
+          "receipt has format_version %d and %d epochs, expected version 1, or version %d without epochs",
+          record.getFormatVersion(), record.getEpochsCount(), Limits.RECEIPT_FORMAT_VERSION);
+    }
+    EpochChain chain = new EpochChain(cluster).extendChain(record.getEpochsList());
+    if (chain.getChanges().size() != record.getEpochsCount()) {
+      throw new InvalidMessageException("record repeats an epoch");
+    }
+    return chain;
+  }
+
+  /** The last statement of an epoch states the membership of the next one. */
+  private static EpochChain selectPrefix(EpochChain known, CommitStatement statement)
+      throws InvalidMessageException {
+    long lastEpoch = known.getRoster().getEpoch();
+    long epoch = statement.getEpoch();
+    if (epoch <= lastEpoch
+        && !known
+            .getRoster(epoch)
+            .getDigest()
+            .equals(statement.getSummary().getMembershipDigest())) {
+      epoch++;
+    }
+    if (epoch > lastEpoch) {
+      throw new InvalidMessageException(
+          "receipt needs epoch %d, but the known epochs end at %d: epochs.json is missing or outdated, or the receipt is not of this cluster",
+          epoch, lastEpoch);
+    }
+    return known.getPrefix((int) epoch);
   }
 }

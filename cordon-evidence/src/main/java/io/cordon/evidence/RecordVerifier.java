@@ -35,7 +35,7 @@ public final class RecordVerifier {
     VerifiableRecord record = Messages.parseMessage(VerifiableRecord.parser(), file);
     int minVersion = getMinFormatVersion(record.getExclusion().getEvidence());
     int maxVersion =
-        record.hasExclusion() ? Limits.EXCLUSION_FORMAT_VERSION : Limits.RECORD_FORMAT_VERSION;
+        record.hasExclusion() ? Limits.EXCLUSION_FORMAT_VERSION : Limits.RECEIPT_FORMAT_VERSION;
     if (record.getFormatVersion() < minVersion || record.getFormatVersion() > maxVersion) {
       throw new InvalidMessageException(
           "record has format_version %d, expected %d", record.getFormatVersion(), maxVersion);

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
 import io.cordon.api.ServiceCodec;
 import io.cordon.client.Outcome;
+import io.cordon.client.ReceiptRecords;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.Receipt;
@@ -13,22 +14,18 @@ import io.cordon.protocol.proto.Result;
 import io.cordon.protocol.proto.VerifiableRecord;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** The JSON form of a certified request: the request, its result, and the receipt. */
 public final class ReceiptJson {
   private ReceiptJson() {}
 
-  /** Omits the self-contained record, the bulk of the response, unless {@code withRecord}. */
+  /** Omits the record, the bulk of the response, unless {@code withRecord}. */
   public static ObjectNode formatResponse(
       ServiceCodec codec, ObjectNode request, Outcome.Certified outcome, boolean withRecord) {
     return formatResponse(
-        codec,
-        request,
-        outcome.receipt(),
-        outcome.state().getRoster(),
-        withRecord ? outcome.toRecord() : null);
+        codec, request, outcome.toRecord(), outcome.state().getRoster(), withRecord);
   }
 
   /** Returns the encoded {@code VerifiableRecord} in a response. It is not yet verified. */
@@ -53,8 +50,7 @@ public final class ReceiptJson {
         || !encodesTo(codec, request, signedPayload)) {
       throw new InvalidMessageException("'request' is not the request that the receipt certifies");
     }
-    ObjectNode formatted =
-        formatResponse(codec, request, record.getReceipt().getReceipt(), roster, record);
+    ObjectNode formatted = formatResponse(codec, request, record, roster, /* withRecord= */ true);
     // Parsing gives both sides the same node types for numbers.
     ObjectNode expected = Json.parseObject(Json.encodeTree(formatted));
     for (String field : List.of("result", "receipt")) {
@@ -87,17 +83,27 @@ public final class ReceiptJson {
   private static ObjectNode formatResponse(
       ServiceCodec codec,
       ObjectNode request,
-      Receipt receipt,
+      VerifiableRecord record,
       Roster roster,
-      @Nullable VerifiableRecord record) {
+      boolean withRecord) {
     ObjectNode response = Json.createObject().set("request", request);
-    response.setAll(formatResult(codec, receipt, roster));
-    if (record != null) {
-      response
-          .withObjectProperty("receipt")
-          .put("record", Base64.getEncoder().encodeToString(record.toByteArray()));
+    response.setAll(formatResult(codec, record.getReceipt().getReceipt(), roster));
+    ObjectNode receipt = response.withObjectProperty("receipt");
+    if (ReceiptRecords.usesEpochFile(record)) {
+      receipt
+          .put("epoch", roster.getEpoch())
+          .put(
+              "request_id",
+              formatRequestId(record.getReceipt().getRequest().getRequest().getRequestId()));
+    }
+    if (withRecord) {
+      receipt.put("record", Base64.getEncoder().encodeToString(record.toByteArray()));
     }
     return response;
+  }
+
+  static String formatRequestId(ByteString requestId) {
+    return HexFormat.of().formatHex(requestId.toByteArray());
   }
 
   private static boolean encodesTo(ServiceCodec codec, ObjectNode request, ByteString payload) {

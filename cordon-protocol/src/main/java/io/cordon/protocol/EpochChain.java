@@ -75,6 +75,12 @@ public final class EpochChain {
     return rosters.get((int) epoch);
   }
 
+  /** Returns the chain that ends at {@code lastEpoch}, which must be in this chain. */
+  public EpochChain getPrefix(int lastEpoch) {
+    return new EpochChain(
+        cluster, changes.subList(0, lastEpoch), rosters.subList(0, lastEpoch + 1));
+  }
+
   /** Returns the changes in order; element i starts epoch i + 1. */
   public List<EpochChange> getChanges() {
     return changes;

@@ -27,12 +27,14 @@ import java.util.random.RandomGenerator;
 /** The targets whose corpus is {@link RecordVectors}. */
 final class RecordTargets {
   private final SampleRecords samples;
+  private final ClusterIdentity identityWithEpochs;
   private final List<VerifiableRecord> records = new ArrayList<>();
   private final ValuePool pool = new ValuePool();
 
   RecordTargets() throws InvalidMessageException {
     RecordVectors generator = new RecordVectors();
     samples = generator.samples;
+    identityWithEpochs = generator.identity;
     for (RecordVectors.Vector vector : generator.vectors) {
       if (vector.rule().isEmpty()) {
         records.add(RecordVerifier.parseRecord(vector.record()));
@@ -46,7 +48,7 @@ final class RecordTargets {
       throws InvalidMessageException {
     VerifiableRecord original = ByteMutator.drawElement(random, records);
     ByteString mutant = new MessageMutator(random, pool, message -> message).encodeMutant(original);
-    RecordChecker checker = new RecordChecker(samples.keys.getIdentity());
+    RecordChecker checker = new RecordChecker(identityWithEpochs);
     ObjectNode report;
     try {
       report = checker.verifyFile(mutant);

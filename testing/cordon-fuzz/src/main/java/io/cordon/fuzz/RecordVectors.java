@@ -6,7 +6,9 @@ import static io.cordon.fuzz.SampleRecords.TIME_MS;
 
 import com.google.protobuf.ByteString;
 import io.cordon.gateway.Json;
+import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.files.EpochFile;
 import io.cordon.protocol.files.GenesisFile;
 import io.cordon.protocol.proto.CommitCertificate;
 import io.cordon.protocol.proto.EpochChange;
@@ -49,9 +51,15 @@ final class RecordVectors {
           samples.appendEpoch(List.of(), next -> next.getHostsBuilder(4).setRemoved(true)),
           next -> next.getDomainsBuilder(6).getExclusionBuilder());
 
+  /** Has the epochs of the epoch file. */
+  final ClusterIdentity identity;
+
   RecordVectors() throws InvalidMessageException {
     addEncodingVectors();
     addChainVectors();
+    EpochFileVectors epochFileVectors = new EpochFileVectors(samples, twoEpochs);
+    vectors.addAll(epochFileVectors.vectors);
+    identity = samples.keys.getIdentity().withKnownEpochs(epochFileVectors.storedEpochs);
     addReceiptVectors();
     addSignerVectors();
     addViewVectors();
@@ -63,6 +71,7 @@ final class RecordVectors {
   }
 
   void writeFiles(Path directory) throws IOException {
+    EpochFile.writeEpochs(identity.getKnownChain(), directory.resolve(GenesisFile.FILE_NAME));
     GenesisFile.writeGenesis(directory.resolve(GenesisFile.FILE_NAME), samples.keys.getGenesis());
     Files.write(
         directory.resolve(FILE_NAME),
@@ -87,7 +96,7 @@ final class RecordVectors {
         "F2",
         "canonically",
         ByteString.fromHex("088100").concat(valid.substring(2)));
-    addInvalid("later format", "F3", "format_version", createReceipt().setFormatVersion(2));
+    addInvalid("later format", "F3", "format_version", createReceipt().setFormatVersion(3));
     addInvalid("no kind", "F4", "not a receipt", createReceipt().clearKind());
   }
 

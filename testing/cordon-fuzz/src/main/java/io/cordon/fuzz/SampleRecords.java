@@ -15,7 +15,6 @@ import io.cordon.prescriptions.PrescriptionRequest;
 import io.cordon.prescriptions.PrescriptionService;
 import io.cordon.protocol.ClientDirectory;
 import io.cordon.protocol.InvalidMessageException;
-import io.cordon.protocol.Limits;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.crypto.Digests;
@@ -294,9 +293,7 @@ final class SampleRecords {
   }
 
   private static VerifiableRecord.Builder createRecord(List<EpochChange> epochs) {
-    return VerifiableRecord.newBuilder()
-        .setFormatVersion(Limits.RECORD_FORMAT_VERSION)
-        .addAllEpochs(epochs);
+    return VerifiableRecord.newBuilder().setFormatVersion(1).addAllEpochs(epochs);
   }
 
   /** Three registrations. The deadline of the last has passed. */

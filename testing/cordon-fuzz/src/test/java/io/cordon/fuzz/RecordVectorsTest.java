@@ -9,6 +9,7 @@ import io.cordon.gateway.Json;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.crypto.Ed25519;
+import io.cordon.protocol.files.EpochFile;
 import io.cordon.protocol.files.GenesisFile;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -28,16 +29,18 @@ class RecordVectorsTest {
   }
 
   private static RecordChecker createChecker(String directory) throws IOException {
+    Path genesisFile = VECTORS.resolve(directory).resolve(GenesisFile.FILE_NAME);
     return new RecordChecker(
-        new ClusterIdentity(
-            GenesisFile.readGenesis(VECTORS.resolve(directory).resolve(GenesisFile.FILE_NAME)),
-            Ed25519.INSTANCE));
+        EpochFile.loadEpochs(
+            new ClusterIdentity(GenesisFile.readGenesis(genesisFile), Ed25519.INSTANCE),
+            genesisFile));
   }
 
   @Test
   void theCodeStillWritesTheCommittedBytes(@TempDir Path directory) throws Exception {
     new RecordVectors().writeFiles(directory);
-    for (String name : List.of(GenesisFile.FILE_NAME, RecordVectors.FILE_NAME)) {
+    for (String name :
+        List.of(GenesisFile.FILE_NAME, EpochFile.FILE_NAME, RecordVectors.FILE_NAME)) {
       assertThat(
               Files.mismatch(directory.resolve(name), VECTORS.resolve("generated").resolve(name)))
           .as("first changed byte of %s", name)
