@@ -31,6 +31,10 @@
       <artifactId>netty-codec-http</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.micrometer</groupId>
+      <artifactId>micrometer-registry-prometheus</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.cordon</groupId>
       <artifactId>cordon-prescriptions</artifactId>
       <scope>test</scope>

@@ -14,7 +14,6 @@ import java.util.Optional;
  */
 final class ActiveCodec implements ServiceCodec {
   private static final long QUERY_TIMEOUT_MS = 5_000;
-  private static final long REFRESH_INTERVAL_MS = 2_000;
 
   private final CordonClient client;
   private final ServiceCatalog catalog;
@@ -32,12 +31,8 @@ final class ActiveCodec implements ServiceCodec {
                         "no jar with a ServiceCodec of the active service version is available; give --service-jar"));
   }
 
-  /** Follows upgrades until the thread is interrupted. */
-  void followUpgrades() throws InterruptedException {
-    while (true) {
-      Thread.sleep(REFRESH_INTERVAL_MS);
-      fetchActiveCodec().ifPresent(active -> codec = active);
-    }
+  void refreshCodec() {
+    fetchActiveCodec().ifPresent(active -> codec = active);
   }
 
   @Override

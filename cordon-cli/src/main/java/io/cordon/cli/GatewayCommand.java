@@ -8,8 +8,10 @@ import io.cordon.gateway.Callers;
 import io.cordon.gateway.Gateway;
 import io.cordon.gateway.GatewayBackend;
 import io.cordon.gateway.SecretFiles;
+import io.cordon.protocol.files.InvalidFileException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,14 +29,36 @@ import picocli.CommandLine.Spec;
 
 @Command(
     name = "gateway",
-    description = "Serve HTTP/JSON for one client key, and verify every receipt.")
+    description = "Serve HTTP/JSON for one or many client keys, and verify every receipt.")
 final class GatewayCommand implements Callable<Integer> {
+  private static final long REFRESH_INTERVAL_MS = 2_000;
   private static final int MAX_PORT = 65_535;
   private static final Pattern HOST_AND_PORT = Pattern.compile("(.+):(\\d{1,5})");
 
   @Mixin GenesisOptions genesis;
   @Mixin ServiceOptions services;
-  @Mixin ClientKeyOptions keyOptions;
+  @Mixin RequestTimingOptions timing;
+
+  @Option(
+      names = "--key",
+      required = true,
+      paramLabel = "PATH",
+      description =
+          "A client key file, or a directory in which each NAME.key has a NAME.token or a client certificate NAME.crt. Absent tokens are created.")
+  Path keyPath;
+
+  @Option(
+      names = "--access-log",
+      paramLabel = "FILE",
+      description = "Append a JSON line, without request data, for each request.")
+  @Nullable Path accessLogFile;
+
+  @Option(
+      names = "--revocation-file",
+      paramLabel = "FILE",
+      description =
+          "Stores the revoked receipts. Default: gateway.revoked in the key directory, or the token file with .revoked in place of .token.")
+  @Nullable Path revocationFile;
 
   @Option(
       names = "--listen",
@@ -73,23 +97,20 @@ final class GatewayCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     InetSocketAddress address = parseAddress();
-    SSLContext tls = readTlsContext();
-    Access.checkAddress(address, tls);
     hostNames.add(address.getHostString());
-    Gateway.Settings settings = keyOptions.getSettings();
+    Gateway.Settings settings = timing.getSettings();
     try (CordonClient client = genesis.connectClient(ClientOptions.DEFAULTS)) {
       ActiveCodec codec = new ActiveCodec(client, services.createCatalog(genesis.file));
       GatewayBackend backend = GatewayBackend.createForClient(client);
-      ClientKey key = client.loadKey(keyOptions.keyFile);
-      Access access =
-          new Access(
-              new Callers(Map.of(SecretFiles.readOrCreateToken(getTokenFile()), key)),
-              tls,
-              hostNames);
+      Callers callers = readCallers(client);
+      Access access = new Access(callers, readTlsContext(callers), hostNames);
+      Gateway.OutputFiles files = new Gateway.OutputFiles(getRevocationFile(), accessLogFile);
       client.startTracking();
       Gateway gateway;
       try {
-        gateway = new Gateway(address, backend, codec, settings, access);
+        gateway = new Gateway(address, backend, codec, settings, access, files);
+      } catch (InvalidFileException e) {
+        throw e;
       } catch (IOException e) {
         throw new IOException("cannot listen on " + listenAddress + ": " + e.getMessage(), e);
       }
@@ -102,25 +123,47 @@ final class GatewayCommand implements Callable<Integer> {
               access.getScheme(),
               address.getHostString(),
               gateway.getAddress().getPort(),
-              getTokenFile());
-      codec.followUpgrades();
+              Files.isDirectory(keyPath) ? keyPath.resolve("NAME.token") : getTokenFile());
+      EpochFileUpdater epochFile =
+          new EpochFileUpdater(client.getCluster(), genesis.file, command.commandLine().getErr());
+      while (true) {
+        Thread.sleep(REFRESH_INTERVAL_MS);
+        client.findEpochChain().ifPresent(epochFile::saveEpochs);
+        codec.refreshCodec();
+      }
     }
-    return CordonCommand.EXIT_SUCCESS;
+  }
+
+  private Callers readCallers(CordonClient client) throws IOException {
+    if (!Files.isDirectory(keyPath)) {
+      ClientKey key = client.loadKey(keyPath);
+      return new Callers(Map.of(SecretFiles.readOrCreateToken(getTokenFile()), key), Map.of());
+    } else if (tokenFile != null) {
+      throw new IllegalArgumentException("--token-file is for one key, but --key is a directory");
+    }
+    return Callers.readDirectory(keyPath, client);
+  }
+
+  private Path getRevocationFile() {
+    if (revocationFile != null) {
+      return revocationFile;
+    }
+    return Files.isDirectory(keyPath)
+        ? keyPath.resolve("gateway.revoked")
+        : Path.of(getTokenFile().toString().replaceFirst("\\.token$", "") + ".revoked");
   }
 
   private Path getTokenFile() {
-    return tokenFile != null
-        ? tokenFile
-        : Path.of(keyOptions.keyFile.toString().replaceFirst("\\.key$", "") + ".token");
+    return tokenFile != null ? tokenFile : Callers.replaceKeySuffix(keyPath, ".token");
   }
 
-  private @Nullable SSLContext readTlsContext() throws IOException {
+  private @Nullable SSLContext readTlsContext(Callers callers) throws IOException {
     if ((keyStoreFile == null) != (passwordFile == null)) {
       throw new IllegalArgumentException("--tls-keystore and --tls-password-file go together");
     }
     return keyStoreFile == null || passwordFile == null
         ? null
-        : Access.readTlsContext(keyStoreFile, passwordFile);
+        : Access.readTlsContext(keyStoreFile, passwordFile, callers);
   }
 
   private InetSocketAddress parseAddress() {

@@ -36,7 +36,10 @@ final class RequestCommand implements Callable<Integer> {
 
   @Mixin GenesisOptions genesis;
   @Mixin ServiceOptions services;
-  @Mixin ClientKeyOptions keyOptions;
+  @Mixin RequestTimingOptions timing;
+
+  @Option(names = "--key", required = true, paramLabel = "FILE", description = "A client key file.")
+  Path keyFile;
 
   @Option(
       names = "--idempotency-key",
@@ -62,7 +65,7 @@ final class RequestCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     ObjectNode request = Json.parseObject(readInput());
     checkReceiptFile();
-    Gateway.Settings settings = keyOptions.getSettings();
+    Gateway.Settings settings = timing.getSettings();
     RequestOptions options =
         idempotencyKey == null
             ? new RequestOptions(settings.timeoutMs())
@@ -72,9 +75,7 @@ final class RequestCommand implements Callable<Integer> {
       ServiceCodec codec = new ActiveCodec(client, services.createCatalog(genesis.file));
       GatewayBackend backend = GatewayBackend.createForClient(client);
       return switch (backend.submitRequest(
-          client.loadKey(keyOptions.keyFile),
-          codec.encodeRequest(Json.convertToMap(request)),
-          options)) {
+          client.loadKey(keyFile), codec.encodeRequest(Json.convertToMap(request)), options)) {
         case Outcome.Certified certified -> {
           if (receiptFile != null) {
             new EpochFileUpdater(client.getCluster(), genesis.file, command.commandLine().getErr())

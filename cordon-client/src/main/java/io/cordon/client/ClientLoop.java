@@ -87,6 +87,14 @@ final class ClientLoop implements ClientEnvironment, ClientTransport.Listener {
         : "the client is closed";
   }
 
+  /** Blocks like {@link #findNotReadyReason}. */
+  Optional<VerifiedState> findState() {
+    CompletableFuture<Optional<VerifiedState>> state = new CompletableFuture<>();
+    return runOnLoop(() -> state.complete(Optional.ofNullable(core.getState())))
+        ? state.join()
+        : Optional.empty();
+  }
+
   /** Any thread may call it. The submission's callback runs exactly once. */
   void submitRequest(Submission submission) {
     signingQueue.addSubmission(submission);

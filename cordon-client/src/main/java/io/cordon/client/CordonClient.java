@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.cordon.client.core.ClientSession;
 import io.cordon.client.core.LogTimeEstimator;
 import io.cordon.protocol.ClusterIdentity;
+import io.cordon.protocol.EpochChain;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Ed25519;
 import io.cordon.protocol.files.EpochFile;
@@ -23,6 +24,9 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -160,24 +164,38 @@ public final class CordonClient implements AutoCloseable {
    * key.
    */
   public ClientKey loadKey(Path file) throws IOException {
-    KeyFile key = KeyFile.readKey(file);
-    List<Client> clients = cluster.getGenesis().getClientsList();
-    if (key.clientId().isPresent()) {
-      return createKey(key.clientId().getAsInt(), key.privateKey());
-    }
-    ByteString publicKey = Ed25519.INSTANCE.derivePublicKey(key.privateKey());
-    for (Client client : clients) {
-      if (client.getPublicKey().equals(publicKey)) {
-        return createKey(client.getId(), key.privateKey());
+    return loadKeys(List.of(file)).values().iterator().next();
+  }
+
+  /** As {@link #loadKey} for each file, in order, with at most one download of the history. */
+  public Map<Path, ClientKey> loadKeys(List<Path> files) throws IOException {
+    Map<ByteString, Integer> idsByPublicKey = new HashMap<>();
+    Consumer<Client> indexClient =
+        client -> idsByPublicKey.putIfAbsent(client.getPublicKey(), client.getId());
+    cluster.getGenesis().getClientsList().forEach(indexClient);
+    boolean historyFetched = false;
+    Map<Path, ClientKey> keys = new LinkedHashMap<>();
+    for (Path file : files) {
+      KeyFile key = KeyFile.readKey(file);
+      if (key.clientId().isPresent()) {
+        keys.put(file, createKey(key.clientId().getAsInt(), key.privateKey()));
+        continue;
       }
-    }
-    for (Client client :
-        fetchHistory(KEY_LOOKUP_TIMEOUT_MS).listClients(cluster.getGenesis()).values()) {
-      if (client.getPublicKey().equals(publicKey)) {
-        return createKey(client.getId(), key.privateKey());
+      ByteString publicKey = Ed25519.INSTANCE.derivePublicKey(key.privateKey());
+      if (!historyFetched && !idsByPublicKey.containsKey(publicKey)) {
+        fetchHistory(KEY_LOOKUP_TIMEOUT_MS)
+            .listClients(cluster.getGenesis())
+            .values()
+            .forEach(indexClient);
+        historyFetched = true;
       }
+      Integer clientId = idsByPublicKey.get(publicKey);
+      if (clientId == null) {
+        throw new InvalidFileException(file, "is not the key of an enrolled client");
+      }
+      keys.put(file, createKey(clientId, key.privateKey()));
     }
-    throw new InvalidFileException(file, "is not the key of an enrolled client");
+    return keys;
   }
 
   /** Sends a request under a new random id. */
@@ -290,6 +308,17 @@ public final class CordonClient implements AutoCloseable {
   /** Starts following the certified state, which otherwise begins with the first request. */
   public void startTracking() {
     loops.forEach(ClientLoop::startCore);
+  }
+
+  /**
+   * Returns the epochs of every receipt so far, without any call to the cluster. It is empty before
+   * the first certified state.
+   */
+  public Optional<EpochChain> findEpochChain() {
+    return loops.stream()
+        .flatMap(loop -> loop.findState().stream())
+        .map(VerifiedState::getChain)
+        .max(Comparator.comparingLong(chain -> chain.getRoster().getEpoch()));
   }
 
   /** Returns why the client would not send requests now, without any call to the cluster. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.cordon.fixtures.ScriptedAuthority;
 import io.cordon.fixtures.TestCluster;
+import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.Messages;
@@ -150,14 +151,15 @@ class VerificationTest {
     VerifiedState state = verifyState(authority.certifyState(NOW_MS));
     VerifiableRecord record =
         new Outcome.Certified(cluster.signRequest(request), receipt, state).toRecord();
-    assertThat(ReceiptRecords.verifyRecord(cluster.getIdentity(), record).getEpoch()).isEqualTo(1);
+    ClusterIdentity identity = cluster.getIdentity().withKnownEpochs(state.getChain().getChanges());
+    assertThat(ReceiptRecords.verifyRecord(identity, record).getEpoch()).isEqualTo(1);
     for (int i = 0; i < record.getSerializedSize(); i++) {
       byte[] altered = record.toByteArray();
       altered[i] ^= 1;
       assertThatThrownBy(
               () ->
                   ReceiptRecords.verifyRecord(
-                      cluster.getIdentity(),
+                      identity,
                       Messages.parseMessage(
                           VerifiableRecord.parser(), ByteString.copyFrom(altered))),
               "byte %d",

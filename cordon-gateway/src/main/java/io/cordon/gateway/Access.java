@@ -9,9 +9,12 @@ import java.security.KeyStore;
 import java.security.KeyStoreException;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.TrustManager;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,8 +28,15 @@ public record Access(Callers callers, @Nullable SSLContext tls, List<String> hos
       Pattern.compile("(?i)localhost|127(\\.\\d{1,3}){3}|\\[::1]");
   private static final Pattern PORT_SUFFIX = Pattern.compile(":\\d*$");
 
+  public Access {
+    if (tls == null && callers.hasCertificates()) {
+      throw new IllegalArgumentException("a client certificate (.crt) needs --tls-keystore");
+    }
+  }
+
   /** Reads the key and certificate of a PKCS #12 file. */
-  public static SSLContext readTlsContext(Path keyStoreFile, Path passwordFile) throws IOException {
+  public static SSLContext readTlsContext(Path keyStoreFile, Path passwordFile, Callers callers)
+      throws IOException {
     char[] password =
         SecretFiles.readSecret(passwordFile).lines().findFirst().orElse("").toCharArray();
     try {
@@ -36,7 +46,7 @@ public record Access(Callers callers, @Nullable SSLContext tls, List<String> hos
           KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
       keys.init(store, password);
       SSLContext context = SSLContext.getInstance("TLS");
-      context.init(keys.getKeyManagers(), null, null);
+      context.init(keys.getKeyManagers(), new TrustManager[] {callers.createTrustManager()}, null);
       return context;
     } catch (GeneralSecurityException | IOException e) {
       throw new InvalidFileException(
@@ -57,6 +67,13 @@ public record Access(Callers callers, @Nullable SSLContext tls, List<String> hos
 
   public String getScheme() {
     return tls == null ? "http" : "https";
+  }
+
+  SSLEngine createEngine() {
+    SSLEngine engine = Objects.requireNonNull(tls).createSSLEngine();
+    engine.setUseClientMode(false);
+    engine.setWantClientAuth(callers.hasCertificates());
+    return engine;
   }
 
   /** Refuses DNS rebinding. With TLS, the caller has checked the name against the certificate. */

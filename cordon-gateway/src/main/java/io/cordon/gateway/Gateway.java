@@ -6,6 +6,10 @@ import io.cordon.api.ServiceCodec;
 import io.cordon.client.ClientKey;
 import io.cordon.client.Outcome;
 import io.cordon.client.RequestOptions;
+import io.cordon.protocol.EpochChain;
+import io.cordon.protocol.files.EpochFile;
+import io.cordon.protocol.files.JsonFiles;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -18,19 +22,38 @@ import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.URISyntaxException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
+import java.util.Objects;
+import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The HTTP API. A caller acts as the client key of its token. */
+/** The HTTP API. A caller acts as the client key of its token or certificate. */
 public final class Gateway implements AutoCloseable {
   static final int MAX_BODY_BYTES = HttpServer.MAX_BODY_BYTES;
   static final int MAX_IDEMPOTENCY_KEY_LENGTH = 255;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Gateway.class);
-  private static final int MAX_CONNECTIONS = 4096;
+  private static final int MAX_CONNECTIONS = 16_384;
+  private static final int MAX_LISTED_RECEIPTS = 1_000;
+  private static final String REQUESTS_PATH = "/v1/requests";
+  private static final String OTHER_PATH = "other";
+  private static final Set<String> PATHS =
+      Set.of(
+          REQUESTS_PATH,
+          "/v1/epochs",
+          "/v1/revoked-receipts",
+          "/livez",
+          "/readyz",
+          "/metrics",
+          "/openapi.yaml");
+  private static final Pattern OFFSET_QUERY = Pattern.compile("offset=(\\d{1,9})");
 
   private static final String JSON_TYPE = "application/json";
 
@@ -45,11 +68,18 @@ public final class Gateway implements AutoCloseable {
    */
   public record Settings(long timeoutMs, int retentionMs) {}
 
+  /** The files that the gateway appends to. */
+  public record OutputFiles(Path revocationFile, @Nullable Path accessLogFile) {}
+
   private final GatewayBackend backend;
   private final ServiceCodec codec;
   private final Settings settings;
   private final Access access;
+  private final RevokedReceipts revokedReceipts;
+  private final RequestMonitor monitor;
   private final HttpServer server;
+  private long encodedEpoch = -1;
+  private ByteBuffer encodedEpochFile = ByteBuffer.allocate(0);
 
   /** Starts serving on {@code address}. */
   public Gateway(
@@ -57,14 +87,23 @@ public final class Gateway implements AutoCloseable {
       GatewayBackend backend,
       ServiceCodec codec,
       Settings settings,
-      Access access)
+      Access access,
+      OutputFiles files)
       throws IOException {
     this.access = access;
     this.backend = backend;
     this.codec = codec;
     this.settings = settings;
     Access.checkAddress(address, access.tls());
-    server = new HttpServer(address, access.tls(), MAX_CONNECTIONS, this::handleRequest);
+    revokedReceipts = new RevokedReceipts(files.revocationFile());
+    monitor = new RequestMonitor(files.accessLogFile(), access.callers(), revokedReceipts);
+    server =
+        new HttpServer(
+            address,
+            access.tls() == null ? null : access::createEngine,
+            MAX_CONNECTIONS,
+            this::handleRequest);
+    backend.setRevocationListener(revokedReceipts::addReceipt);
   }
 
   public InetSocketAddress getAddress() {
@@ -75,62 +114,130 @@ public final class Gateway implements AutoCloseable {
   @Override
   public void close() {
     server.close();
+    monitor.close();
+    revokedReceipts.close();
   }
 
-  private FullHttpResponse handleRequest(HttpRequest request, byte[] body) {
-    if (request.decoderResult().isFailure()) {
-      return createProblem(Problem.INVALID_REQUEST, "the request is not valid HTTP");
-    }
-    if (!request.headers().getAll("Host").stream().allMatch(access::isAllowedHost)) {
-      return createProblem(Problem.UNKNOWN_HOST, "see the gateway's --allowed-host");
-    }
+  private FullHttpResponse handleRequest(HttpServer.Exchange exchange) {
+    HttpRequest request = exchange.request();
+    ClientKey key =
+        access
+            .callers()
+            .findKey(request.headers().get("Authorization"), exchange.certificate())
+            .orElse(null);
+    String path = OTHER_PATH;
+    FullHttpResponse response;
     try {
-      return routeRequest(request, body);
+      URI target = new URI(request.uri());
+      if (PATHS.contains(String.valueOf(target.getPath()))) {
+        path = target.getPath();
+      }
+      response = findRefusal(request, path, key);
+      if (response == null) {
+        response = routeRequest(exchange, target, key);
+      }
     } catch (URISyntaxException e) {
-      return createProblem(Problem.INVALID_REQUEST, "the request target is not a URI");
+      response = createProblem(Problem.INVALID_REQUEST, "the request target is not a URI");
     } catch (RuntimeException | IOException e) {
       LOGGER.error("request failed", e);
-      return createProblem(Problem.INTERNAL_ERROR, "see the gateway's log");
+      response = createProblem(Problem.INTERNAL_ERROR, "see the gateway's log");
     }
+    monitor.recordRequest(exchange, path, key, response.status().code());
+    return response;
   }
 
-  private FullHttpResponse routeRequest(HttpRequest request, byte[] body)
-      throws IOException, URISyntaxException {
-    String path = String.valueOf(new URI(request.uri()).getPath());
+  private @Nullable FullHttpResponse findRefusal(
+      HttpRequest request, String path, @Nullable ClientKey key) {
     List<String> allowedMethods =
-        path.equals("/v1/requests") ? List.of("POST") : List.of("GET", "HEAD");
-    if (!List.of("/v1/requests", "/livez", "/readyz", "/openapi.yaml").contains(path)) {
+        path.equals(REQUESTS_PATH) ? List.of("POST") : List.of("GET", "HEAD");
+    if (request.decoderResult().isFailure()) {
+      return createProblem(
+          Problem.INVALID_REQUEST, "the request is not valid HTTP, or its headers exceed 8 KiB");
+    } else if (!request.headers().getAll("Host").stream().allMatch(access::isAllowedHost)) {
+      return createProblem(Problem.UNKNOWN_HOST, "see the gateway's --allowed-host");
+    } else if (path.equals(OTHER_PATH)) {
       return createProblem(Problem.NOT_FOUND, "requests go to POST /v1/requests");
     } else if (!allowedMethods.contains(request.method().name())) {
       FullHttpResponse response =
           createProblem(Problem.METHOD_NOT_ALLOWED, "use " + allowedMethods.getFirst());
       response.headers().set("Allow", String.join(", ", allowedMethods));
       return response;
-    } else if (path.equals("/v1/requests")) {
-      return forwardRequest(request.headers(), body);
-    } else if (path.equals("/openapi.yaml")) {
-      try (InputStream description = Gateway.class.getResourceAsStream("openapi.yaml")) {
-        return createResponse(200, "application/yaml", description.readAllBytes());
-      }
+    } else if (!path.startsWith("/v1/")) {
+      return null;
+    } else if (key == null) {
+      return createProblem(
+          Problem.UNAUTHORIZED, "the bearer token or client certificate is missing or wrong");
     }
-    Optional<String> reason =
-        path.equals("/readyz")
-            ? backend.findNotReadyReason(access.callers().listKeys())
-            : Optional.empty();
-    return reason.isPresent()
-        ? createProblem(Problem.UNAVAILABLE, reason.get())
-        : createResponse(200, JSON_TYPE, Json.encodeTree(Json.createObject().put("status", "ok")));
+    // Browsers add this header to every POST, and to a GET whose response another site can read.
+    return request.headers().contains("Origin")
+        ? createProblem(Problem.BROWSER_REQUEST, "the request has an Origin header")
+        : null;
   }
 
-  private FullHttpResponse forwardRequest(HttpHeaders headers, byte[] body) {
-    ClientKey key = access.callers().findKey(headers.get("Authorization")).orElse(null);
-    if (key == null) {
-      return createProblem(Problem.UNAUTHORIZED, "the bearer token is missing or wrong");
+  private FullHttpResponse routeRequest(
+      HttpServer.Exchange exchange, URI target, @Nullable ClientKey key) throws IOException {
+    return switch (target.getPath()) {
+      case REQUESTS_PATH ->
+          forwardRequest(
+              Objects.requireNonNull(key), exchange.request().headers(), exchange.body());
+      case "/v1/revoked-receipts" ->
+          listRevokedReceipts(Objects.requireNonNull(key), target.getQuery());
+      case "/v1/epochs" ->
+          backend
+              .findEpochChain()
+              .map(chain -> createResponse(200, JSON_TYPE, encodeEpochFile(chain)))
+              .orElseGet(
+                  () -> createProblem(Problem.UNAVAILABLE, "there is no certified state yet"));
+      case "/metrics" ->
+          createResponse(
+              200,
+              RequestMonitor.METRICS_TYPE,
+              monitor.formatMetrics().getBytes(StandardCharsets.UTF_8));
+      case "/openapi.yaml" -> {
+        try (InputStream description = Gateway.class.getResourceAsStream("openapi.yaml")) {
+          yield createResponse(200, "application/yaml", description.readAllBytes());
+        }
+      }
+      case "/readyz" ->
+          backend
+              .findNotReadyReason(access.callers().listKeys())
+              .map(reason -> createProblem(Problem.UNAVAILABLE, reason))
+              .orElseGet(Gateway::createHealthResponse);
+      default -> createHealthResponse();
+    };
+  }
+
+  private static FullHttpResponse createHealthResponse() {
+    return createResponse(200, JSON_TYPE, Json.encodeTree(Json.createObject().put("status", "ok")));
+  }
+
+  /**
+   * After a change every caller asks for the file, and all share one direct buffer. Netty would
+   * copy a heap buffer for each.
+   */
+  private synchronized ByteBuf encodeEpochFile(EpochChain chain) {
+    if (chain.getRoster().getEpoch() > encodedEpoch) {
+      byte[] content =
+          JsonFiles.formatMessage(EpochFile.encodeEpochs(chain)).getBytes(StandardCharsets.UTF_8);
+      encodedEpochFile = ByteBuffer.allocateDirect(content.length).put(content).flip();
+      encodedEpoch = chain.getRoster().getEpoch();
     }
-    // Browsers add this header to every POST.
-    if (headers.contains("Origin")) {
-      return createProblem(Problem.BROWSER_REQUEST, "the request has an Origin header");
+    return Unpooled.wrappedBuffer(encodedEpochFile);
+  }
+
+  private FullHttpResponse listRevokedReceipts(ClientKey key, @Nullable String query) {
+    Matcher offset = OFFSET_QUERY.matcher(query == null ? "offset=0" : query);
+    if (!offset.matches()) {
+      return createProblem(
+          Problem.INVALID_REQUEST, "the query must be offset=N, with 1 to 9 digits");
     }
+    ObjectNode page =
+        revokedReceipts.formatPage(
+            key.clientId(), Integer.parseInt(offset.group(1)), MAX_LISTED_RECEIPTS);
+    return createResponse(200, JSON_TYPE, Json.encodeTree(page));
+  }
+
+  private FullHttpResponse forwardRequest(ClientKey key, HttpHeaders headers, byte[] body) {
     if (body.length > MAX_BODY_BYTES) {
       return createProblem(Problem.REQUEST_TOO_LARGE, "the limit is " + MAX_BODY_BYTES + " bytes");
     }
@@ -185,9 +292,12 @@ public final class Gateway implements AutoCloseable {
   }
 
   private static FullHttpResponse createResponse(int status, String contentType, byte[] body) {
+    return createResponse(status, contentType, Unpooled.wrappedBuffer(body));
+  }
+
+  private static FullHttpResponse createResponse(int status, String contentType, ByteBuf body) {
     FullHttpResponse response =
-        new DefaultFullHttpResponse(
-            HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status), Unpooled.wrappedBuffer(body));
+        new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status), body);
     response
         .headers()
         .set("Content-Type", contentType)

@@ -5,8 +5,11 @@ import io.cordon.client.ClientKey;
 import io.cordon.client.CordonClient;
 import io.cordon.client.Outcome;
 import io.cordon.client.RequestOptions;
+import io.cordon.client.RevokedReceipt;
+import io.cordon.protocol.EpochChain;
 import java.util.Collection;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /** What the HTTP layer needs from a cluster. */
 public interface GatewayBackend {
@@ -16,8 +19,24 @@ public interface GatewayBackend {
   /** Returns why an object cannot serve or none of {@code keys} is accepted, or else nothing. */
   Optional<String> findNotReadyReason(Collection<ClientKey> keys);
 
+  /** Returns the epochs of every receipt so far, or nothing before the first certified state. */
+  Optional<EpochChain> findEpochChain();
+
+  /** {@code listener} must not block. */
+  void setRevocationListener(Consumer<RevokedReceipt> listener);
+
   static GatewayBackend createForClient(CordonClient client) {
     return new GatewayBackend() {
+      @Override
+      public Optional<EpochChain> findEpochChain() {
+        return client.findEpochChain();
+      }
+
+      @Override
+      public void setRevocationListener(Consumer<RevokedReceipt> listener) {
+        client.setRevocationListener(listener.andThen(CordonClient::logRevocation));
+      }
+
       @Override
       public Outcome submitRequest(ClientKey key, EncodedRequest request, RequestOptions options) {
         int object = request.getObjectIndex(client.getCluster().getObjectCount());

@@ -1,19 +1,22 @@
 package io.cordon.gateway;
 
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpServerCodec;
@@ -26,6 +29,7 @@ import io.netty.handler.ssl.SslHandler;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.security.cert.X509Certificate;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
@@ -34,8 +38,9 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import javax.net.ssl.SSLContext;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,13 +50,24 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Closing a connection cannot fail.
 final class HttpServer implements AutoCloseable {
+  /**
+   * One received request.
+   *
+   * @param request its decoder result may be a failure
+   * @param body truncated if it exceeds {@link #MAX_BODY_BYTES}
+   * @param certificate the caller has proven possession of its private key
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
+  record Exchange(
+      HttpRequest request,
+      byte[] body,
+      InetSocketAddress remoteAddress,
+      @Nullable X509Certificate certificate,
+      long receivedNs) {}
+
   /** Answers one request. It may block. */
   interface Handler {
-    /**
-     * A {@code body} over {@link #MAX_BODY_BYTES} is truncated. The decoder's result may be a
-     * failure.
-     */
-    FullHttpResponse handleRequest(HttpRequest request, byte[] body);
+    FullHttpResponse handleRequest(Exchange exchange);
   }
 
   static final int MAX_BODY_BYTES = 64 << 10;
@@ -60,6 +76,12 @@ final class HttpServer implements AutoCloseable {
   private static final int IDLE_TIMEOUT_SECONDS = 60;
 
   private static final int FLUSH_TIMEOUT_SECONDS = 1;
+
+  /** Of all incomplete requests together. Beyond it, the connection of the oldest one is closed. */
+  static final int MAX_INCOMPLETE_BYTES = 8 << 20;
+
+  /** Bounds the pipelined input that is decoded while a request is in progress. */
+  private static final int READ_BUFFER_BYTES = 2048;
 
   private final Handler handler;
   private final int maxConnections;
@@ -71,10 +93,15 @@ final class HttpServer implements AutoCloseable {
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
   private final Set<Channel> connections = new HashSet<>();
   private final SequencedMap<Channel, Future<?>> idleTimeouts = new LinkedHashMap<>();
+  private final SequencedMap<Channel, Integer> incompleteBytesByChannel = new LinkedHashMap<>();
   private final Channel listener;
+  private int incompleteByteCount;
 
   HttpServer(
-      InetSocketAddress address, @Nullable SSLContext tls, int maxConnections, Handler handler)
+      InetSocketAddress address,
+      @Nullable Supplier<SSLEngine> tls,
+      int maxConnections,
+      Handler handler)
       throws IOException {
     this.handler = handler;
     this.maxConnections = maxConnections;
@@ -82,6 +109,8 @@ final class HttpServer implements AutoCloseable {
         new ServerBootstrap()
             .group(loops)
             .channel(NioServerSocketChannel.class)
+            .childOption(
+                ChannelOption.RECVBUF_ALLOCATOR, new FixedRecvByteBufAllocator(READ_BUFFER_BYTES))
             .childHandler(
                 new ChannelInitializer<>() {
                   @Override
@@ -114,16 +143,15 @@ final class HttpServer implements AutoCloseable {
     loops.shutdownGracefully(0, FLUSH_TIMEOUT_SECONDS, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
-  private void acceptConnection(Channel channel, @Nullable SSLContext tls) {
+  private void acceptConnection(Channel channel, @Nullable Supplier<SSLEngine> tls) {
     if (tls != null) {
-      SSLEngine engine = tls.createSSLEngine();
-      engine.setUseClientMode(false);
-      channel.pipeline().addLast(new SslHandler(engine));
+      channel.pipeline().addLast(new SslHandler(tls.get()));
     }
     channel
         .pipeline()
         .addLast(
-            new HttpServerCodec(new HttpDecoderConfig().setMaxHeaderSize(MAX_BODY_BYTES)),
+            new InputCounter(),
+            new HttpServerCodec(),
             new FlowControlHandler(),
             new HttpServerKeepAliveHandler(),
             new HttpServerExpectContinueHandler(),
@@ -159,20 +187,43 @@ final class HttpServer implements AutoCloseable {
 
   /** Returns false if the connection is being closed. */
   private synchronized boolean cancelIdleTimeout(Channel channel) {
+    if (incompleteBytesByChannel.remove(channel) instanceof Integer byteCount) {
+      incompleteByteCount -= byteCount;
+    }
     Future<?> timeout = idleTimeouts.remove(channel);
     return timeout != null && timeout.cancel(false);
   }
 
+  private synchronized void countInput(Channel channel, int byteCount) {
+    if (!idleTimeouts.containsKey(channel)) {
+      return;
+    }
+    incompleteBytesByChannel.merge(channel, byteCount, Integer::sum);
+    incompleteByteCount += byteCount;
+    while (incompleteByteCount > MAX_INCOMPLETE_BYTES) {
+      Channel oldest = incompleteBytesByChannel.sequencedKeySet().getFirst();
+      removeConnection(oldest);
+      oldest.close();
+    }
+  }
+
+  private final class InputCounter extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      countInput(context.channel(), ((ByteBuf) message).readableBytes());
+      context.fireChannelRead(message);
+    }
+  }
+
   /** Reads one request at a time, so pipelined requests are answered in order. */
   private final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
-    private final ByteArrayOutputStream body = new ByteArrayOutputStream();
+    private ByteArrayOutputStream body = new ByteArrayOutputStream();
     private @Nullable HttpRequest request;
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
       if (message instanceof HttpRequest head) {
         request = head;
-        body.reset();
       }
       if (request == null) {
         return;
@@ -186,6 +237,7 @@ final class HttpServer implements AutoCloseable {
         request.setDecoderResult(message.decoderResult());
         dispatchRequest(context.channel(), request, body.toByteArray());
         request = null;
+        body = new ByteArrayOutputStream();
       }
     }
 
@@ -195,16 +247,34 @@ final class HttpServer implements AutoCloseable {
     }
   }
 
+  private static @Nullable X509Certificate findCertificate(Channel channel) {
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
+    try {
+      return tls == null || !tls.engine().getWantClientAuth()
+          ? null
+          : (X509Certificate) tls.engine().getSession().getPeerCertificates()[0];
+    } catch (SSLPeerUnverifiedException e) {
+      return null;
+    }
+  }
+
   private void dispatchRequest(Channel channel, HttpRequest request, byte[] body) {
     if (!cancelIdleTimeout(channel)) {
       return;
     }
     channel.config().setAutoRead(false);
+    Exchange exchange =
+        new Exchange(
+            request,
+            body,
+            (InetSocketAddress) channel.remoteAddress(),
+            findCertificate(channel),
+            System.nanoTime());
     executor.execute(
         () -> {
           FullHttpResponse response;
           try {
-            response = handler.handleRequest(request, body);
+            response = handler.handleRequest(exchange);
           } finally {
             markIdle(channel);
           }

@@ -31,7 +31,7 @@ public final class SecretFiles {
         DurableFiles.writePrivateFile(
             file, (HexFormat.of().formatHex(token) + "\n").getBytes(UTF_8));
       } catch (IOException e) {
-        throw new InvalidFileException(file, "cannot be created (" + e + "); see --token-file");
+        throw new InvalidFileException(file, "cannot be created (" + e + ")");
       }
     }
     String text = readSecret(file).strip();

@@ -1,2 +1,2 @@
-/** An HTTP/JSON front end that signs requests with one client key and verifies every receipt. */
+/** An HTTP/JSON front end that signs requests with each caller's key and verifies every receipt. */
 package io.cordon.gateway;

@@ -4,20 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.protobuf.ByteString;
-import io.cordon.api.EncodedRequest;
-import io.cordon.api.ServiceCodec;
-import io.cordon.client.ClientKey;
 import io.cordon.client.Outcome;
 import io.cordon.client.ReceiptRecords;
-import io.cordon.client.RequestOptions;
-import io.cordon.client.VerifiedState;
-import io.cordon.fixtures.ScriptedAuthority;
-import io.cordon.fixtures.TestCluster;
 import io.cordon.prescriptions.Status;
+import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.InvalidMessageException;
-import io.cordon.protocol.Messages;
-import io.cordon.protocol.proto.Request;
+import io.cordon.protocol.files.EpochFile;
 import io.cordon.protocol.proto.VerifiableRecord;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -37,55 +29,15 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.KeyStore;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
-import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class GatewayTest implements GatewayBackend {
-  private static final String BODY = "{\"op\":\"get\",\"prescription_id\":\"RX-1\"}";
-
-  private static final String TOKEN = "a".repeat(32);
-  private static final String OTHER_TOKEN = "b".repeat(32);
-
-  private final TestCluster cluster = TestCluster.newBuilder().build();
-  private final ScriptedAuthority authority = new ScriptedAuthority(cluster);
-  private final ServiceCodec codec = ServiceCodec.loadCodec("prescriptions");
-  private final HttpClient http = HttpClient.newHttpClient();
-  private final List<RequestOptions> submissions = new CopyOnWriteArrayList<>();
-  private volatile @Nullable Outcome scriptedOutcome;
-  private volatile Optional<String> notReadyReason = Optional.empty();
-  private final Callers callers =
-      new Callers(Map.of(TOKEN, createKey(0), OTHER_TOKEN, createKey(1)));
-  private final List<Integer> submittingClientIds = new CopyOnWriteArrayList<>();
-  private Gateway gateway;
-
-  @BeforeEach
-  void startGateway() throws IOException {
-    gateway =
-        new Gateway(
-            new InetSocketAddress("127.0.0.1", 0),
-            this,
-            codec,
-            new Gateway.Settings(1_000, 60_000),
-            new Access(callers, null, List.of("proxy.test")));
-  }
-
-  @AfterEach
-  void stopGateway() {
-    http.close();
-    gateway.close();
-  }
-
+class GatewayTest extends GatewayFixture {
   @Test
   void responseVerifiesOfflineAndAnEditedOneDoesNot() throws Exception {
     ObjectNode response = parseBody(sendPost("\uFEFF" + BODY + "\r\n"), 200);
@@ -109,37 +61,16 @@ class GatewayTest implements GatewayBackend {
   void anAddressOtherThanLoopbackNeedsBothATokenAndTls(@TempDir Path directory) throws Exception {
     Path secret =
         Files.writeString(Files.createTempFile(directory, "secret", ""), "a".repeat(32) + "\r\n");
-    Path keyStore = directory.resolve("gateway.p12");
-    Process keytool =
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "keytool").toString(),
-                "-genkeypair",
-                "-keyalg",
-                "EC",
-                "-dname",
-                "CN=gateway",
-                "-ext",
-                "san=ip:127.0.0.1",
-                "-keystore",
-                keyStore.toString(),
-                "-storepass:file",
-                secret.toString())
-            .start();
-    assertThat(keytool.waitFor()).isZero();
-    Access access = new Access(callers, Access.readTlsContext(keyStore, secret), List.of());
+    Path keyStore = createKeyStore(directory.resolve("gateway.p12"), secret, "+0d");
+    Access access =
+        new Access(callers, Access.readTlsContext(keyStore, secret, callers), List.of());
     InetSocketAddress wildcard = new InetSocketAddress(0);
     Access.checkAddress(wildcard, access.tls());
     assertThatThrownBy(() -> Access.checkAddress(wildcard, null))
         .hasMessageContaining("not a loopback address");
 
     gateway.close();
-    gateway =
-        new Gateway(
-            new InetSocketAddress("127.0.0.1", 0),
-            this,
-            codec,
-            new Gateway.Settings(1_000, 60_000),
-            access);
+    startGateway(access);
     TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
     trust.init(KeyStore.getInstance(keyStore.toFile(), "a".repeat(32).toCharArray()));
     SSLContext tls = SSLContext.getInstance("TLS");
@@ -167,7 +98,7 @@ class GatewayTest implements GatewayBackend {
     try (OutputStream output = Files.newOutputStream(file)) {
       store.store(output, SecretFiles.readOrCreateToken(password).toCharArray());
     }
-    assertThatThrownBy(() -> Access.readTlsContext(file, password))
+    assertThatThrownBy(() -> Access.readTlsContext(file, password, callers))
         .hasMessageContaining("no private key");
   }
 
@@ -219,7 +150,7 @@ class GatewayTest implements GatewayBackend {
             new InetSocketAddress("127.0.0.1", 0),
             null,
             8,
-            (_, _) -> new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK))) {
+            _ -> new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK))) {
       for (String prefix :
           List.of("", "GET /rea", "POST / HTTP/1.1\r\nContent-Length: 9\r\n\r\n{")) {
         for (int index = 0; index < 20; index++) {
@@ -322,93 +253,46 @@ class GatewayTest implements GatewayBackend {
         .contains(Arrays.stream(Status.values()).map(Status::name).toList());
   }
 
-  @Override
-  public Outcome submitRequest(ClientKey key, EncodedRequest encoded, RequestOptions options) {
-    submittingClientIds.add(key.clientId());
-    submissions.add(options);
-    if (scriptedOutcome != null) {
-      return scriptedOutcome;
-    }
-    Request request =
-        Request.newBuilder().setPayload(ByteString.copyFrom(encoded.payload())).build();
-    ByteString result = ByteString.copyFrom(new byte[] {1, (byte) Status.NOT_FOUND.ordinal()});
+  @Test
+  void theOldestIncompleteRequestIsClosedAtTheByteLimit() throws Exception {
+    List<Socket> sockets = new ArrayList<>();
+    byte[] incomplete =
+        ("POST / HTTP/1.1\r\nContent-Length: 60001\r\n\r\n" + " ".repeat(60_000))
+            .getBytes(StandardCharsets.UTF_8);
     try {
-      VerifiedState state =
-          VerifiedState.verifyState(cluster.getIdentity(), null, false, authority.certifyState(1));
-      return new Outcome.Certified(
-          cluster.signRequest(request), authority.createReceipt(request, result), state);
-    } catch (InvalidMessageException e) {
-      throw new AssertionError(e);
+      for (int index = 0;
+          index < HttpServer.MAX_INCOMPLETE_BYTES / incomplete.length + 2;
+          index++) {
+        sockets.add(new Socket(gateway.getAddress().getAddress(), gateway.getAddress().getPort()));
+        sockets
+            .getLast()
+            .getOutputStream()
+            .write(incomplete, 0, index == 0 ? 1 : incomplete.length);
+      }
+      sockets.getFirst().setSoTimeout(30_000);
+      assertThat(sockets.getFirst().getInputStream().read()).isEqualTo(-1);
+      parseBody(sendPost(BODY), 200);
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
     }
   }
 
-  @Override
-  public Optional<String> findNotReadyReason(Collection<ClientKey> keys) {
-    return notReadyReason;
-  }
-
-  private void verifyResponse(ObjectNode response) throws InvalidMessageException {
-    VerifiableRecord record =
-        Messages.parseMessage(VerifiableRecord.parser(), ReceiptJson.extractRecord(response));
-    ReceiptJson.checkResponse(
-        codec, response, record, ReceiptRecords.verifyRecord(cluster.getIdentity(), record));
-  }
-
-  private HttpResponse<String> sendPost(String body, String... header) throws Exception {
-    HttpRequest.Builder request =
-        createRequest("/v1/requests")
-            .header("Authorization", "Bearer " + TOKEN)
-            .POST(HttpRequest.BodyPublishers.ofString(body));
-    return http.send(
-        (header.length == 0 ? request : request.headers(header)).build(),
-        HttpResponse.BodyHandlers.ofString());
-  }
-
-  private HttpResponse<String> sendGet(String path) throws Exception {
-    return http.send(createRequest(path).build(), HttpResponse.BodyHandlers.ofString());
-  }
-
-  private HttpRequest.Builder createRequest(String path) {
-    return HttpRequest.newBuilder(
-        URI.create("http://127.0.0.1:" + gateway.getAddress().getPort() + path));
-  }
-
-  private static ObjectNode parseBody(HttpResponse<String> response, int expectedStatus) {
-    assertThat(response.statusCode()).as(response.body()).isEqualTo(expectedStatus);
-    return Json.parseObject(response.body().getBytes(StandardCharsets.UTF_8));
-  }
-
-  private static void assertProblem(
-      HttpResponse<String> response, int status, boolean mayHaveExecuted) {
-    assertThat(parseBody(response, status).get("may_have_executed").booleanValue())
-        .isEqualTo(mayHaveExecuted);
-    assertThat(response.headers().firstValue("Content-Type")).contains("application/problem+json");
-  }
-
-  private ClientKey createKey(int clientId) {
-    return new ClientKey(
-        clientId, cluster.getIdentity().createSigner(ByteString.copyFrom(new byte[32])));
-  }
-
-  private String sendRawPost(String host, String token, String body) throws IOException {
-    return sendRaw(
-        gateway.getAddress(),
-        String.join(
-            "\r\n",
-            "POST /v1/requests HTTP/1.0",
-            "Host: " + host,
-            "Authorization: Bearer " + token,
-            "Content-Length: " + body.length(),
-            "",
-            body));
-  }
-
-  /** Sends each character as one byte, and reads until the server closes the connection. */
-  private static String sendRaw(InetSocketAddress address, String request) throws IOException {
-    try (Socket socket = new Socket(address.getAddress(), address.getPort())) {
-      socket.setSoTimeout(30_000);
-      socket.getOutputStream().write(request.getBytes(StandardCharsets.ISO_8859_1));
-      return new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+  @Test
+  void aReceiptVerifiesWithTheServedEpochFileAndNotWithout() throws Exception {
+    for (int epoch = 1; epoch <= 2; epoch++) {
+      authority.replaceHost(cluster.getRoster().getHostCount() + epoch - 2, 1);
+      ObjectNode response = parseBody(sendPost(BODY), 200);
+      assertThat(response.at("/receipt/epoch").asInt()).isEqualTo(epoch);
+      assertThatThrownBy(() -> verifyResponse(response)).hasMessageContaining("epochs.json");
+      Path file =
+          Files.writeString(
+              outputDirectory.resolve("epochs.json"), sendGet("/v1/epochs", TOKEN).body());
+      ClusterIdentity identity = EpochFile.readEpochs(cluster.getIdentity(), file);
+      VerifiableRecord record = VerifiableRecord.parseFrom(ReceiptJson.extractRecord(response));
+      ReceiptJson.checkResponse(
+          codec, response, record, ReceiptRecords.verifyRecord(identity, record));
     }
   }
 }

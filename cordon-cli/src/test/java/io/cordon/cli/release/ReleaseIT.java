@@ -199,7 +199,7 @@ class ReleaseIT {
           .anyMatch(
               line ->
                   Json.parseObject(line.getBytes(UTF_8)).path("hosts").asText().equals("d02-h00"));
-      for (String name : List.of("d00-h00", "d01-h00", "d02-h00", "gateway")) {
+      for (String name : List.of("d00-h00", "d01-h00", "d02-h00", "gateway", "access")) {
         assertThat(cluster.readLog(name))
             .doesNotContain(MARKER, HexFormat.of().formatHex(MARKER.getBytes(UTF_8)));
       }
@@ -218,7 +218,8 @@ class ReleaseIT {
         launcher,
         "gateway",
         "--genesis=genesis.json",
-        "--key=clients/client-0000.key",
+        "--key=clients",
+        "--access-log=access.log",
         "--listen=" + address);
     waitForText(() -> cluster.readLog("gateway"), "Listening");
     String token = Files.readString(directory.resolve("clients/client-0000.token")).strip();
@@ -244,6 +245,33 @@ class ReleaseIT {
                       requestAndAnswer.getFirst().replace("$", MARKER)));
       waitForText(() -> cluster.sendRequest(request), requestAndAnswer.getLast());
     }
+    checkGateway(cluster, address, token);
+  }
+
+  private void checkGateway(InstalledCluster cluster, String address, String token)
+      throws Exception {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(URI.create("http://" + address + "/v1/requests"))
+            .header("Authorization", "Bearer " + token)
+            .POST(
+                HttpRequest.BodyPublishers.ofString("{\"op\":\"get\",\"prescription_id\":\"RX\"}"));
+    Path responseFile = directory.resolve("response.json");
+    waitForText(
+        () -> Files.readString(Files.writeString(responseFile, cluster.sendRequest(request))),
+        "NOT_FOUND");
+    assertThat(runProgram(directory, launcher, "verify", "--genesis=genesis.json", responseFile))
+        .contains("(client-0000)");
+    Path verifier = installation.resolve("verifier");
+    runProgram(verifier, findProgram("npm"), "ci", "--omit=dev", "--prefer-offline", "--no-audit");
+    assertThat(
+            runProgram(
+                directory, "node", verifier.resolve("src/cli.js"), "genesis.json", responseFile))
+        .contains("\"client_name\":\"client-0000\"");
+    runProgram(verifier, "rm", "-r", "node_modules");
+    waitForText(() -> cluster.readLog("access"), "\"status\":400");
+    String metrics = cluster.fetchPage("http://" + address + "/metrics");
+    assertThat(metrics).contains("cordon_gateway_request_duration_seconds_bucket");
+    lintMetrics(metrics);
   }
 
   private static void followKillAndStall(Browser browser, InstalledCluster cluster)
@@ -287,7 +315,11 @@ class ReleaseIT {
     }
     assertThat(String.join("", pages))
         .containsPattern("cordon_request_duration_seconds_count [1-9]");
-    Files.writeString(directory.resolve("metrics.txt"), pages.getFirst());
+    lintMetrics(pages.getFirst());
+  }
+
+  private void lintMetrics(String page) throws Exception {
+    Files.writeString(directory.resolve("metrics.txt"), page);
     runProgram(
         directory, "sh", "-c", "\"$0\" check metrics < metrics.txt", findProgram("promtool"));
   }

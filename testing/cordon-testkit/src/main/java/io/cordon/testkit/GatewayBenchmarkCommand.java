@@ -7,20 +7,27 @@ import io.cordon.client.ClientKey;
 import io.cordon.client.ClientOptions;
 import io.cordon.client.CordonClient;
 import io.cordon.client.Outcome;
+import io.cordon.gateway.Callers;
 import io.cordon.prescriptions.PrescriptionRequest;
+import io.cordon.prescriptions.PrescriptionResult;
+import io.cordon.prescriptions.Status;
+import java.io.BufferedReader;
+import java.io.Closeable;
+import java.io.EOFException;
 import java.io.IOException;
-import java.io.InputStream;
-import java.net.HttpURLConnection;
-import java.net.URI;
+import java.io.InputStreamReader;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Collections;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import picocli.CommandLine.Command;
@@ -39,8 +46,12 @@ final class GatewayBenchmarkCommand implements Callable<Integer> {
       {"op":"register","prescription_id":"%s","patient_id":"P","drug_code":"D",\
       "quantity_per_fill":30,"fills":3,"min_refill_interval_ms":0,"valid_for_ms":86400000}""";
 
-  private interface Sender {
-    boolean sendRequest(String prescriptionId) throws IOException;
+  /** One caller's connection. */
+  private interface Sender extends Closeable {
+    boolean sendRequest(int keyIndex, String prescriptionId) throws IOException;
+
+    @Override
+    default void close() throws IOException {}
   }
 
   @Option(
@@ -53,9 +64,9 @@ final class GatewayBenchmarkCommand implements Callable<Integer> {
   @Option(
       names = "--key",
       required = true,
-      paramLabel = "FILE",
-      description = "A client key with the register role.")
-  Path keyFile;
+      paramLabel = "DIR",
+      description = "The gateway's key directory. The keys need the register role.")
+  Path keyDirectory;
 
   @Option(
       names = "--port",
@@ -63,13 +74,6 @@ final class GatewayBenchmarkCommand implements Callable<Integer> {
       paramLabel = "PORT",
       description = "The gateway's port on 127.0.0.1.")
   int port;
-
-  @Option(
-      names = "--token-file",
-      required = true,
-      paramLabel = "FILE",
-      description = "The gateway's bearer token.")
-  Path tokenFile;
 
   @Option(
       names = "--concurrency",
@@ -85,45 +89,78 @@ final class GatewayBenchmarkCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    System.setProperty("http.maxConnections", String.valueOf(Collections.max(callerCounts)));
+    List<Path> keyFiles = Callers.listKeyFiles(keyDirectory);
+    List<String> tokens = new ArrayList<>();
+    for (Path file : keyFiles) {
+      tokens.add(Files.readString(Callers.replaceKeySuffix(file, ".token")).strip());
+    }
     try (CordonClient client = CordonClient.connect(genesisFile, ClientOptions.DEFAULTS)) {
-      ClientKey key = client.loadKey(keyFile);
-      String token = Files.readString(tokenFile).strip();
+      List<ClientKey> keys = List.copyOf(client.loadKeys(keyFiles).values());
+      Sender clientSender =
+          (keyIndex, id) -> {
+            EncodedRequest request =
+                new PrescriptionRequest.Register(id, "P", "D", 30, 3, 0, 86_400_000).encode();
+            int object = request.getObjectIndex(client.getCluster().getObjectCount());
+            return client
+                        .submitRequest(keys.get(keyIndex), object, request.payload(), TIMEOUT_MS)
+                        .join()
+                    instanceof Outcome.Certified certified
+                && PrescriptionResult.decode(certified.getPayload()).getStatus()
+                    == Status.REGISTERED;
+          };
       for (int callerCount : callerCounts) {
-        measureSender(
-            "client",
-            callerCount,
-            id -> {
-              EncodedRequest request =
-                  new PrescriptionRequest.Register(id, "P", "D", 30, 3, 0, 86_400_000).encode();
-              return client
-                      .submitRequest(
-                          key,
-                          request.getObjectIndex(client.getCluster().getObjectCount()),
-                          request.payload(),
-                          TIMEOUT_MS)
-                      .join()
-                  instanceof Outcome.Certified;
-            });
-        measureSender("gateway", callerCount, id -> postRequest(token, id));
+        measureSender("client", callerCount, keys.size(), () -> clientSender);
+        measureSender("gateway", callerCount, keys.size(), () -> new HttpSender(tokens));
       }
     }
     return 0;
   }
 
-  private boolean postRequest(String token, String prescriptionId) throws IOException {
-    HttpURLConnection connection =
-        (HttpURLConnection)
-            URI.create("http://127.0.0.1:" + port + "/v1/requests").toURL().openConnection();
-    connection.setDoOutput(true);
-    connection.setRequestProperty("Authorization", "Bearer " + token);
-    connection.getOutputStream().write(BODY.formatted(prescriptionId).getBytes(UTF_8));
-    try (InputStream response = connection.getInputStream()) {
-      return new String(response.readAllBytes(), UTF_8).contains("REGISTERED");
+  /** Keeps one connection, as a pharmacy does. The gateway's response body is one line. */
+  private final class HttpSender implements Sender {
+    private final Socket socket = new Socket(InetAddress.getLoopbackAddress(), port);
+    private final BufferedReader input =
+        new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+    private final List<String> tokens;
+
+    HttpSender(List<String> tokens) throws IOException {
+      this.tokens = tokens;
+      socket.setSoTimeout(2 * TIMEOUT_MS);
+    }
+
+    @Override
+    public boolean sendRequest(int keyIndex, String prescriptionId) throws IOException {
+      String body = BODY.formatted(prescriptionId);
+      String request =
+          String.join(
+              "\r\n",
+              "POST /v1/requests HTTP/1.1",
+              "Host: localhost",
+              "Authorization: Bearer " + tokens.get(keyIndex),
+              "Content-Length: " + body.length(),
+              "",
+              body);
+      socket.getOutputStream().write(request.getBytes(UTF_8));
+      while (input.readLine() instanceof String line) {
+        if (line.startsWith("{")) {
+          return line.contains("\"REGISTERED\"") && line.contains(prescriptionId);
+        }
+      }
+      throw new EOFException("the gateway closed the connection");
+    }
+
+    @Override
+    public void close() throws IOException {
+      socket.close();
     }
   }
 
-  private void measureSender(String name, int callerCount, Sender sender) {
+  /** The index is log-uniform, which approximates Zipf's law with exponent 1. */
+  private static int drawKeyIndex(int keyCount) {
+    return (int) Math.pow(keyCount + 1, ThreadLocalRandom.current().nextDouble()) - 1;
+  }
+
+  private void measureSender(String name, int callerCount, int keyCount, Callable<Sender> senders) {
     Queue<Long> latenciesNs = new ConcurrentLinkedQueue<>();
     LongAdder failureCount = new LongAdder();
     long startNs = System.nanoTime();
@@ -132,18 +169,18 @@ final class GatewayBenchmarkCommand implements Callable<Integer> {
         String prefix = startNs + "-" + caller + "-";
         executor.execute(
             () -> {
-              for (long nowNs = System.nanoTime();
-                  nowNs - startNs < TimeUnit.SECONDS.toNanos(seconds);
-                  nowNs = System.nanoTime()) {
-                try {
-                  if (sender.sendRequest(prefix + nowNs)) {
+              try (Sender sender = senders.call()) {
+                for (long nowNs = System.nanoTime();
+                    nowNs - startNs < TimeUnit.SECONDS.toNanos(seconds);
+                    nowNs = System.nanoTime()) {
+                  if (sender.sendRequest(drawKeyIndex(keyCount), prefix + nowNs)) {
                     latenciesNs.add(System.nanoTime() - nowNs);
                   } else {
                     failureCount.increment();
                   }
-                } catch (IOException e) {
-                  failureCount.increment();
                 }
+              } catch (Exception e) {
+                failureCount.increment();
               }
             });
       }

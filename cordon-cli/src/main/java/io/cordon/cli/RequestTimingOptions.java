@@ -2,14 +2,11 @@ package io.cordon.cli;
 
 import io.cordon.gateway.Gateway;
 import io.cordon.protocol.Limits;
-import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Option;
 
 /** The options of commands that send requests. */
-final class ClientKeyOptions {
-  @Option(names = "--key", required = true, paramLabel = "FILE", description = "A client key file.")
-  Path keyFile;
+final class RequestTimingOptions {
 
   @Option(
       names = "--timeout",
