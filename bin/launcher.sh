@@ -39,8 +39,9 @@ MESSAGE
 select_jvm_options() {
   case $1 in
     manager) JVM_OPTIONS=("@$2") ;;
+    gateway) JVM_OPTIONS=(-XX:+UseG1GC -Xmx512m -XX:+ExitOnOutOfMemoryError) ;;
     # These hash much data, and only C2 uses the SHA instructions.
-    gateway | backup | restore | verify) JVM_OPTIONS=(-XX:+UseG1GC) ;;
+    backup | restore | verify) JVM_OPTIONS=(-XX:+UseG1GC) ;;
     *) JVM_OPTIONS=(-XX:+UseSerialGC -XX:TieredStopAtLevel=1) ;;
   esac
 }

@@ -3,14 +3,14 @@ info:
   title: Cordon gateway
   version: "1"
   description: >-
-    Sends requests to a Cordon cluster with one client key and returns results whose receipts it has
+    Sends requests to a Cordon cluster with the caller's client key and returns results whose receipts it has
     verified. The request and result schemas are those of the prescription service.
 paths:
   /v1/requests:
     post:
       operationId: submitRequest
       summary: Execute one request
-      security: [{token: []}]
+      security: [{token: []}, {certificate: []}]
       parameters:
         - name: Idempotency-Key
           in: header
@@ -39,6 +39,46 @@ paths:
         "500": {$ref: "#/components/responses/Problem", description: The service or the gateway failed.}
         "503": {$ref: "#/components/responses/Problem", description: The request was not sent.}
         "504": {$ref: "#/components/responses/Problem", description: The request may have executed.}
+  /v1/epochs:
+    get:
+      operationId: getEpochs
+      security: [{token: []}, {certificate: []}]
+      responses:
+        "200": {description: The epochs.json that verifies every receipt so far., content: {application/json: {}}}
+        "401": {$ref: "#/components/responses/Problem"}
+        "503": {$ref: "#/components/responses/Problem"}
+  /v1/revoked-receipts:
+    get:
+      operationId: listRevokedReceipts
+      security: [{token: []}, {certificate: []}]
+      parameters:
+        - {name: offset, in: query, schema: {type: integer, minimum: 0, default: 0}}
+      responses:
+        "200":
+          description: The caller's receipts whose result may be wrong, oldest first.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  total_count: {type: integer}
+                  revoked_receipts:
+                    type: array
+                    maxItems: 1000
+                    items:
+                      type: object
+                      properties:
+                        client: {type: integer}
+                        request_id: {type: string}
+                        object: {type: integer}
+                        height: {type: integer, format: int64}
+        "400": {$ref: "#/components/responses/Problem"}
+        "401": {$ref: "#/components/responses/Problem"}
+  /metrics:
+    get:
+      operationId: getMetrics
+      responses:
+        "200": {description: Metrics in the Prometheus text format.}
   /livez:
     get:
       operationId: getLiveness
@@ -48,7 +88,7 @@ paths:
     get:
       operationId: getReadiness
       responses:
-        "200": {description: A recent certified state gives every object a quorum and lists the key.}
+        "200": {description: A recent certified state gives every object a quorum and lists a key.}
         "503": {$ref: "#/components/responses/Problem"}
   /openapi.yaml:
     get:
@@ -57,7 +97,8 @@ paths:
         "200": {description: This document.}
 components:
   securitySchemes:
-    token: {type: http, scheme: bearer, description: The content of the gateway's token file.}
+    token: {type: http, scheme: bearer, description: The content of the caller's token file.}
+    certificate: {type: mutualTLS, description: The caller's certificate in the key directory.}
   responses:
     Problem:
       description: RFC 9457 problem details.
@@ -152,7 +193,9 @@ components:
             index: {type: integer}
             log_time_ms: {type: integer, format: int64}
             signers: {type: array, items: {type: string}}
+            epoch: {type: integer, description: The epoch that epochs.json must reach.}
+            request_id: {type: string, contentEncoding: base16}
             record:
               type: string
               contentEncoding: base64
-              description: Everything that `cordon verify` needs besides the genesis file.
+              description: Everything that `cordon verify` needs besides the genesis file and epochs.json.

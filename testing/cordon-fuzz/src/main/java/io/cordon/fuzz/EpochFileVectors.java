@@ -1,19 +1,26 @@
 package io.cordon.fuzz;
 
+import io.cordon.protocol.ClusterIdentity;
+import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Roster;
+import io.cordon.protocol.files.EpochFile;
+import io.cordon.protocol.files.GenesisFile;
 import io.cordon.protocol.proto.CommitCertificate;
 import io.cordon.protocol.proto.EpochChange;
 import io.cordon.protocol.proto.VerifiableRecord;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Receipts of version 2, and the epochs of the file that they share. */
 final class EpochFileVectors {
   final List<RecordVectors.Vector> vectors = new ArrayList<>();
-  final List<EpochChange> storedEpochs = new ArrayList<>();
+  final ClusterIdentity identity;
   private final SampleRecords samples;
 
-  EpochFileVectors(SampleRecords samples, List<EpochChange> twoEpochs) {
+  EpochFileVectors(SampleRecords samples, List<EpochChange> twoEpochs)
+      throws InvalidMessageException {
     this.samples = samples;
     List<EpochChange> threeEpochs =
         samples.appendEpoch(
@@ -24,12 +31,13 @@ final class EpochFileVectors {
             new Roster(twoEpochs.getLast().getMembership()),
             starting.getReceipt().getCertificate().getStatement().getSummary().toBuilder());
     starting.getReceiptBuilder().setCertificate(certificate);
-    storedEpochs.addAll(twoEpochs);
+    List<EpochChange> storedEpochs = new ArrayList<>(twoEpochs);
     storedEpochs.add(threeEpochs.getLast().toBuilder().setCertificate(certificate).build());
     storedEpochs.add(
         samples
             .appendEpoch(storedEpochs, next -> next.getDomainsBuilder(0).getExclusionBuilder())
             .getLast());
+    identity = samples.keys.getIdentity().withKnownEpochs(storedEpochs);
     addValid("version 2 receipt in epoch 0", createVersion2Receipt(List.of()));
     addValid("version 2 receipt in epoch 2", createVersion2Receipt(twoEpochs));
     addValid("version 2 receipt under the certificate that starts its epoch", starting);
@@ -53,6 +61,10 @@ final class EpochFileVectors {
         "R2",
         "of epoch 1",
         createVersion2Receipt(samples.appendEpoch(List.of(), _ -> {})));
+  }
+
+  void writeFile(Path directory) throws IOException {
+    EpochFile.writeEpochs(identity.getKnownChain(), directory.resolve(GenesisFile.FILE_NAME));
   }
 
   private VerifiableRecord.Builder createVersion2Receipt(List<EpochChange> epochs) {

@@ -34,7 +34,7 @@ final class RecordTargets {
   RecordTargets() throws InvalidMessageException {
     RecordVectors generator = new RecordVectors();
     samples = generator.samples;
-    identityWithEpochs = generator.identity;
+    identityWithEpochs = generator.epochFile.identity;
     for (RecordVectors.Vector vector : generator.vectors) {
       if (vector.rule().isEmpty()) {
         records.add(RecordVerifier.parseRecord(vector.record()));

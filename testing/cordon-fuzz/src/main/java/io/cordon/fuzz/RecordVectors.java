@@ -4,11 +4,10 @@ import static io.cordon.fuzz.SampleRecords.ACCUSED_HOST;
 import static io.cordon.fuzz.SampleRecords.OTHER_DIGEST;
 import static io.cordon.fuzz.SampleRecords.TIME_MS;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
 import io.cordon.gateway.Json;
-import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.InvalidMessageException;
-import io.cordon.protocol.files.EpochFile;
 import io.cordon.protocol.files.GenesisFile;
 import io.cordon.protocol.proto.CommitCertificate;
 import io.cordon.protocol.proto.EpochChange;
@@ -36,6 +35,11 @@ final class RecordVectors {
    * @param error a part of the Java verifier's message
    */
   record Vector(String name, String rule, String error, ByteString record) {
+    String formatLine() {
+      ObjectNode line = Json.createObject().put("name", name).put("broken_rule", rule);
+      return line.put("record", record.toByteArray()).toString();
+    }
+
     @Override
     public String toString() {
       return name;
@@ -51,15 +55,13 @@ final class RecordVectors {
           samples.appendEpoch(List.of(), next -> next.getHostsBuilder(4).setRemoved(true)),
           next -> next.getDomainsBuilder(6).getExclusionBuilder());
 
-  /** Has the epochs of the epoch file. */
-  final ClusterIdentity identity;
+  final EpochFileVectors epochFile;
 
   RecordVectors() throws InvalidMessageException {
+    epochFile = new EpochFileVectors(samples, twoEpochs);
     addEncodingVectors();
     addChainVectors();
-    EpochFileVectors epochFileVectors = new EpochFileVectors(samples, twoEpochs);
-    vectors.addAll(epochFileVectors.vectors);
-    identity = samples.keys.getIdentity().withKnownEpochs(epochFileVectors.storedEpochs);
+    vectors.addAll(epochFile.vectors);
     addReceiptVectors();
     addSignerVectors();
     addViewVectors();
@@ -71,19 +73,9 @@ final class RecordVectors {
   }
 
   void writeFiles(Path directory) throws IOException {
-    EpochFile.writeEpochs(identity.getKnownChain(), directory.resolve(GenesisFile.FILE_NAME));
+    epochFile.writeFile(directory);
     GenesisFile.writeGenesis(directory.resolve(GenesisFile.FILE_NAME), samples.keys.getGenesis());
-    Files.write(
-        directory.resolve(FILE_NAME),
-        vectors.stream()
-            .map(
-                vector ->
-                    Json.createObject()
-                        .put("name", vector.name())
-                        .put("broken_rule", vector.rule())
-                        .put("record", vector.record().toByteArray())
-                        .toString())
-            .toList());
+    Files.write(directory.resolve(FILE_NAME), vectors.stream().map(Vector::formatLine).toList());
   }
 
   private void addEncodingVectors() {
