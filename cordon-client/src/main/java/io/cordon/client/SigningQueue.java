@@ -6,8 +6,8 @@ import io.cordon.protocol.proto.SignedRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -26,6 +26,19 @@ final class SigningQueue {
   private static final long DRAIN_INTERVAL_MS = 2;
   private static final int MAX_TASK_REQUESTS = 64;
 
+  /** The same workers verify receipts, which must not wait behind a backlog of new requests. */
+  static final int MAX_TASKS_PER_WORKER = 4;
+
+  /** A shorter backlog is never refused, so that a pause of the process fails no request. */
+  static final int MAX_UNREFUSED_BACKLOG = 4_096;
+
+  private static final long MAX_BACKLOG_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private static final Outcome OVERLOADED =
+      new Outcome.Refused(
+          Outcome.RefusalCause.CLIENT_UNAVAILABLE,
+          "requests are submitted faster than the client can sign and send them");
+
   /** {@code expiryNs} is on the scale of {@link System#nanoTime}. */
   record Submission(
       ClientKey key, Request.Builder request, long expiryNs, Consumer<Outcome> callback) {}
@@ -35,10 +48,17 @@ final class SigningQueue {
   private final LogTimeEstimator logTime;
   private final Supplier<@Nullable String> notReadyReason;
   private final BiConsumer<Submission, SignedRequest> receiver;
-  private final Queue<Submission> submissions = new ConcurrentLinkedQueue<>();
+  private final Queue<Submission> submissions = new LinkedBlockingQueue<>();
   private final AtomicBoolean drainScheduled = new AtomicBoolean();
   private volatile boolean closed;
   private int nextWorker;
+  private int taskCount;
+
+  /**
+   * When the backlog began to exceed half of {@link #MAX_UNREFUSED_BACKLOG}, or null if it does
+   * not.
+   */
+  private @Nullable Long backlogStartNs;
 
   /**
    * The callbacks run on {@code loop}. A submission that cannot reach {@code receiver} is refused.
@@ -93,16 +113,37 @@ final class SigningQueue {
       refuseExpiredSubmissions(reason);
       return;
     }
-    List<Submission> group;
-    do {
-      group = new ArrayList<>();
+    refuseBacklog();
+    startTasks();
+  }
+
+  /**
+   * Refuses the oldest submissions, so that those that are sent have most of their timeout left.
+   */
+  private void refuseBacklog() {
+    if (submissions.size() <= MAX_UNREFUSED_BACKLOG / 2) {
+      backlogStartNs = null;
+    } else if (backlogStartNs == null) {
+      backlogStartNs = System.nanoTime();
+    } else if (System.nanoTime() - backlogStartNs >= MAX_BACKLOG_DURATION_NS) {
+      for (int count = submissions.size() - MAX_UNREFUSED_BACKLOG;
+          count > 0 && submissions.poll() instanceof Submission oldest;
+          count--) {
+        oldest.callback().accept(OVERLOADED);
+      }
+    }
+  }
+
+  private void startTasks() {
+    while (taskCount < MAX_TASKS_PER_WORKER * workers.size() && !submissions.isEmpty()) {
+      List<Submission> group = new ArrayList<>();
       while (group.size() < MAX_TASK_REQUESTS && submissions.poll() instanceof Submission next) {
         long remainingMs = TimeUnit.NANOSECONDS.toMillis(next.expiryNs() - System.nanoTime());
         next.request().setDeadlineMs(logTime.getLogTimeMs() + remainingMs);
         group.add(next);
       }
       startSigning(group);
-    } while (group.size() == MAX_TASK_REQUESTS);
+    }
   }
 
   /** The signature covers the deadline, so a request waits here until log time is known. */
@@ -121,6 +162,7 @@ final class SigningQueue {
   }
 
   private void startSigning(List<Submission> group) {
+    taskCount++;
     nextWorker = (nextWorker + 1) % workers.size();
     executeOrRefuse(workers.get(nextWorker), () -> signRequests(group), group);
   }
@@ -131,6 +173,10 @@ final class SigningQueue {
         () -> {
           for (int i = 0; i < group.size(); i++) {
             receiver.accept(group.get(i), signed.get(i));
+          }
+          taskCount--;
+          if (submissions.size() >= MAX_TASK_REQUESTS && logTime.isConfirmed()) {
+            startTasks();
           }
         };
     executeOrRefuse(loop, delivery, group);
