@@ -19,9 +19,7 @@ import io.cordon.storage.DataDirectory;
 import io.cordon.transport.HostTransport;
 import io.cordon.transport.IoLoop;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.UnknownHostException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -151,20 +149,20 @@ public final class Manager implements AutoCloseable {
           .log("the genesis service is not installed");
     }
     data = DataDirectory.lockDirectory(config.dataDirectory());
-    InetAddress address = resolveAddress(config.listenAddress());
+    ListenAddresses addresses = ListenAddresses.resolveAddresses(config.listenAddress());
     HostTransport.Options options =
         new HostTransport.Options(
             config.host(),
             config.domain(),
             directory.getSigner(),
-            new InetSocketAddress(address, config.port()),
+            new InetSocketAddress(addresses.peerAddress(), config.port()),
             config.maxClientConnections());
     HostTransport transport =
         new HostTransport(ioLoop, cluster, options, metrics, new Dispatcher());
     if (config.httpPort() != 0) {
       monitoring =
           new MonitoringServer(
-              new InetSocketAddress(address, config.httpPort()),
+              new InetSocketAddress(addresses.httpAddress(), config.httpPort()),
               loop,
               () -> getHandler().getStatus().getNotReadyReason(),
               metrics,
@@ -219,14 +217,6 @@ public final class Manager implements AutoCloseable {
 
   private EventHandler getHandler() {
     return requireNonNull(handler);
-  }
-
-  private static InetAddress resolveAddress(String address) throws IOException {
-    try {
-      return InetAddress.getByName(address);
-    } catch (UnknownHostException e) {
-      throw new IOException("listen address " + address + " cannot be resolved", e);
-    }
   }
 
   private final class Dispatcher implements HostTransport.Receiver {
