@@ -68,6 +68,18 @@ class OverloadTest {
   }
 
   @Test
+  void lightLoadThatWaitsForSlowRoundsIsNotRefused() {
+    harness.log.roundIntervalMs = 700;
+    List<Long> callIds = new ArrayList<>();
+    for (int index = 0; index < 200; index++) {
+      callIds.add(harness.sendIncrement(0));
+      harness.cluster.runForMs(20);
+    }
+
+    assertThat(callIds).allMatch(id -> harness.waitForReply(id).hasReceipt());
+  }
+
+  @Test
   void forwardedCallThatIsNeverOrderedGetsAnUnknownOutcome() {
     harness.log.filter = (_, _) -> false;
     long callId = harness.sendIncrement(0);

@@ -120,12 +120,16 @@ public final class HostScheduler {
   }
 
   /**
-   * Returns for how long {@code trafficClass} has had waiting tasks without interruption. No
-   * message of a source within its allowance has waited longer in this scheduler.
+   * Returns the longest time that a source of {@code trafficClass} has now waited for its turn. It
+   * bounds the wait of a source with little traffic, and no source's own backlog adds to it.
    */
   public long getQueueDelayMs(TrafficClass trafficClass) {
-    Level level = levels.get(trafficClass.ordinal());
-    return level.activeQueues.isEmpty() ? 0 : driver.getMonotonicTimeMs() - level.backlogStartMs;
+    long nowMs = driver.getMonotonicTimeMs();
+    long delayMs = 0;
+    for (SourceQueue queue : levels.get(trafficClass.ordinal()).activeQueues) {
+      delayMs = Math.max(delayMs, nowMs - queue.waitStartMs);
+    }
+    return delayMs;
   }
 
   private void scheduleSlice() {
@@ -146,10 +150,8 @@ public final class HostScheduler {
         return;
       }
       SourceQueue queue = level.activeQueues.removeFirst();
-      level.running = true;
       addedCostUs = PACKET_COST_US;
       queue.tasks.remove().run();
-      level.running = false;
       long endUs = driver.getCpuTimeUs();
       chargeTask(level, queue, Math.min(endUs - timeUs, MAX_MEASURED_COST_US) + addedCostUs);
       timeUs = endUs;
@@ -220,6 +222,7 @@ public final class HostScheduler {
     while (queues.peekFirst() instanceof SourceQueue queue) {
       if (queue.deficitUs <= 0) {
         queue.deficitUs += SOURCE_QUANTUM_US;
+        queue.waitStartMs = nowMs;
         queues.addLast(queues.removeFirst());
       } else if (queue.tasks.isEmpty()) {
         queues.removeFirst().active = false;
@@ -241,8 +244,6 @@ public final class HostScheduler {
     final LruCache<Long, SourceQueue> queuesBySource = new LruCache<>(MAX_SOURCES_PER_CLASS);
     final Deque<SourceQueue> activeQueues = new ArrayDeque<>();
     long deficitUs;
-    long backlogStartMs;
-    boolean running;
 
     Level(String name, long quantumUs, Metrics metrics) {
       this.quantumUs = quantumUs;
@@ -253,9 +254,7 @@ public final class HostScheduler {
     }
 
     void addFirst(SourceQueue queue, long nowMs) {
-      if (activeQueues.isEmpty() && !running) {
-        backlogStartMs = nowMs;
-      }
+      queue.waitStartMs = nowMs;
       activeQueues.addFirst(queue);
     }
   }
@@ -266,6 +265,7 @@ public final class HostScheduler {
     final Deque<Runnable> tasks = new ArrayDeque<>();
     final @Nullable TokenBucket allowance;
     long deficitUs;
+    long waitStartMs;
 
     /** Whether the queue is running or is among a level's active queues. */
     boolean active;

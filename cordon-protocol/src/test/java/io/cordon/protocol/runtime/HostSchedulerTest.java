@@ -97,15 +97,15 @@ final class HostSchedulerTest {
   }
 
   @Test
-  void queueDelayReportsABacklogButNotSourcesAboveTheirAllowance() {
+  void queueDelayIsOneRoundOfTurnsHoweverLongTheBacklogLasts() {
     startFlood(13);
     assertThat(scheduler.getQueueDelayMs(TrafficClass.UNSOLICITED)).isLessThan(10);
 
-    Sender _ = new Sender(TrafficClass.CLIENTS, 1, 500, 1);
-    loop.runForMs(300);
+    IntStream.range(0, 13).forEach(domain -> new Sender(TrafficClass.GROUPS, domain, 500, 10));
+    loop.runForMs(1_000);
 
-    assertThat(scheduler.getQueueDelayMs(TrafficClass.CLIENTS)).isBetween(300L, 310L);
-    assertThat(scheduler.getQueueDelayMs(TrafficClass.GROUPS)).isZero();
+    assertThat(scheduler.getQueueDelayMs(TrafficClass.GROUPS)).isBetween(12L, 20L);
+    assertThat(scheduler.getQueueDelayMs(TrafficClass.BLOCKS)).isZero();
   }
 
   /** Returns after the flood has used its bursts. */

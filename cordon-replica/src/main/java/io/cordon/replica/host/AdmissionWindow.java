@@ -14,31 +14,21 @@ public final class AdmissionWindow {
   static final long TARGET_LATENCY_MS = 1_500;
   static final int MIN_CALLS = 32;
 
-  /** The host is short of processor time if a timer and an empty task are this late on average. */
-  static final long SATURATED_DELAY_MS = 30;
-
   /** The window stays for this long, because it removes the delay that caused it. */
   static final long HOLD_MS = 3_000;
 
-  private static final long PROBE_INTERVAL_MS = 50;
-
-  /** One pause, however long, does not reach {@link #SATURATED_DELAY_MS}. */
-  private static final long MAX_SAMPLE_MS = 100;
-
-  private static final double SAMPLE_WEIGHT = 0.125;
-
   private final Environment environment;
+  private final LoadMonitor load;
   private int callCount;
-  private double delayMs;
   private long limitedUntilMs = Long.MIN_VALUE;
-  private boolean probing;
 
   /** Receipts, decayed with the time constant {@link #TARGET_LATENCY_MS}. */
   private double receiptCount;
 
   private long decayedAtMs;
 
-  AdmissionWindow(Environment environment) {
+  AdmissionWindow(Environment environment, LoadMonitor load) {
+    this.load = load;
     this.environment = environment;
   }
 
@@ -61,14 +51,12 @@ public final class AdmissionWindow {
 
   public void addCall() {
     callCount++;
-    if (!probing) {
-      probing = true;
-      scheduleProbe();
-    }
+    updateWindow();
   }
 
   public void removeCall(boolean hasReceipt) {
     callCount--;
+    updateWindow();
     receiptCount += hasReceipt ? 1 : 0;
   }
 
@@ -76,24 +64,14 @@ public final class AdmissionWindow {
     return Math.max(MIN_CALLS, receiptCount);
   }
 
-  private void scheduleProbe() {
+  private void updateWindow() {
     long nowMs = environment.getMonotonicTimeMs();
-    receiptCount *= StrictMath.exp((decayedAtMs - nowMs) / (double) TARGET_LATENCY_MS);
-    decayedAtMs = nowMs;
-    environment.schedule(
-        PROBE_INTERVAL_MS,
-        () -> environment.compute(() -> nowMs + PROBE_INTERVAL_MS, this::finishProbe));
-  }
-
-  private void finishProbe(long dueMs) {
-    long nowMs = environment.getMonotonicTimeMs();
-    delayMs += SAMPLE_WEIGHT * (Math.min(MAX_SAMPLE_MS, nowMs - dueMs) - delayMs);
-    if (delayMs >= SATURATED_DELAY_MS) {
-      limitedUntilMs = nowMs + HOLD_MS;
+    if (nowMs != decayedAtMs) {
+      receiptCount *= StrictMath.exp((decayedAtMs - nowMs) / (double) TARGET_LATENCY_MS);
+      decayedAtMs = nowMs;
     }
-    probing = callCount > 0;
-    if (probing) {
-      scheduleProbe();
+    if (load.isSaturated()) {
+      limitedUntilMs = nowMs + HOLD_MS;
     }
   }
 }

@@ -94,7 +94,12 @@ public final class ReplicaContext {
     feed =
         new FeedMonitor(
             environment, clusterState, cluster.getParameters().getIdleRoundIntervalMs());
-    admissionWindow = new AdmissionWindow(environment);
+    LoadMonitor load = new LoadMonitor(environment);
+    environment
+        .getMetrics()
+        .registerGauge(
+            "load_delay_milliseconds", "How long work waits for the processor", load::getDelayMs);
+    admissionWindow = new AdmissionWindow(environment, load);
     environment
         .getMetrics()
         .registerGauge(
@@ -103,7 +108,7 @@ public final class ReplicaContext {
             () -> admissionWindow.isLimited() ? 1 : 0);
     serviceFaults = new ServiceFaults(host.environment());
     signer = new HeaderSigner(host, outputs);
-    transferPacer = new TransferPacer(environment);
+    transferPacer = new TransferPacer(load);
     metrics = new ReplicaMetrics(environment.getMetrics());
     resultHeaders = new ResultHeaders(cluster);
     disputedHeaders = new ResultHeaders(cluster.createSanctionIdentity());

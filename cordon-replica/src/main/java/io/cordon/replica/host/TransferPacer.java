@@ -1,16 +1,10 @@
 package io.cordon.replica.host;
 
-import io.cordon.protocol.runtime.Environment;
 import io.cordon.replica.store.ReplicaRole;
 import java.util.Arrays;
 
-/**
- * Makes the host's downloads yield to its requests, and to more urgent or older downloads. The load
- * is measured as the time that an empty task needs to pass through the worker threads and the event
- * loop, which no peer can inflate by withholding data.
- */
+/** Makes the host's downloads yield to its requests, and to more urgent or older downloads. */
 public final class TransferPacer {
-  static final long BUSY_DELAY_MS = 40;
   static final long OVERLOAD_DELAY_MS = 200;
 
   // With 512 KiB chunks, one chunk a tick is 10 MB/s.
@@ -37,12 +31,9 @@ public final class TransferPacer {
     }
   }
 
-  private final Environment environment;
+  private final LoadMonitor load;
 
   private final int[] chunkCounts = new int[Priority.values().length];
-  private long delayMs;
-  private long probeStartMs;
-  private boolean probing;
   private long tickCount = 1;
   private long downloadCount;
 
@@ -52,19 +43,12 @@ public final class TransferPacer {
   private long lastLeadingTick;
   private long nextYieldedChunkTick;
 
-  TransferPacer(Environment environment) {
-    this.environment = environment;
+  TransferPacer(LoadMonitor load) {
+    this.load = load;
   }
 
   public void handleTick() {
     tickCount++;
-    if (probing) {
-      delayMs = Math.max(delayMs, environment.getMonotonicTimeMs() - probeStartMs);
-    } else if (Arrays.stream(chunkCounts).sum() > 0 || delayMs >= BUSY_DELAY_MS) {
-      probing = true;
-      probeStartMs = environment.getMonotonicTimeMs();
-      environment.compute(() -> true, _ -> finishProbe());
-    }
     Arrays.fill(chunkCounts, 0);
   }
 
@@ -113,7 +97,7 @@ public final class TransferPacer {
 
   private boolean isYielding(Priority priority, long download) {
     return isOutranked(priority, download)
-        || (priority == Priority.BACKGROUND && delayMs >= OVERLOAD_DELAY_MS);
+        || (priority == Priority.BACKGROUND && load.getDelayMs() >= OVERLOAD_DELAY_MS);
   }
 
   /** Downloads that shared the host equally would all finish as late as the last one does. */
@@ -127,16 +111,11 @@ public final class TransferPacer {
 
   private int getChunkLimit(Priority priority) {
     boolean background = priority == Priority.BACKGROUND;
-    if (delayMs >= OVERLOAD_DELAY_MS) {
+    if (load.getDelayMs() >= OVERLOAD_DELAY_MS) {
       return OVERLOAD_URGENT_CHUNKS_PER_TICK;
-    } else if (delayMs >= BUSY_DELAY_MS) {
+    } else if (load.getDelayMs() >= LoadMonitor.SATURATED_DELAY_MS) {
       return background ? 1 : BUSY_URGENT_CHUNKS_PER_TICK;
     }
     return background ? IDLE_BACKGROUND_CHUNKS_PER_TICK : Integer.MAX_VALUE;
-  }
-
-  private void finishProbe() {
-    probing = false;
-    delayMs = environment.getMonotonicTimeMs() - probeStartMs;
   }
 }

@@ -98,7 +98,11 @@ public final class Proposer {
     if (findRejection() instanceof Rejection rejection) {
       return rejection;
     }
-    long delayMs = Math.max(calls.getWaitMs(context.getNowMs()), execution.getLagMs());
+    // Refusals shorten neither the wait for the next round nor the wait for a withheld batch.
+    long delayMs =
+        Math.max(
+            calls.hasFullBatch() ? calls.getWaitMs(context.getNowMs()) : 0,
+            batches.getMissingHeights().isEmpty() ? execution.getLagMs() : 0);
     double load =
         Math.max(
             delayMs / (2.0 * PRESSURE_DELAY_MS),

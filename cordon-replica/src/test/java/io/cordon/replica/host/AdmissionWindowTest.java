@@ -23,7 +23,7 @@ class AdmissionWindowTest {
   void aBurstIsCutToTheRecentThroughputOnlyIfTasksAreLate(long taskDelayMs) {
     harness.getHost(0).setComputeLatency(Latency.ofMs(taskDelayMs, taskDelayMs));
     harness.runLoad(0, 3_000);
-    if (taskDelayMs < AdmissionWindow.SATURATED_DELAY_MS) {
+    if (taskDelayMs < LoadMonitor.SATURATED_DELAY_MS) {
       assertThat(countBurstReceipts()).isEqualTo(BURST_SIZE);
     } else {
       assertThat(countBurstReceipts()).isBetween(10L, 75L);

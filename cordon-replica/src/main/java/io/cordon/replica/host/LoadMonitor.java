@@ -1,0 +1,64 @@
+package io.cordon.replica.host;
+
+import io.cordon.protocol.runtime.Environment;
+import io.cordon.protocol.runtime.TrafficClass;
+
+/**
+ * The load signal for admission and transfers: how long work waits for this host's processor. A
+ * sample is the lateness of a timer and an empty worker task, or the wait of client calls in the
+ * scheduler if that is longer. No peer can raise it by withholding data.
+ */
+final class LoadMonitor {
+  /** At this average delay, the host is short of processor time. */
+  static final long SATURATED_DELAY_MS = 30;
+
+  private static final long SAMPLE_INTERVAL_MS = 50;
+
+  /** One pause, however long, does not reach {@link #SATURATED_DELAY_MS}. */
+  private static final long MAX_SAMPLE_MS = 100;
+
+  private static final double SAMPLE_WEIGHT = 0.125;
+
+  private final Environment environment;
+  private long dueMs;
+  private long latestDelayMs;
+  private double averageDelayMs;
+  private boolean sampling;
+
+  LoadMonitor(Environment environment) {
+    this.environment = environment;
+  }
+
+  /** Returns the latest sample, or the age of the pending one if that is greater. */
+  long getDelayMs() {
+    scheduleSample();
+    return Math.max(latestDelayMs, environment.getMonotonicTimeMs() - dueMs);
+  }
+
+  boolean isSaturated() {
+    scheduleSample();
+    return averageDelayMs >= SATURATED_DELAY_MS;
+  }
+
+  /** Sampling continues while the signal is read or is high, so an idle host has no timer. */
+  private void scheduleSample() {
+    if (!sampling) {
+      sampling = true;
+      dueMs = environment.getMonotonicTimeMs() + SAMPLE_INTERVAL_MS;
+      environment.schedule(
+          SAMPLE_INTERVAL_MS, () -> environment.compute(() -> true, _ -> recordSample()));
+    }
+  }
+
+  private void recordSample() {
+    sampling = false;
+    latestDelayMs =
+        Math.max(
+            environment.getMonotonicTimeMs() - dueMs,
+            environment.getQueueDelayMs(TrafficClass.CLIENTS));
+    averageDelayMs += SAMPLE_WEIGHT * (Math.min(MAX_SAMPLE_MS, latestDelayMs) - averageDelayMs);
+    if (Math.max(latestDelayMs, averageDelayMs) >= SATURATED_DELAY_MS) {
+      scheduleSample();
+    }
+  }
+}
