@@ -34,10 +34,15 @@ final class SigningQueue {
 
   private static final long MAX_BACKLOG_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  /** During an overload, as many requests are in flight as got a receipt in this time. */
+  private static final double WINDOW_DURATION_NS = 1.5e9;
+
+  private static final int MIN_WINDOW_REQUESTS = 1_024;
+
   private static final Outcome OVERLOADED =
       new Outcome.Refused(
           Outcome.RefusalCause.CLIENT_UNAVAILABLE,
-          "requests are submitted faster than the client can sign and send them");
+          "requests are submitted faster than the client can complete them");
 
   /** {@code expiryNs} is on the scale of {@link System#nanoTime}. */
   record Submission(
@@ -53,6 +58,12 @@ final class SigningQueue {
   private volatile boolean closed;
   private int nextWorker;
   private int taskCount;
+  private int inFlightCount;
+
+  /** Receipts, decayed with the time constant {@link #WINDOW_DURATION_NS}. */
+  private double receiptCount;
+
+  private long decayedAtNs = System.nanoTime();
 
   /**
    * When the backlog began to exceed half of {@link #MAX_UNREFUSED_BACKLOG}, or null if it does
@@ -125,7 +136,7 @@ final class SigningQueue {
       backlogStartNs = null;
     } else if (backlogStartNs == null) {
       backlogStartNs = System.nanoTime();
-    } else if (System.nanoTime() - backlogStartNs >= MAX_BACKLOG_DURATION_NS) {
+    } else if (isOverloaded()) {
       for (int count = submissions.size() - MAX_UNREFUSED_BACKLOG;
           count > 0 && submissions.poll() instanceof Submission oldest;
           count--) {
@@ -134,8 +145,29 @@ final class SigningQueue {
     }
   }
 
+  private boolean isOverloaded() {
+    return backlogStartNs != null && System.nanoTime() - backlogStartNs >= MAX_BACKLOG_DURATION_NS;
+  }
+
+  /** Each request in flight costs the loop time, so more of them would lower its throughput. */
+  private boolean isWindowFull() {
+    long nowNs = System.nanoTime();
+    receiptCount *= Math.exp((decayedAtNs - nowNs) / WINDOW_DURATION_NS);
+    decayedAtNs = nowNs;
+    return isOverloaded() && inFlightCount >= Math.max(MIN_WINDOW_REQUESTS, receiptCount);
+  }
+
+  private Submission trackOutcome(Submission submission) {
+    return new Submission(submission.key(), submission.request(), submission.expiryNs(),
+        outcome -> {
+          inFlightCount--;
+          receiptCount += outcome instanceof Outcome.Certified ? 1 : 0;
+          submission.callback().accept(outcome);
+        });
+  }
+
   private void startTasks() {
-    while (taskCount < MAX_TASKS_PER_WORKER * workers.size() && !submissions.isEmpty()) {
+    while (taskCount < MAX_TASKS_PER_WORKER * workers.size() && !submissions.isEmpty() && !isWindowFull()) {
       List<Submission> group = new ArrayList<>();
       while (group.size() < MAX_TASK_REQUESTS && submissions.poll() instanceof Submission next) {
         long remainingMs = TimeUnit.NANOSECONDS.toMillis(next.expiryNs() - System.nanoTime());
@@ -163,6 +195,7 @@ final class SigningQueue {
 
   private void startSigning(List<Submission> group) {
     taskCount++;
+    inFlightCount += group.size();
     nextWorker = (nextWorker + 1) % workers.size();
     executeOrRefuse(workers.get(nextWorker), () -> signRequests(group), group);
   }
@@ -172,7 +205,7 @@ final class SigningQueue {
     Runnable delivery =
         () -> {
           for (int i = 0; i < group.size(); i++) {
-            receiver.accept(group.get(i), signed.get(i));
+            receiver.accept(trackOutcome(group.get(i)), signed.get(i));
           }
           taskCount--;
           if (submissions.size() >= MAX_TASK_REQUESTS && logTime.isConfirmed()) {
