@@ -158,7 +158,10 @@ final class SigningQueue {
   }
 
   private Submission trackOutcome(Submission submission) {
-    return new Submission(submission.key(), submission.request(), submission.expiryNs(),
+    return new Submission(
+        submission.key(),
+        submission.request(),
+        submission.expiryNs(),
         outcome -> {
           inFlightCount--;
           receiptCount += outcome instanceof Outcome.Certified ? 1 : 0;
@@ -167,7 +170,9 @@ final class SigningQueue {
   }
 
   private void startTasks() {
-    while (taskCount < MAX_TASKS_PER_WORKER * workers.size() && !submissions.isEmpty() && !isWindowFull()) {
+    while (taskCount < MAX_TASKS_PER_WORKER * workers.size()
+        && !submissions.isEmpty()
+        && !isWindowFull()) {
       List<Submission> group = new ArrayList<>();
       while (group.size() < MAX_TASK_REQUESTS && submissions.poll() instanceof Submission next) {
         long remainingMs = TimeUnit.NANOSECONDS.toMillis(next.expiryNs() - System.nanoTime());

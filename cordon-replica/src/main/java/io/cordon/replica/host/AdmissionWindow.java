@@ -45,7 +45,7 @@ public final class AdmissionWindow {
     return getLoad() < 0.5 ? Integer.MAX_VALUE : Math.max(1, (int) getCapacity() - callCount);
   }
 
-  boolean isLimited() {
+  public boolean isLimited() {
     return environment.getMonotonicTimeMs() < limitedUntilMs;
   }
 
@@ -54,10 +54,13 @@ public final class AdmissionWindow {
     updateWindow();
   }
 
-  public void removeCall(boolean hasReceipt) {
+  public void removeCall() {
     callCount--;
     updateWindow();
-    receiptCount += hasReceipt ? 1 : 0;
+  }
+
+  public void recordReceipt() {
+    receiptCount++;
   }
 
   private double getCapacity() {

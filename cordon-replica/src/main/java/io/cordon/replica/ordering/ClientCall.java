@@ -37,6 +37,7 @@ public final class ClientCall {
   long queuedAtMs;
 
   private @Nullable AdmissionWindow window;
+  private boolean inWindow;
 
   public ClientCall(
       ClientConnection connection,
@@ -72,10 +73,18 @@ public final class ClientCall {
     return request.getRequest().getObject();
   }
 
-  /** Counts the call in {@code hostWindow} until its reply. */
+  /** Counts the call in {@code hostWindow} until its reply or {@link #leaveWindow}. */
   public void enterWindow(AdmissionWindow hostWindow) {
     window = hostWindow;
+    inWindow = true;
     hostWindow.addCall();
+  }
+
+  void leaveWindow() {
+    if (window != null && inWindow) {
+      inWindow = false;
+      window.removeCall();
+    }
   }
 
   void sendReceipt(Receipt.Builder receipt) {
@@ -111,9 +120,9 @@ public final class ClientCall {
   }
 
   private void sendReply(ManagerMessage.Builder reply) {
-    if (window != null) {
-      window.removeCall(reply.hasReceipt());
-      window = null;
+    leaveWindow();
+    if (window != null && reply.hasReceipt()) {
+      window.recordReceipt();
     }
     ManagerMessage message = reply.setCallId(callId).build();
     replyRecorder.accept(message);

@@ -3,6 +3,7 @@ package io.cordon.replica.ordering;
 import com.google.protobuf.ByteString;
 import io.cordon.execution.ExecutedBatch;
 import io.cordon.protocol.Batches;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Batch;
@@ -54,6 +55,7 @@ public final class Proposer {
   /** With this many unordered batches, the next one may wait for a whole round. */
   private static final int UNORDERED_BATCHES_PER_ROUND = 2;
 
+  private static final int MAX_STALLED_CALLS_WHEN_SATURATED = 4 * Limits.MAX_BATCH_REQUESTS;
   private static final long MAX_WAITING_BYTES = 4 << 20;
 
   /** Above this delay only clients below their fair share are admitted; above twice it, none. */
@@ -78,6 +80,9 @@ public final class Proposer {
   private long lastProposalMs;
   private long lastExpiryMs;
   private boolean proposalScheduled;
+
+  /** Whether a batch was stalled at the last tick. */
+  private boolean stalled;
 
   public Proposer(
       ReplicaContext context,
@@ -109,13 +114,16 @@ public final class Proposer {
             Math.max(
                 calls.getUnansweredCount() / (double) MAX_UNANSWERED_CALLS,
                 calls.getWaitingBytes() / (double) MAX_WAITING_BYTES));
-    load = Math.max(load, context.admissionWindow.getLoad());
+    load = Math.max(load, getWindowLoad());
     return load >= 1 || (load >= 0.5 && calls.hasUsedFairShare(call.getClient()))
         ? OVERLOADED
         : null;
   }
 
   public void enqueueCall(ClientCall call) {
+    if (stalled) {
+      call.leaveWindow();
+    }
     calls.addCall(call, context.getNowMs());
     scheduleProposal();
   }
@@ -156,8 +164,13 @@ public final class Proposer {
   }
 
   public void handleTick() {
+    stalled = false;
     for (PendingBatch pending : List.copyOf(pendingBatches.values())) {
       pending.stalled = isStalled(pending);
+      if (pending.stalled) {
+        stalled = true;
+        pending.calls.forEach(ClientCall::leaveWindow);
+      }
       boolean unordered = unorderedBatches.containsKey(pending.getDigest());
       if (context.getNowMs() - pending.proposedAtMs > MAX_PENDING_MS) {
         abandonBatch(pending, /* retry= */ false);
@@ -214,6 +227,13 @@ public final class Proposer {
 
   public int getUnansweredCount() {
     return calls.getUnansweredCount();
+  }
+
+  /** A stalled object's calls wait for other members, and must not use other objects' capacity. */
+  private double getWindowLoad() {
+    return stalled && context.admissionWindow.isLimited()
+        ? calls.getUnansweredCount() / (double) MAX_STALLED_CALLS_WHEN_SATURATED
+        : context.admissionWindow.getLoad();
   }
 
   private @Nullable Rejection findRejection() {

@@ -57,6 +57,21 @@ class AdmissionWindowTest {
   }
 
   @Test
+  void callsOfStalledBatchesDoNotFillTheWindow() {
+    harness.getHost(0).setComputeLatency(Latency.ofMs(40, 40));
+    harness.runLoad(0, 3_000);
+    harness.cluster.getNetwork().addFilter((_, receiver, _, _) -> receiver != 0);
+
+    for (int index = 0; index < 80; index++) {
+      harness.sendIncrement(0);
+      harness.cluster.runForMs(60);
+    }
+
+    assertThat(harness.getMetric(0, "replica_admission_limited")).isOne();
+    assertThat(harness.getMetric(0, "replica_unanswered_calls")).isGreaterThanOrEqualTo(80);
+  }
+
+  @Test
   void aSlowLogSetsNoLimit() {
     harness.log.roundIntervalMs = 400;
     for (int index = 0; index < 250; index++) {
