@@ -139,7 +139,8 @@ public final class Ordering {
     long voterMask = voters.voterMask() | group.tallies.getVoterMask(key);
     int voterCount = Long.bitCount(voterMask);
     boolean hasQuorum = voterCount >= group.getQuorum() && canOrder(group);
-    if (hasQuorum && !awaitsVotes(group, key, voterCount)) {
+    boolean throttled = hasQuorum && isThrottled(group);
+    if (hasQuorum && !throttled && !awaitsVotes(group, key, voterCount)) {
       group.tallies.removeTally(key);
       appendEntry(
           group,
@@ -152,7 +153,7 @@ public final class Ordering {
     }
     group.tallies.addVotes(key, voters.voterMask(), voters.proposerMask(), commitIndex);
     if (hasQuorum) {
-      group.tallies.startWait(key, commitIndex + MAX_WAIT_COMMITS);
+      group.tallies.startWait(key, commitIndex, commitIndex + (throttled ? 1 : MAX_WAIT_COMMITS));
     }
   }
 
@@ -240,7 +241,6 @@ public final class Ordering {
 
   private boolean canOrder(GroupState group) {
     return group.hasQuorum()
-        && !isThrottled(group)
         && group.chain.getHeight() - group.checkpoints.getLatestHeight() < MAX_UNCERTIFIED_HEIGHTS
         && hasRoomForCheckpoint(group);
   }

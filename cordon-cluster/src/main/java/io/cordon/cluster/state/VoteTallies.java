@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.cordon.cluster.proto.TallyRecord;
 import io.cordon.cluster.proto.TallyRecordOrBuilder;
 import io.cordon.protocol.proto.Vote;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -89,21 +90,26 @@ public final class VoteTallies {
         && commitIndex >= tally.getDueCommitIndex();
   }
 
-  /** Makes an existing tally wait until {@code dueCommitIndex}, unless its wait has begun. */
-  public void startWait(Key key, long dueCommitIndex) {
-    if (tallies.get(key) instanceof TallyRecord.Builder tally && tally.getDueCommitIndex() == 0) {
+  /** Makes an existing tally wait until {@code dueCommitIndex}, unless it is waiting already. */
+  public void startWait(Key key, long commitIndex, long dueCommitIndex) {
+    if (tallies.get(key) instanceof TallyRecord.Builder tally
+        && tally.getDueCommitIndex() <= commitIndex) {
       tally.setDueCommitIndex(dueCommitIndex);
-      lastDueCommitIndex = dueCommitIndex;
+      lastDueCommitIndex = Math.max(lastDueCommitIndex, dueCommitIndex);
     }
   }
 
-  /** Returns the tallies whose wait ends at {@code commitIndex}, oldest first. */
+  /**
+   * Returns the tallies whose wait ends at {@code commitIndex}. The smallest come first, so that a
+   * throttle delays those who pump data.
+   */
   public List<Key> listDueTallies(long commitIndex) {
     return commitIndex > lastDueCommitIndex
         ? List.of()
         : tallies.entrySet().stream()
             .filter(entry -> entry.getValue().getDueCommitIndex() == commitIndex)
             .map(Map.Entry::getKey)
+            .sorted(Comparator.comparingInt(Key::batchKib))
             .toList();
   }
 

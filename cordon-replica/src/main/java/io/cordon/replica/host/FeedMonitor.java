@@ -6,16 +6,13 @@ import io.cordon.protocol.runtime.Environment;
 /** Estimates from the feed how fast the log is, so that a slow log is not taken for a stall. */
 public final class FeedMonitor {
   public static final long STALE_AFTER_MS = 2_000;
-  static final long MIN_STALL_DELAY_MS = 250;
-  private static final long MAX_STALL_DELAY_MS = 2_500;
+  public static final long MIN_STALL_DELAY_MS = 250;
+  private static final long MAX_SAMPLE_MS = 2_500;
 
   /** A batch is ordered in about five rounds, so a wait of fewer than these is no stall. */
   public static final int MIN_STALL_ROUNDS = 8;
 
-  private static final int STALL_ROUNDS = 12;
-
   private static final int MAX_REPEAT_FACTOR = 6;
-  private static final int STALL_LATENCY_FACTOR = 3;
   private static final double SAMPLE_WEIGHT = 0.125;
 
   private final Environment environment;
@@ -24,7 +21,6 @@ public final class FeedMonitor {
   private long advancedAtMs;
   private long commitIndex;
   private double roundIntervalMs;
-  private double orderLatencyMs;
 
   FeedMonitor(
       Environment environment, LocalClusterState clusterState, long initialRoundIntervalMs) {
@@ -32,7 +28,6 @@ public final class FeedMonitor {
     this.clusterState = clusterState;
     advancedAtMs = environment.getMonotonicTimeMs();
     roundIntervalMs = initialRoundIntervalMs;
-    orderLatencyMs = MIN_STALL_DELAY_MS;
   }
 
   /** A round has one commit, and the feed skips commits that do not concern the host. */
@@ -49,22 +44,8 @@ public final class FeedMonitor {
     }
   }
 
-  public void recordOrderLatency(long latencyMs) {
-    orderLatencyMs = addSample(orderLatencyMs, latencyMs);
-  }
-
   public boolean isStale() {
     return environment.getMonotonicTimeMs() - advancedAtMs > STALE_AFTER_MS;
-  }
-
-  /**
-   * Returns the time after which a batch counts as stalled. Members can inflate the order latency
-   * by voting late, but not the round interval, so the smaller estimate applies.
-   */
-  public long getStallDelayMs() {
-    double estimateMs =
-        Math.min(STALL_LATENCY_FACTOR * orderLatencyMs, STALL_ROUNDS * roundIntervalMs);
-    return Math.clamp((long) estimateMs, MIN_STALL_DELAY_MS, MAX_STALL_DELAY_MS);
   }
 
   public long getRoundIntervalMs() {
@@ -81,6 +62,6 @@ public final class FeedMonitor {
   }
 
   private static double addSample(double average, long sampleMs) {
-    return average + SAMPLE_WEIGHT * (Math.min(sampleMs, MAX_STALL_DELAY_MS) - average);
+    return average + SAMPLE_WEIGHT * (Math.min(sampleMs, MAX_SAMPLE_MS) - average);
   }
 }

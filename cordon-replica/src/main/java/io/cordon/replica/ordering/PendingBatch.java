@@ -77,7 +77,7 @@ final class PendingBatch {
         Math.min(
             ++waitTicks * ReplicaContext.TICK_MS,
             context.clusterState.getActiveTimeMs() - waitStartActiveMs);
-    return waitMs >= context.feed.getStallDelayMs()
+    return waitMs >= FeedMonitor.MIN_STALL_DELAY_MS
         && countWaitedRounds(context) >= FeedMonitor.MIN_STALL_ROUNDS;
   }
 

@@ -62,9 +62,13 @@ public final class Proposer {
   private static final long PRESSURE_DELAY_MS = 300;
 
   /** Longer than a reservation, so that probes work off the backlog of stalled batches. */
-  private static final int ROUNDS_PER_STALLED_BATCH = 4;
+  private static final int ROUNDS_PER_STALLED_BATCH = 3;
 
-  private static final long RENEWAL_MS = 1_000;
+  /** Members that answer witnesses in time let a batch be ordered within this many rounds. */
+  private static final int MAX_RELAYED_ROUNDS = 26;
+
+  private static final long RENEWAL_MS = 1_500;
+  private static final long MIN_PROBED_LIFETIME_MS = 1_000;
   private static final long MAX_PENDING_MS = 15_000;
 
   private final ReplicaContext context;
@@ -129,8 +133,7 @@ public final class Proposer {
   }
 
   public void recordOrdered(OrderEntry entry) {
-    if (unorderedBatches.remove(entry.getBatchDigest()) instanceof PendingBatch pending) {
-      context.feed.recordOrderLatency(context.getNowMs() - pending.proposedAtMs);
+    if (unorderedBatches.remove(entry.getBatchDigest()) != null) {
       scheduleProposal();
     }
   }
@@ -196,7 +199,8 @@ public final class Proposer {
     Map<ByteString, Batch> stalledBatches = new LinkedHashMap<>();
     for (PendingBatch pending : unorderedBatches.values()) {
       if (pending.stalled
-          && pending.stored.expiryMs > context.clusterState.getLogTimeMs() + RENEWAL_MS) {
+          && pending.stored.expiryMs
+              > context.clusterState.getLogTimeMs() + MIN_PROBED_LIFETIME_MS) {
         stalledBatches.put(pending.getDigest(), pending.batch);
       }
     }
@@ -363,7 +367,8 @@ public final class Proposer {
         && pending.outcome == null
         && pending.stored.expiryMs == lastExpiryMs
         && !calls.hasWaitingCalls()
-        && context.getNowMs() - lastProposalMs > context.feed.getStallDelayMs() + RENEWAL_MS;
+        && pending.countWaitedRounds(context) > MAX_RELAYED_ROUNDS
+        && context.getNowMs() - lastProposalMs > RENEWAL_MS;
   }
 
   private void sendReceipts(

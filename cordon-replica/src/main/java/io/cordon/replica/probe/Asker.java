@@ -32,10 +32,10 @@ public final class Asker {
   private static final int TICKS_PER_ROTATION = 20;
 
   /** A reservation may start this early, and still follows the vote for a stalled batch. */
-  private static final int BACKDATED_ROUNDS = 3;
+  private static final int BACKDATED_ROUNDS = 1;
 
-  /** A batch is reserved again after this, so that witnesses have time to find a vote late. */
-  private static final int RENEWAL_ROUNDS = Reservations.LIFETIME_ROUNDS / 3;
+  /** A batch is reserved again after this, in case the asker's own vote was late. */
+  private static final int RENEWAL_ROUNDS = 8;
 
   /** A request takes no further batch above this size. */
   private static final int MAX_REQUEST_BYTES = 8 << 10;

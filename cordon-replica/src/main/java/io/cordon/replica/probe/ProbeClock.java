@@ -17,7 +17,7 @@ final class ProbeClock {
   }
 
   /** A vote or report that is submitted at once commits in about five rounds. */
-  private static final int LOG_ALLOWANCE_ROUNDS = 16;
+  private static final int LOG_ALLOWANCE_ROUNDS = 12;
 
   private final long allowanceMs;
   private final long maxRoundMs;

@@ -15,8 +15,8 @@ public final class Reservations {
   /** The vote quota has room for one probed batch of each proposer in this many rounds. */
   private static final int MIN_ROUNDS = 2;
 
-  private static final int REQUESTS_PER_ROUND = 32;
-  private static final int KIB_PER_ROUND = 8;
+  private static final int REQUESTS_PER_ROUND = 64;
+  private static final int KIB_PER_ROUND = 16;
 
   private Reservations() {}
 

@@ -2,8 +2,8 @@ package io.cordon.adversary;
 
 /** The longest delays that correct witnesses accept, less a margin. See docs/probes.md. */
 record ProbeTolerance(AttackContext attack) {
-  /** Witnesses allow 16 rounds for a vote, of which its submission and commit take 7 at most. */
-  static final int VOTE_DELAY_ROUNDS = 9;
+  /** Witnesses allow 12 rounds for a vote, of which its submission and commit take 7 at most. */
+  static final int VOTE_DELAY_ROUNDS = 5;
 
   /** A full lateness bucket drains in three times its capacity. */
   private static final int BUCKET_CAPACITIES_PER_CYCLE = 4;
