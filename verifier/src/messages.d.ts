@@ -54,6 +54,7 @@ export interface OrderEntry {
   config_digest: Buffer;
   abandoned_height: bigint;
   batch_kib: number;
+  abandons_range: boolean;
   marked_header_digest: Buffer;
 }
 
@@ -140,6 +141,7 @@ export interface Evidence {
     disputed: SignedHeader;
     start_record: BlockRecord;
     disputed_report: BlockRecord;
+    expected_header_digest: Buffer;
     entries: OrderEntry[];
     batches: { requests: object[] }[];
     configs: object[];

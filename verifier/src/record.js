@@ -56,9 +56,10 @@ function selectEpochs(genesis, changes, { statement }) {
 
 /** @param {import("./messages.js").Evidence} evidence */
 function getMinFormatVersion({ wrong_execution, order_contradiction }) {
-  const { start_record, disputed_report, entries } = wrong_execution;
+  const { start_record, disputed_report, expected_header_digest, entries } = wrong_execution;
   const hasNewField = [...entries, ...order_contradiction.entries].some(
-    (entry) => entry.batch_kib !== 0 || entry.marked_header_digest.length > 0,
+    (entry) => entry.batch_kib !== 0 || entry.abandons_range || entry.marked_header_digest.length > 0,
   );
-  return hasNewField || isPresent(start_record) || isPresent(disputed_report) ? 2 : 1;
+  const hasBlockRecord = isPresent(start_record) || isPresent(disputed_report);
+  return hasNewField || hasBlockRecord || expected_header_digest.length > 0 ? 2 : 1;
 }

@@ -92,7 +92,11 @@ final class ChangeChecks {
     for (int object = 0; object < state.getObjectCount(); object++) {
       View view = state.getView(object);
       objects.add(
-          new ObjectStatus(view, state.getHead(object).getHeight(), view.getReplicaCount()));
+          new ObjectStatus(
+              view,
+              state.getHead(object).getHeight(),
+              /* certifiedHeight= */ 0,
+              view.getReplicaCount()));
     }
     // The operator may reach only some domains, and a hostile validator can report anything.
     List<HostStatus> validators =

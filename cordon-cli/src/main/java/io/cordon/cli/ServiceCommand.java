@@ -17,7 +17,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "service",
     description = "Tools for service authors.",
-    subcommands = ServiceCommand.Check.class)
+    subcommands = {ServiceCommand.Check.class, ServiceRecoverCommand.class})
 final class ServiceCommand {
   @Command(
       name = "check",

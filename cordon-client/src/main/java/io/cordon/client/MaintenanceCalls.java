@@ -12,6 +12,7 @@ import io.cordon.protocol.proto.ClientMessage;
 import io.cordon.protocol.proto.DrainCommand;
 import io.cordon.protocol.proto.DrainInstruction;
 import io.cordon.protocol.proto.HostQuery;
+import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.ManagerMessage;
 import io.cordon.protocol.proto.ManagerMessage.ReplyCase;
 import io.cordon.protocol.proto.StateProof;
@@ -73,6 +74,15 @@ public final class MaintenanceCalls {
             signBackupQuery(host, backupKey, BackupRequest.newBuilder().setChunk(chunk)),
             ReplyCase.BACKUP_CHUNK)
         .getBackupChunk();
+  }
+
+  /** Returns the uncertified status of the host's member of {@code object}, with result digests. */
+  public HostStatus fetchResultDigests(int host, int object) throws IOException {
+    return callHost(
+            host,
+            ClientMessage.newBuilder().setHostQuery(HostQuery.newBuilder().setObject(object)),
+            ReplyCase.HOST_STATUS)
+        .getHostStatus();
   }
 
   /** Returns the standbys of the newest known membership in random order. */

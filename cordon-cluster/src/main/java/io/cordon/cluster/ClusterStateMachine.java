@@ -121,7 +121,7 @@ public final class ClusterStateMachine {
     reconciler = new PlacementReconciler(state, viewChanges, purgatory, hostSelector, joins);
     Epochs epochs = new Epochs(state, viewChanges, suspicion);
     exclusions = new Exclusions(state, epochs);
-    operatorChanges = new OperatorChanges(state, epochs, viewChanges);
+    operatorChanges = new OperatorChanges(state, epochs, viewChanges, lostBatches);
   }
 
   /** Continues from the {@link ClusterSnapshot#state} of this host or of a certified commit. */

@@ -8,6 +8,7 @@ import io.cordon.evidence.proto.OfferStatus;
 import io.cordon.evidence.proto.RelayMessage;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.MessageDigests;
+import io.cordon.protocol.Messages;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Checkpoint;
@@ -45,6 +46,7 @@ final class Accuser {
   private static final class Accusation {
     final Offer offer;
     final ByteString delivery;
+    final boolean needsExecution;
     final Map<Integer, Target> targets = new HashMap<>();
 
     Accusation(ClaimedEvidence content) {
@@ -53,6 +55,8 @@ final class Accuser {
               .setClaim(content.getClaim())
               .setEvidenceBytes(content.getEvidence().size())
               .build();
+      needsExecution =
+          Messages.parseTrusted(Evidence.parser(), content.getEvidence()).hasWrongExecution();
       delivery = RelayMessage.newBuilder().setDelivery(content).build().toByteString();
     }
   }
@@ -186,7 +190,13 @@ final class Accuser {
         List<Integer> hosts = VerifierSelection.rankHosts(roster, domain, subject);
         if (!hosts.isEmpty() && !subject.equals(new Subject.AccusedDomain(domain))) {
           Target target = accusation.targets.computeIfAbsent(domain, _ -> new Target());
-          context.sendEncoded(selectHost(target, hosts), offer);
+          int host = selectHost(target, hosts);
+          // If a service's result depends on the host, each accuser would reproduce its own.
+          if (host != context.host().host()
+              || !accusation.needsExecution
+              || roster.getMaxFaulty() == 0) {
+            context.sendEncoded(host, offer);
+          }
         }
       }
     }

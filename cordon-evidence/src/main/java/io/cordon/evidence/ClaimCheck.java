@@ -27,6 +27,10 @@ record ClaimCheck(OfferStatus status, boolean isHostile, ByteString evidence, lo
       if (!MessageDigests.hashEvidence(evidence).equals(claim.getEvidenceDigest())) {
         throw new InvalidMessageException("evidence does not have the claimed digest");
       }
+      if (evidence.hasWrongExecution()
+          && evidence.getWrongExecution().getExpectedHeaderDigest().isEmpty()) {
+        throw new InvalidMessageException("evidence has no expected_header_digest");
+      }
       Verdict verdict = verifier.verifyEvidence(evidence, chain, meter);
       // A correct accuser can be in another epoch, or dispute a header whose state root is right.
       if (!claim.toBuilder()

@@ -13,6 +13,7 @@ import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.ResultHeaders;
 import io.cordon.protocol.Roster;
+import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.MerkleTree;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.BlockHeader;
@@ -255,6 +256,13 @@ public final class EvidenceVerifier {
         : expected.equals(execution.getDisputed().getHeader())) {
       throw new InvalidMessageException(
           "the statement of height %d is correct", expected.getHeight());
+    }
+    ByteString accuserDigest = execution.getExpectedHeaderDigest();
+    if (!accuserDigest.isEmpty()
+        && !accuserDigest.equals(Digests.computeDigest(Purpose.RESULT_HEADER, expected))) {
+      throw new InvalidMessageException(
+          "re-execution of height %d agrees with neither the accused nor the accuser; the service may be nondeterministic",
+          expected.getHeight());
     }
     return rootCorrect ? null : wrongRoot;
   }

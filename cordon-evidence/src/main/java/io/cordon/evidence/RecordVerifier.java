@@ -120,7 +120,15 @@ public final class RecordVerifier {
                 execution.getEntriesList().stream(),
                 evidence.getOrderContradiction().getEntriesList().stream())
             .anyMatch(
-                entry -> entry.getBatchKib() != 0 || !entry.getMarkedHeaderDigest().isEmpty());
-    return hasNewField || execution.hasStartRecord() || execution.hasDisputedReport() ? 2 : 1;
+                entry ->
+                    entry.getBatchKib() != 0
+                        || entry.getAbandonsRange()
+                        || !entry.getMarkedHeaderDigest().isEmpty());
+    return hasNewField
+            || execution.hasStartRecord()
+            || execution.hasDisputedReport()
+            || !execution.getExpectedHeaderDigest().isEmpty()
+        ? 2
+        : 1;
   }
 }

@@ -7,7 +7,10 @@ import io.cordon.execution.ProofRecorder;
 import io.cordon.execution.ServiceResolver;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.crypto.Digests;
+import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.Evidence;
+import io.cordon.protocol.proto.ResultHeader;
 import io.cordon.protocol.proto.WrongExecution;
 import java.util.HashSet;
 import java.util.List;
@@ -53,9 +56,12 @@ public final class WrongExecutionBuilder {
     try {
       ProofRecorder recorder = new ProofRecorder(startState);
       long maxUnits = EvidenceLimits.getExecutionUnitLimit(EvidenceLimits.MAX_EVIDENCE_BYTES);
-      replayer.replayHeights(
-          recorder.getRecordedState(), verifiedInputs, maxUnits, new WorkMeter());
-      execution.setStateProof(recorder.encodeProof());
+      ResultHeader expected =
+          replayer.replayHeights(
+              recorder.getRecordedState(), verifiedInputs, maxUnits, new WorkMeter());
+      execution
+          .setStateProof(recorder.encodeProof())
+          .setExpectedHeaderDigest(Digests.computeDigest(Purpose.RESULT_HEADER, expected));
       Evidence evidence =
           EvidenceVerifier.parseEvidence(
               Evidence.newBuilder().setWrongExecution(execution).build().toByteString());

@@ -13,6 +13,7 @@ import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.Evidence;
 import io.cordon.protocol.proto.EvidenceQuery;
 import io.cordon.protocol.proto.EvidenceRequest;
+import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.ManagerMessage;
 import io.cordon.protocol.proto.RefusalReason;
 import io.cordon.protocol.proto.Role;
@@ -89,6 +90,13 @@ final class DataQueries {
           createRefusal(
               RefusalReason.REFUSAL_REASON_NOT_FOUND, "the host does not have that checkpoint"));
     }
+  }
+
+  /** Digests reveal no request data, so this query needs no role. */
+  HostStatus answerResultQuery(int object) {
+    HostStatus.Builder status = HostStatus.newBuilder();
+    replicas.findDetailedStatus(object).ifPresent(status::addReplicas);
+    return status.build();
   }
 
   private record Credentials(

@@ -4,12 +4,15 @@ import com.google.protobuf.ByteString;
 import io.cordon.execution.ExecutedBatch;
 import io.cordon.execution.ObjectState;
 import io.cordon.protocol.MessageDigests;
+import io.cordon.protocol.crypto.Digests;
+import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.Checkpoint;
 import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.GroupUpdate;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.OrderEntry;
+import io.cordon.protocol.proto.Parameters;
 import io.cordon.protocol.proto.ReplicaStatus;
 import io.cordon.protocol.proto.ResultHeader;
 import io.cordon.protocol.proto.SignedHeader;
@@ -38,6 +41,7 @@ import io.cordon.replica.transfer.Compactor;
 import io.cordon.replica.transfer.HistoryFetcher;
 import io.cordon.replica.transfer.JoinRequester;
 import io.cordon.replica.transfer.SnapshotStore;
+import java.util.ArrayList;
 import java.util.List;
 
 /** One local copy of an object. It connects the parts and routes events to them. */
@@ -237,6 +241,9 @@ final class Replica implements ExecutionPipeline.Listener {
    * the latest one can be a version that the copy has dropped from memory.
    */
   boolean needsReplay() {
+    if (order.isReplayRequired()) {
+      return true;
+    }
     Checkpoint latest = role.getLatestCheckpoint();
     long snapshotHeight = Math.max(base.getHeight(), snapshots.getCommittedHeight());
     return role.hasGroup()
@@ -251,11 +258,36 @@ final class Replica implements ExecutionPipeline.Listener {
         .setObject(role.getObject())
         .setReplicaId(role.getReplicaId())
         .setPhase(getPhase())
-        .setServing(role.isMember() && execution.isCaughtUp() && !execution.isFaulted())
+        .setServing(
+            role.isMember() && execution.isCaughtUp() && !execution.isFaulted() && !isUncertified())
         .setExecutedHeight(execution.getExecutedHeight())
         .setOrderedHeight(order.getOrderedHeight())
         .setStateBytes(execution.getStateBytes())
         .build();
+  }
+
+  /** Returns the digests of the executed headers after the latest certified checkpoint. */
+  List<ByteString> listResultDigests() {
+    List<ByteString> digests = new ArrayList<>();
+    for (long height = execution.getExecutedHeight();
+        height > role.getLatestCheckpoint().getHeight()
+            && order.findHeader(height) instanceof ResultHeader header;
+        height--) {
+      digests.add(Digests.computeDigest(Purpose.RESULT_HEADER, header));
+    }
+    return digests.reversed();
+  }
+
+  /**
+   * Returns whether the group has stopped agreeing on results, as under a nondeterministic service.
+   */
+  private boolean isUncertified() {
+    Parameters parameters = context.cluster.getParameters();
+    long timeoutMs =
+        2L * (parameters.getCheckpointIntervalMs() + parameters.getSuspicionTimeoutMs());
+    return order.findPosition(role.getLatestCheckpoint().getHeight() + 1)
+            instanceof OrderLog.Position first
+        && context.clusterState.getLogTimeMs() - first.entry.getLogTimeMs() > timeoutMs;
   }
 
   private String getPhase() {
@@ -271,6 +303,8 @@ final class Replica implements ExecutionPipeline.Listener {
       return "catching-up";
     } else if (role.isSpare()) {
       return "spare";
+    } else if (role.isMember() && isUncertified()) {
+      return "uncertified";
     }
     return role.isMember() ? "serving" : "joining";
   }

@@ -41,6 +41,7 @@ import io.cordon.replica.proto.TransferMessage;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
@@ -208,6 +209,16 @@ public final class ReplicaHost {
   /** Returns one status for each local copy, retired ones included, in order of object. */
   public RequestSummary createRequestSummary() {
     return requestStatistics.createSummary();
+  }
+
+  /** Returns the status of the host's member of {@code object}, with its result digests. */
+  public Optional<ReplicaStatus> findDetailedStatus(int object) {
+    return Optional.ofNullable(replicas.findMember(object))
+        .map(
+            member ->
+                member.getStatus().toBuilder()
+                    .addAllResultDigests(member.listResultDigests())
+                    .build());
   }
 
   public List<ReplicaStatus> getStatuses() {

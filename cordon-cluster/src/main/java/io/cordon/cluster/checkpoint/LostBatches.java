@@ -95,16 +95,19 @@ public final class LostBatches {
 
   public void abandonLostBatches() {
     state.changes.lostHeightsByObject.forEach(
-        (object, height) -> {
-          GroupState group = state.groups.get(object);
-          group.lostBatch.clear();
-          checkpoints.voidCheckpoints(group, height);
-          viewChanges.removeMembers(group, _ -> true, Cause.CAUSE_CHECKPOINT_VOIDED);
-          ordering.orderAbandonment(group, height);
-          // No replica reports the heights from the lost one to the abandonment.
-          group.checkpoints.pending.tailMap(height).clear();
-          group.chain.checkpointRequired = true;
-        });
+        (object, height) ->
+            abandonHeights(state.groups.get(object), height, /* abandonsRange= */ false));
+  }
+
+  /** Abandons one height or, for operators after a failure of the service, all later ones too. */
+  public void abandonHeights(GroupState group, long firstHeight, boolean abandonsRange) {
+    group.lostBatch.clear();
+    checkpoints.voidCheckpoints(group, firstHeight);
+    viewChanges.removeMembers(group, _ -> true, Cause.CAUSE_CHECKPOINT_VOIDED);
+    ordering.orderAbandonment(group, firstHeight, abandonsRange);
+    // No replica reports the heights from the first abandoned one to the last abandonment.
+    group.checkpoints.pending.tailMap(firstHeight).clear();
+    group.chain.checkpointRequired = true;
   }
 
   /** Returns the members of {@code view} or a later one. */

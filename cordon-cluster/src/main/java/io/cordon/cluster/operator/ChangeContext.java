@@ -23,8 +23,11 @@ public record ChangeContext(
     List<Client> clientOverrides,
     List<ObjectStatus> objects,
     List<Integer> runningDomains) {
-  /** One object's members, ordered height and the group size that operators asked for. */
-  public record ObjectStatus(View view, long height, int targetCount) {}
+  /**
+   * One object's members, ordered height, certified height (0 if unknown) and the group size that
+   * operators asked for.
+   */
+  public record ObjectStatus(View view, long height, long certifiedHeight, int targetCount) {}
 
   static ChangeContext createContext(ClusterState state) {
     long minHeardMs = state.getActiveMs() - state.timeouts.maxLagMs;
@@ -48,6 +51,9 @@ public record ChangeContext(
     View.Builder view = group.getView().toBuilder().clearMembers();
     group.members.forEach(member -> view.addMembers(member.member));
     return new ObjectStatus(
-        view.build(), group.chain.getHeight(), group.placement.getTargetCount());
+        view.build(),
+        group.chain.getHeight(),
+        group.checkpoints.getLatestHeight(),
+        group.placement.getTargetCount());
   }
 }

@@ -1,6 +1,7 @@
 package io.cordon.cluster.operator;
 
 import com.google.protobuf.ByteString;
+import io.cordon.cluster.checkpoint.LostBatches;
 import io.cordon.cluster.placement.ViewChanges;
 import io.cordon.cluster.proto.DomainRecord;
 import io.cordon.cluster.state.ClusterState;
@@ -29,8 +30,11 @@ public final class OperatorChanges {
   private final ClusterState state;
   private final Epochs epochs;
   private final Restoration restoration;
+  private final LostBatches lostBatches;
 
-  public OperatorChanges(ClusterState state, Epochs epochs, ViewChanges viewChanges) {
+  public OperatorChanges(
+      ClusterState state, Epochs epochs, ViewChanges viewChanges, LostBatches lostBatches) {
+    this.lostBatches = lostBatches;
     this.restoration = new Restoration(state, viewChanges);
     this.state = state;
     this.epochs = epochs;
@@ -138,6 +142,10 @@ public final class OperatorChanges {
     if (plan.confirmedTimeMs != 0) {
       state.operators.setConfirmedTimeMs(plan.confirmedTimeMs);
     }
+    plan.firstAbandonedHeights.forEach(
+        (object, firstHeight) ->
+            lostBatches.abandonHeights(
+                state.groups.get(object), firstHeight, /* abandonsRange= */ true));
     plan.restoredRoots.forEach(
         (object, root) -> restoration.restoreObject(state.groups.get(object), root));
     plan.replicaCounts.forEach(

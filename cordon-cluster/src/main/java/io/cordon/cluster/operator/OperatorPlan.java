@@ -8,6 +8,7 @@ import io.cordon.protocol.Quorums;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.crypto.Digests;
+import io.cordon.protocol.proto.AbandonHeights;
 import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.Domain;
 import io.cordon.protocol.proto.ExecutionConfig;
@@ -36,6 +37,7 @@ final class OperatorPlan {
   final Membership.Builder membership;
   final TreeMap<Integer, Integer> replicaCounts = new TreeMap<>();
   final TreeMap<Integer, ByteString> restoredRoots = new TreeMap<>();
+  final TreeMap<Integer, Long> firstAbandonedHeights = new TreeMap<>();
   OperatorPolicy policy;
   int protocolVersion;
 
@@ -108,6 +110,7 @@ final class OperatorPlan {
       case SET_REPLICA_COUNT -> setReplicaCount(action.getSetReplicaCount());
       case RESTORE_OBJECT -> restoreObject(action.getRestoreObject());
       case CONFIRM_TIME_MS -> confirmedTimeMs = action.getConfirmTimeMs();
+      case ABANDON_HEIGHTS -> abandonHeights(action.getAbandonHeights());
       case PUT_CLIENT -> putClient(action.getPutClient());
       case SET_SERVICE -> {
         GenesisValidator.validateService(action.getSetService());
@@ -195,6 +198,17 @@ final class OperatorPlan {
           action.getStateRoot().size(), Digests.DIGEST_BYTES);
     }
     restoredRoots.put(action.getObject(), action.getStateRoot());
+  }
+
+  private void abandonHeights(AbandonHeights action) throws InvalidMessageException {
+    ObjectStatus status = findObject(action.getObject());
+    if (action.getFirstHeight() <= status.certifiedHeight()
+        || action.getFirstHeight() > status.height()) {
+      throw new InvalidMessageException(
+          "first_height is %d, but object %d is certified up to height %d and ordered up to %d",
+          action.getFirstHeight(), action.getObject(), status.certifiedHeight(), status.height());
+    }
+    firstAbandonedHeights.put(action.getObject(), action.getFirstHeight());
   }
 
   private void putClient(Client client) throws InvalidMessageException {

@@ -191,8 +191,9 @@ public final class Ordering {
   }
 
   /** Orders the entry that abandons {@code height}. */
-  public void orderAbandonment(GroupState group, long height) {
-    orderEmptyBatch(group, OrderEntry.newBuilder().setAbandonedHeight(height));
+  public void orderAbandonment(GroupState group, long height, boolean abandonsRange) {
+    orderEmptyBatch(
+        group, OrderEntry.newBuilder().setAbandonedHeight(height).setAbandonsRange(abandonsRange));
   }
 
   /** Orders an entry that marks a header, at most once in {@code suspicionMs} for each member. */

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class OrderChain {
   private static final int CHECKPOINT_FLAG = 1;
   private static final int MARKER_FLAG = 16;
+  private static final int RANGE_FLAG = 32;
   private static final int AUTHENTICATED_FLAG = 2;
 
   public long lastCheckpointHeight;
@@ -50,6 +51,7 @@ public final class OrderChain {
               .setView(record.getViews(i))
               .setBatchDigest(record.getBatchDigests(i))
               .setAbandonedHeight(record.getAbandonedHeights(i))
+              .setAbandonsRange((flags & RANGE_FLAG) != 0)
               .setMarkedHeaderDigest(
                   (flags & MARKER_FLAG) == 0 ? ByteString.EMPTY : markedDigests.next())
               .setLogTimeMs(logTimeMs)
@@ -92,9 +94,11 @@ public final class OrderChain {
           .addConfigVersions(batch.configVersion)
           .addVoterMasks(batch.voterMask)
           .addFlags(
-              (batch.checkpoint ? CHECKPOINT_FLAG : 0)
+              (batch.abandonsRange ? RANGE_FLAG : 0)
+                  | (batch.checkpoint ? CHECKPOINT_FLAG : 0)
                   | (batch.markedHeaderDigest.isEmpty() ? 0 : MARKER_FLAG)
                   | (batch.authenticated ? AUTHENTICATED_FLAG : 0));
+
       logTimeMs = batch.logTimeMs;
       if (!batch.markedHeaderDigest.isEmpty()) {
         record.addMarkedHeaderDigests(batch.markedHeaderDigest);

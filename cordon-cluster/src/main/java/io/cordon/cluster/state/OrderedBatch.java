@@ -14,6 +14,7 @@ public final class OrderedBatch {
   public final long view;
   public final long logTimeMs;
   public final long abandonedHeight;
+  public final boolean abandonsRange;
   public final int batchKib;
   final ByteString markedHeaderDigest;
   final boolean checkpoint;
@@ -35,6 +36,7 @@ public final class OrderedBatch {
     this.view = entry.getView();
     this.logTimeMs = entry.getLogTimeMs();
     this.abandonedHeight = entry.getAbandonedHeight();
+    this.abandonsRange = entry.getAbandonsRange();
     this.batchKib = entry.getBatchKib();
     this.markedHeaderDigest = entry.getMarkedHeaderDigest();
     this.checkpoint = entry.getCheckpoint();
@@ -58,6 +60,7 @@ public final class OrderedBatch {
         .setConfigDigest(configDigest)
         .setCheckpoint(checkpoint)
         .setAbandonedHeight(abandonedHeight)
+        .setAbandonsRange(abandonsRange)
         .setMarkedHeaderDigest(markedHeaderDigest)
         .setAuthenticated(authenticated)
         .build();

@@ -2,6 +2,7 @@ package io.cordon.replica.dispute;
 
 import io.cordon.evidence.ExecutionInput;
 import io.cordon.execution.ObjectState;
+import io.cordon.execution.ServiceFailures;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.proto.Evidence;
 import io.cordon.protocol.proto.WrongExecution;
@@ -95,11 +96,14 @@ public final class ExecutionProver {
       List<Step> replayedSteps,
       List<ExecutionInput> inputs) {
     ObjectState state = floorState;
-    for (Step step : replayedSteps) {
-      state = step.executeBatch(state).state();
-    }
     try {
+      for (Step step : replayedSteps) {
+        state = step.executeBatch(state).state();
+      }
       return Optional.of(context.wrongExecutionBuilder.buildEvidence(statements, state, inputs));
+    } catch (VirtualMachineError | LinkageError e) {
+      LOG.warn("The service failed in a replay: {}", ServiceFailures.describeFailure(e));
+      return Optional.empty();
     } catch (InvalidMessageException e) {
       LOG.warn("A differing result or report gives no evidence: {}", e.getMessage());
       return Optional.empty();

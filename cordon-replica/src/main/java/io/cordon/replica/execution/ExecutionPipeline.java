@@ -126,7 +126,7 @@ public final class ExecutionPipeline {
     } else if (catchUpHeight < 0) {
       catchUpHeight = order.getOrderedHeight();
     }
-    if (state == null || stopped) {
+    if (state == null || stopped || order.isReplayRequired()) {
       return;
     }
     releaseHeaders();

@@ -73,6 +73,7 @@ public final class OrderLog {
   private long confirmedHeight = -1;
   private @Nullable OrderHead head;
   private boolean forked;
+  private boolean replayRequired;
 
   /** Reads the stored chain around {@code base}, the checkpoint that execution starts from. */
   public OrderLog(Environment environment, long partition, BatchStore batches, Checkpoint base) {
@@ -221,12 +222,17 @@ public final class OrderLog {
 
   /** Returns whether the chain has every entry up to the feed's head. */
   public boolean isComplete() {
-    return head != null && !forked && lastHeight >= head.getHeight();
+    return head != null && !forked && !replayRequired && lastHeight >= head.getHeight();
   }
 
   /** Returns whether the feed abandons a stored batch, which makes the copy unusable. */
   public boolean isForked() {
     return forked;
+  }
+
+  /** Returns whether the copy may have executed heights that operators have abandoned since. */
+  public boolean isReplayRequired() {
+    return replayRequired;
   }
 
   public int getDetachedCount() {
@@ -258,6 +264,7 @@ public final class OrderLog {
     lastOrderHash = addPosition(stored).orderHash;
     lastHeight = entry.getHeight();
     confirmedHeight = lastHeight;
+    replayRequired |= entry.getAbandonsRange();
   }
 
   private Position addPosition(StoredEntry stored) {
@@ -265,10 +272,14 @@ public final class OrderLog {
     positions.put(position.entry.getHeight(), position);
     batches.markOrdered(position.entry);
     if (positions.get(position.entry.getAbandonedHeight()) instanceof Position lost) {
-      lost.abandoned = true;
-      batches.releaseOrdered(lost.entry);
+
       for (long height = lost.entry.getHeight(); height <= position.entry.getHeight(); height++) {
-        getPosition(height).signable = false;
+        Position affected = getPosition(height);
+        affected.signable = false;
+        if (height == lost.entry.getHeight() || position.entry.getAbandonsRange()) {
+          affected.abandoned = true;
+          batches.releaseOrdered(affected.entry);
+        }
       }
     }
     return position;
@@ -276,7 +287,8 @@ public final class OrderLog {
 
   /** Returns whether {@code entry} abandons a batch that this copy may have executed. */
   private boolean abandonsStoredBatch(OrderEntry entry) {
-    return positions.get(entry.getAbandonedHeight()) instanceof Position lost
+    return !entry.getAbandonsRange()
+        && positions.get(entry.getAbandonedHeight()) instanceof Position lost
         && batches.findBatch(lost.entry.getBatchDigest()) != null;
   }
 

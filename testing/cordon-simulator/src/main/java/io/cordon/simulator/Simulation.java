@@ -25,6 +25,7 @@ import io.cordon.simulator.checks.Invariant;
 import io.cordon.simulator.checks.InvariantMonitor;
 import io.cordon.simulator.checks.InvariantViolation;
 import io.cordon.simulator.faults.FaultInjector;
+import io.cordon.simulator.faults.FaultyServices;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -57,6 +58,7 @@ public final class Simulation {
       new ClassPathServiceResolver(List.of(new PrescriptionService()));
   private final Trace trace;
   final FaultInjector faults;
+  final FaultyServices faultyServices = new FaultyServices();
   final InvariantMonitor monitor;
   final Workload workload;
   private final Coalition coalition;
@@ -179,7 +181,8 @@ public final class Simulation {
   EventHandler createHandler(HostContext context) {
     InitialStateSource initialStates = PreloadedState.createSource(scenario.cluster().getGenesis());
     if (!coalition.containsHost(context.host())) {
-      return monitor.createNode(context, initialStates);
+      return monitor.createNode(
+          context, faultyServices.createResolver(services, context.host()), initialStates);
     }
     List<Behavior> behaviors =
         new ArrayList<>(

@@ -83,12 +83,13 @@ public final class InvariantMonitor {
   /**
    * Creates the production node of one process, and observes it until its domain is compromised.
    */
-  public Node createNode(HostContext context, InitialStateSource initialStates) {
+  public Node createNode(
+      HostContext context, ServiceResolver hostServices, InitialStateSource initialStates) {
     SimulatedHost host = cluster.getHost(context.host());
     Node node =
         new Node(
             context,
-            services,
+            hostServices,
             initialStates,
             application -> new ObservedApplication(context, application));
     VoteChecker votes = new VoteChecker(host, histories);
@@ -114,6 +115,11 @@ public final class InvariantMonitor {
   /** Ends all expectations of {@code domain}. */
   public void markCompromised(int domain) {
     compromisedDomains.set(domain);
+  }
+
+  /** Sets whether correct hosts may sign different results, because the service is faulty. */
+  public void setDivergent(int object, boolean divergent) {
+    signatures.setDivergent(object, divergent);
   }
 
   public boolean isCorrectDomain(int domain) {

@@ -198,6 +198,11 @@ final class ObjectHistories implements ReferenceLog.Listener {
         computeQuorum(view));
     if (findPosition(object, entry.getAbandonedHeight()) instanceof Position lost) {
       abandonedEntries.add(lost.entry);
+      if (entry.getAbandonsRange()) {
+        history.stream()
+            .skip(entry.getAbandonedHeight())
+            .forEach(later -> abandonedEntries.add(later.entry));
+      }
       replays.set(object, new SequentialReplay(cluster, service));
     }
     history.add(new Position(entry, MessageDigests.hashOrderEntry(entry), activeTimeMs));

@@ -11,6 +11,7 @@ import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.ResultHeader;
 import io.cordon.protocol.proto.SignedHeader;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,12 +33,17 @@ final class SignatureChecker {
   private final Map<Height, ResultHeader> headers = new HashMap<>();
 
   private final Map<CheckpointReport, ByteString> rootsByInput = new HashMap<>();
+  private final BitSet divergentObjects = new BitSet();
 
   SignatureChecker(
       ObjectHistories histories, IntPredicate correctDomain, IntPredicate domainLostState) {
     this.histories = histories;
     this.correctDomain = correctDomain;
     this.domainLostState = domainLostState;
+  }
+
+  void setDivergent(int object, boolean divergent) {
+    divergentObjects.set(object, divergent);
   }
 
   /** A domain that lost a disk may repeat a round, but only under a new boot id. */
@@ -84,7 +90,9 @@ final class SignatureChecker {
         height,
         signed.getSignature().getReplicaId(),
         header.getView());
-    checkSameHeader(header, "host " + host);
+    if (!divergentObjects.get(height.object)) {
+      checkSameHeader(header, "host " + host);
+    }
   }
 
   /** Checks that {@code header} equals every header that a correct host signed at its height. */
@@ -109,6 +117,9 @@ final class SignatureChecker {
         "host %d reported another order at %s",
         host,
         height);
+    if (divergentObjects.get(height.object)) {
+      return;
+    }
     CheckpointReport input = report.toBuilder().clearReplicaId().clearStateRoot().build();
     Invariant.ONE_HEADER_PER_HEIGHT.checkCondition(
         rootsByInput

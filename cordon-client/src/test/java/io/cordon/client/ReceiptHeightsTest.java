@@ -1,0 +1,48 @@
+package io.cordon.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cordon.protocol.crypto.Digests;
+import io.cordon.protocol.proto.HostStatus;
+import io.cordon.protocol.proto.ReplicaStatus;
+import io.cordon.protocol.proto.View;
+import java.util.HashMap;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ReceiptHeightsTest {
+  private static final long HEAD_HEIGHT = 3;
+
+  /**
+   * Each word is one member's results from height 1. It is faulted after them; "?" is no answer.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "a a a a a a a, 1",
+    "abc abd abe abf abg abh abi, 2",
+    "ab ab a a a a a, 1",
+    "ab ab ab a a a a, 2",
+    "ab ab ? a a a a, 2",
+    "? ? a a a a a, 1",
+    "? ? ? a a a a, 3"
+  })
+  void aHeightIsKeptIfThreeOfSevenMembersCanAgreeOnIt(String results, long expectedHeight) {
+    View.Builder view = View.newBuilder().setReplicaCount(7);
+    Map<Integer, HostStatus> statuses = new HashMap<>();
+    for (String word : results.split(" ")) {
+      int host = view.getMembersCount();
+      view.addMembersBuilder().setHost(host);
+      ReplicaStatus.Builder status =
+          ReplicaStatus.newBuilder().setPhase("faulted").setExecutedHeight(word.length());
+      word.chars().forEach(result -> status.addResultDigests(Digests.encodeLong(result)));
+      if (!word.equals("?")) {
+        statuses.put(host, HostStatus.newBuilder().addReplicas(status).build());
+      }
+    }
+    int signerCount = ReceiptHeights.countCorrectSigners(view.build());
+    assertThat(
+            ReceiptHeights.findLastPossibleHeight(view.build(), statuses, HEAD_HEIGHT, signerCount))
+        .isEqualTo(expectedHeight);
+  }
+}
