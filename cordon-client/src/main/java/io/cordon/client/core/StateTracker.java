@@ -219,7 +219,9 @@ final class StateTracker {
 
   private int selectStandby() {
     int host = drawStandby();
-    for (int i = 1; i < MAX_STANDBY_DRAWS && health.isSuspected(host); i++) {
+    // Skipping suspected hosts in every query could skip the same domains for ever.
+    int drawCount = queriesWithoutProgress == 0 ? MAX_STANDBY_DRAWS : 1;
+    for (int i = 1; i < drawCount && health.isSuspected(host); i++) {
       host = drawStandby();
     }
     return host;

@@ -312,6 +312,18 @@ class ClientCoreTest {
   }
 
   @Test
+  void suspectedStandbysAreAskedWhenTheOthersAreSilent() {
+    for (int host = 0; host < 13; host++) {
+      if (host % 4 == 0) {
+        hosts.stateBehaviors.put(host, () -> null);
+      } else {
+        hosts.core.onConnectionFailure(host);
+      }
+    }
+    assertThat(hosts.runRequest().outcome()).isInstanceOf(Outcome.Certified.class);
+  }
+
+  @Test
   void stalledLogRefusesWithoutSending() {
     CertifiedState old =
         hosts.authority.certifyState(hosts.getWallTimeMs() - 10_001).toBuilder()
