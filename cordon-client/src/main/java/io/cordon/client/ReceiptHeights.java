@@ -37,9 +37,8 @@ public final class ReceiptHeights {
     int matchingCount = 0;
     Map<ByteString, Integer> countsByDigest = new HashMap<>();
     for (Member member : view.getMembersList()) {
-      // A member that joined later says nothing about what its predecessor signed.
-      if (member.getJoinHeight() >= height
-          || !(HostStatuses.findReplica(statuses, member) instanceof ReplicaStatus status)) {
+      // A member that joined later has replayed the height, and so reproduces a certified result.
+      if (!(HostStatuses.findReplica(statuses, member) instanceof ReplicaStatus status)) {
         continue;
       }
       long index = status.getResultDigestsCount() - 1 - (status.getExecutedHeight() - height);

@@ -287,6 +287,7 @@ final class Replica implements ExecutionPipeline.Listener {
         2L * (parameters.getCheckpointIntervalMs() + parameters.getSuspicionTimeoutMs());
     return order.findPosition(role.getLatestCheckpoint().getHeight() + 1)
             instanceof OrderLog.Position first
+        && role.canSign(first.entry)
         && context.clusterState.getLogTimeMs() - first.entry.getLogTimeMs() > timeoutMs;
   }
 

@@ -192,10 +192,7 @@ public final class ExecutionPipeline {
    * Returns whether the service has failed on this host or hangs. A hang ends if the call returns.
    */
   public boolean isFaulted() {
-    return failed
-        || (order.findPosition(executedHeight + 1) instanceof Position next
-            && context.serviceFaults.isHung(next.entry))
-        || (task != null && task.tickCount >= FAULT_TICKS);
+    return failed || isHung(executedHeight + 1) || (task != null && task.tickCount >= FAULT_TICKS);
   }
 
   /** Returns how far execution is behind the order, in time. */
@@ -216,13 +213,20 @@ public final class ExecutionPipeline {
         && getLagMs() <= MAX_LAG_MS;
   }
 
+  /** An abandoned height does not call the service. */
+  private boolean isHung(long height) {
+    return order.findPosition(height) instanceof Position position
+        && !position.abandoned
+        && context.serviceFaults.isHung(position.entry);
+  }
+
   private void startTask(ObjectState startState) {
     List<Step> steps = new ArrayList<>();
     int requestCount = 0;
     while (steps.size() < MAX_TASK_HEIGHTS
         && requestCount < MAX_TASK_REQUESTS
         && findStep(executedHeight + steps.size() + 1) instanceof Step step
-        && !context.serviceFaults.isHung(step.input().entry())) {
+        && !isHung(step.input().entry().getHeight())) {
       steps.add(step);
       requestCount += step.input().batch().getRequestsCount();
     }

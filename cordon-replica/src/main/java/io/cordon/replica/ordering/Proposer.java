@@ -248,7 +248,7 @@ public final class Proposer {
       return NO_QUORUM;
     }
     if (execution.isFaulted()) {
-      return createUnavailable("the object is faulted: its service does not return");
+      return createUnavailable("the object is faulted: its service has failed or does not return");
     }
     if (!context.environment.getLogStorage().isWritable()) {
       return createUnavailable("the log storage is not writable");

@@ -182,7 +182,9 @@ public final class Simulation {
     InitialStateSource initialStates = PreloadedState.createSource(scenario.cluster().getGenesis());
     if (!coalition.containsHost(context.host())) {
       return monitor.createNode(
-          context, faultyServices.createResolver(services, context.host()), initialStates);
+          faultyServices.wrapContext(context),
+          faultyServices.createResolver(services, context.host()),
+          initialStates);
     }
     List<Behavior> behaviors =
         new ArrayList<>(

@@ -6,6 +6,7 @@ import io.cordon.client.ReceiptHeights;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.Messages;
+import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.AbandonHeights;
 import io.cordon.protocol.proto.ClientMessage;
 import io.cordon.protocol.proto.HostQuery;
@@ -60,11 +61,16 @@ class ServiceFaultTest {
           simulation.runForMs(1_000);
           Map<Integer, HostStatus> statuses = queryMembers(view);
           assertThat(statuses.values())
-              .hasSize(4)
+              .hasSize(view.getMembersCount())
               .noneMatch(status -> status.getReplicas(0).getServing());
+          // With a vacancy, one result of four could have a receipt, so operators trust the
+          // members.
+          int signerCount =
+              view.getMembersCount() < view.getReplicaCount()
+                  ? Views.getQuorum(view)
+                  : ReceiptHeights.countCorrectSigners(view);
           long lastHeight =
-              ReceiptHeights.findLastPossibleHeight(
-                  view, statuses, headHeight, ReceiptHeights.countCorrectSigners(view));
+              ReceiptHeights.findLastPossibleHeight(view, statuses, headHeight, signerCount);
           abandonHeights(0, lastHeight + 1);
           assertThat(getLastChangeError()).isEmpty();
           simulation.monitor.setDivergent(0, false);

@@ -3,9 +3,14 @@ package io.cordon.simulator.faults;
 import io.cordon.api.Service;
 import io.cordon.api.ServiceContext;
 import io.cordon.execution.ServiceResolver;
+import io.cordon.fixtures.ForwardingEnvironment;
 import io.cordon.protocol.crypto.Digests;
+import io.cordon.protocol.runtime.Environment;
+import io.cordon.protocol.runtime.HostContext;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the service fail on the requests that one object orders in a range of log time. */
@@ -13,6 +18,7 @@ public final class FaultyServices {
   /** How the service fails. */
   public enum Mode {
     OUT_OF_MEMORY,
+    NO_RETURN,
     RESULT_PER_HOST,
     RESULT_PER_CALL
   }
@@ -22,6 +28,7 @@ public final class FaultyServices {
   private long startTimeMs;
   private long endTimeMs;
   private long callCount;
+  private boolean callHung;
 
   /** Sets the fault. No batch may have been ordered at {@code startTimeMs} or later. */
   public void setFault(Mode mode, int object, long startTimeMs, long endTimeMs) {
@@ -34,6 +41,29 @@ public final class FaultyServices {
   /** Returns the services of {@code host}. */
   public ServiceResolver createResolver(ServiceResolver correct, int host) {
     return version -> correct.findService(version).map(service -> new FaultyService(service, host));
+  }
+
+  /** Returns a context that never completes a task in which the service hangs. */
+  public HostContext wrapContext(HostContext context) {
+    Environment environment =
+        new ForwardingEnvironment(context.environment()) {
+          @Override
+          public <T> void compute(Supplier<T> task, Consumer<T> callback) {
+            // The simulated host runs a task and its callback in one event.
+            super.compute(
+                () -> {
+                  callHung = false;
+                  return task.get();
+                },
+                result -> {
+                  if (!callHung) {
+                    callback.accept(result);
+                  }
+                });
+          }
+        };
+    return new HostContext(
+        context.cluster(), context.host(), context.domain(), context.signer(), environment);
   }
 
   private final class FaultyService implements Service {
@@ -67,6 +97,10 @@ public final class FaultyServices {
       long value =
           switch (mode) {
             case OUT_OF_MEMORY -> throw new OutOfMemoryError("injected");
+            case NO_RETURN -> {
+              callHung = true;
+              throw new InternalError("unwinds a call that hangs");
+            }
             case RESULT_PER_HOST -> host;
             case RESULT_PER_CALL -> callCount++;
           };
