@@ -168,6 +168,11 @@ final class ClientLoop implements ClientEnvironment, ClientTransport.Listener {
   }
 
   @Override
+  public boolean isOverloaded() {
+    return signingQueue.isOverloaded();
+  }
+
+  @Override
   public RandomGenerator getRandom() {
     return random;
   }

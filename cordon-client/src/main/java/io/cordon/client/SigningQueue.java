@@ -145,7 +145,8 @@ final class SigningQueue {
     }
   }
 
-  private boolean isOverloaded() {
+  /** Only the loop may call it. */
+  boolean isOverloaded() {
     return backlogStartNs != null && System.nanoTime() - backlogStartNs >= MAX_BACKLOG_DURATION_NS;
   }
 

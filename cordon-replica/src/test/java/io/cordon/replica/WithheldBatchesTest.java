@@ -8,7 +8,7 @@ import io.cordon.replica.host.InitialStateSource;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Only the first copy of a fetched batch earns its sender credit for its size. */
+/** Duplicate replies to a fetch are charged to their senders, and must not stall the fetcher. */
 class WithheldBatchesTest {
   private static final int HOSTILE_COUNT = 3;
   private static final int QUORUM = 5;

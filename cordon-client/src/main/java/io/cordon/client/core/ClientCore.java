@@ -320,7 +320,7 @@ public final class ClientCore {
                     && isMoreReliable(host.getAsInt(), last.host, nowMs)));
     if (!free && waitedMs < hedging.getRetryDelayMs() && !tryAcquireHedge(pending, last, nowMs)) {
       // Requests that waited here would take the budget oldest first, and be served too late.
-      if (hedging.isOverloadSustained(nowMs)
+      if ((hedging.isOverloadSustained(nowMs) || environment.isOverloaded())
           && health.isOverloaded(last.host, nowMs)
           && health.isOverloaded(host.orElse(last.host), nowMs)
           && pending.isShedByEveryAttempt()) {

@@ -29,4 +29,9 @@ public interface ClientEnvironment {
 
   /** Sends an encoded {@code ClientMessage}. It can be lost. */
   void send(int host, Host endpoint, ByteString message);
+
+  /** Returns whether new requests have a lasting backlog before they reach the core. */
+  default boolean isOverloaded() {
+    return false;
+  }
 }
