@@ -269,7 +269,7 @@ class OrderingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, 200, 200", "true, 24, 32"})
+  @CsvSource({"false, 200, 200", "true, 8, 16"})
   void anObjectIsThrottledOnlyWhileAMemberIsFarBehind(boolean behind, int minCount, int maxCount) {
     if (behind) {
       driver.stallingDomains.add(members.getLast().getDomain());

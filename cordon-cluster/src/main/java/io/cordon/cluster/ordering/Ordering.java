@@ -50,10 +50,13 @@ public final class Ordering {
     }
   }
 
-  /** With 4 MiB that some member has not reported, an object orders 1 MiB/s at most. */
+  /**
+   * With 4 MiB that some member has not reported, an object orders 128 KiB/s for each correct
+   * witness that a majority of complaints needs. Voters can choose to serve only those.
+   */
   private static final int MAX_UNTHROTTLED_PENDING = 8;
 
-  private static final long PENDING_INTERVAL_MS = 500;
+  private static final long PENDING_INTERVAL_MS = 4_000;
 
   /** With 1.5 MiB that no quorum has reported, it orders 256 KiB/s at most. */
   private static final int MAX_UNTHROTTLED_UNCERTIFIED = 3;
@@ -233,10 +236,11 @@ public final class Ordering {
       return false;
     }
     long elapsedMs = state.getLogTimeMs() - group.chain.lastCheckpointLogTimeMs;
+    int witnessCount = state.roster.getActiveDomains().size() / 2 + 1 - state.roster.getMaxFaulty();
     int uncertifiedCount =
         group.checkpoints.pending.tailMap(group.checkpoints.getLatestHeight(), false).size();
     return (group.checkpoints.pending.size() >= MAX_UNTHROTTLED_PENDING
-            && elapsedMs < PENDING_INTERVAL_MS)
+            && elapsedMs < PENDING_INTERVAL_MS / witnessCount)
         || (uncertifiedCount >= MAX_UNTHROTTLED_UNCERTIFIED && elapsedMs < UNCERTIFIED_INTERVAL_MS);
   }
 

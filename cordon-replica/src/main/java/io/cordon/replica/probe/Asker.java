@@ -84,7 +84,8 @@ public final class Asker {
                     .addMissingHeadersBuilder()
                     .setReplicaId(replicaId)
                     .addAllHeights(
-                        heights.subList(0, Math.min(heights.size(), Probe.MAX_HEADERS))));
+                        heights.subList(
+                            0, Math.min(heights.size(), DemandRules.MAX_REQUESTED_HEIGHTS))));
     if (copy.getMissingMs() >= MIN_GAP_MS) {
       request.setGap(context.signGap(copy.getReplicaId(), copy.selectMissingHeights()));
     }

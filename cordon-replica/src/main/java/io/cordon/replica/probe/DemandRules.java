@@ -10,28 +10,36 @@ import io.cordon.replica.proto.Reservation;
 
 /** Reduces an untrusted request to what the log shows that a member must be able to supply. */
 final class DemandRules {
+  static final int MAX_REQUESTED_HEIGHTS = 64;
+
   private DemandRules() {}
 
   /** Returns the items of {@code request} that {@code probe} can add for {@code member}. */
   static Demand selectItems(
-      ProbeRequest request, ObjectStatus status, MemberStatus member, Probe probe, long round) {
+      int askerHost,
+      ProbeRequest request,
+      ObjectStatus status,
+      MemberStatus member,
+      Probe probe,
+      long round) {
     Demand.Builder demand = Demand.newBuilder();
     long replicaId = member.getMember().getReplicaId();
     for (ProbedBatch batch : request.getBatchesList()) {
-      if (probe.canAddVote(batch) && isVoteRequired(batch, status, member, round)) {
+      if (probe.canAddVote(batch, askerHost) && isVoteRequired(batch, status, member, round)) {
         demand.addBatches(batch);
       }
     }
     request.getMissingHeadersList().stream()
         .filter(missing -> missing.getReplicaId() == replicaId)
         .flatMap(missing -> missing.getHeightsList().stream())
-        .limit(Probe.MAX_HEADERS)
+        .limit(MAX_REQUESTED_HEIGHTS)
         .filter(
             height ->
                 height > member.getMember().getJoinHeight()
                     && height >= status.getOldestListedHeight()
                     && height <= status.getHeadHeight()
-                    && probe.canAddHeader(height))
+                    && probe.canAddHeader(height, askerHost))
+        .limit(Probe.MAX_HEADERS)
         .forEach(demand::addHeaderHeights);
     if (probe.canAddReport()
         && request.getUnreportedReplicaIdsList().contains(replicaId)

@@ -37,4 +37,8 @@ final class LatenessBuckets {
     levels.put(key, new Level(Math.min(latenessMs, capacityMs), activeTimeMs));
     return latenessMs >= capacityMs;
   }
+
+  void fillBucket(int object, int domain, long activeTimeMs) {
+    levels.put(new Key(object, domain), new Level(capacityMs, activeTimeMs));
+  }
 }

@@ -21,6 +21,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -71,12 +72,14 @@ final class ObjectWitness {
       return;
     }
     for (SignedHeader header : answer.getHeadersList()) {
-      if (probe.findAskerHost(header.getHeader().getHeight()) instanceof Integer askerHost) {
+      Set<Integer> askerHosts = probe.getAskerHosts(header.getHeader().getHeight());
+      if (!askerHosts.isEmpty()) {
         if (!validator.isValidHeader(object, accused, header)) {
           return;
         }
         probe.removeHeader(header.getHeader().getHeight());
-        context.sendMessage(askerHost, ProbeMessage.newBuilder().addRelayedHeaders(header));
+        askerHosts.forEach(
+            host -> context.sendMessage(host, ProbeMessage.newBuilder().addRelayedHeaders(header)));
       }
     }
     for (VoteExcuse excuse : answer.getVoteExcusesList()) {
@@ -150,7 +153,8 @@ final class ObjectWitness {
       Probe probe =
           probesByReplica.computeIfAbsent(member.getMember().getReplicaId(), _ -> new Probe(clock));
       Demand demand =
-          DemandRules.selectItems(request, status, member, probe, clock.getNow().round());
+          DemandRules.selectItems(
+              askerHost, request, status, member, probe, clock.getNow().round());
       if (member.getMember().getHost() != askerHost && demand.getSerializedSize() > 0) {
         demands.put(probe, demand);
       }

@@ -10,14 +10,19 @@ import io.cordon.replica.proto.ProbedBatch;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What a witness has demanded of one member and not yet seen. */
 final class Probe {
-  /** One unanswered item runs the clock, so further ones would only add work. */
-  static final int MAX_HEADERS = 64;
+  /**
+   * One unanswered item runs the clock, so further ones would only add work. The limits are for
+   * each asker, so that none can use up those of another.
+   */
+  static final int MAX_HEADERS = 16;
 
   static final int MAX_VOTES = 16;
 
@@ -26,9 +31,9 @@ final class Probe {
 
   private static final long REPEAT_INTERVAL_MS = 1_000;
 
-  private record HeaderItem(ProbeClock.Instant start, int askerHost) {}
+  private record HeaderItem(ProbeClock.Instant start, Set<Integer> askerHosts) {}
 
-  private record VoteItem(ProbeClock.Instant start, ProbedBatch batch) {}
+  private record VoteItem(ProbeClock.Instant start, ProbedBatch batch, int askerHost) {}
 
   private final ProbeClock clock;
   private final TreeMap<Long, HeaderItem> headers = new TreeMap<>();
@@ -43,20 +48,26 @@ final class Probe {
     repeatAtMs = clock.getNow().timeMs() + REPEAT_INTERVAL_MS;
   }
 
-  boolean canAddHeader(long height) {
-    return headers.size() < MAX_HEADERS && !headers.containsKey(height);
+  boolean canAddHeader(long height, int askerHost) {
+    if (headers.get(height) instanceof HeaderItem item) {
+      return !item.askerHosts().contains(askerHost);
+    }
+    return headers.size() < MAX_HEADERS
+        || headers.values().stream().filter(item -> item.askerHosts().contains(askerHost)).count()
+            < MAX_HEADERS;
   }
 
   /** A later reservation continues a late item, whose own would lapse. */
-  boolean canAddVote(ProbedBatch batch) {
+  boolean canAddVote(ProbedBatch batch, int askerHost) {
     if (votes.get(getDigest(batch)) instanceof VoteItem item) {
       return clock.isRecordLate(item.start())
           && batch.getReservation().getReservation().getFirstRound()
               > item.batch().getReservation().getReservation().getFirstRound();
     }
-    return votes.size() < MAX_VOTES
-        && votes.values().stream().filter(item -> !clock.isRecordLate(item.start())).count()
-            < MAX_NEW_VOTES;
+    List<VoteItem> items =
+        votes.values().stream().filter(item -> item.askerHost() == askerHost).toList();
+    return items.size() < MAX_VOTES
+        && items.stream().filter(item -> !clock.isRecordLate(item.start())).count() < MAX_NEW_VOTES;
   }
 
   boolean canAddReport() {
@@ -66,16 +77,20 @@ final class Probe {
   /** Starts the clock of each item of {@code demand} that is new and within the limits. */
   void addItems(Demand demand, int askerHost) {
     for (long height : demand.getHeaderHeightsList()) {
-      if (canAddHeader(height)) {
-        headers.put(height, new HeaderItem(clock.getNow(), askerHost));
+      if (canAddHeader(height, askerHost)) {
+        headers
+            .computeIfAbsent(height, _ -> new HeaderItem(clock.getNow(), new TreeSet<>()))
+            .askerHosts()
+            .add(askerHost);
         unsent.addHeaderHeights(height);
       }
     }
     for (ProbedBatch batch : demand.getBatchesList()) {
-      if (canAddVote(batch)) {
+      if (canAddVote(batch, askerHost)) {
         votes.compute(
             getDigest(batch),
-            (_, item) -> new VoteItem(item == null ? clock.getNow() : item.start(), batch));
+            (_, item) ->
+                new VoteItem(item == null ? clock.getNow() : item.start(), batch, askerHost));
         unsent.addBatches(batch);
       }
     }
@@ -98,9 +113,9 @@ final class Probe {
     votes.values().removeIf(item -> condition.test(item.batch()));
   }
 
-  /** Returns the host that has asked for the header of {@code height}, or null if none has. */
-  @Nullable Integer findAskerHost(long height) {
-    return headers.get(height) instanceof HeaderItem item ? item.askerHost() : null;
+  /** Returns the hosts that have asked for the header of {@code height}. */
+  Set<Integer> getAskerHosts(long height) {
+    return headers.get(height) instanceof HeaderItem item ? item.askerHosts() : Set.of();
   }
 
   void removeHeader(long height) {
@@ -142,7 +157,7 @@ final class Probe {
       unsent
           .clear()
           .addAllHeaderHeights(headers.keySet())
-          .addAllBatches(listBatches())
+          .addAllBatches(listBatches().stream().limit(MAX_VOTES).toList())
           .setReportHeight(reportStart == null ? 0 : reportHeight);
     }
     Demand demand = unsent.build();

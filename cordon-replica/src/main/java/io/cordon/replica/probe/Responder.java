@@ -2,6 +2,7 @@ package io.cordon.replica.probe;
 
 import io.cordon.protocol.Batches;
 import io.cordon.protocol.proto.Batch;
+import io.cordon.protocol.proto.Group;
 import io.cordon.replica.proto.Answer;
 import io.cordon.replica.proto.Demand;
 import io.cordon.replica.proto.ProbeMessage;
@@ -68,8 +69,10 @@ public final class Responder {
 
   /** Takes an untrusted demand of the known {@code host}. */
   public void acceptDemand(int host, Demand demand) {
+    Group group = context.clusterState().getGroup(copy.getObject());
+    int askerCount = group.getView().getMembersCount() + group.getCandidatesCount();
     demand.getBatchesList().stream()
-        .limit(Probe.MAX_VOTES)
+        .limit(Math.max(Probe.MAX_VOTES, askerCount * Probe.MAX_NEW_VOTES))
         .forEach(batch -> acceptBatch(host, batch));
     if (demand.hasGap() && context.isValidGap(copy.getObject(), demand.getGap())) {
       serveBatches(host, demand);
@@ -82,9 +85,9 @@ public final class Responder {
     open.reportHeight = Math.max(open.reportHeight, demand.getReportHeight());
     open.gapNamed = false;
     demand.getHeaderHeightsList().stream()
-        .limit(Probe.MAX_HEADERS)
+        .limit((long) askerCount * Probe.MAX_HEADERS)
         .forEach(open.headerHeights::add);
-    while (open.headerHeights.size() > Probe.MAX_HEADERS) {
+    while (open.headerHeights.size() > askerCount * Probe.MAX_HEADERS) {
       open.headerHeights.pollFirst();
     }
     answerDemands();

@@ -136,6 +136,8 @@ public final class Witness {
     if (full
         && !status.getComplained()
         && submittedComplaints.putIfAbsent(member.getReplicaId(), clock.getNow()) == null) {
+      // The domain gets no free pause when it returns to the group.
+      longTermBuckets.fillBucket(object, member.getDomain(), activeTimeMs);
       complaintCounter.accept(1);
       complaintSender.accept(member.getReplicaId());
     }
