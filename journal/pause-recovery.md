@@ -35,3 +35,6 @@ domains alive, a paused or powerless validator stops the log for about 1.6 s ins
 The cap of 100 ms was below the 190 ms that validators request under a flood. Having no cap at all diverges: a loop that is over 60% busy for
 another reason requests more at every interval. So a host with replicas keeps the old cap on its request, and a dedicated standby may request
 250 ms. The forecast that paces submissions now gives the real duration of a round, not the interval.
+
+The higher cap has a price at a start. In one run on 400 machines (6d30442), cold validators ran about 6 rounds a second, where the old cap asked for 10. That the cap
+alone caused this is not established. No run on 400 machines has yet shown that pauses sanction nobody: the first had collapsed before its pauses began.
