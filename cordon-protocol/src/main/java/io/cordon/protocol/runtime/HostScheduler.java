@@ -176,6 +176,11 @@ public final class HostScheduler {
     level.costCounter.accept(costUs);
     level.deficitUs -= costUs;
     queue.deficitUs -= costUs;
+    if (queue.allowance != null && level != excessLevel) {
+      // The allowance bounds the source. Skipped turns would delay the block after one that
+      // completed a commit, and every other domain's blocks would wait for it as their parent.
+      queue.deficitUs = Math.max(0, queue.deficitUs);
+    }
     // An emptied queue stays active for one round, so that it cannot go first with every task.
     if (queue.tasks.isEmpty()) {
       level.activeQueues.addLast(queue);

@@ -43,6 +43,18 @@ final class HostSchedulerTest {
   }
 
   @Test
+  void expensiveTaskWithinTheAllowanceCostsItsSourceNoFurtherTurn() {
+    Sender other = new Sender(TrafficClass.BLOCKS, 1, 1_000, 1);
+    List<Long> otherUsedUs = new ArrayList<>();
+    scheduler.submitTask(TrafficClass.BLOCKS, 2, () -> scheduler.addCost(15_000));
+    scheduler.submitTask(TrafficClass.BLOCKS, 2, () -> otherUsedUs.add(other.usedUs));
+
+    loop.runForMs(50);
+
+    assertThat(otherUsedUs).containsExactly(1_000L);
+  }
+
+  @Test
   void saturatedClassDoesNotStarveALowerOne() {
     Sender higher = new Sender(TrafficClass.CLIENTS, 1, 500, 1);
     Sender lower = new Sender(TrafficClass.REPAIR, 2, 500, 1);
