@@ -97,7 +97,8 @@ public final class TransferPacer {
 
   private boolean isYielding(Priority priority, long download) {
     return isOutranked(priority, download)
-        || (priority == Priority.BACKGROUND && load.getDelayMs() >= OVERLOAD_DELAY_MS);
+        || (priority == Priority.BACKGROUND
+            && (load.isSaturated() || load.getDelayMs() >= OVERLOAD_DELAY_MS));
   }
 
   /** Downloads that shared the host equally would all finish as late as the last one does. */

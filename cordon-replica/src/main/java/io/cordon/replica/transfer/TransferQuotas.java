@@ -20,6 +20,9 @@ public final class TransferQuotas {
   /** For spares and members, whose transfer fills no vacancy. They use several sources at once. */
   private static final int BACKGROUND_BYTES_PER_SECOND = 2 << 20;
 
+  /** A host that limits its requests serves such a transfer one chunk a second. */
+  private static final int SATURATED_COST_FACTOR = 4;
+
   /** A download can start again from a newer checkpoint. */
   private static final int FREE_STATE_COPIES = 2;
 
@@ -71,7 +74,8 @@ public final class TransferQuotas {
     if (servedCount >= FREE_STATE_COPIES * state.getChunkCount() + FREE_EXTRA_CHUNKS) {
       return tryChargeRepeat(host, byteCount);
     }
-    if (!urgent && !backgroundLimiter.tryAcquire(roster, host, byteCount, context.getNowMs())) {
+    long costBytes = byteCount * (context.admissionWindow.isLimited() ? SATURATED_COST_FACTOR : 1);
+    if (!urgent && !backgroundLimiter.tryAcquire(roster, host, costBytes, context.getNowMs())) {
       return false;
     }
     chunkCountsByReplica.put(requester.getReplicaId(), servedCount + 1);
