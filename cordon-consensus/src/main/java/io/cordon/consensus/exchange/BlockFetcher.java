@@ -16,6 +16,7 @@ import io.cordon.protocol.Limits;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.DomainLimiter;
 import io.cordon.protocol.runtime.Environment;
+import io.cordon.protocol.runtime.TrafficClass;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -101,9 +102,10 @@ public final class BlockFetcher {
         && (current.compactBlocks.hasUnrequestedBlocks()
             || !current.intake.getSuspended().getMissingBlocks().isEmpty())) {
       scheduled = true;
+      long deadlineMs = environment.getMonotonicTimeMs() + LAGGING_REQUEST_DELAY_MS;
       environment.schedule(
           peers.isBehindByRounds(LAG_ROUNDS) ? LAGGING_REQUEST_DELAY_MS : FIRST_REQUEST_DELAY_MS,
-          this::sendRequests);
+          () -> sendRequestsAfterQueuedBlocks(deadlineMs));
     }
   }
 
@@ -132,6 +134,16 @@ public final class BlockFetcher {
           .filter(key -> key.round() == dag.getQuorumRound() && dag.findVertex(key) == null)
           .findFirst()
           .ifPresent(key -> onAnnouncement(host, progress, key));
+    }
+  }
+
+  /** A missing parent can be among the received blocks that wait in the host's scheduler. */
+  private void sendRequestsAfterQueuedBlocks(long deadlineMs) {
+    if (environment.getQueueDelayMs(TrafficClass.BLOCKS) > 0
+        && environment.getMonotonicTimeMs() < deadlineMs) {
+      environment.schedule(FIRST_REQUEST_DELAY_MS, () -> sendRequestsAfterQueuedBlocks(deadlineMs));
+    } else {
+      sendRequests();
     }
   }
 
