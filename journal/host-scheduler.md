@@ -1,0 +1,63 @@
+# The host scheduler
+
+## Problem
+
+At e8d1dc4, `flood` from 12 domains failed 606,418 of 900,000 requests on 400 one-core machines. Part of the cause was on each host:
+
+- Byte budgets did not bound CPU time, and cores had to grant credit by hand for everything that they needed.
+- All sockets had one priority, and handshakes were limited by address only. Every host accepted about 300 in 10 s.
+- `TCP_USER_TIMEOUT` also expires on a zero window, so throttling closed links, and the lost messages were not counted.
+
+## Options
+
+These were compared on paper. Only the last was built.
+
+| option | verdict |
+|---|---|
+| Strict priorities | A hostile validator starves every lower class. Each class has a quantum instead. |
+| Fair queuing alone | A flood takes all idle time of the loop, which on one core is the workers' time. |
+| One 5% pool for unsolicited traffic | Under a flood, 10 ms of a correct domain's evidence would take 2.6 s. |
+| Cores mark each message as useful | The same as credits, and stale messages after a pause would be unpaid. |
+| Charging elapsed time | Preemption and pauses would be charged to correct peers. Thread CPU time is used. |
+| A cleartext host index before TLS | It can be forged to fill a correct domain's queue. The source address is used. |
+| A class from the receiver's state, an allowance for each domain, and a 2% pool for the excess | Chosen |
+
+The shares and bursts are estimates. The 110 µs for a packet was measured on one-core machines.
+
+## What failed
+
+The first run on 400 machines (98aefbe) collapsed before any fault: 4 to 5 rounds a second against 12 without the scheduler, and
+six correct domains were reported silent. Almost nothing was charged as excess, so the allowances were not the cause. That build made
+two changes at once, and the run does not separate them:
+
+- It kept a connection to every host. Ordinary hosts spent 32% of their core outside the JVM with 468 links, against 17% with 60.
+- Validators had 22 suspended blocks on average, and one sent 120 fetches a second. By reading, there were two causes. Deficit
+  round-robin made a domain skip up to 20 turns after a block that completed a commit. And the fetch timer assumed that every
+  readable socket had been read before it ran. Both are changed.
+
+The first queue delay was the duration of a class's backlog, which a flood can extend for ever. It is now the wait for one turn.
+
+A median of five samples as the load signal reacted too late for downloads, and was replaced by the earlier moving average.
+
+## Dead connections
+
+`TCP_INFO` is read once a second while data is outstanding. It separates unanswered packets from a zero window. In one run with a 2/2
+partition of 14.5 s, the longest outage was 15.8 s.
+
+## Refusals without overload
+
+Three waits for peers counted as load: the wait for a round, the wait for a withheld batch, and calls of stalled batches in the host's
+admission window. With 200 requests/s and two withholding domains, a host on a busy machine stayed at its minimum of 32 calls.
+
+## One client far above capacity
+
+The first guess was the managers' admission. A profile showed the client's loop sweeping its pending requests in 70% of its samples.
+Each row is one run of 600,000 requests in 15 s. The client and four managers shared four cores with unrelated work, so the cluster's
+capacity is not known.
+
+| client | certified | ended by the 5 s timeout |
+|---|---|---|
+| Up to 200,000 pending | 349 | 92% |
+| A bounded signing queue | 10,857 | 37% |
+| And a window of 1.5 s of receipts while that queue overflows | 58,196 | 1.9%, but no receipt for 4 s of the load |
+| And no wait for retry budget meanwhile | 71,144 | None |
