@@ -32,6 +32,7 @@ def release_barriers(
     wait_for_arrivals(Barrier.PRELOADED, hosts | loads, arguments.timeout_seconds)
     server.release_barrier(Barrier.PRELOADED)
     wait_for_arrivals(Barrier.READY, hosts | loads, arguments.timeout_seconds)
+    time.sleep(arguments.idle_seconds)
     start_ms = server.release_barrier(Barrier.READY, START_DELAY_MS)
     wait_for_arrivals(Barrier.FINISHED, loads, LOAD_TIMEOUT_SECONDS)
     genesis_file = arguments.cluster / "genesis.json"

@@ -103,6 +103,7 @@ def parse_arguments() -> argparse.Namespace:
     add = subparser.add_argument
     add("--load-count", type=int, required=True, help="number of load machines")
     add("--faults", type=parse_path, help="the hosts' fault schedule")
+    add("--idle-seconds", type=int, default=25, help="before the load; default: %(default)s")
     add("--warm-up-seconds", type=int, default=35, help="not measured; default: %(default)s")
     add("--clock-error-ms", type=int, default=10, help="as for report; default: %(default)s")
     add("--output", type=parse_path, required=True, help="new directory for the results")

@@ -42,7 +42,7 @@ class DistributedRunIT {
   void reportsTwoLoadProcessesOnAPreloadedCluster() throws Exception {
     createCluster();
     startRole(
-        "coordinator --load-count 2 --faults DIR/faults.jsonl --warm-up-seconds 2 --output DIR/result");
+        "coordinator --load-count 2 --faults DIR/faults.jsonl --idle-seconds 0 --warm-up-seconds 2 --output DIR/result");
     for (int index = 0; index < 4; index++) {
       startRole("host --work DIR/work --faults DIR/faults.jsonl --name d0" + index + "-h00");
     }

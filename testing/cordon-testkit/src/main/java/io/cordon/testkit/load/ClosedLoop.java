@@ -19,6 +19,7 @@ final class ClosedLoop {
   private int maxOutstanding = DEFAULT_MAX_OUTSTANDING;
   private final Semaphore permits = new Semaphore(maxOutstanding);
   private double sendIntervalMs;
+  private long deadlineNs = Long.MAX_VALUE;
   private final Queue<PreparedRequest> failed = new ConcurrentLinkedQueue<>();
   private volatile long progressNs = HistoryClock.getTimeNs();
   private volatile String lastFailure = "";
@@ -38,6 +39,11 @@ final class ClosedLoop {
     int addedCount = Math.max(0, (int) rate - maxOutstanding);
     permits.release(addedCount);
     maxOutstanding += addedCount;
+  }
+
+  /** Sends no request later than {@code timeoutMs} from now. */
+  void setTimeoutMs(double timeoutMs) {
+    deadlineNs = HistoryClock.addMillis(HistoryClock.getTimeNs(), timeoutMs);
   }
 
   /** Returns the requests that were not certified. */
@@ -72,7 +78,8 @@ final class ClosedLoop {
   }
 
   private boolean isStalled() {
-    return HistoryClock.getTimeNs() > HistoryClock.addMillis(progressNs, (double) stallTimeoutMs);
+    return HistoryClock.getTimeNs()
+        > Math.min(deadlineNs, HistoryClock.addMillis(progressNs, (double) stallTimeoutMs));
   }
 
   private void sendRequest(PreparedRequest request) {

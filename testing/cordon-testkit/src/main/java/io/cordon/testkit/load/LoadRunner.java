@@ -123,7 +123,8 @@ public final class LoadRunner {
   /**
    * Reads up to {@code limit} written prescriptions, those written last first.
    *
-   * @param rate reads a second; null for as many as a fixed concurrency gives
+   * @param rate reads a second, of which the cluster must serve about half or the read-back fails;
+   *     null for as many as a fixed concurrency gives
    */
   public ReadBack runReadBack(int limit, @Nullable Double rate) throws InterruptedException {
     Map<String, Integer> writers = new LinkedHashMap<>();
@@ -146,6 +147,7 @@ public final class LoadRunner {
         new ClosedLoop(sender, history, HistoryWriter.Phase.READ_BACK, READ_BACK_STALL_TIMEOUT_MS);
     if (rate != null) {
       loop.setRate(rate);
+      loop.setTimeoutMs(2 * 1000.0 * prepared.size() / rate + READ_BACK_STALL_TIMEOUT_MS);
     }
     List<PreparedRequest> unread = loop.sendAll(prepared);
     return new ReadBack(
