@@ -41,7 +41,7 @@ select_jvm_options() {
     manager) JVM_OPTIONS=("@$2") ;;
     gateway) JVM_OPTIONS=(-XX:+UseG1GC -Xmx512m -XX:+ExitOnOutOfMemoryError) ;;
     # These hash much data, and only C2 uses the SHA instructions.
-    backup | restore | verify) JVM_OPTIONS=(-XX:+UseG1GC) ;;
+    backup | export | restore | verify) JVM_OPTIONS=(-XX:+UseG1GC) ;;
     *) JVM_OPTIONS=(-XX:+UseSerialGC -XX:TieredStopAtLevel=1) ;;
   esac
 }

@@ -3,6 +3,7 @@ package io.cordon.api;
 import java.util.Map;
 import java.util.Optional;
 import java.util.ServiceLoader;
+import java.util.function.Function;
 
 /**
  * Converts between JSON objects and a service's payloads, so that generic tools such as the gateway
@@ -46,6 +47,33 @@ public interface ServiceCodec {
    */
   default boolean isApplied(Map<String, ?> request, Map<String, ?> result) {
     return true;
+  }
+
+  /**
+   * Returns the record whose main entry has {@code value}, or nothing for any other value. {@code
+   * cordon export} uses it only if {@link #importRecord} reproduces the stored entries, and
+   * otherwise writes those as bytes.
+   *
+   * @param store returns the value of a key in the same object
+   */
+  default Optional<Map<String, Object>> exportRecord(
+      byte[] value, Function<byte[], Optional<byte[]>> store) {
+    return Optional.empty();
+  }
+
+  /**
+   * The inverse of {@link #exportRecord}.
+   *
+   * @throws IllegalArgumentException naming the field that is unknown, invalid or inconsistent
+   */
+  default StoredRecord importRecord(Map<String, ?> record) {
+    throw new IllegalArgumentException(
+        "the codec of service '" + getServiceName() + "' does not implement importRecord");
+  }
+
+  /** Returns the readable fields of a stored value that belongs to no exported record. */
+  default Map<String, Object> describeValue(byte[] value) {
+    return Map.of();
   }
 
   /**

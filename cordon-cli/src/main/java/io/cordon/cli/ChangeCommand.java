@@ -5,6 +5,11 @@ import picocli.CommandLine.Command;
 @Command(
     name = "change",
     description =
-        "Prepare, sign and submit operator changes to domains, hosts, groups, clients and keys.",
-    subcommands = {ChangePrepareCommand.class, ChangeSignCommand.class, ChangeSubmitCommand.class})
+        "Prepare, sign, submit and list operator changes to domains, hosts, groups, clients and keys.",
+    subcommands = {
+      ChangePrepareCommand.class,
+      ChangeSignCommand.class,
+      ChangeSubmitCommand.class,
+      ChangeListCommand.class
+    })
 final class ChangeCommand {}

@@ -2,6 +2,7 @@ package io.cordon.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
 import io.cordon.gateway.Json;
 import io.cordon.protocol.Limits;
@@ -73,11 +74,15 @@ final class ChangeFiles {
         lines);
   }
 
+  static ObjectNode formatAction(OperatorAction action) {
+    return Json.parseObject(JsonFiles.formatMessage(action).getBytes(UTF_8));
+  }
+
   /** Shows every signed field. */
   static List<String> describeChange(OperatorChange change) {
     List<String> lines = new ArrayList<>(List.of("Change " + change.getSequence() + ":"));
     for (OperatorAction action : change.getActionsList()) {
-      lines.add("  " + Json.parseObject(JsonFiles.formatMessage(action).getBytes(UTF_8)));
+      lines.add("  " + formatAction(action));
       if (!action.getSetService().getJarDigest().isEmpty()) {
         lines.add(
             "    sha256sum of the jar: "

@@ -35,10 +35,12 @@ import picocli.CommandLine.Option;
       EvidenceCommand.class,
       VerifyCommand.class,
       AuditCommand.class,
+      ClientsCommand.class,
       ChangeCommand.class,
       EpochsCommand.class,
       DrainCommand.class,
       BackupCommand.class,
+      ExportCommand.class,
       RestoreCommand.class,
       SpecCommand.class,
       ServiceCommand.class

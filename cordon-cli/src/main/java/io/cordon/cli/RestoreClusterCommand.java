@@ -9,24 +9,15 @@ import io.cordon.cli.setup.ClusterDirectory;
 import io.cordon.cli.setup.ClusterInitializer;
 import io.cordon.cli.setup.ClusterSpec;
 import io.cordon.cli.setup.InitialStates;
-import io.cordon.cli.setup.ServiceSpec;
 import io.cordon.execution.ExpiryHorizon;
-import io.cordon.manager.ServiceJar;
 import io.cordon.manager.StateFile;
 import io.cordon.protocol.ClusterIdentity;
-import io.cordon.protocol.crypto.Digests;
-import io.cordon.protocol.proto.Client;
-import io.cordon.protocol.proto.ExecutionConfig;
-import io.cordon.protocol.proto.ServiceVersion;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -75,7 +66,8 @@ final class RestoreClusterCommand implements Callable<Integer> {
       certified.checkSameOperators(spec);
     }
     adoptConfig(spec, source, newest);
-    long expiryOffsetMs = upgradeService(spec);
+    long expiryOffsetMs = spec.getService().computeUpgradeExpiryOffsetMs();
+    spec.setService(spec.getService().withCurrentRevision());
     List<Integer> objects = IntStream.range(0, source.getObjectCount()).boxed().toList();
     BackupReport report = new BackupReport(output, objects);
     List<ByteString> roots = new ArrayList<>();
@@ -88,48 +80,22 @@ final class RestoreClusterCommand implements Callable<Integer> {
     ClusterDirectory directory = ClusterInitializer.initializeCluster(spec, outputDirectory);
     InitialStates.writeInitialStates(
         directory,
-        (object, file) ->
-            StateFile.writeState(
-                file,
-                ExpiryHorizon.shiftExpiries(backups.readObject(object).state(), expiryOffsetMs)));
+        (object, file) -> {
+          StateFile.writeState(
+              file,
+              ExpiryHorizon.shiftExpiries(backups.readObject(object).state(), expiryOffsetMs));
+          output.printProgress(
+              "[%d/%d] object %d: written".formatted(object + 1, objects.size(), object));
+        });
     NewClusterReport.printCluster(directory, output);
     return CordonCommand.EXIT_SUCCESS;
-  }
-
-  /**
-   * Selects the service's current revision, and returns the offset for stored expiry times. A
-   * revision that declared no retention had added it to each of them.
-   */
-  private static long upgradeService(ClusterSpec spec) {
-    ServiceSpec previous = spec.getService();
-    ServiceSpec current = previous.withCurrentRevision();
-    spec.setService(current);
-    return ExpiryHorizon.findRetentionMs(previous.getService(), previous.version()).isPresent()
-        ? 0
-        : -ExpiryHorizon.findRetentionMs(current.getService(), current.version()).orElse(0);
   }
 
   private void adoptConfig(ClusterSpec spec, ClusterIdentity source, CertifiedSnapshot snapshot)
       throws IOException {
     spec.setStartTime(snapshot.getStatement().getLogTimeMs(), System.currentTimeMillis());
-    ExecutionConfig config = snapshot.reader().getConfig();
-    NavigableMap<Integer, Client> clients = new TreeMap<>();
-    Stream.concat(
-            source.getGenesis().getClientsList().stream(), config.getClientOverridesList().stream())
-        .forEach(client -> clients.put(client.getId(), client));
-    ServiceVersion version = config.getService();
-    ServiceJar jar =
-        version.getJarDigest().isEmpty()
-            ? null
-            : services
-                .createCatalog(genesis.file)
-                .findJar(version)
-                .orElseThrow(
-                    () ->
-                        new IllegalArgumentException(
-                            "the backup needs --service-jar with SHA-256 "
-                                + Digests.formatHex(version.getJarDigest())));
-    spec.setRestoredClients(clients).setService(new ServiceSpec(version, jar));
+    spec.setRestoredClients(snapshot.listClients(source.getGenesis()))
+        .setService(services.loadService(genesis.file, snapshot));
     output.printProgress(
         "The clients and the service are those of the backup, not of the spec; existing client keys stay valid.");
   }

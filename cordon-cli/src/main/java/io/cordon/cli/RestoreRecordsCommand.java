@@ -1,17 +1,16 @@
 package io.cordon.cli;
 
 import io.cordon.cli.backup.RecordImporter;
+import io.cordon.cli.backup.StagingDirectory;
 import io.cordon.cli.setup.ClusterDirectory;
 import io.cordon.cli.setup.ClusterInitializer;
 import io.cordon.cli.setup.ClusterSpec;
 import io.cordon.cli.setup.GenesisBuilder;
 import io.cordon.cli.setup.InitialStates;
-import io.cordon.execution.ObjectState;
 import io.cordon.manager.StateFile;
-import io.cordon.protocol.crypto.Digests;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -24,7 +23,8 @@ import picocli.CommandLine.Mixin;
 final class RestoreRecordsCommand implements Callable<Integer> {
   @CommandLine.Parameters(
       paramLabel = "FILE",
-      description = "One request a line, with its client and time.")
+      description =
+          "The output of 'cordon export', or one request a line with its client and time.")
   Path recordsFile;
 
   @Mixin NewClusterOptions clusterOptions;
@@ -37,31 +37,23 @@ final class RestoreRecordsCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Path outputDirectory = destination.getEmptyDirectory();
     ClusterSpec spec = clusterOptions.readSpec();
-    // Client ids and roles depend only on the spec, so a genesis with other keys has the same.
-    List<ObjectState> states =
-        new RecordImporter(
-                GenesisBuilder.buildGenesis(spec).genesis(),
-                spec.getService(),
-                System.currentTimeMillis())
-            .importFile(recordsFile, output::printProgress);
-    spec.setStartTime(/* minLogTimeMs= */ 0, System.currentTimeMillis());
-    spec.setInitialStateRoots(states.stream().map(ObjectState::getRoot).toList());
-    ClusterDirectory directory = ClusterInitializer.initializeCluster(spec, outputDirectory);
-    InitialStates.writeInitialStates(
-        directory,
-        (object, file) -> {
-          ObjectState state = states.get(object);
-          StateFile.writeState(file, state);
-          output.printProgress(
-              "[%d/%d] object %d: %d entries, %d bytes, root %s"
-                  .formatted(
-                      object + 1,
-                      states.size(),
-                      object,
-                      state.getEntryCount(),
-                      state.getByteCount(),
-                      Digests.formatHex(state.getRoot())));
-        });
+    // Refuses an invalid spec before the file is read.
+    GenesisBuilder.buildGenesis(spec);
+    ClusterDirectory directory;
+    try (StagingDirectory staging = new StagingDirectory(outputDirectory)) {
+      spec.setInitialStateRoots(
+          new RecordImporter(
+                  recordsFile,
+                  spec,
+                  staging.getPath(),
+                  System.currentTimeMillis(),
+                  output::printProgress)
+              .importFile());
+      directory = ClusterInitializer.writeCluster(spec, outputDirectory);
+      InitialStates.writeInitialStates(
+          directory,
+          (object, file) -> Files.move(StateFile.getPath(staging.getPath(), object), file));
+    }
     NewClusterReport.printCluster(directory, output);
     return CordonCommand.EXIT_SUCCESS;
   }

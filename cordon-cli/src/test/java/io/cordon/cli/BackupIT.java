@@ -5,7 +5,9 @@ import static io.cordon.cli.OperatedCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.cordon.cli.backup.JsonLines;
 import io.cordon.client.CordonClient;
+import io.cordon.gateway.Json;
 import io.cordon.manager.StateFile;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,7 +15,9 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -22,7 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Imports records, backs them up, and restores them into a new and into a running cluster. */
 class BackupIT {
   private static final String SHAPE =
-      " --domains 4 --objects 2 --replicas 4 --clients 2 --output %s";
+      " --domains 4 --objects 3 --replicas 4 --clients 2 --output %s";
   private static final int RECORD_COUNT = 20_000;
 
   @TempDir Path directory;
@@ -51,9 +55,19 @@ class BackupIT {
                   .assertExitCode(1)
                   .error())
           .contains("does not have the backup role");
+      sendRequest(original, "authorize", 2, "C1");
+      original
+          .sendRequest(key, "{\"op\":\"reverse\",\"prescription_id\":\"RX-2\",\"claim_id\":\"C1\"}")
+          .assertExitCode(0);
+      original
+          .sendRequest(
+              original.root.resolve("clients/client-0001.key"),
+              "{\"op\":\"cancel\",\"prescription_id\":\"RX-3\"}")
+          .assertExitCode(0);
       runCommand("backup --genesis %s --output %s", original.genesis, backup).assertExitCode(0);
       List<JsonNode> answers = collectAnswers(original);
       checkDamageIsRefused(original, restored.root);
+      Path export = exportRecords(original);
 
       checkLostObjectsAreRestored(original, answers);
       original.close();
@@ -67,6 +81,75 @@ class BackupIT {
       restored.startManagers();
       assertThat(collectAnswers(restored)).isEqualTo(answers);
       runCommand("verify --genesis %s %s", restored.genesis, backup).assertExitCode(1);
+      restored.close();
+      checkImportIntoFewerObjects(export, answers);
+    }
+  }
+
+  private Path exportRecords(OperatedCluster cluster) throws IOException {
+    Path export = directory.resolve("export.jsonl");
+    runCommand("export --genesis %s --backup %s --output %s", cluster.genesis, backup, export)
+        .assertExitCode(0);
+    Map<Object, JsonNode> recordsById = new HashMap<>();
+    JsonLines.readLines(
+        export,
+        (line, _) -> {
+          if ("P".equals(line.get("patient_id"))) {
+            recordsById.put(line.get("prescription_id"), Json.convertToTree(line));
+          }
+        });
+    assertThat(recordsById.size()).isEqualTo(RECORD_COUNT);
+    assertThat(recordsById.get("RX-1").at("/claims/0/quantity").asInt()).isEqualTo(30);
+    assertThat(recordsById.get("RX-2").at("/claims/0/reversed").asBoolean()).isTrue();
+    assertThat(recordsById.get("RX-3").path("cancelled").asBoolean()).isTrue();
+    return export;
+  }
+
+  private void checkImportIntoFewerObjects(Path export, List<JsonNode> answers) {
+    try (OperatedCluster imported = new OperatedCluster(directory.resolve("imported"))) {
+      runCommand(
+              "restore records %s --domains 1 --objects 2 --replicas 1 --output %s",
+              export, imported.root)
+          .assertExitCode(0);
+      imported.startManagers();
+      assertThat(collectAnswers(imported)).isEqualTo(answers);
+    }
+  }
+
+  /**
+   * All objects are lost. Only the last is restored, so the backup meets two failures before it.
+   */
+  private void checkBackupContinuesPastLostObjects(OperatedCluster cluster, List<Path> hosts)
+      throws Exception {
+    Path change = directory.resolve("restore-last.json");
+    runCommand(
+            "restore objects --object 2 --genesis %s --backup %s --output %s",
+            cluster.genesis, backup, change)
+        .assertExitCode(0);
+    installState(hosts, 2);
+    cluster
+        .submitChange(change, cluster.getOperatorKey(0), cluster.getOperatorKey(1))
+        .assertExitCode(0);
+    runCommand(
+            "backup --object 2 --genesis %s --output %s",
+            cluster.genesis, directory.resolve("single"))
+        .assertExitCode(0);
+
+    Path partial = directory.resolve("partial");
+    assertThat(
+            runCommand("backup --timeout 2 --genesis %s --output %s", cluster.genesis, partial)
+                .assertExitCode(1)
+                .error())
+        .contains("object 0 cannot be backed up", "lacks objects [0, 1]");
+    runCommand("verify --object 2 --genesis %s %s", cluster.genesis, partial).assertExitCode(0);
+    runCommand("verify --genesis %s %s", cluster.genesis, partial).assertExitCode(1);
+  }
+
+  private void installState(List<Path> hosts, int object) throws IOException {
+    for (Path host : hosts) {
+      Files.copy(
+          StateFile.getPath(backup, object),
+          StateFile.getPath(Files.createDirectories(host.resolve("initial-state")), object));
     }
   }
 
@@ -99,14 +182,10 @@ class BackupIT {
           "the client reports the lost object",
           () -> client.findNotReadyReason().orElse("").contains("object 0 has fewer members"));
     }
+    checkBackupContinuesPastLostObjects(cluster, hosts);
     runCommand(restore, cluster.genesis, backup, change).assertExitCode(0);
-    for (Path host : hosts) {
-      for (int object = 0; object < 2; object++) {
-        Files.copy(
-            StateFile.getPath(backup, object),
-            StateFile.getPath(Files.createDirectories(host.resolve("initial-state")), object));
-      }
-    }
+    installState(hosts, 0);
+    installState(hosts, 1);
     cluster
         .submitChange(change, cluster.getOperatorKey(0), cluster.getOperatorKey(1))
         .assertExitCode(0);
@@ -154,6 +233,8 @@ class BackupIT {
     for (int index : List.of(0, 1, 2, 3, RECORD_COUNT - 1, RECORD_COUNT)) {
       answers.add(sendRequest(cluster, "get", index, ""));
     }
+    answers.add(sendRequest(cluster, "history", 2, ""));
+    answers.add(sendRequest(cluster, "authorize", 2, "C1"));
     return answers;
   }
 

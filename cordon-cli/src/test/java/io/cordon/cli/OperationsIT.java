@@ -110,10 +110,17 @@ class OperationsIT {
       assertThat(cluster.sendRequest(rotatedKey, REQUEST).assertExitCode(1).output())
           .contains("key-revoked");
 
-      cluster.applyChange(
-          "rotate_operator_key: {index: 0, public_key: '%s'}"
-              .formatted(cluster.generateKey("operator")));
+      // Key 0 is lost, so the other two sign its replacement.
+      String operatorKey = cluster.generateKey("operator");
+      cluster
+          .submitChange(
+              cluster.prepareChange(
+                  "rotate_operator_key: {index: 0, public_key: '%s'}".formatted(operatorKey)),
+              cluster.getOperatorKey(1),
+              cluster.getOperatorKey(2))
+          .assertExitCode(0);
       upgradeService();
+      checkListings(operatorKey);
     }
     cluster.assertNoSanction();
   }
@@ -208,6 +215,20 @@ class OperationsIT {
                 .output())
         .contains("wrong_execution");
     runCommand("audit --genesis %s", cluster.genesis).assertExitCode(0);
+  }
+
+  private void checkListings(String newOperatorKey) {
+    assertThat(runCommand("clients --genesis %s", cluster.genesis).assertExitCode(0).output())
+        .containsPattern("0 +client-0000 .* active")
+        .containsPattern("3 +shop +backup +revoked +50 ");
+    assertThat(runCommand("change list --genesis %s", cluster.genesis).assertExitCode(0).output())
+        .contains("\"name\":\"shop\"", "operator 0, key " + newOperatorKey, "Operator changes: 5.");
+    JsonNode changes =
+        runCommand("change list --json --genesis %s", cluster.genesis).parseJson().path("changes");
+    assertThat(changes).hasSize(5).allMatch(change -> change.path("applied").asBoolean());
+    assertThat(changes.at("/0/signers").findValuesAsText("index")).containsExactly("0", "2");
+    assertThat(changes.at("/0/signers/0/public_key").asText()).isNotEqualTo(newOperatorKey);
+    assertThat(changes.at("/4/signers/0/public_key").asText()).isEqualTo(newOperatorKey);
   }
 
   private void rotateHostKey(String host) throws Exception {

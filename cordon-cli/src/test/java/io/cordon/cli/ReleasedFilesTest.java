@@ -35,9 +35,11 @@ import io.cordon.protocol.proto.WrongExecution;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -47,7 +49,9 @@ class ReleasedFilesTest {
   private static final Path GENESIS = FIXTURES.resolve("genesis.json");
   private static final Path BACKUP = FIXTURES.resolve("backup");
   private static final String VERIFY = "verify --json --genesis %s %s";
+  private static final String EXPORT = "export --genesis %s --backup %s --output %s";
   private static final int PHARMACY_ID = 1;
+  private static final int REVERSING_PHARMACY_ID = 2;
 
   @TempDir Path directory;
 
@@ -118,6 +122,92 @@ class ReleasedFilesTest {
       throws IOException {
     runCommand(VERIFY, GENESIS, BACKUP).assertExitCode(0);
     restoreCluster(exportSpec(), "new").assertExitCode(0);
+    checkRestoredAnswers();
+  }
+
+  @Test
+  void theExportImportsWithTheSameAnswersDeletionTimesAndClients() throws IOException {
+    String export = exportRecords();
+    assertThat(export.lines().filter(line -> line.contains("\"patient_id\":\"P-9\""))).hasSize(3);
+    importRecords("\uFEFF" + export.replace("\n", "\r\n\r\n"), exportSpec()).assertExitCode(0);
+    checkRestoredAnswers();
+    Genesis imported = GenesisFile.readGenesis(directory.resolve("new/genesis.json"));
+    assertThat(imported.getClients(PHARMACY_ID))
+        .isEqualTo(GenesisFile.readGenesis(GENESIS).getClients(PHARMACY_ID));
+    assertThat(imported.getClients(3).getRevoked()).isTrue();
+    assertThat(export).contains("\"log_time_ms\":" + imported.getMinLogTimeMs() + ",");
+    assertThat(directory.resolve("new")).isDirectoryNotContaining("glob:**/staging-*");
+  }
+
+  @Test
+  void anImportThatWouldLoseOrChangeExportedDataIsRefused() throws IOException {
+    String export = exportRecords();
+    String spec = exportSpec();
+    String reversal =
+        export.lines().filter(line -> line.contains("\"reversed\":true")).findFirst().orElseThrow();
+    Map<String, String> causesByText =
+        Map.of(
+            export.substring(0, export.indexOf(reversal)),
+            "is truncated",
+            export.replace(reversal, ""),
+            "line_count is 14, but the export has 13 lines",
+            export.replaceFirst(".*\"reversed\":false.*", reversal),
+            "line 13: the line repeats",
+            export + export,
+            "line 15: the export continues",
+            export.substring(export.indexOf('\n')),
+            "exactly one 'header'",
+            export.replace("\"cancelled\":false", "\"cancelled\":true"),
+            "cannot be edited",
+            export.replace("\"object_count\":2", "\"object_count\":3"),
+            "the export's 3 objects",
+            export.replace("\"retention_ms\":3", "\"retention_ms\":4"),
+            "raise its retention",
+            export.replace("\"format_version\":1", "\"format_version\":2"),
+            "format_version is 2");
+    for (Map.Entry<String, String> entry : causesByText.entrySet()) {
+      assertThat(importRecords(entry.getKey(), spec).assertExitCode(2).error())
+          .contains(entry.getValue());
+      assertThat(directory.resolve("new")).doesNotExist();
+    }
+  }
+
+  @Test
+  void anExportIsPrivateReplacesNoFileAndLeavesNoneAfterAFailure() throws IOException {
+    String export = exportRecords();
+    Path file = directory.resolve("export.jsonl");
+    assertThat(Files.getPosixFilePermissions(file))
+        .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+    runCommand(EXPORT, GENESIS, BACKUP, file).assertExitCode(2);
+    assertThat(file).hasContent(export);
+
+    Path incomplete = Files.createDirectory(directory.resolve("incomplete"));
+    for (String name : List.of("object-0.proof", "object-0.state", "object-1.proof")) {
+      Files.copy(BACKUP.resolve(name), incomplete.resolve(name));
+    }
+    assertThat(
+            runCommand(EXPORT, GENESIS, incomplete, incomplete.resolve("export.jsonl"))
+                .assertExitCode(2)
+                .error())
+        .contains("lacks object 1");
+    assertThat(incomplete).isDirectoryNotContaining("glob:**/export*");
+  }
+
+  private String exportRecords() throws IOException {
+    Path file = directory.resolve("export.jsonl");
+    runCommand(EXPORT, GENESIS, BACKUP, file).assertExitCode(0);
+    return Files.readString(file);
+  }
+
+  private CommandResult importRecords(String export, String spec) throws IOException {
+    return runCommand(
+        "restore records --spec %s --output %s %s",
+        Files.writeString(directory.resolve("spec.yaml"), spec),
+        directory.resolve("new"),
+        Files.writeString(directory.resolve("import.jsonl"), export));
+  }
+
+  private void checkRestoredAnswers() throws IOException {
     long expiresAtMs = readReceipt("get").at("/result/expires_at_ms").asLong();
     long deletionTimeMs = expiresAtMs + Duration.ofDays(365).toMillis();
     for (String name : List.of("get", "get-cancelled", "authorize")) {
@@ -129,6 +219,12 @@ class ReleasedFilesTest {
     assertThat(executeRestored(claim, deletionTimeMs)).contains("NOT_FOUND");
     assertThat(executeRestored(claim.put("quantity", 9000), expiresAtMs - 1))
         .contains("CLAIM_CONFLICT");
+    assertThat(
+            executeRestored(
+                claim.put("claim_id", "C-2").put("quantity", 20),
+                expiresAtMs - 1,
+                REVERSING_PHARMACY_ID))
+        .contains("CLAIM_REVERSED");
   }
 
   @Test
@@ -169,6 +265,28 @@ class ReleasedFilesTest {
     assertThat(directory.resolve("new")).doesNotExist();
   }
 
+  @Test
+  void aRestoreReplacesALostOperatorKeyOnceThatIsConfirmed() throws Exception {
+    String newKey =
+        runCommand("keygen --output %s", directory.resolve("operator.key")).output().strip();
+    String spec =
+        exportSpec()
+            .replace(
+                formatKey(readCertifiedState().getStanding().getOperators().getPublicKeys(0)),
+                newKey);
+    restoreCluster(spec, "new").assertExitCode(2);
+    runCommand(
+            "restore cluster --new-operators --genesis %s --backup %s --spec %s --output %s",
+            GENESIS, BACKUP, directory.resolve("spec.yaml"), directory.resolve("new"))
+        .assertExitCode(0);
+    assertThat(
+            formatKey(
+                GenesisFile.readGenesis(directory.resolve("new/genesis.json"))
+                    .getOperators()
+                    .getPublicKeys(0)))
+        .isEqualTo(newKey);
+  }
+
   private String exportSpec() throws IOException {
     Path file = directory.resolve("exported.yaml");
     runCommand("spec export --genesis %s --backup %s --output %s", GENESIS, BACKUP, file)
@@ -186,6 +304,11 @@ class ReleasedFilesTest {
   }
 
   private String executeRestored(ObjectNode request, long logTimeMs) throws IOException {
+    return executeRestored(request, logTimeMs, PHARMACY_ID);
+  }
+
+  private String executeRestored(ObjectNode request, long logTimeMs, int clientId)
+      throws IOException {
     Genesis genesis = GenesisFile.readGenesis(directory.resolve("new/genesis.json"));
     ServiceCodec codec = ServiceCodec.loadCodec(genesis.getService().getName());
     EncodedRequest encoded = codec.encodeRequest(Json.convertToMap(request));
@@ -200,7 +323,7 @@ class ReleasedFilesTest {
                 findService(genesis.getService()),
                 new OfflineObject.Call(
                     genesis.getService(),
-                    genesis.getClients(PHARMACY_ID),
+                    genesis.getClients(clientId),
                     object,
                     genesis.getObjectsCount(),
                     logTimeMs,

@@ -53,10 +53,25 @@ public final class OfflineObject {
         serviceCall.listWrites().stream()
             .mapToLong(write -> computeDeletionTimeMs(write, retentionMs))
             .max();
+    countOperation();
+    return result;
+  }
+
+  /** Stores an exported entry. Returns false, and changes nothing, if its key is present. */
+  public boolean addEntry(ServiceEntries.HashedEntry entry) {
+    KeyHash key = entry.decodeKeyHash();
+    if (pending.findEntry(key).entry().isVisible(Long.MIN_VALUE)) {
+      return false;
+    }
+    pending.putEntry(key, new Entry(entry.value(), entry.expiresAtMs()));
+    countOperation();
+    return true;
+  }
+
+  private void countOperation() {
     if (++pendingCount == REQUESTS_PER_COMMIT) {
       commitState();
     }
-    return result;
   }
 
   /**

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.util.Optional;
 
 /** Reads what {@link BinaryWriter} wrote. Malformed input throws IllegalArgumentException. */
 final class BinaryReader {
@@ -23,15 +24,22 @@ final class BinaryReader {
     return reader;
   }
 
-  /** Opens a stored value of either format version. */
+  /** Opens a stored value of any format version. */
   static BinaryReader openStoredValue(byte[] input) {
     BinaryReader reader = new BinaryReader(input);
-    reader.readIntUpTo(BinaryWriter.HISTORY_FORMAT_VERSION);
+    reader.readIntUpTo(BinaryWriter.IDENTIFIED_FORMAT_VERSION);
     return reader;
   }
 
   boolean hasHistory() {
-    return input[0] == BinaryWriter.HISTORY_FORMAT_VERSION;
+    return input[0] >= BinaryWriter.HISTORY_FORMAT_VERSION;
+  }
+
+  /** Reads the id with which a stored prescription starts, unless revision 0 wrote it. */
+  Optional<String> readPrescriptionId() {
+    return input[0] == BinaryWriter.IDENTIFIED_FORMAT_VERSION
+        ? Optional.of(readString())
+        : Optional.empty();
   }
 
   long readLong() {
@@ -75,8 +83,12 @@ final class BinaryReader {
     }
   }
 
+  boolean isAtEnd() {
+    return position == input.length;
+  }
+
   void requireEnd() {
-    if (position != input.length) {
+    if (!isAtEnd()) {
       throw new IllegalArgumentException("unexpected bytes at offset " + position);
     }
   }

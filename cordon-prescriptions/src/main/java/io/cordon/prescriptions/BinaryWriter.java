@@ -12,6 +12,9 @@ final class BinaryWriter {
   /** The first integer of a stored value that ends with history fields. */
   static final int HISTORY_FORMAT_VERSION = 2;
 
+  /** The first integer of a stored prescription that has its id and history fields. */
+  static final int IDENTIFIED_FORMAT_VERSION = 3;
+
   private final ByteArrayOutputStream output = new ByteArrayOutputStream(64);
 
   static BinaryWriter createVersioned() {

@@ -3,12 +3,14 @@ package io.cordon.prescriptions;
 import static java.util.Objects.requireNonNull;
 
 import io.cordon.api.ServiceContext;
+import io.cordon.api.StoredRecord;
 import io.cordon.prescriptions.PrescriptionResult.Claim;
 import io.cordon.prescriptions.PrescriptionResult.HistoryPage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 
 /**
  * Lists a prescription's claims, although the store cannot list keys. The prescription names its
@@ -28,9 +30,15 @@ final class ClaimHistory {
 
   /** Appends {@code key} in the working copy, and returns the previous claim. */
   ClaimKey appendClaim(PrescriptionRecord record, ClaimKey key) {
+    return appendClaim(record, key, completedPages::put);
+  }
+
+  /** {@code pageListener} gets the number and the last claim of a page that {@code key} follows. */
+  static ClaimKey appendClaim(
+      PrescriptionRecord record, ClaimKey key, BiConsumer<Integer, ClaimKey> pageListener) {
     ClaimKey previous = record.lastListedClaim;
     if (record.listedClaimCount > 0 && record.listedClaimCount % CLAIMS_PER_PAGE == 0) {
-      completedPages.put(record.listedClaimCount / CLAIMS_PER_PAGE - 1, previous);
+      pageListener.accept(record.listedClaimCount / CLAIMS_PER_PAGE - 1, previous);
     }
     record.listedClaimCount++;
     record.lastListedClaim = key;
@@ -39,11 +47,18 @@ final class ClaimHistory {
 
   void storeIndexEntries(String prescriptionId, long expiresAtMs) {
     completedPages.forEach(
-        (page, lastClaim) ->
-            context.put(
-                createIndexKey(prescriptionId, page),
-                lastClaim.writeKey(BinaryWriter.createVersioned()).toByteArray(),
-                expiresAtMs));
+        (page, lastClaim) -> {
+          StoredRecord.Entry entry = createIndexEntry(prescriptionId, page, lastClaim, expiresAtMs);
+          context.put(entry.key(), entry.value(), expiresAtMs);
+        });
+  }
+
+  static StoredRecord.Entry createIndexEntry(
+      String prescriptionId, int page, ClaimKey lastClaim, long expiresAtMs) {
+    return new StoredRecord.Entry(
+        createIndexKey(prescriptionId, page),
+        lastClaim.writeKey(BinaryWriter.createVersioned()).toByteArray(),
+        expiresAtMs);
   }
 
   /** Returns the claims of {@code page} that the caller may see, oldest first. */
@@ -62,14 +77,7 @@ final class ClaimHistory {
           ClaimRecord.decodeClaim(context.get(key.createStorageKey(id)).orElseThrow());
       ClaimRecord.Details details = requireNonNull(claim.details());
       if (seesAllClaims || key.pharmacyId() == context.getCallerId()) {
-        claims.add(
-            new Claim(
-                key.pharmacyId(),
-                key.claimId(),
-                details.quantity(),
-                details.approvedAtMs(),
-                claim.isReversed(),
-                details.reversedAtMs()));
+        claims.add(claim.describeClaim(key));
       }
       key = details.previous();
     }

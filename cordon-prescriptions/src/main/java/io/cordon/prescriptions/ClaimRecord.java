@@ -1,5 +1,6 @@
 package io.cordon.prescriptions;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +56,17 @@ record ClaimRecord(int sequence, int fillNumber, @Nullable Details details) {
         details == null
             ? null
             : new Details(details.quantity, details.approvedAtMs, timeMs, details.previous));
+  }
+
+  PrescriptionResult.Claim describeClaim(ClaimKey key) {
+    Details listed = Objects.requireNonNull(details);
+    return new PrescriptionResult.Claim(
+        key.pharmacyId(),
+        key.claimId(),
+        listed.quantity,
+        listed.approvedAtMs,
+        isReversed(),
+        listed.reversedAtMs);
   }
 
   boolean isReversed() {

@@ -2,6 +2,7 @@ package io.cordon.prescriptions;
 
 import io.cordon.api.EncodedRequest;
 import io.cordon.api.ServiceCodec;
+import io.cordon.api.StoredRecord;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,24 +97,44 @@ public final class PrescriptionCodec implements ServiceCodec {
         json.put("fill_number", approved.fillNumber());
         json.put("fills_remaining", approved.fillsRemaining());
       }
-      case PrescriptionResult.Found found -> {
-        PrescriptionRequest.Register terms = found.terms();
-        json.put(Field.PRESCRIPTION_ID.getJsonName(), terms.prescriptionId());
-        json.put(Field.PATIENT_ID.getJsonName(), terms.patientId());
-        json.put(Field.DRUG_CODE.getJsonName(), terms.drugCode());
-        json.put(Field.QUANTITY_PER_FILL.getJsonName(), terms.quantityPerFill());
-        json.put(Field.FILLS.getJsonName(), terms.fills());
-        json.put(Field.MIN_REFILL_INTERVAL_MS.getJsonName(), terms.minRefillIntervalMs());
-        json.put(Field.VALID_FOR_MS.getJsonName(), terms.validForMs());
-        json.put("expires_at_ms", found.expiresAtMs());
-        json.put("fills_remaining", found.fillsRemaining());
-        json.put("cancelled", found.cancelled());
-      }
+      case PrescriptionResult.Found found -> json.putAll(formatPrescription(found));
     }
     return json;
   }
 
-  private static Map<String, Object> formatClaim(PrescriptionResult.Claim claim) {
+  @Override
+  public Optional<Map<String, Object>> exportRecord(
+      byte[] value, Function<byte[], Optional<byte[]>> store) {
+    return PrescriptionExport.exportRecord(value, store);
+  }
+
+  @Override
+  public StoredRecord importRecord(Map<String, ?> record) {
+    return PrescriptionImport.importRecord(record);
+  }
+
+  @Override
+  public Map<String, Object> describeValue(byte[] value) {
+    return PrescriptionExport.describeValue(value);
+  }
+
+  static Map<String, Object> formatPrescription(PrescriptionResult.Found found) {
+    Map<String, Object> json = new LinkedHashMap<>();
+    PrescriptionRequest.Register terms = found.terms();
+    json.put(Field.PRESCRIPTION_ID.getJsonName(), terms.prescriptionId());
+    json.put(Field.PATIENT_ID.getJsonName(), terms.patientId());
+    json.put(Field.DRUG_CODE.getJsonName(), terms.drugCode());
+    json.put(Field.QUANTITY_PER_FILL.getJsonName(), terms.quantityPerFill());
+    json.put(Field.FILLS.getJsonName(), terms.fills());
+    json.put(Field.MIN_REFILL_INTERVAL_MS.getJsonName(), terms.minRefillIntervalMs());
+    json.put(Field.VALID_FOR_MS.getJsonName(), terms.validForMs());
+    json.put("expires_at_ms", found.expiresAtMs());
+    json.put("fills_remaining", found.fillsRemaining());
+    json.put("cancelled", found.cancelled());
+    return json;
+  }
+
+  static Map<String, Object> formatClaim(PrescriptionResult.Claim claim) {
     Map<String, Object> json = new LinkedHashMap<>();
     json.put("pharmacy", claim.pharmacyId());
     json.put(Field.CLAIM_ID.getJsonName(), claim.claimId());
@@ -140,7 +162,7 @@ public final class PrescriptionCodec implements ServiceCodec {
   }
 
   /** Returns null unless {@code number} is an integer that fits in a long, such as 30 or 30.0. */
-  private static @Nullable Long toExactLong(Number number) {
+  static @Nullable Long toExactLong(Number number) {
     if (number instanceof Integer || number instanceof Long) {
       return number.longValue();
     }

@@ -45,7 +45,9 @@ final class PrescriptionRecord {
     BinaryReader reader = BinaryReader.openStoredValue(value);
     PrescriptionRecord record =
         new PrescriptionRecord(
-            readTerms(reader, prescriptionId), reader.readLong(), reader.readLong());
+            readTerms(reader, reader.readPrescriptionId().orElse(prescriptionId)),
+            reader.readLong(),
+            reader.readLong());
     record.cancelled = reader.readBoolean();
     record.usedFillCount = reader.readInt();
     record.claimCount = reader.readInt();
@@ -59,8 +61,15 @@ final class PrescriptionRecord {
     return record;
   }
 
-  byte[] encodeRecord() {
-    BinaryWriter writer = BinaryWriter.createStoredValue(listedClaimCount > 0);
+  /** The state has only the hashes of keys, so an export needs the id in the value. */
+  byte[] encodeRecord(int revision) {
+    boolean isIdentified = revision > 0 || listedClaimCount > 0;
+    BinaryWriter writer =
+        isIdentified
+            ? new BinaryWriter()
+                .writeLong(BinaryWriter.IDENTIFIED_FORMAT_VERSION)
+                .writeString(terms.prescriptionId())
+            : BinaryWriter.createVersioned();
     writeTerms(writer, terms);
     writer
         .writeLong(registrantId)
@@ -70,10 +79,15 @@ final class PrescriptionRecord {
         .writeLong(claimCount)
         .writeLong(latestClaimSequence)
         .writeLong(nextFillAtMs);
-    if (listedClaimCount > 0) {
+    if (isIdentified) {
       lastListedClaim.writeKey(writer.writeLong(listedClaimCount));
     }
     return writer.toByteArray();
+  }
+
+  PrescriptionResult.Found describePrescription() {
+    return new PrescriptionResult.Found(
+        terms, expiresAtMs, terms.fills() - usedFillCount, cancelled);
   }
 
   /** Writes every field of {@code terms} except the prescription id. */

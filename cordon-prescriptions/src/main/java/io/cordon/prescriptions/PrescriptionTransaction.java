@@ -9,7 +9,6 @@ import io.cordon.prescriptions.PrescriptionRequest.Rebill;
 import io.cordon.prescriptions.PrescriptionRequest.Register;
 import io.cordon.prescriptions.PrescriptionRequest.Reverse;
 import io.cordon.prescriptions.PrescriptionResult.Approved;
-import io.cordon.prescriptions.PrescriptionResult.Found;
 import io.cordon.prescriptions.PrescriptionResult.StatusOnly;
 import java.util.Map;
 import java.util.Optional;
@@ -51,12 +50,7 @@ final class PrescriptionTransaction {
           case Rebill rebill -> rebillClaim(record, rebill);
           case Cancel _ -> new StatusOnly(cancelPrescription(record));
           case History query -> history.readPage(record, query.page());
-          case Get _ ->
-              new Found(
-                  record.terms,
-                  record.expiresAtMs,
-                  record.terms.fills() - record.usedFillCount,
-                  record.cancelled);
+          case Get _ -> record.describePrescription();
         };
     Status status = result.getStatus();
     if (!changedClaims.isEmpty() && (status == Status.APPROVED || status == Status.REVERSED)) {
@@ -192,7 +186,7 @@ final class PrescriptionTransaction {
     history.storeIndexEntries(record.terms.prescriptionId(), entryExpiryMs);
     context.put(
         PrescriptionRecord.createKey(record.terms.prescriptionId()),
-        record.encodeRecord(),
+        record.encodeRecord(revision),
         entryExpiryMs);
     changedClaims.forEach(
         (claimId, claim) ->

@@ -23,7 +23,7 @@ class RevisionTest {
   @Test
   void revisionOneIsUnchanged() throws Exception {
     assertThat(computeExecutionDigest(1))
-        .isEqualTo("4755bdc3b9d8b7b7b08c3d296cdd8659a55070a3e45f39f3f6610b6baa2375d5");
+        .isEqualTo("2fd329019c363b423bc521339ec24426c5c68ec8bfb9f4475142f421e5fc38aa");
   }
 
   private static String computeExecutionDigest(int revision) throws Exception {

@@ -10,11 +10,15 @@ import io.cordon.protocol.Limits;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Purpose;
+import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.CommitCertificate;
 import io.cordon.protocol.proto.CommitStatement;
 import io.cordon.protocol.proto.Genesis;
 import io.cordon.protocol.proto.StateProof;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A cluster state that f + 1 domains attested, verified from the genesis file alone. */
 public record CertifiedSnapshot(StateProof proof, SnapshotReader reader) {
@@ -45,6 +49,15 @@ public record CertifiedSnapshot(StateProof proof, SnapshotReader reader) {
 
   public CommitStatement getStatement() {
     return proof.getCertificate().getStatement();
+  }
+
+  /** Returns every client by id, revoked ones included. */
+  public NavigableMap<Integer, Client> listClients(Genesis genesis) {
+    NavigableMap<Integer, Client> clients = new TreeMap<>();
+    Stream.concat(
+            genesis.getClientsList().stream(), reader.getConfig().getClientOverridesList().stream())
+        .forEach(client -> clients.put(client.getId(), client));
+    return clients;
   }
 
   public CertifiedSpec describeCluster(Genesis genesis) {

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cordon.gateway.Json;
 import io.cordon.protocol.files.InvalidFileException;
-import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -15,49 +14,84 @@ import java.util.function.ObjIntConsumer;
 
 /** Streams a file of one JSON object a line. Blank lines are skipped. */
 public final class JsonLines {
-  private static final int MAX_LINE_BYTES = 64 << 10;
+  /** Holds an exported prescription with the largest number of claims. */
+  private static final int MAX_LINE_BYTES = 64 << 20;
+
+  private static final int BUFFER_BYTES = 64 << 10;
+
+  /** Throws {@link IllegalArgumentException} to refuse a line. */
+  interface LineHandler {
+    void handleLine(byte[] line, int lineNumber) throws IOException;
+  }
 
   private JsonLines() {}
 
   /** Reports an {@link IllegalArgumentException} from {@code handler} with the line number. */
   public static void readLines(Path file, ObjIntConsumer<Map<String, Object>> handler)
       throws IOException {
+    splitLines(file, (line, lineNumber) -> handler.accept(parseLine(line), lineNumber));
+  }
+
+  static Map<String, Object> parseLine(byte[] line) {
+    return Json.convertToMap(Json.parseObject(line));
+  }
+
+  static void splitLines(Path file, LineHandler handler) throws IOException {
     if (!Files.isRegularFile(file)) {
       throw new InvalidFileException(file, "does not exist or is not a regular file");
     }
     int lineNumber = 1;
-    try (InputStream input = new BufferedInputStream(Files.newInputStream(file))) {
+    try (InputStream input = Files.newInputStream(file)) {
       ByteArrayOutputStream line = new ByteArrayOutputStream();
-      for (int next = 0; next >= 0; ) {
-        int previous = next;
-        next = input.read();
-        if (next == 0) {
-          throw new IllegalArgumentException("the file is not UTF-8 text");
-        }
-        if (previous == '\r' && next == '\n') {
-          continue;
-        }
-        if (next >= 0 && next != '\n' && next != '\r') {
-          line.write(next);
-          if (line.size() > MAX_LINE_BYTES) {
-            throw new IllegalArgumentException(
-                "the line is longer than " + MAX_LINE_BYTES + " bytes");
+      byte[] buffer = new byte[BUFFER_BYTES];
+      byte previous = 0;
+      for (int count = input.read(buffer); count >= 0; count = input.read(buffer)) {
+        int start = 0;
+        for (int index = 0; index < count; index++) {
+          byte next = buffer[index];
+          if (next == 0) {
+            throw new IllegalArgumentException("the file is not UTF-8 text");
           }
-          continue;
+          if (next == '\n' && previous == '\r') {
+            start = index + 1;
+          } else if (next == '\n' || next == '\r') {
+            appendBytes(line, buffer, start, index);
+            finishLine(line, lineNumber, handler);
+            lineNumber++;
+            start = index + 1;
+          }
+          previous = next;
         }
-        if (!line.toString(UTF_8).replace("\uFEFF", "").isBlank()) {
-          handler.accept(Json.convertToMap(Json.parseObject(line.toByteArray())), lineNumber);
-        }
-        line.reset();
-        lineNumber++;
+        appendBytes(line, buffer, start, count);
       }
+      finishLine(line, lineNumber, handler);
     } catch (IllegalArgumentException e) {
-      throw new InvalidFileException(
-          file,
-          "line "
-              + lineNumber
-              + ": "
-              + String.valueOf(e.getMessage()).replace(" at line 1, column", " at column"));
+      throw createLineError(file, lineNumber, e);
     }
+  }
+
+  static InvalidFileException createLineError(
+      Path file, int lineNumber, IllegalArgumentException cause) {
+    return new InvalidFileException(
+        file,
+        "line "
+            + lineNumber
+            + ": "
+            + String.valueOf(cause.getMessage()).replace(" at line 1, column", " at column"));
+  }
+
+  private static void appendBytes(ByteArrayOutputStream line, byte[] buffer, int start, int end) {
+    if (line.size() + end - start > MAX_LINE_BYTES) {
+      throw new IllegalArgumentException("the line is longer than " + MAX_LINE_BYTES + " bytes");
+    }
+    line.write(buffer, start, end - start);
+  }
+
+  private static void finishLine(ByteArrayOutputStream line, int lineNumber, LineHandler handler)
+      throws IOException {
+    if (!line.toString(UTF_8).replace("\uFEFF", "").isBlank()) {
+      handler.handleLine(line.toByteArray(), lineNumber);
+    }
+    line.reset();
   }
 }

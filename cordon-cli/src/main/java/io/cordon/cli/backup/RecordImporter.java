@@ -1,162 +1,147 @@
 package io.cordon.cli.backup;
 
 import com.google.protobuf.ByteString;
-import io.cordon.api.EncodedRequest;
-import io.cordon.api.Service;
-import io.cordon.api.ServiceCodec;
-import io.cordon.cli.setup.ServiceSpec;
+import io.cordon.cli.setup.ClusterSpec;
 import io.cordon.execution.ObjectState;
 import io.cordon.execution.OfflineObject;
-import io.cordon.gateway.Json;
+import io.cordon.manager.StateFile;
+import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.files.InvalidFileException;
-import io.cordon.protocol.proto.Client;
-import io.cordon.protocol.proto.Genesis;
-import io.cordon.protocol.proto.Result;
-import io.cordon.protocol.proto.ResultStatus;
-import io.cordon.protocol.proto.ServiceVersion;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
-import java.time.OffsetDateTime;
-import java.time.format.DateTimeFormatter;
-import java.time.format.DateTimeFormatterBuilder;
-import java.time.format.DateTimeParseException;
-import java.time.format.ResolverStyle;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Builds initial states by executing requests offline, so an import obeys the service's own rules
- * and needs no knowledge of its storage format.
+ * Builds state files from requests or from an export. It first partitions the lines by object on
+ * disk, so that only one object is in memory at a time, whatever their order.
  */
 public final class RecordImporter {
-  private static final int PROGRESS_LINE_COUNT = 100_000;
+  private static final int PROGRESS_LINE_COUNT = 500_000;
 
-  /** Also accepts the offsets +0100 and +01. */
-  private static final DateTimeFormatter TIME_FORMAT =
-      new DateTimeFormatterBuilder()
-          .parseCaseInsensitive()
-          .append(DateTimeFormatter.ISO_LOCAL_DATE_TIME)
-          .appendPattern("[XXX][X]")
-          .toFormatter(Locale.ROOT)
-          .withResolverStyle(ResolverStyle.STRICT);
-
-  private final ServiceVersion version;
-  private final Service service;
-  private final ServiceCodec codec;
+  private final Path file;
+  private final ClusterSpec spec;
+  private final Path stagingDirectory;
   private final long nowMs;
-  private final Map<String, Client> clientsByName = new HashMap<>();
-  private final List<OfflineObject> objects = new ArrayList<>();
+  private final Consumer<String> progress;
+  private final Map<Integer, Integer> lineCountsByObject = new HashMap<>();
+  private @Nullable LineImporter importer;
 
-  /** A service may assume that log time never decreases for the data of one routing key. */
-  private final Map<ByteString, Long> timesByRoutingKey = new HashMap<>();
-
-  public RecordImporter(Genesis genesis, ServiceSpec spec, long nowMs) {
-    version = spec.version();
-    service = spec.getService();
-    codec = spec.getCodec();
+  /** {@code stagingDirectory} needs space for a copy of {@code file}, and receives the states. */
+  public RecordImporter(
+      Path file, ClusterSpec spec, Path stagingDirectory, long nowMs, Consumer<String> progress) {
+    this.file = file;
+    this.spec = spec;
+    this.stagingDirectory = stagingDirectory;
     this.nowMs = nowMs;
-    genesis.getClientsList().forEach(client -> clientsByName.put(client.getName(), client));
-    genesis.getObjectsList().forEach(_ -> objects.add(new OfflineObject(ObjectState.EMPTY)));
+    this.progress = progress;
   }
 
-  /** Returns each object's state. It stops at the first record that does not take effect. */
-  public List<ObjectState> importFile(Path file, Consumer<String> progress) throws IOException {
-    JsonLines.readLines(
-        file,
-        (record, lineNumber) -> {
-          importRecord(record);
-          if (lineNumber % PROGRESS_LINE_COUNT == 0) {
-            progress.accept("Imported " + lineNumber + " lines.");
-          }
-        });
-    if (timesByRoutingKey.isEmpty()) {
+  /**
+   * Writes a {@link StateFile} for each object and returns their roots. It stops at a line that
+   * does not take effect.
+   */
+  public List<ByteString> importFile() throws IOException {
+    LineImporter selected = partitionLines();
+    List<ByteString> roots = new ArrayList<>();
+    for (int object = 0; object < spec.getObjectCount(); object++) {
+      roots.add(importObject(selected, object));
+    }
+    selected.configureCluster(spec, progress);
+    return roots;
+  }
+
+  private LineImporter partitionLines() throws IOException {
+    Map<Integer, DataOutputStream> partitions = new HashMap<>();
+    try {
+      JsonLines.splitLines(file, (line, lineNumber) -> partitionLine(line, lineNumber, partitions));
+    } finally {
+      for (DataOutputStream partition : partitions.values()) {
+        partition.close();
+      }
+    }
+    if (importer == null) {
       throw new InvalidFileException(file, "has no records");
     }
-    return objects.stream().map(OfflineObject::commitState).toList();
-  }
-
-  private void importRecord(Map<String, Object> record) {
-    Object name = record.remove("client");
-    Client client =
-        name instanceof String text
-            ? clientsByName.get(text.strip().toLowerCase(Locale.ROOT))
-            : null;
-    if (client == null) {
-      throw new IllegalArgumentException(
-          "client is "
-              + (name == null ? "missing" : "'" + name + "'")
-              + ", expected the name of a client in the spec");
-    }
-    long timeMs = readTimeMs(record.remove("time"));
-    EncodedRequest request = codec.encodeRequest(record);
-    if (timesByRoutingKey.put(ByteString.copyFrom(request.routingKey()), timeMs)
-            instanceof Long previousMs
-        && previousMs > timeMs) {
-      throw new IllegalArgumentException(
-          "time is before "
-              + Instant.ofEpochMilli(previousMs)
-              + ", that of an earlier line with the same key");
-    }
-    int object = request.getObjectIndex(objects.size());
-    Result result =
-        objects
-            .get(object)
-            .executeCall(
-                service,
-                new OfflineObject.Call(
-                    version,
-                    client,
-                    object,
-                    objects.size(),
-                    timeMs,
-                    ByteString.copyFrom(request.payload())));
-    if (result.getStatus() != ResultStatus.RESULT_STATUS_EXECUTED) {
-      throw new IllegalArgumentException("the service failed with " + result.getStatus());
-    }
-    Map<String, Object> answer = codec.decodeResult(result.getPayload().toByteArray());
-    if (!codec.isApplied(record, answer)) {
-      throw new IllegalArgumentException("the service answered " + Json.convertToTree(answer));
-    }
-    long deletionTimeMs =
-        objects
-            .get(object)
-            .getLastDeletionTimeMs()
-            .orElseThrow(
-                () ->
-                    new IllegalArgumentException(
-                        "the line changes nothing; it is a read, or repeats an earlier line or its id"));
-    if (deletionTimeMs <= nowMs) {
-      throw new IllegalArgumentException(
-          "the record's retention ended at "
-              + Instant.ofEpochMilli(deletionTimeMs)
-              + ", so it would be deleted at once; remove its lines or raise the service's retention setting");
-    }
-  }
-
-  /** The time is required: a default would silently extend the validity of an old record. */
-  private long readTimeMs(@Nullable Object value) {
-    long timeMs;
     try {
-      timeMs =
-          OffsetDateTime.parse(String.valueOf(value).strip().replace(' ', 'T'), TIME_FORMAT)
-              .toInstant()
-              .toEpochMilli();
-    } catch (DateTimeParseException | ArithmeticException e) {
-      throw new IllegalArgumentException(
-          "time is "
-              + (value == null ? "missing" : "'" + value + "'")
-              + ", expected a time with a zone such as 2026-03-01T09:30:00Z",
-          e);
+      importer.checkComplete();
+    } catch (IllegalArgumentException e) {
+      throw new InvalidFileException(file, String.valueOf(e.getMessage()));
     }
-    if (timeMs < 0 || timeMs > nowMs) {
-      throw new IllegalArgumentException("time '" + value + "' is in the future or before 1970");
+    return importer;
+  }
+
+  private void partitionLine(byte[] line, int lineNumber, Map<Integer, DataOutputStream> partitions)
+      throws IOException {
+    Map<String, Object> fields = JsonLines.parseLine(line);
+    if (importer == null) {
+      importer =
+          fields.containsKey(ExportFormat.KIND) && !fields.containsKey("client")
+              ? new ExportImporter(spec)
+              : new RequestImporter(spec, nowMs);
     }
-    return timeMs;
+    OptionalInt route = importer.routeLine(fields);
+    if (route.isPresent()) {
+      int object = route.getAsInt();
+      DataOutputStream partition = partitions.get(object);
+      if (partition == null) {
+        partition =
+            new DataOutputStream(
+                new BufferedOutputStream(Files.newOutputStream(getPartitionFile(object))));
+        partitions.put(object, partition);
+      }
+      partition.writeInt(lineNumber);
+      partition.writeInt(line.length);
+      partition.write(line);
+      lineCountsByObject.merge(object, 1, Integer::sum);
+    }
+    if (lineNumber % PROGRESS_LINE_COUNT == 0) {
+      progress.accept("Read " + lineNumber + " lines.");
+    }
+  }
+
+  private ByteString importObject(LineImporter selected, int object) throws IOException {
+    OfflineObject target = new OfflineObject(ObjectState.EMPTY);
+    if (lineCountsByObject.get(object) instanceof Integer lineCount) {
+      try (DataInputStream input =
+          new DataInputStream(
+              new BufferedInputStream(Files.newInputStream(getPartitionFile(object))))) {
+        for (int index = 0; index < lineCount; index++) {
+          int lineNumber = input.readInt();
+          try {
+            selected.applyLine(JsonLines.parseLine(input.readNBytes(input.readInt())), target);
+          } catch (IllegalArgumentException e) {
+            throw JsonLines.createLineError(file, lineNumber, e);
+          }
+        }
+      }
+      Files.delete(getPartitionFile(object));
+    }
+    ObjectState state = target.commitState();
+    StateFile.writeState(StateFile.getPath(stagingDirectory, object), state);
+    progress.accept(
+        "[%d/%d] object %d: %d entries, %d bytes, root %s"
+            .formatted(
+                object + 1,
+                spec.getObjectCount(),
+                object,
+                state.getEntryCount(),
+                state.getByteCount(),
+                Digests.formatHex(state.getRoot())));
+    return state.getRoot();
+  }
+
+  private Path getPartitionFile(int object) {
+    return stagingDirectory.resolve("object-" + object + ".lines");
   }
 }

@@ -3,6 +3,7 @@ package io.cordon.cli.setup;
 import io.cordon.api.Service;
 import io.cordon.api.ServiceCodec;
 import io.cordon.execution.ClassPathServiceResolver;
+import io.cordon.execution.ExpiryHorizon;
 import io.cordon.manager.ServiceJar;
 import io.cordon.protocol.files.InvalidFileException;
 import io.cordon.protocol.proto.ServiceSetting;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.ServiceLoader;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +67,18 @@ public record ServiceSpec(ServiceVersion version, @Nullable ServiceJar jar) {
       }
     }
     return new ServiceSpec(current.build(), jar);
+  }
+
+  /**
+   * Returns what {@link #withCurrentRevision} must add to stored expiry times. A revision that
+   * declared no retention had added it to each of them.
+   */
+  public long computeUpgradeExpiryOffsetMs() {
+    return findRetentionMs().isPresent() ? 0 : -withCurrentRevision().findRetentionMs().orElse(0);
+  }
+
+  public OptionalLong findRetentionMs() {
+    return ExpiryHorizon.findRetentionMs(getService(), version);
   }
 
   public Service getService() {

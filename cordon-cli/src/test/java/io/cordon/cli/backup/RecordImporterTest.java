@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.cordon.cli.setup.ClusterSpec;
-import io.cordon.cli.setup.GenesisBuilder;
-import io.cordon.execution.ObjectState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -87,12 +85,32 @@ class RecordImporterTest {
                     .hasMessageContainingAll("line 3: ", cause));
   }
 
+  @Test
+  void linesOfOnePrescriptionMayBeFarApartAndErrorsKeepTheirLineNumbers() throws IOException {
+    StringBuilder registrations = new StringBuilder();
+    StringBuilder claims = new StringBuilder();
+    StringBuilder pairs = new StringBuilder();
+    for (int index = 0; index < 1_000; index++) {
+      String registration = REGISTER.replace("RX-1", "RX-" + index) + "\r\n";
+      String claim = AUTHORIZE.replace("RX-1", "RX-" + index) + "\r\n";
+      registrations.append(registration);
+      claims.append(claim);
+      pairs.append(registration).append(claim);
+    }
+    String separated = registrations.append(claims).toString();
+    assertThat(importText(separated)).isEqualTo(importText(pairs.toString()));
+    assertThatThrownBy(() -> importText(separated + AUTHORIZE.replace("T12", "T11")))
+        .hasMessageContaining("line 2001: time is before");
+  }
+
   private List<ByteString> importText(String text) throws IOException {
     ClusterSpec spec = ClusterSpec.createLoopback(4, 1, 2, List.of(4), 1);
     return new RecordImporter(
-            GenesisBuilder.buildGenesis(spec).genesis(), spec.getService(), 1_600_000_000_000L)
-        .importFile(Files.writeString(directory.resolve("records.jsonl"), text), _ -> {}).stream()
-            .map(ObjectState::getRoot)
-            .toList();
+            Files.writeString(directory.resolve("records.jsonl"), text),
+            spec,
+            Files.createTempDirectory(directory, "staging"),
+            1_600_000_000_000L,
+            _ -> {})
+        .importFile();
   }
 }

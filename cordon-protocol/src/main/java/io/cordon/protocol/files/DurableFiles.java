@@ -43,15 +43,18 @@ public final class DurableFiles {
 
   /** Writes a new file that only its owner can read. It never replaces a file or follows a link. */
   public static void writePrivateFile(Path file, byte[] content) throws IOException {
-    try (OutputStream output =
-        Channels.newOutputStream(
-            Files.newByteChannel(
-                file,
-                Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE),
-                PosixFilePermissions.asFileAttribute(
-                    PosixFilePermissions.fromString("rw-------"))))) {
+    try (OutputStream output = createPrivateFile(file)) {
       output.write(content);
     }
     syncWithParent(file);
+  }
+
+  /** As {@link #writePrivateFile}, for streamed content. The caller syncs the file. */
+  public static OutputStream createPrivateFile(Path file) throws IOException {
+    return Channels.newOutputStream(
+        Files.newByteChannel(
+            file,
+            Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE),
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"))));
   }
 }

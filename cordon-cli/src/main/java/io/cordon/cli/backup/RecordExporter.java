@@ -1,0 +1,147 @@
+package io.cordon.cli.backup;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.protobuf.ByteString;
+import io.cordon.api.ObjectRouter;
+import io.cordon.api.ServiceCodec;
+import io.cordon.api.StoredRecord;
+import io.cordon.cli.setup.ServiceSpec;
+import io.cordon.execution.ExpiryHorizon;
+import io.cordon.execution.ServiceEntries;
+import io.cordon.execution.ServiceEntries.HashedEntry;
+import io.cordon.gateway.Json;
+import io.cordon.protocol.crypto.Digests;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.Base64;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Writes a backup as JSON Lines. Every entry that the service can read is exported exactly once: in
+ * a record from which the codec reproduces it, or else as bytes.
+ */
+public final class RecordExporter {
+  private final BackupDirectory backups;
+  private final CertifiedSnapshot snapshot;
+  private final ServiceCodec codec;
+  private final long expiryOffsetMs;
+  private final OptionalLong retentionMs;
+  private final OutputStream output;
+  private long lineCount;
+
+  /** {@code service} is the version in {@code snapshot}, which is the backup's newest. */
+  public RecordExporter(
+      BackupDirectory backups,
+      CertifiedSnapshot snapshot,
+      ServiceSpec service,
+      OutputStream output) {
+    this.backups = backups;
+    this.snapshot = snapshot;
+    this.output = output;
+    codec = service.getCodec();
+    expiryOffsetMs = service.computeUpgradeExpiryOffsetMs();
+    retentionMs = service.withCurrentRevision().findRetentionMs();
+  }
+
+  /** Verifies and exports one object at a time, and returns the number of lines. */
+  public long exportBackup(Consumer<String> progress) throws IOException {
+    int objectCount = backups.cluster().getObjectCount();
+    try {
+      writeLine(
+          "header",
+          Json.createObject()
+              .put("format_version", ExportFormat.FORMAT_VERSION)
+              .put("cluster_id", Digests.formatHex(backups.cluster().getClusterId()))
+              .put("log_time_ms", snapshot.getStatement().getLogTimeMs())
+              .put("object_count", objectCount)
+              .put("service", codec.getServiceName())
+              .put("retention_ms", retentionMs.orElse(0)));
+      snapshot
+          .listClients(backups.cluster().getGenesis())
+          .values()
+          .forEach(client -> writeLine("client", ExportFormat.formatClient(client)));
+      for (int object = 0; object < objectCount; object++) {
+        long previousLineCount = lineCount;
+        exportObject(object);
+        progress.accept(
+            "[%d/%d] object %d: %d lines"
+                .formatted(object + 1, objectCount, object, lineCount - previousLineCount));
+      }
+      writeLine("end", Json.createObject().put("line_count", lineCount + 1));
+    } catch (UncheckedIOException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+    return lineCount;
+  }
+
+  private void exportObject(int object) throws IOException {
+    ServiceEntries entries =
+        new ServiceEntries(
+            ExpiryHorizon.shiftExpiries(backups.readObject(object).state(), expiryOffsetMs),
+            snapshot.getStatement().getLogTimeMs(),
+            retentionMs);
+    Set<ByteString> exportedKeyHashes = new HashSet<>();
+    entries.visitEntries(
+        entry ->
+            codec
+                .exportRecord(entry.value(), entries::findValue)
+                .ifPresent(record -> exportRecord(record, object, entries, exportedKeyHashes)));
+    entries.visitEntries(
+        entry -> {
+          if (!exportedKeyHashes.contains(entry.keyHash())) {
+            exportEntry(entry, object);
+          }
+        });
+  }
+
+  private void exportRecord(
+      Map<String, Object> record,
+      int object,
+      ServiceEntries entries,
+      Set<ByteString> exportedKeyHashes) {
+    StoredRecord stored;
+    try {
+      stored = codec.importRecord(record);
+    } catch (IllegalArgumentException _) {
+      // The import would refuse the record, so its entries are exported as bytes.
+      return;
+    }
+    List<HashedEntry> imported = stored.entries().stream().map(HashedEntry::hashEntry).toList();
+    if (!record.containsKey(ExportFormat.KIND)
+        && ObjectRouter.getObjectIndex(stored.routingKey(), backups.cluster().getObjectCount())
+            == object
+        && imported.stream()
+            .allMatch(
+                entry ->
+                    entries.containsEntry(entry) && !exportedKeyHashes.contains(entry.keyHash()))) {
+      imported.forEach(entry -> exportedKeyHashes.add(entry.keyHash()));
+      writeLine("record", (ObjectNode) Json.convertToTree(record));
+    }
+  }
+
+  private void exportEntry(HashedEntry entry, int object) {
+    writeLine(
+        "entry",
+        ((ObjectNode) Json.convertToTree(codec.describeValue(entry.value())))
+            .put("entry_object", object)
+            .put("entry_key_hash", Digests.formatHex(entry.keyHash()))
+            .put("entry_expiry_ms", entry.expiresAtMs())
+            .put("entry_value", Base64.getEncoder().encodeToString(entry.value())));
+  }
+
+  private void writeLine(String kind, ObjectNode fields) {
+    ObjectNode line = Json.createObject().put(ExportFormat.KIND, kind);
+    try {
+      output.write(Json.encodeTree(line.setAll(fields)));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e.getMessage(), e);
+    }
+    lineCount++;
+  }
+}

@@ -1,0 +1,85 @@
+package io.cordon.execution;
+
+import com.google.protobuf.ByteString;
+import io.cordon.api.StoredRecord;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+
+/** The entries of a state that a service can read at one log time, for exports. */
+public final class ServiceEntries {
+  /** An entry with the hash of its key. The value is shared, not copied. */
+  @SuppressWarnings("ArrayRecordComponent")
+  public record HashedEntry(ByteString keyHash, byte[] value, long expiresAtMs) {
+    /** Throws IllegalArgumentException unless a service could have stored the entry. */
+    public HashedEntry {
+      if (keyHash.size() != KeyHash.BYTES || keyHash.byteAt(0) < 0) {
+        throw new IllegalArgumentException(
+            "the key hash must have " + KeyHash.BYTES + " bytes and a first bit of 0");
+      }
+      if (value.length > ExecutionLimits.MAX_VALUE_BYTES) {
+        throw new IllegalArgumentException(
+            "the value has " + value.length + " bytes, limit " + ExecutionLimits.MAX_VALUE_BYTES);
+      }
+    }
+
+    public static HashedEntry hashEntry(StoredRecord.Entry entry) {
+      ByteBuffer hash = ByteBuffer.allocate(KeyHash.BYTES);
+      KeyHash.hashServiceKey(entry.key()).writeHash(hash);
+      return new HashedEntry(ByteString.copyFrom(hash.array()), entry.value(), entry.expiresAtMs());
+    }
+
+    KeyHash decodeKeyHash() {
+      return KeyHash.readHash(keyHash.toByteArray(), 0);
+    }
+  }
+
+  private final ObjectState state;
+  private final long horizonMs;
+
+  public ServiceEntries(ObjectState state, long logTimeMs, OptionalLong retentionMs) {
+    this.state = state;
+    BatchState batch = new BatchState(state, logTimeMs);
+    batch.applyRetention(retentionMs);
+    horizonMs = batch.getHorizonMs();
+  }
+
+  public Optional<byte[]> findValue(byte[] key) {
+    return state.findValue(key, horizonMs);
+  }
+
+  /** Returns whether the key is stored with the same value and expiry time. */
+  public boolean containsEntry(HashedEntry entry) {
+    Entry stored = state.reader.findEntry(state.rootNode, entry.decodeKeyHash()).entry();
+    return stored.isVisible(horizonMs)
+        && stored.expiresAtMs() == entry.expiresAtMs()
+        && Arrays.equals(stored.value(), entry.value());
+  }
+
+  /** Visits the entries in order of key hash. */
+  public void visitEntries(Consumer<HashedEntry> visitor) {
+    visitNode(state.rootNode, visitor);
+  }
+
+  private void visitNode(TrieNode node, Consumer<HashedEntry> visitor) {
+    if (node instanceof Branch branch) {
+      visitNode(branch.left, visitor);
+      visitNode(branch.right, visitor);
+      return;
+    }
+    byte[] bytes = ((Page) node).bytes;
+    for (int offset = 0; offset < bytes.length; offset = Page.getEntryEnd(bytes, offset)) {
+      long expiresAtMs = Page.getExpiryMs(bytes, offset);
+      if (KeyHash.isServiceKey(bytes, offset) && horizonMs < expiresAtMs) {
+        visitor.accept(
+            new HashedEntry(
+                ByteString.copyFrom(bytes, offset, KeyHash.BYTES),
+                Arrays.copyOfRange(
+                    bytes, offset + Page.ENTRY_HEADER_BYTES, Page.getEntryEnd(bytes, offset)),
+                expiresAtMs));
+      }
+    }
+  }
+}

@@ -1,0 +1,78 @@
+package io.cordon.prescriptions;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/** Converts stored entries to JSON. {@link PrescriptionImport} is the inverse. */
+final class PrescriptionExport {
+  private PrescriptionExport() {}
+
+  /** Returns a prescription with its listed claims, if {@code value} is one that has its id. */
+  static Optional<Map<String, Object>> exportRecord(
+      byte[] value, Function<byte[], Optional<byte[]>> store) {
+    return BinaryReader.openStoredValue(value)
+        .readPrescriptionId()
+        .map(
+            id -> {
+              PrescriptionRecord record = PrescriptionRecord.decodeRecord(id, value);
+              Map<String, Object> json = formatRecord(record);
+              json.put("claims", listClaims(record, store));
+              return json;
+            });
+  }
+
+  /** Describes a prescription or a claim of revision 0, whose values have no id and no type tag. */
+  static Map<String, Object> describeValue(byte[] value) {
+    BinaryReader reader = BinaryReader.openStoredValue(value);
+    if (reader.hasHistory()) {
+      return Map.of();
+    }
+    try {
+      // Two integers are a claim. A prescription has at least twelve fields.
+      reader.readLong();
+      reader.readLong();
+      if (reader.isAtEnd()) {
+        ClaimRecord claim = ClaimRecord.decodeClaim(value);
+        return new TreeMap<>(
+            Map.of("reversed", claim.isReversed(), "fill_number", claim.fillNumber()));
+      }
+    } catch (IllegalArgumentException _) {
+      // A patient_id with many non-ASCII bytes is not a valid integer.
+    }
+    Map<String, Object> json = formatRecord(PrescriptionRecord.decodeRecord("", value));
+    json.remove(Field.PRESCRIPTION_ID.getJsonName());
+    return json;
+  }
+
+  private static Map<String, Object> formatRecord(PrescriptionRecord record) {
+    Map<String, Object> json = PrescriptionCodec.formatPrescription(record.describePrescription());
+    json.put("registrant", record.registrantId);
+    json.put("next_fill_at_ms", record.nextFillAtMs);
+    json.put("latest_claim_sequence", record.latestClaimSequence);
+    json.put("unlisted_claim_count", record.claimCount - record.listedClaimCount);
+    return json;
+  }
+
+  private static List<Map<String, Object>> listClaims(
+      PrescriptionRecord record, Function<byte[], Optional<byte[]>> store) {
+    List<Map<String, Object>> claims = new ArrayList<>();
+    ClaimKey key = record.lastListedClaim;
+    for (int index = 0; index < record.listedClaimCount; index++) {
+      ClaimRecord claim =
+          ClaimRecord.decodeClaim(
+              store.apply(key.createStorageKey(record.terms.prescriptionId())).orElseThrow());
+      Map<String, Object> json = PrescriptionCodec.formatClaim(claim.describeClaim(key));
+      if (!claim.isReversed()) {
+        json.put("fill_number", claim.fillNumber());
+      }
+      claims.add(json);
+      key = Objects.requireNonNull(claim.details()).previous();
+    }
+    return claims.reversed();
+  }
+}

@@ -1,0 +1,158 @@
+package io.cordon.prescriptions;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.cordon.api.StoredRecord;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Rebuilds the entries of a prescription that {@link PrescriptionExport} converted to JSON. */
+final class PrescriptionImport {
+  private final PrescriptionRecord record;
+  private final List<StoredRecord.Entry> entries = new ArrayList<>();
+  private int approvedClaimCount;
+
+  private PrescriptionImport(FieldReader fields) {
+    PrescriptionRequest.Register terms =
+        new PrescriptionRequest.Register(
+            fields.readId(Field.PRESCRIPTION_ID),
+            fields.readId(Field.PATIENT_ID),
+            fields.readId(Field.DRUG_CODE),
+            (int) fields.readNumber(Field.QUANTITY_PER_FILL),
+            (int) fields.readNumber(Field.FILLS),
+            fields.readNumber(Field.MIN_REFILL_INTERVAL_MS),
+            fields.readNumber(Field.VALID_FOR_MS));
+    record =
+        new PrescriptionRecord(
+            terms, fields.readLong("registrant"), fields.readLong("expires_at_ms"));
+    record.cancelled = fields.readValue("cancelled", Boolean.class);
+    record.usedFillCount = terms.fills() - fields.readInt("fills_remaining", terms.fills());
+    record.nextFillAtMs = fields.readLong("next_fill_at_ms");
+    record.claimCount =
+        fields.readInt("unlisted_claim_count", PrescriptionService.MAX_CLAIMS_PER_PRESCRIPTION);
+    for (Object claim : fields.readValue("claims", List.class)) {
+      addClaim(new FieldReader(claim));
+    }
+    record.latestClaimSequence = fields.readInt("latest_claim_sequence", record.claimCount);
+    fields.requireEnd();
+  }
+
+  static StoredRecord importRecord(Map<String, ?> json) {
+    return new PrescriptionImport(new FieldReader(json)).buildRecord();
+  }
+
+  private StoredRecord buildRecord() {
+    int unlistedFillCount = record.usedFillCount - approvedClaimCount;
+    if (unlistedFillCount < 0 || unlistedFillCount > record.claimCount - record.listedClaimCount) {
+      throw new IllegalArgumentException(
+          "fills - fills_remaining is "
+              + record.usedFillCount
+              + ", but "
+              + approvedClaimCount
+              + " listed claims hold a fill");
+    }
+    String id = record.terms.prescriptionId();
+    entries.add(
+        new StoredRecord.Entry(
+            PrescriptionRecord.createKey(id),
+            record.encodeRecord(PrescriptionService.REVISION),
+            record.expiresAtMs));
+    return new StoredRecord(id.getBytes(UTF_8), entries);
+  }
+
+  private void addClaim(FieldReader fields) {
+    String id = record.terms.prescriptionId();
+    ClaimKey key = new ClaimKey(fields.readLong("pharmacy"), fields.readId(Field.CLAIM_ID));
+    boolean isReversed = fields.readValue("reversed", Boolean.class);
+    boolean wasApproved = !isReversed || fields.hasField(Field.QUANTITY);
+    ClaimKey previous =
+        ClaimHistory.appendClaim(
+            record,
+            key,
+            (page, lastClaim) ->
+                entries.add(
+                    ClaimHistory.createIndexEntry(id, page, lastClaim, record.expiresAtMs)));
+    record.claimCount++;
+    approvedClaimCount += isReversed ? 0 : 1;
+    ClaimRecord claim =
+        new ClaimRecord(
+            isReversed ? 0 : record.claimCount,
+            isReversed ? 0 : fields.readInt("fill_number", record.terms.fills()),
+            new ClaimRecord.Details(
+                wasApproved ? (int) fields.readNumber(Field.QUANTITY) : 0,
+                wasApproved ? fields.readLong("approved_at_ms") : 0,
+                isReversed ? fields.readLong("reversed_at_ms") : 0,
+                previous));
+    fields.requireEnd();
+    entries.add(
+        new StoredRecord.Entry(key.createStorageKey(id), claim.encodeClaim(), record.expiresAtMs));
+  }
+
+  /** Consumes the fields of a JSON object, so that those that remain are unknown. */
+  private static final class FieldReader {
+    private final Map<?, ?> fields;
+
+    FieldReader(@Nullable Object json) {
+      if (!(json instanceof Map<?, ?> map)) {
+        throw new IllegalArgumentException("an element of claims is not an object");
+      }
+      fields = new LinkedHashMap<>(map);
+    }
+
+    boolean hasField(Field field) {
+      return fields.containsKey(field.getJsonName());
+    }
+
+    <T> T readValue(String name, Class<T> type) {
+      Object value = fields.remove(name);
+      if (value == null || !type.isInstance(value)) {
+        throw createError(name);
+      }
+      return type.cast(value);
+    }
+
+    String readId(Field field) {
+      return checkValue(field, readValue(field.getJsonName(), String.class));
+    }
+
+    long readNumber(Field field) {
+      return checkValue(field, readLong(field.getJsonName()));
+    }
+
+    long readLong(String name) {
+      Long value = PrescriptionCodec.toExactLong(readValue(name, Number.class));
+      if (value == null || value < 0) {
+        throw createError(name);
+      }
+      return value;
+    }
+
+    int readInt(String name, int maximum) {
+      long value = readLong(name);
+      if (value > maximum) {
+        throw new IllegalArgumentException(name + " is " + value + ", expected at most " + maximum);
+      }
+      return (int) value;
+    }
+
+    void requireEnd() {
+      if (!fields.isEmpty()) {
+        throw new IllegalArgumentException("unexpected fields " + fields.keySet());
+      }
+    }
+
+    private static <T> T checkValue(Field field, T value) {
+      if (!field.acceptsValue(value)) {
+        throw createError(field.getJsonName());
+      }
+      return value;
+    }
+
+    private static IllegalArgumentException createError(String name) {
+      return new IllegalArgumentException(name + " is missing, mistyped or out of range");
+    }
+  }
+}
