@@ -56,6 +56,7 @@ class ReleaseIT {
   @TempDir static Path root;
   private static Path installation;
   private static Path launcher;
+  private static ClientExample clientExample;
 
   @TempDir Path directory;
 
@@ -68,6 +69,7 @@ class ReleaseIT {
     installation = Files.createDirectory(root.resolve("with space"));
     runProgram(installation, "tar", "-xzf", archive, "--strip-components=1");
     launcher = Files.createSymbolicLink(root.resolve("cordon"), installation.resolve("bin/cordon"));
+    clientExample = ClientExample.buildProject(installation, root);
   }
 
   @Test
@@ -168,6 +170,8 @@ class ReleaseIT {
       browser.openPage(cluster.getUrl(0, "/"));
       waitForText(() -> readPage(browser), "Every object has all its members");
       sendMarkedRequests(cluster);
+      assertThat(clientExample.runExample(directory))
+          .contains("REGISTERED", "fillsRemaining=2", "claimId=C-77");
       waitForText(() -> cluster.fetchPage(cluster.getUrl(0, "/metrics")), "cordon_ready 1");
       checkMetrics(cluster);
 
