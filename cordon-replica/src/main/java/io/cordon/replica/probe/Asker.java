@@ -84,8 +84,7 @@ public final class Asker {
                     .addMissingHeadersBuilder()
                     .setReplicaId(replicaId)
                     .addAllHeights(
-                        heights.subList(
-                            0, Math.min(heights.size(), DemandRules.MAX_REQUESTED_HEIGHTS))));
+                        heights.subList(0, Math.min(heights.size(), Probe.MAX_HEADERS))));
     if (copy.getMissingMs() >= MIN_GAP_MS) {
       request.setGap(context.signGap(copy.getReplicaId(), copy.selectMissingHeights()));
     }

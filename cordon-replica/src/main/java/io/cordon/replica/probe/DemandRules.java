@@ -10,7 +10,8 @@ import io.cordon.replica.proto.Reservation;
 
 /** Reduces an untrusted request to what the log shows that a member must be able to supply. */
 final class DemandRules {
-  static final int MAX_REQUESTED_HEIGHTS = 64;
+  /** Bounds the cost of one demand, which the budget charges. */
+  private static final int MAX_NEW_HEADERS = 8;
 
   private DemandRules() {}
 
@@ -32,14 +33,14 @@ final class DemandRules {
     request.getMissingHeadersList().stream()
         .filter(missing -> missing.getReplicaId() == replicaId)
         .flatMap(missing -> missing.getHeightsList().stream())
-        .limit(MAX_REQUESTED_HEIGHTS)
+        .limit(Probe.MAX_HEADERS)
         .filter(
             height ->
                 height > member.getMember().getJoinHeight()
                     && height >= status.getOldestListedHeight()
                     && height <= status.getHeadHeight()
                     && probe.canAddHeader(height, askerHost))
-        .limit(Probe.MAX_HEADERS)
+        .limit(MAX_NEW_HEADERS)
         .forEach(demand::addHeaderHeights);
     if (probe.canAddReport()
         && request.getUnreportedReplicaIdsList().contains(replicaId)

@@ -22,7 +22,7 @@ final class Probe {
    * One unanswered item runs the clock, so further ones would only add work. The limits are for
    * each asker, so that none can use up those of another.
    */
-  static final int MAX_HEADERS = 16;
+  static final int MAX_HEADERS = 64;
 
   static final int MAX_VOTES = 16;
 
