@@ -32,9 +32,16 @@ domains alive, a paused or powerless validator stops the log for about 1.6 s ins
 
 ## Round interval
 
-The cap of 100 ms was below the 190 ms that validators request under a flood. Having no cap at all diverges: a loop that is over 60% busy for
-another reason requests more at every interval. So a host with replicas keeps the old cap on its request, and a dedicated standby may request
-250 ms. The forecast that paces submissions now gives the real duration of a round, not the interval.
+Submissions and proposals now follow the real duration of a round, with no cap.
 
-The higher cap has a price at a start. In one run on 400 machines (6d30442), cold validators ran about 6 rounds a second, where the old cap asked for 10. That the cap
-alone caused this is not established. No run on 400 machines has yet shown that pauses sanction nobody: the first had collapsed before its pauses began.
+Raising the validators' own limit of 100 ms **was a wrong guess**. They request about 190 ms under a flood, so standbys without replicas were allowed 250 ms.
+On 400 machines, one run each:
+
+| commit | before any fault |
+|---|---|
+| e8d1dc4, limit 100 ms | 14 to 17 rounds a second |
+| 6d30442 | About 6 rounds a second on cold JVMs; later an interval of 80 ms |
+| 98aefbe, with more load on validators from other changes | From 230 ms it fell by 2 ms a second, and was still 173 ms |
+
+Processor time a second did not fall with slower rounds, so the rule had nothing to converge on. A request is again at most 100 ms, and the interval 150 ms with the
+half for the slowest validator. That was not measured again. No run on 400 machines has yet shown that pauses sanction nobody: the first collapsed before its pauses.

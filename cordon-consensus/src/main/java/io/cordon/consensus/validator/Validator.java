@@ -120,10 +120,7 @@ public final class Validator {
       coldStart.sendQueries();
     }
     if (interval.isSampleDue(nowMs)) {
-      interval.addSample(
-          takeSample(),
-          log.getChain().getRoster().getActiveDomains().size(),
-          application.isEventLoopShared());
+      interval.addSample(takeSample(), log.getChain().getRoster().getActiveDomains().size());
       peers.setRequestedIntervalMs(interval.getRequestedMs());
     }
     interval.selectInterval(
