@@ -58,7 +58,8 @@ function selectEpochs(genesis, changes, { statement }) {
 function getMinFormatVersion({ wrong_execution, order_contradiction }) {
   const { start_record, disputed_report, expected_header_digest, entries } = wrong_execution;
   const hasNewField = [...entries, ...order_contradiction.entries].some(
-    (entry) => entry.batch_kib !== 0 || entry.abandons_range || entry.marked_header_digest.length > 0,
+    (entry) =>
+      entry.batch_kib !== 0 || entry.abandons_range || entry.marked_header_digest.length > 0,
   );
   const hasBlockRecord = isPresent(start_record) || isPresent(disputed_report);
   return hasNewField || hasBlockRecord || expected_header_digest.length > 0 ? 2 : 1;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.client.ReceiptHeights;
 import io.cordon.fixtures.TestCluster;
+import io.cordon.node.Node;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.Views;
@@ -16,6 +17,7 @@ import io.cordon.protocol.proto.ManagerMessage;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.OperatorAction;
 import io.cordon.protocol.proto.View;
+import io.cordon.replica.RequestSummary;
 import io.cordon.simulator.faults.FaultyServices;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +65,10 @@ class ServiceFaultTest {
           assertThat(statuses.values())
               .hasSize(view.getMembersCount())
               .noneMatch(status -> status.getReplicas(0).getServing());
+          Node member =
+              simulation.cluster.getHost(view.getMembers(0).getHost()).getHandler(Node.class);
+          RequestSummary requests = member.createOverview().requests();
+          assertThat(requests.failedCount()).isGreaterThan(requests.answeredCount() / 2);
           // With a vacancy, one result of four could have a receipt, so operators trust the
           // members.
           int signerCount =
