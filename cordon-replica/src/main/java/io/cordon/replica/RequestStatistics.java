@@ -20,6 +20,9 @@ final class RequestStatistics {
   private static final long INTERVAL_MS = 1_000;
   private static final long WINDOW_MS = 10_000;
 
+  /** A request without a reply after this time counts as failed, since its client has given up. */
+  private static final long OVERDUE_MS = 5_000;
+
   /** Anyone can cause the other refusals, so they say nothing about the cluster. */
   private static final Set<RefusalReason> FAILURE_REASONS =
       EnumSet.of(
@@ -32,8 +35,11 @@ final class RequestStatistics {
     final long startMs;
     final Map<RefusalReason, Long> refusalCounts = new EnumMap<>(RefusalReason.class);
     final DurationHistogram latency = new DurationHistogram();
-    long answeredCount;
+    long requestCount;
     long failedCount;
+
+    /** Requests that arrived in the interval and have no reply yet. */
+    long pendingCount;
 
     Interval(long startMs) {
       this.startMs = startMs;
@@ -57,31 +63,42 @@ final class RequestStatistics {
   /** Returns the function that records the reply to a request that arrives now. */
   Consumer<ManagerMessage> startRequest() {
     long arrivalMs = environment.getMonotonicTimeMs();
-    return reply -> recordReply(reply, arrivalMs);
+    Interval arrival = getInterval(arrivalMs);
+    arrival.pendingCount++;
+    return reply -> {
+      arrival.pendingCount--;
+      recordReply(reply, arrivalMs);
+    };
   }
 
   RequestSummary createSummary() {
     removeExpiredIntervals();
     Interval total = new Interval(0);
     for (Interval interval : intervals) {
-      total.answeredCount += interval.answeredCount;
-      total.failedCount += interval.failedCount;
+      long ageMs = environment.getMonotonicTimeMs() - interval.startMs - INTERVAL_MS;
+      long overdueCount = ageMs >= OVERDUE_MS ? interval.pendingCount : 0;
+      total.requestCount += interval.requestCount + overdueCount;
+      total.failedCount += interval.failedCount + overdueCount;
       total.latency.addAll(interval.latency);
       interval.refusalCounts.forEach(
           (reason, count) -> total.refusalCounts.merge(reason, count, Long::sum));
     }
     return new RequestSummary(
-        WINDOW_MS, total.answeredCount, total.failedCount, total.refusalCounts, total.latency);
+        WINDOW_MS, total.requestCount, total.failedCount, total.refusalCounts, total.latency);
   }
 
-  private void recordReply(ManagerMessage reply, long arrivalMs) {
-    long nowMs = environment.getMonotonicTimeMs();
+  private Interval getInterval(long nowMs) {
     if (intervals.isEmpty() || nowMs - intervals.getLast().startMs >= INTERVAL_MS) {
       removeExpiredIntervals();
       intervals.addLast(new Interval(nowMs));
     }
-    Interval interval = intervals.getLast();
-    interval.answeredCount++;
+    return intervals.getLast();
+  }
+
+  private void recordReply(ManagerMessage reply, long arrivalMs) {
+    long nowMs = environment.getMonotonicTimeMs();
+    Interval interval = getInterval(nowMs);
+    interval.requestCount++;
     if (reply.hasReceipt()) {
       interval.latency.addDuration(nowMs - arrivalMs);
       latency.addDuration(nowMs - arrivalMs);

@@ -5,7 +5,8 @@ import io.cordon.protocol.runtime.DurationHistogram;
 import java.util.Map;
 
 /**
- * The requests that one host answered in a period. Each of a client's attempts counts.
+ * The requests that one host answered in a period, or whose reply is overdue. Each of a client's
+ * attempts counts.
  *
  * @param failedCount those that the cluster refused or left without a receipt, or on which the
  *     service failed; not those that the client got wrong
@@ -14,7 +15,7 @@ import java.util.Map;
  */
 public record RequestSummary(
     long durationMs,
-    long answeredCount,
+    long requestCount,
     long failedCount,
     Map<RefusalReason, Long> refusalCounts,
     DurationHistogram latency) {}

@@ -43,7 +43,7 @@ final class ClusterPage {
 
   private void addRequests() {
     RequestSummary requests = overview.requests();
-    addFigure("Answered", formatRate(requests.answeredCount()));
+    addFigure("Requests", formatRate(requests.requestCount()));
     addFigure("Failed", formatRate(requests.failedCount()));
     addFigure(
         "Refused",

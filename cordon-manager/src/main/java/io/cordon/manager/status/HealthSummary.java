@@ -92,12 +92,12 @@ final class HealthSummary {
 
   private void checkRequests() {
     RequestSummary requests = overview.requests();
-    long percent = 100 * requests.failedCount() / Math.max(1, requests.answeredCount());
+    long percent = 100 * requests.failedCount() / Math.max(1, requests.requestCount());
     if (percent >= DEGRADED_FAILURE_PERCENT) {
       addFinding(
           percent >= NOT_SERVING_FAILURE_PERCENT ? "failed" : "degraded",
           "%d%% of the %d requests to this host in the last %d s failed."
-              .formatted(percent, requests.answeredCount(), requests.durationMs() / 1_000));
+              .formatted(percent, requests.requestCount(), requests.durationMs() / 1_000));
     }
   }
 

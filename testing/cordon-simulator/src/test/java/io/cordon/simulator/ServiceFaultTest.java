@@ -68,7 +68,7 @@ class ServiceFaultTest {
           Node member =
               simulation.cluster.getHost(view.getMembers(0).getHost()).getHandler(Node.class);
           RequestSummary requests = member.createOverview().requests();
-          assertThat(requests.failedCount()).isGreaterThan(requests.answeredCount() / 2);
+          assertThat(requests.failedCount()).isGreaterThan(requests.requestCount() / 2);
           // With a vacancy, one result of four could have a receipt, so operators trust the
           // members.
           int signerCount =
