@@ -87,7 +87,7 @@ class ReleaseIT {
   void thePrescriptionJarLoadsWithItsRevisionAndRetention() throws IOException {
     Path jar =
         listFiles().stream()
-            .filter(file -> file.getFileName().toString().startsWith("cordon-prescriptions-"))
+            .filter(file -> file.getFileName().toString().matches("cordon-prescriptions.*jar"))
             .findFirst()
             .orElseThrow();
     Service service = ServiceJar.readJar(jar).getService();
