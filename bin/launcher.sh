@@ -39,7 +39,10 @@ MESSAGE
 select_jvm_options() {
   case $1 in
     manager) JVM_OPTIONS=("@$2") ;;
-    gateway) JVM_OPTIONS=(-XX:+UseG1GC -Xmx512m -XX:+ExitOnOutOfMemoryError) ;;
+    gateway)
+      JVM_OPTIONS=(-XX:+UseG1GC -Xmx512m -XX:+ExitOnOutOfMemoryError -XX:+UseCompactObjectHeaders
+        -XX:TrimNativeHeapInterval=2000 -Dio.netty.leakDetection.level=disabled)
+      ;;
     # These hash much data, and only C2 uses the SHA instructions.
     backup | export | restore | verify) JVM_OPTIONS=(-XX:+UseG1GC) ;;
     *) JVM_OPTIONS=(-XX:+UseSerialGC -XX:TieredStopAtLevel=1) ;;

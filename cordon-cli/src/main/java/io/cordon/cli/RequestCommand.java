@@ -74,8 +74,10 @@ final class RequestCommand implements Callable<Integer> {
     try (CordonClient client = genesis.connectClient()) {
       ServiceCodec codec = new ActiveCodec(client, services.createCatalog(genesis.file));
       GatewayBackend backend = GatewayBackend.createForClient(client);
-      return switch (backend.submitRequest(
-          client.loadKey(keyFile), codec.encodeRequest(Json.convertToMap(request)), options)) {
+      return switch (backend
+          .submitRequest(
+              client.loadKey(keyFile), codec.encodeRequest(Json.convertToMap(request)), options)
+          .join()) {
         case Outcome.Certified certified -> {
           if (receiptFile != null) {
             new EpochFileUpdater(client.getCluster(), genesis.file, command.commandLine().getErr())

@@ -19,6 +19,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -28,6 +29,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -118,32 +120,48 @@ public final class Gateway implements AutoCloseable {
     revokedReceipts.close();
   }
 
-  private FullHttpResponse handleRequest(HttpServer.Exchange exchange) {
+  private CompletableFuture<FullHttpResponse> handleRequest(HttpServer.Exchange exchange) {
     HttpRequest request = exchange.request();
     ClientKey key =
         access
             .callers()
             .findKey(request.headers().get("Authorization"), exchange.certificate())
             .orElse(null);
-    String path = OTHER_PATH;
-    FullHttpResponse response;
+    URI target = parseTarget(request.uri());
+    String path =
+        target != null && PATHS.contains(String.valueOf(target.getPath()))
+            ? target.getPath()
+            : OTHER_PATH;
+    return CompletableFuture.completedFuture(exchange)
+        .thenCompose(_ -> routeRequest(exchange, target, path, key))
+        .exceptionally(
+            failure -> {
+              LOGGER.error("request failed", failure);
+              return createProblem(Problem.INTERNAL_ERROR, "see the gateway's log");
+            })
+        .whenComplete(
+            (response, _) -> monitor.recordRequest(exchange, path, key, response.status().code()));
+  }
+
+  private static @Nullable URI parseTarget(String target) {
     try {
-      URI target = new URI(request.uri());
-      if (PATHS.contains(String.valueOf(target.getPath()))) {
-        path = target.getPath();
-      }
-      response = findRefusal(request, path, key);
-      if (response == null) {
-        response = routeRequest(exchange, target, key);
-      }
+      return new URI(target);
     } catch (URISyntaxException e) {
-      response = createProblem(Problem.INVALID_REQUEST, "the request target is not a URI");
-    } catch (RuntimeException | IOException e) {
-      LOGGER.error("request failed", e);
-      response = createProblem(Problem.INTERNAL_ERROR, "see the gateway's log");
+      return null;
     }
-    monitor.recordRequest(exchange, path, key, response.status().code());
-    return response;
+  }
+
+  private CompletableFuture<FullHttpResponse> routeRequest(
+      HttpServer.Exchange exchange, @Nullable URI target, String path, @Nullable ClientKey key) {
+    if (target == null) {
+      return completeWithProblem(Problem.INVALID_REQUEST, "the request target is not a URI");
+    }
+    if (findRefusal(exchange.request(), path, key) instanceof FullHttpResponse refusal) {
+      return CompletableFuture.completedFuture(refusal);
+    }
+    return path.equals(REQUESTS_PATH)
+        ? forwardRequest(Objects.requireNonNull(key), exchange)
+        : CompletableFuture.supplyAsync(() -> answerQuery(target, key), Thread::startVirtualThread);
   }
 
   private @Nullable FullHttpResponse findRefusal(
@@ -174,12 +192,9 @@ public final class Gateway implements AutoCloseable {
         : null;
   }
 
-  private FullHttpResponse routeRequest(
-      HttpServer.Exchange exchange, URI target, @Nullable ClientKey key) throws IOException {
+  /** It may block. */
+  private FullHttpResponse answerQuery(URI target, @Nullable ClientKey key) {
     return switch (target.getPath()) {
-      case REQUESTS_PATH ->
-          forwardRequest(
-              Objects.requireNonNull(key), exchange.request().headers(), exchange.body());
       case "/v1/revoked-receipts" ->
           listRevokedReceipts(Objects.requireNonNull(key), target.getQuery());
       case "/v1/epochs" ->
@@ -196,6 +211,8 @@ public final class Gateway implements AutoCloseable {
       case "/openapi.yaml" -> {
         try (InputStream description = Gateway.class.getResourceAsStream("openapi.yaml")) {
           yield createResponse(200, "application/yaml", description.readAllBytes());
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
         }
       }
       case "/readyz" ->
@@ -237,9 +254,13 @@ public final class Gateway implements AutoCloseable {
     return createResponse(200, JSON_TYPE, Json.encodeTree(page));
   }
 
-  private FullHttpResponse forwardRequest(ClientKey key, HttpHeaders headers, byte[] body) {
+  private CompletableFuture<FullHttpResponse> forwardRequest(
+      ClientKey key, HttpServer.Exchange exchange) {
+    HttpHeaders headers = exchange.request().headers();
+    byte[] body = exchange.body();
     if (body.length > MAX_BODY_BYTES) {
-      return createProblem(Problem.REQUEST_TOO_LARGE, "the limit is " + MAX_BODY_BYTES + " bytes");
+      return completeWithProblem(
+          Problem.REQUEST_TOO_LARGE, "the limit is " + MAX_BODY_BYTES + " bytes");
     }
     ObjectNode request;
     EncodedRequest encoded;
@@ -249,12 +270,17 @@ public final class Gateway implements AutoCloseable {
       request = Json.parseObject(body);
       encoded = codec.encodeRequest(Json.convertToMap(request));
     } catch (IllegalArgumentException e) {
-      return createProblem(Problem.INVALID_REQUEST, String.valueOf(e.getMessage()));
+      return completeWithProblem(Problem.INVALID_REQUEST, String.valueOf(e.getMessage()));
     }
-    return switch (backend.submitRequest(key, encoded, options)) {
+    boolean minimal = headers.getAll("Prefer").stream().anyMatch(MINIMAL_PREFERENCE.asPredicate());
+    return backend
+        .submitRequest(key, encoded, options)
+        .thenApplyAsync(outcome -> formatOutcome(request, outcome, minimal), exchange.loop());
+  }
+
+  private FullHttpResponse formatOutcome(ObjectNode request, Outcome outcome, boolean minimal) {
+    return switch (outcome) {
       case Outcome.Certified certified -> {
-        boolean minimal =
-            headers.getAll("Prefer").stream().anyMatch(MINIMAL_PREFERENCE.asPredicate());
         ObjectNode response = ReceiptJson.formatResponse(codec, request, certified, !minimal);
         yield createResponse(200, JSON_TYPE, Json.encodeTree(response));
       }
@@ -277,6 +303,11 @@ public final class Gateway implements AutoCloseable {
               .formatted(MAX_IDEMPOTENCY_KEY_LENGTH));
     }
     return RequestOptions.createIdempotent(settings.timeoutMs(), key, settings.retentionMs());
+  }
+
+  private static CompletableFuture<FullHttpResponse> completeWithProblem(
+      Problem problem, String detail) {
+    return CompletableFuture.completedFuture(createProblem(problem, detail));
   }
 
   private static FullHttpResponse createProblem(Problem problem, String detail) {

@@ -9,12 +9,14 @@ import io.cordon.client.RevokedReceipt;
 import io.cordon.protocol.EpochChain;
 import java.util.Collection;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** What the HTTP layer needs from a cluster. */
 public interface GatewayBackend {
-  /** Blocks until the request has an outcome. */
-  Outcome submitRequest(ClientKey key, EncodedRequest request, RequestOptions options);
+  /** Does not block. */
+  CompletableFuture<Outcome> submitRequest(
+      ClientKey key, EncodedRequest request, RequestOptions options);
 
   /** Returns why an object cannot serve or none of {@code keys} is accepted, or else nothing. */
   Optional<String> findNotReadyReason(Collection<ClientKey> keys);
@@ -38,9 +40,10 @@ public interface GatewayBackend {
       }
 
       @Override
-      public Outcome submitRequest(ClientKey key, EncodedRequest request, RequestOptions options) {
+      public CompletableFuture<Outcome> submitRequest(
+          ClientKey key, EncodedRequest request, RequestOptions options) {
         int object = request.getObjectIndex(client.getCluster().getObjectCount());
-        return client.submitRequest(key, object, request.payload(), options).join();
+        return client.submitRequest(key, object, request.payload(), options);
       }
 
       @Override

@@ -34,19 +34,20 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.Set;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Phaser;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An HTTP/1.1 server that runs each request on a virtual thread. At its connection limit it closes
- * the connection that has been idle longest, so idle connections cannot block a health check or a
- * request. The JDK's server would refuse the new connection.
+ * An HTTP/1.1 server with asynchronous handlers. At its connection limit it closes the connection
+ * that has been idle longest, so idle connections cannot block a health check or a request. The
+ * JDK's server would refuse the new connection.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Closing a connection cannot fail.
 final class HttpServer implements AutoCloseable {
@@ -55,6 +56,7 @@ final class HttpServer implements AutoCloseable {
    *
    * @param request its decoder result may be a failure
    * @param body truncated if it exceeds {@link #MAX_BODY_BYTES}
+   * @param loop the event loop of the connection
    * @param certificate the caller has proven possession of its private key
    */
   @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
@@ -63,11 +65,12 @@ final class HttpServer implements AutoCloseable {
       byte[] body,
       InetSocketAddress remoteAddress,
       @Nullable X509Certificate certificate,
-      long receivedNs) {}
+      long receivedNs,
+      Executor loop) {}
 
-  /** Answers one request. It may block. */
+  /** Answers one request. It runs on the connection's event loop, so it must not block. */
   interface Handler {
-    FullHttpResponse handleRequest(Exchange exchange);
+    CompletableFuture<FullHttpResponse> handleRequest(Exchange exchange);
   }
 
   static final int MAX_BODY_BYTES = 64 << 10;
@@ -76,6 +79,10 @@ final class HttpServer implements AutoCloseable {
   private static final int IDLE_TIMEOUT_SECONDS = 60;
 
   private static final int FLUSH_TIMEOUT_SECONDS = 1;
+  private static final int MAX_LOOPS = 8;
+
+  /** Exceeds the default limit of a request's timeout. */
+  private static final int CLOSE_TIMEOUT_SECONDS = 30;
 
   /** Of all incomplete requests together. Beyond it, the connection of the oldest one is closed. */
   static final int MAX_INCOMPLETE_BYTES = 8 << 20;
@@ -86,16 +93,20 @@ final class HttpServer implements AutoCloseable {
   private final Handler handler;
   private final int maxConnections;
 
-  /** One thread, so connections become idle in the order of their accepts. */
   private final EventLoopGroup loops =
-      new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+      new MultiThreadIoEventLoopGroup(
+          Math.min(MAX_LOOPS, Runtime.getRuntime().availableProcessors()),
+          NioIoHandler.newFactory());
 
-  private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+  /** Its parties are the open server and each request whose response is not yet written. */
+  private final Phaser activeRequests = new Phaser(1);
+
   private final Set<Channel> connections = new HashSet<>();
-  private final SequencedMap<Channel, Future<?>> idleTimeouts = new LinkedHashMap<>();
+  private final SequencedMap<Channel, Long> idleStartNs = new LinkedHashMap<>();
   private final SequencedMap<Channel, Integer> incompleteBytesByChannel = new LinkedHashMap<>();
   private final Channel listener;
   private int incompleteByteCount;
+  private volatile boolean closing;
 
   HttpServer(
       InetSocketAddress address,
@@ -109,6 +120,7 @@ final class HttpServer implements AutoCloseable {
         new ServerBootstrap()
             .group(loops)
             .channel(NioServerSocketChannel.class)
+            .handler(new ConnectionLimiter())
             .childOption(
                 ChannelOption.RECVBUF_ALLOCATOR, new FixedRecvByteBufAllocator(READ_BUFFER_BYTES))
             .childHandler(
@@ -125,6 +137,7 @@ final class HttpServer implements AutoCloseable {
       throw new IOException(binding.cause().getMessage(), binding.cause());
     }
     listener = binding.channel();
+    loops.scheduleWithFixedDelay(this::closeIdleConnections, 1, 1, TimeUnit.SECONDS);
   }
 
   InetSocketAddress getAddress() {
@@ -134,8 +147,16 @@ final class HttpServer implements AutoCloseable {
   /** Stops accepting connections and lets the requests in progress finish. */
   @Override
   public void close() {
+    closing = true;
     listener.close().awaitUninterruptibly();
-    executor.close();
+    try {
+      activeRequests.awaitAdvanceInterruptibly(
+          activeRequests.arriveAndDeregister(), CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } catch (TimeoutException _) {
+      // A caller does not read its response.
+    }
     stopLoops();
   }
 
@@ -156,54 +177,65 @@ final class HttpServer implements AutoCloseable {
             new HttpServerKeepAliveHandler(),
             new HttpServerExpectContinueHandler(),
             new RequestReader());
-    addConnection(channel);
     channel.closeFuture().addListener(_ -> removeConnection(channel));
   }
 
-  private synchronized void addConnection(Channel channel) {
-    connections.add(channel);
-    markIdle(channel);
-    if (connections.size() > maxConnections) {
-      Channel oldest = idleTimeouts.sequencedKeySet().getFirst();
-      removeConnection(oldest);
-      oldest.close();
+  /** Runs on the listener's loop, so connections become idle in the order of their accepts. */
+  private final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      synchronized (HttpServer.this) {
+        connections.add((Channel) message);
+        markIdle((Channel) message);
+        // This assigns the event loop, without which the connection cannot be closed.
+        context.fireChannelRead(message);
+        if (connections.size() > maxConnections) {
+          closeConnection(idleStartNs.sequencedKeySet().getFirst());
+        }
+      }
     }
+  }
+
+  private void closeConnection(Channel channel) {
+    removeConnection(channel);
+    channel.close();
   }
 
   private synchronized void removeConnection(Channel channel) {
     connections.remove(channel);
-    cancelIdleTimeout(channel);
+    clearIdle(channel);
   }
 
   private synchronized void markIdle(Channel channel) {
     if (connections.contains(channel)) {
-      idleTimeouts.put(
-          channel,
-          channel
-              .eventLoop()
-              .schedule(() -> channel.close(), IDLE_TIMEOUT_SECONDS, TimeUnit.SECONDS));
+      idleStartNs.put(channel, System.nanoTime());
     }
   }
 
   /** Returns false if the connection is being closed. */
-  private synchronized boolean cancelIdleTimeout(Channel channel) {
+  private synchronized boolean clearIdle(Channel channel) {
     if (incompleteBytesByChannel.remove(channel) instanceof Integer byteCount) {
       incompleteByteCount -= byteCount;
     }
-    Future<?> timeout = idleTimeouts.remove(channel);
-    return timeout != null && timeout.cancel(false);
+    return idleStartNs.remove(channel) != null;
+  }
+
+  private synchronized void closeIdleConnections() {
+    while (!idleStartNs.isEmpty()
+        && System.nanoTime() - idleStartNs.firstEntry().getValue()
+            > TimeUnit.SECONDS.toNanos(IDLE_TIMEOUT_SECONDS)) {
+      closeConnection(idleStartNs.sequencedKeySet().getFirst());
+    }
   }
 
   private synchronized void countInput(Channel channel, int byteCount) {
-    if (!idleTimeouts.containsKey(channel)) {
+    if (!idleStartNs.containsKey(channel)) {
       return;
     }
     incompleteBytesByChannel.merge(channel, byteCount, Integer::sum);
     incompleteByteCount += byteCount;
     while (incompleteByteCount > MAX_INCOMPLETE_BYTES) {
-      Channel oldest = incompleteBytesByChannel.sequencedKeySet().getFirst();
-      removeConnection(oldest);
-      oldest.close();
+      closeConnection(incompleteBytesByChannel.sequencedKeySet().getFirst());
     }
   }
 
@@ -259,7 +291,8 @@ final class HttpServer implements AutoCloseable {
   }
 
   private void dispatchRequest(Channel channel, HttpRequest request, byte[] body) {
-    if (!cancelIdleTimeout(channel)) {
+    if (closing || !clearIdle(channel) || activeRequests.register() < 0) {
+      channel.close();
       return;
     }
     channel.config().setAutoRead(false);
@@ -269,25 +302,28 @@ final class HttpServer implements AutoCloseable {
             body,
             (InetSocketAddress) channel.remoteAddress(),
             findCertificate(channel),
-            System.nanoTime());
-    executor.execute(
-        () -> {
-          FullHttpResponse response;
-          try {
-            response = handler.handleRequest(exchange);
-          } finally {
-            markIdle(channel);
-          }
-          HttpUtil.setContentLength(response, response.content().readableBytes());
-          HttpUtil.setKeepAlive(
-              response.headers(), request.protocolVersion(), HttpUtil.isKeepAlive(request));
-          if (request.decoderResult().isFailure()) {
-            HttpUtil.setKeepAlive(response, false);
-          }
-          channel
-              .writeAndFlush(response)
-              .addListener(_ -> channel.config().setAutoRead(true))
-              .awaitUninterruptibly(FLUSH_TIMEOUT_SECONDS, TimeUnit.SECONDS);
-        });
+            System.nanoTime(),
+            channel.eventLoop());
+    handler
+        .handleRequest(exchange)
+        .thenAcceptAsync(
+            response -> writeResponse(channel, request, response), channel.eventLoop());
+  }
+
+  private void writeResponse(Channel channel, HttpRequest request, FullHttpResponse response) {
+    markIdle(channel);
+    HttpUtil.setContentLength(response, response.content().readableBytes());
+    HttpUtil.setKeepAlive(
+        response.headers(), request.protocolVersion(), HttpUtil.isKeepAlive(request));
+    if (closing || request.decoderResult().isFailure()) {
+      HttpUtil.setKeepAlive(response, false);
+    }
+    channel
+        .writeAndFlush(response)
+        .addListener(
+            _ -> {
+              activeRequests.arriveAndDeregister();
+              channel.config().setAutoRead(true);
+            });
   }
 }

@@ -34,6 +34,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +61,7 @@ abstract class GatewayFixture implements GatewayBackend {
       new Callers(Map.of(TOKEN, createKey(0), OTHER_TOKEN, createKey(1)), Map.of());
   final List<Integer> submittingClientIds = new CopyOnWriteArrayList<>();
   Consumer<RevokedReceipt> revocationListener;
+  volatile CompletableFuture<Boolean> completionGate = CompletableFuture.completedFuture(true);
   Gateway gateway;
 
   @TempDir Path outputDirectory;
@@ -88,7 +90,13 @@ abstract class GatewayFixture implements GatewayBackend {
   }
 
   @Override
-  public Outcome submitRequest(ClientKey key, EncodedRequest encoded, RequestOptions options) {
+  public CompletableFuture<Outcome> submitRequest(
+      ClientKey key, EncodedRequest encoded, RequestOptions options) {
+    Outcome outcome = createOutcome(key, encoded, options);
+    return completionGate.thenApply(_ -> outcome);
+  }
+
+  Outcome createOutcome(ClientKey key, EncodedRequest encoded, RequestOptions options) {
     submittingClientIds.add(key.clientId());
     submissions.add(options);
     if (scriptedOutcome != null) {

@@ -27,10 +27,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.KeyStore;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -150,7 +155,9 @@ class GatewayTest extends GatewayFixture {
             new InetSocketAddress("127.0.0.1", 0),
             null,
             8,
-            _ -> new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK))) {
+            _ ->
+                CompletableFuture.completedFuture(
+                    new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK)))) {
       for (String prefix :
           List.of("", "GET /rea", "POST / HTTP/1.1\r\nContent-Length: 9\r\n\r\n{")) {
         for (int index = 0; index < 20; index++) {
@@ -167,6 +174,28 @@ class GatewayTest extends GatewayFixture {
         socket.close();
       }
     }
+  }
+
+  @Test
+  void closingWaitsForTheRequestInProgress() throws Exception {
+    completionGate = new CompletableFuture<>();
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      Future<HttpResponse<String>> response = executor.submit(() -> sendPost(BODY));
+      while (submissions.isEmpty() && !response.isDone()) {
+        Thread.sleep(10);
+      }
+      Thread closer = Thread.startVirtualThread(gateway::close);
+      assertThat(closer.join(Duration.ofMillis(200))).isFalse();
+      completionGate.complete(true);
+      parseBody(response.get(), 200);
+      closer.join();
+    }
+  }
+
+  @Test
+  void aBackendFailureIsAnInternalError() throws Exception {
+    completionGate = CompletableFuture.failedFuture(new IllegalStateException("scripted failure"));
+    assertProblem(sendPost(BODY), 500, true);
   }
 
   @Test
@@ -261,7 +290,7 @@ class GatewayTest extends GatewayFixture {
             .getBytes(StandardCharsets.UTF_8);
     try {
       for (int index = 0;
-          index < HttpServer.MAX_INCOMPLETE_BYTES / incomplete.length + 2;
+          index < 2 * HttpServer.MAX_INCOMPLETE_BYTES / incomplete.length;
           index++) {
         sockets.add(new Socket(gateway.getAddress().getAddress(), gateway.getAddress().getPort()));
         sockets

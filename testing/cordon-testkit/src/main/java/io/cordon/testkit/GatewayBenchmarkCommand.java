@@ -88,7 +88,7 @@ final class GatewayBenchmarkCommand implements Callable<Integer> {
   @Spec CommandSpec command;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws Exception {
     List<Path> keyFiles = Callers.listKeyFiles(keyDirectory);
     List<String> tokens = new ArrayList<>();
     for (Path file : keyFiles) {
@@ -160,16 +160,22 @@ final class GatewayBenchmarkCommand implements Callable<Integer> {
     return (int) Math.pow(keyCount + 1, ThreadLocalRandom.current().nextDouble()) - 1;
   }
 
-  private void measureSender(String name, int callerCount, int keyCount, Callable<Sender> senders) {
+  private void measureSender(String name, int callerCount, int keyCount, Callable<Sender> connector)
+      throws Exception {
+    List<Sender> senders = new ArrayList<>();
+    while (senders.size() < callerCount) {
+      senders.add(connector.call());
+    }
     Queue<Long> latenciesNs = new ConcurrentLinkedQueue<>();
     LongAdder failureCount = new LongAdder();
     long startNs = System.nanoTime();
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       for (int caller = 0; caller < callerCount; caller++) {
+        Sender sender = senders.get(caller);
         String prefix = startNs + "-" + caller + "-";
         executor.execute(
             () -> {
-              try (Sender sender = senders.call()) {
+              try (sender) {
                 for (long nowNs = System.nanoTime();
                     nowNs - startNs < TimeUnit.SECONDS.toNanos(seconds);
                     nowNs = System.nanoTime()) {
