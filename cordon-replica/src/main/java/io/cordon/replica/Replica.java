@@ -15,6 +15,7 @@ import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.Parameters;
 import io.cordon.protocol.proto.ReplicaStatus;
 import io.cordon.protocol.proto.ResultHeader;
+import io.cordon.protocol.proto.ResultStatus;
 import io.cordon.protocol.proto.SignedHeader;
 import io.cordon.protocol.runtime.StorageKey;
 import io.cordon.replica.dispute.CheckpointDispute;
@@ -201,6 +202,14 @@ final class Replica implements ExecutionPipeline.Listener {
   public void handleExecuted(OrderEntry entry, ExecutedBatch executed) {
     checkpoints.recordExecuted(entry, executed.state());
     proposer.recordExecuted(entry, executed);
+    if (executed.results().stream()
+            .noneMatch(
+                result ->
+                    result.getHeight() == entry.getHeight()
+                        && result.getStatus() == ResultStatus.RESULT_STATUS_EXECUTED)
+        && batches.findBatch(entry.getBatchDigest()) instanceof StoredBatch stored) {
+      proposer.chargeRedundantBatch(stored);
+    }
   }
 
   @Override

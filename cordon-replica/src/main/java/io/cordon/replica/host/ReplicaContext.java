@@ -90,7 +90,6 @@ public final class ReplicaContext {
     this.services = services;
     this.initialStates = initialStates;
     outbox = new Outbox(environment, outputs);
-    probes = new ProbeContext(host, clusterState, outbox::sendProbe);
     feed =
         new FeedMonitor(
             environment, clusterState, cluster.getParameters().getIdleRoundIntervalMs());
@@ -99,6 +98,7 @@ public final class ReplicaContext {
         .getMetrics()
         .registerGauge(
             "load_delay_milliseconds", "How long work waits for the processor", load::getDelayMs);
+    probes = new ProbeContext(host, clusterState, outbox::sendProbe, load::isSaturated);
     admissionWindow = new AdmissionWindow(environment, load);
     environment
         .getMetrics()

@@ -67,6 +67,9 @@ public final class Proposer {
   /** Members that answer witnesses in time let a batch be ordered within this many rounds. */
   private static final int MAX_RELAYED_ROUNDS = 26;
 
+  /** The rounds that a batch costs on top if it executes no new request. */
+  private static final int REDUNDANT_BATCH_ROUNDS = 3;
+
   private static final long RENEWAL_MS = 1_500;
   private static final long MIN_PROBED_LIFETIME_MS = 1_000;
   private static final long MAX_PENDING_MS = 15_000;
@@ -220,6 +223,16 @@ public final class Proposer {
       }
     }
     return heightsByReplica;
+  }
+
+  /**
+   * Slows the proposer of a batch that only repeated requests, as replays and useless hedges do.
+   */
+  public void chargeRedundantBatch(StoredBatch stored) {
+    voter.chargeProposer(stored, REDUNDANT_BATCH_ROUNDS);
+    if (stored.proposerReplicaId == role.getReplicaId()) {
+      proposalTokens.takeTokens(REDUNDANT_BATCH_ROUNDS, context.clusterState.getCommitIndex());
+    }
   }
 
   /** Replies to every unanswered call, because the copy is being closed. */

@@ -111,6 +111,14 @@ public final class Voter {
         });
   }
 
+  /** A copy that is catching up executes many rounds' batches in one, so it charges nothing. */
+  void chargeProposer(StoredBatch stored, int tokenCount) {
+    if (execution.isCaughtUp()
+        && role.findRecentMember(stored.proposerReplicaId) instanceof Member proposer) {
+      getTokens(proposer.getDomain()).takeTokens(tokenCount, context.clusterState.getCommitIndex());
+    }
+  }
+
   public boolean hasVoted() {
     return voted;
   }
@@ -153,6 +161,10 @@ public final class Voter {
     return batch.getExpiryMs() >= logTimeMs && batch.getExpiryMs() <= logTimeMs + 2 * lifetimeMs;
   }
 
+  private RoundBucket getTokens(int domain) {
+    return tokensByDomain.computeIfAbsent(domain, _ -> new RoundBucket(BURST_VOTES));
+  }
+
   private boolean isExpired(StoredBatch stored) {
     return stored.expiryMs < context.clusterState.getLogTimeMs();
   }
@@ -167,7 +179,7 @@ public final class Voter {
         role.findRecentMember(stored.proposerReplicaId) instanceof Member proposer
             ? proposer.getDomain()
             : 0;
-    RoundBucket tokens = tokensByDomain.computeIfAbsent(domain, _ -> new RoundBucket(BURST_VOTES));
+    RoundBucket tokens = getTokens(domain);
     long round = context.clusterState.getCommitIndex();
     if (!execution.isCaughtUp() || tokens.getTokenCount(round) <= reservedTokenCount) {
       return false;

@@ -31,13 +31,13 @@ final class ProbeClock {
   }
 
   /**
-   * Returns the time that counts since the previous status. None does while answers would spend
-   * half of their allowance in the queue of this host.
+   * Returns the time that counts since the previous status. None does on a {@code saturated} host,
+   * where answers wait in the queue.
    */
-  long advanceTo(OrderStatus status, long queueDelayMs) {
+  long advanceTo(OrderStatus status, boolean saturated) {
     long roundCount = Math.max(0, status.getCommitIndex() - lastStatus.getCommitIndex());
     long elapsedMs =
-        queueDelayMs > allowanceMs / 2
+        saturated
             ? 0
             : Math.clamp(
                 status.getActiveTimeMs() - lastStatus.getActiveTimeMs(),

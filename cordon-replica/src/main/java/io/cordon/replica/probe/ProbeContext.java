@@ -16,6 +16,7 @@ import io.cordon.replica.proto.SignedGap;
 import io.cordon.replica.proto.SignedReservation;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +27,13 @@ import org.jspecify.annotations.Nullable;
 public record ProbeContext(
     HostContext host,
     LocalClusterState clusterState,
-    BiConsumer<Integer, ProbeMessage.Builder> sender) {
+    BiConsumer<Integer, ProbeMessage.Builder> sender,
+    BooleanSupplier saturation) {
+  /** Returns whether this host is short of processor time. */
+  boolean isSaturated() {
+    return saturation.getAsBoolean();
+  }
+
   Roster getRoster() {
     return clusterState.getRoster();
   }

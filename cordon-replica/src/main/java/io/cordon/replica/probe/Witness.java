@@ -9,7 +9,6 @@ import io.cordon.protocol.proto.ObjectStatus;
 import io.cordon.protocol.proto.OrderQuery;
 import io.cordon.protocol.proto.OrderStatus;
 import io.cordon.protocol.runtime.Metrics;
-import io.cordon.protocol.runtime.TrafficClass;
 import io.cordon.replica.proto.Answer;
 import io.cordon.replica.proto.ProbeRequest;
 import java.util.ArrayList;
@@ -113,8 +112,7 @@ public final class Witness {
     }
     querySequence++;
     nextQueryMs = Long.MIN_VALUE;
-    long queueDelayMs = context.host().environment().getQueueDelayMs(TrafficClass.GROUPS);
-    long elapsedMs = clock.advanceTo(status, queueDelayMs);
+    long elapsedMs = clock.advanceTo(status, context.isSaturated());
     for (ObjectStatus objectStatus : status.getObjectsList()) {
       if (objects.get(objectStatus.getObject()) instanceof ObjectWitness witness) {
         witness

@@ -17,9 +17,9 @@ final class WitnessBudget {
 
   private final ProbeContext context;
   private final DomainLimiter demands =
-      new DomainLimiter(/* tokensPerSecond= */ 32, MAX_SHARE_COUNT * MAX_DEMANDS_PER_CHARGE);
+      new DomainLimiter(/* tokensPerSecond= */ 24, MAX_SHARE_COUNT * MAX_DEMANDS_PER_CHARGE);
   private final DomainLimiter handoverKib =
-      new DomainLimiter(/* tokensPerSecond= */ 2 << 10, /* burstTokens= */ 16 << 10);
+      new DomainLimiter(/* tokensPerSecond= */ 1 << 10, /* burstTokens= */ 8 << 10);
 
   WitnessBudget(ProbeContext context) {
     this.context = context;
@@ -40,10 +40,12 @@ final class WitnessBudget {
   private boolean tryCharge(DomainLimiter limiter, int host, long tokenCount) {
     int shareCount =
         WitnessSelection.listWitnessHosts(context.clusterState(), context.host().domain()).size();
-    return limiter.tryAcquire(
-        context.getRoster(),
-        host,
-        tokenCount * Math.min(shareCount, MAX_SHARE_COUNT),
-        context.getNowMs());
+    long charge = tokenCount * Math.min(shareCount, MAX_SHARE_COUNT);
+    boolean accepted = limiter.tryAcquire(context.getRoster(), host, charge, context.getNowMs());
+    if (accepted && context.isSaturated()) {
+      // A saturated host does a quarter of the work. The other witnesses still relay.
+      limiter.chargeTokens(context.getRoster(), host, 3 * charge, context.getNowMs());
+    }
+    return accepted;
   }
 }
