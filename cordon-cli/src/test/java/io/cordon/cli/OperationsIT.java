@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -104,6 +105,7 @@ class OperationsIT {
               "backup --genesis %s --key %s --output %s",
               cluster.genesis, rotatedKey, directory.resolve("backup"))
           .assertExitCode(0);
+      checkExportWithoutRecordCodec();
       cluster.applyChange("revoke_client: shop");
       assertThat(cluster.submitChange(enrolment).assertExitCode(1).error())
           .contains("already applied");
@@ -215,6 +217,30 @@ class OperationsIT {
                 .output())
         .contains("wrong_execution");
     runCommand("audit --genesis %s", cluster.genesis).assertExitCode(0);
+  }
+
+  private void checkExportWithoutRecordCodec() throws IOException {
+    Path export = directory.resolve("export.jsonl");
+    runCommand(
+            "export --genesis %s --backup %s --output %s",
+            cluster.genesis, directory.resolve("backup"), export)
+        .assertExitCode(0);
+    long exportedCount =
+        Files.readAllLines(export).stream().filter(line -> line.contains("entry_value")).count();
+    String progress =
+        runCommand(
+                "restore records --spec %s --output %s %s",
+                directory.resolve("cluster.yaml"), directory.resolve("imported"), export)
+            .assertExitCode(0)
+            .error();
+    assertThat(
+            Pattern.compile("(\\d+) entries")
+                .matcher(progress)
+                .results()
+                .mapToLong(match -> Long.parseLong(match.group(1)))
+                .sum())
+        .isPositive()
+        .isEqualTo(exportedCount);
   }
 
   private void checkListings(String newOperatorKey) {
