@@ -31,9 +31,15 @@ six correct domains were reported silent. Almost nothing was charged as excess, 
 two changes at once, and the run does not separate them:
 
 - It kept a connection to every host. Ordinary hosts spent 32% of their core outside the JVM with 468 links, against 17% with 60.
+  The background dialing was deleted, and keepalives now start after 10 minutes in place of 15 s.
 - Validators had 22 suspended blocks on average, and one sent 120 fetches a second. By reading, there were two causes. Deficit
   round-robin made a domain skip up to 20 turns after a block that completed a commit. And the fetch timer assumed that every
   readable socket had been read before it ran. Both are changed.
+
+Under `flood` that build failed 789,000 of 900,000 requests, more than e8d1dc4. Ordinary hosts were saturated, with 56% of the core
+outside the JVM, for 844 received and 646 sent messages a second: about 300 µs a message, not 110. Sends were charged to nobody, and
+probes shared the large allowance of groups. Probes now have their own class, and both costs are charged. The effect of
+these changes was not measured by itself.
 
 The first queue delay was the duration of a class's backlog, which a flood can extend for ever. It is now the wait for one turn.
 

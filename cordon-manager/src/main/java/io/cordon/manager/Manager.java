@@ -194,7 +194,6 @@ public final class Manager implements AutoCloseable {
           handler = factory.createHandler(context, services);
           handler.start();
           transport.startAccepting();
-          transport.startBackgroundDialing();
           LoopMonitor.startMonitoring(environment, workers);
           onStarted(stores.log().getOrigin());
           started.complete(null);

@@ -32,7 +32,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class HostTransport implements Network {
   private static final Logger LOG = LoggerFactory.getLogger(HostTransport.class);
-  private static final long BACKGROUND_DIAL_INTERVAL_MS = 100;
 
   /** Receives messages on the event loop. */
   public interface Receiver {
@@ -110,14 +109,6 @@ public final class HostTransport implements Network {
     acceptor.startAccepting();
   }
 
-  /**
-   * Keeps a control connection to every active host, so that a first message to a peer, such as a
-   * probe during a flood, needs no handshake.
-   */
-  public void startBackgroundDialing() {
-    scheduleBackgroundDial(options.host());
-  }
-
   /** See {@link HostScheduler#getQueueDelayMs}. */
   public long getQueueDelayMs(TrafficClass trafficClass) {
     return scheduler.getQueueDelayMs(trafficClass);
@@ -141,6 +132,7 @@ public final class HostTransport implements Network {
           .addKeyValue("bytes", message.size())
           .log("message violates its channel's limits");
     } else {
+      scheduler.recordSend(message.size());
       getLink(host, ConnectionKind.getKindOf(channel)).sendMessage(channel, message);
     }
   }
@@ -163,19 +155,6 @@ public final class HostTransport implements Network {
       }
     }
     priorities.setRoster(roster);
-  }
-
-  /** Each host starts after its own index, so that no peer gets all handshakes at once. */
-  private void scheduleBackgroundDial(int previousHost) {
-    loop.schedule(
-        BACKGROUND_DIAL_INTERVAL_MS,
-        () -> {
-          int host = (previousHost + 1) % roster.getHostCount();
-          scheduleBackgroundDial(host);
-          if (roster.isActiveHost(options.host())) {
-            prepareConnection(host);
-          }
-        });
   }
 
   private long getQueuedBytes() {
@@ -206,6 +185,7 @@ public final class HostTransport implements Network {
         new Link.Listener() {
           @Override
           public void onMessage(Channel channel, ByteString message) {
+            scheduler.recordReceivedBytes(message.size());
             receiver.onPeerMessage(host, channel, message);
           }
 

@@ -70,7 +70,7 @@ final class InboundPriorities {
    * access. If several hosts share the address, the one with the highest priority applies.
    */
   void submitHandshakeTask(long addressGroupId, Runnable task) {
-    TrafficClass bestClass = TrafficClass.UNSOLICITED;
+    TrafficClass bestClass = TrafficClass.HANDSHAKES;
     // The sign bit separates addresses from domain indexes.
     long source = addressGroupId | Long.MIN_VALUE;
     for (Map.Entry<Integer, Long> entry : addressesByHost.entrySet()) {
@@ -93,7 +93,7 @@ final class InboundPriorities {
     boolean expected =
         (roster.isStandby(host) && roster.isStandby(options.host()))
             || receiver.classifyTraffic(host, Channel.REPLICA) != TrafficClass.UNSOLICITED;
-    return expected ? TrafficClass.REPAIR : TrafficClass.UNSOLICITED;
+    return expected ? TrafficClass.REPAIR : TrafficClass.HANDSHAKES;
   }
 
   private void submitTask(TrafficClass trafficClass, long source, LongSupplier task) {

@@ -32,7 +32,10 @@ import java.util.concurrent.TimeUnit;
 public final class IoLoop implements AutoCloseable {
   private static final int KEEPALIVE_PROBES = 5;
 
-  private static final int KEEPALIVE_IDLE_SECONDS = 15;
+  /** Only releases abandoned sockets; {@link AcknowledgementMonitor} covers those in use. */
+  private static final int KEEPALIVE_IDLE_SECONDS = 600;
+
+  private static final int KEEPALIVE_INTERVAL_SECONDS = 10;
   private static final int MAX_SOCKET_READS_PER_ITERATION = 4;
   private static final long DEFERRED_TIME_SLICE_NS = 1_000_000;
   private static final WriteBufferWaterMark WATER_MARK =
@@ -165,7 +168,7 @@ public final class IoLoop implements AutoCloseable {
           .config()
           .setTcpKeepCnt(KEEPALIVE_PROBES)
           .setTcpKeepIdle(KEEPALIVE_IDLE_SECONDS)
-          .setTcpKeepIntvl(1);
+          .setTcpKeepIntvl(KEEPALIVE_INTERVAL_SECONDS);
     }
   }
 

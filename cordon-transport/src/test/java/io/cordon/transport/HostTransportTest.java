@@ -216,11 +216,11 @@ class HostTransportTest {
     sendEmptyMessages(network.startHost(3), 80_000);
     waitUntil(() -> receiver.getMetric("scheduler_excess_cost_us") > 250_000);
 
-    // Half of the domain's 202 messages a second, so the window stays closed for 4.4 s or more.
-    sendEmptyMessages(sender, 450);
+    // Half of the domain's 74 messages a second, so the window stays closed for 4.5 s or more.
+    sendEmptyMessages(sender, 170);
     sender.send(0, Channel.REPLICA, createMessage(4 << 20));
     waitUntil(
-        () -> receiver.inbox.stream().filter(received -> received.host() == 2).count() >= 450);
+        () -> receiver.inbox.stream().filter(received -> received.host() == 2).count() >= 170);
     receiver.unexpectedHosts.remove(2);
 
     waitUntil(() -> receiver.inbox.stream().anyMatch(received -> !received.message().isEmpty()));
@@ -246,17 +246,6 @@ class HostTransportTest {
     sender.runOnLoop(() -> sender.transport.setMembership(membership.build()));
 
     assertThat(sender.getMetric("dropped_messages")).isEqualTo(9);
-  }
-
-  @Test
-  void backgroundDialingConnectsToEveryRunningHost() throws Exception {
-    TestHost host = network.startHost(78);
-    network.startHost(79);
-    network.startHost(1);
-
-    host.runOnLoop(host.transport::startBackgroundDialing);
-
-    waitUntil(() -> host.getMetric("connected_links") == 2);
   }
 
   @Test

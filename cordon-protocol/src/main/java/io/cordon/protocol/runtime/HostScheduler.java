@@ -31,6 +31,12 @@ public final class HostScheduler {
   /** The kernel's time for a packet on a one-core machine, which the thread's clock misses. */
   public static final long PACKET_COST_US = 110;
 
+  /** The same when packets are spread over hundreds of peers. */
+  static final long SCATTERED_PACKET_COST_US = 300;
+
+  /** The kernel takes 7 ns for a byte. */
+  private static final int BYTES_PER_US = 143;
+
   /** Class loading can make a correct peer's first message take longer than its whole burst. */
   static final long MAX_MEASURED_COST_US = 20_000;
 
@@ -69,6 +75,7 @@ public final class HostScheduler {
   private final TokenBucket excessAllowance;
   private int domainCount;
   private long addedCostUs;
+  private boolean chargingNetworkCosts;
   private boolean sliceScheduled;
   private boolean pollScheduled;
 
@@ -120,6 +127,19 @@ public final class HostScheduler {
   }
 
   /**
+   * Charges the running task for a message that it sends, if its class is open to all hosts. In
+   * other classes, sends are this host's own work, such as its block after a quorum of others.
+   */
+  public void recordSend(int byteCount) {
+    addedCostUs += chargingNetworkCosts ? SCATTERED_PACKET_COST_US + byteCount / BYTES_PER_US : 0;
+  }
+
+  /** Charges the running task for its message's size, if its class is open to all hosts. */
+  public void recordReceivedBytes(int byteCount) {
+    addedCostUs += chargingNetworkCosts ? byteCount / BYTES_PER_US : 0;
+  }
+
+  /**
    * Returns the longest time that a source of {@code trafficClass} has now waited for its turn. It
    * bounds the wait of a source with little traffic, and no source's own backlog adds to it.
    */
@@ -150,7 +170,8 @@ public final class HostScheduler {
         return;
       }
       SourceQueue queue = level.activeQueues.removeFirst();
-      addedCostUs = PACKET_COST_US;
+      chargingNetworkCosts = queue.trafficClass.isOpenToAllHosts();
+      addedCostUs = chargingNetworkCosts ? SCATTERED_PACKET_COST_US : PACKET_COST_US;
       queue.tasks.remove().run();
       long endUs = driver.getCpuTimeUs();
       chargeTask(level, queue, Math.min(endUs - timeUs, MAX_MEASURED_COST_US) + addedCostUs);

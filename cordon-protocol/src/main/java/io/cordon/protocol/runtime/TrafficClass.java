@@ -9,14 +9,18 @@ public enum TrafficClass {
   OWN_DOMAIN(/* quantumMs= */ 8, /* sharePercent= */ 0, /* burstMs= */ 0),
   /** Messages of the other domains' current validators. */
   BLOCKS(/* quantumMs= */ 16, /* sharePercent= */ 100, /* burstMs= */ 250),
-  /** Batches and headers from the hosts of a common group, and probes. */
+  /** Batches and headers from the hosts of a common group. */
   GROUPS(/* quantumMs= */ 8, /* sharePercent= */ 300, /* burstMs= */ 250),
+  /** Probes and their answers, which any host may send. */
+  PROBES(/* quantumMs= */ 4, /* sharePercent= */ 60, /* burstMs= */ 250),
   /** Calls of clients. Their source is an address. */
   CLIENTS(/* quantumMs= */ 8, /* sharePercent= */ 0, /* burstMs= */ 0),
   /** Transfers within a group, requested log ranges, and handshakes of expected peers. */
   REPAIR(/* quantumMs= */ 4, /* sharePercent= */ 200, /* burstMs= */ 500),
-  /** Messages and handshakes for which the receiver's state gives no reason. */
-  UNSOLICITED(/* quantumMs= */ 2, /* sharePercent= */ 9, /* burstMs= */ 50);
+  /** Messages for which the receiver's state gives no reason. */
+  UNSOLICITED(/* quantumMs= */ 2, /* sharePercent= */ 9, /* burstMs= */ 50),
+  /** All other handshakes. The burst covers one with each host of a domain. */
+  HANDSHAKES(/* quantumMs= */ 2, /* sharePercent= */ 9, /* burstMs= */ 150);
 
   /** The CPU time that the class may use before every lower class has had its own quantum. */
   final int quantumMs;
@@ -33,12 +37,18 @@ public enum TrafficClass {
     this.burstMs = burstMs;
   }
 
+  /** Returns whether every host of the cluster can cause tasks in this class. */
+  boolean isOpenToAllHosts() {
+    return this == PROBES || this == UNSOLICITED || this == HANDSHAKES;
+  }
+
   /** Returns the class of a message on {@code channel} from a peer that is expected to send it. */
   public static TrafficClass getExpectedClass(Channel channel) {
     return switch (channel) {
       case FAILOVER, FEED, SUBMISSION -> OWN_DOMAIN;
       case CONSENSUS -> BLOCKS;
-      case REPLICA, PROBE -> GROUPS;
+      case REPLICA -> GROUPS;
+      case PROBE -> PROBES;
       case CLIENT -> CLIENTS;
       case CATCH_UP, TRANSFER, EVIDENCE, HISTORY -> REPAIR;
     };

@@ -98,6 +98,26 @@ final class HostSchedulerTest {
   }
 
   @Test
+  void sendsThatAProbeCausesAreChargedToItsDomain() {
+    List<Integer> handledIndexes = new ArrayList<>();
+    IntStream.range(0, 1_000)
+        .forEach(
+            index ->
+                scheduler.submitTask(
+                    TrafficClass.PROBES,
+                    1,
+                    () -> {
+                      handledIndexes.add(index);
+                      IntStream.range(0, 9).forEach(_ -> scheduler.recordSend(0));
+                    }));
+
+    loop.runForMs(1);
+
+    // Each costs 3 ms, and the bursts of the domain and the excess are 250 ms each.
+    assertThat(handledIndexes).hasSize(2 * 84);
+  }
+
+  @Test
   void timerRunsWithinOneSliceOfABacklog() {
     Sender sender = new Sender(TrafficClass.OWN_DOMAIN, 1, 500, 100);
     List<Long> usedAtTimerUs = new ArrayList<>();
@@ -146,7 +166,10 @@ final class HostSchedulerTest {
     @Override
     public void run() {
       // costUs includes the packet.
-      scheduler.addCost(-HostScheduler.PACKET_COST_US);
+      scheduler.addCost(
+          trafficClass.isOpenToAllHosts()
+              ? -HostScheduler.SCATTERED_PACKET_COST_US
+              : -HostScheduler.PACKET_COST_US);
       usedUs += costUs;
       loop.cpuTimeUs += costUs;
       loop.timeUs += costUs;
