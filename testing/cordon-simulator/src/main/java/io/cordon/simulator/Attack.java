@@ -145,6 +145,6 @@ public record Attack(
         MEAN_FAULT_GAP_MS,
         behavior.equals(NO_BEHAVIOR) ? List.of() : hostile,
         behavior.equals(NO_BEHAVIOR) ? List.of() : listBehaviorNames(behavior),
-        /* outage= */ false);
+        /* outage= */ conditions.interruption() != Interruption.NONE);
   }
 }
