@@ -5,8 +5,8 @@ record ProbeTolerance(AttackContext attack) {
   /** Witnesses allow 12 rounds for a vote, of which its submission and commit take 7 at most. */
   static final int VOTE_DELAY_ROUNDS = 5;
 
-  /** A full lateness bucket drains in three times its capacity. */
-  private static final int BUCKET_CAPACITIES_PER_CYCLE = 4;
+  /** A full short-term bucket drains in four times its capacity. */
+  private static final int BUCKET_CAPACITIES_PER_CYCLE = 5;
 
   /** Returns the delay of an answer that adds no lateness. */
   long getAnswerDelayMs() {
@@ -32,7 +32,7 @@ record ProbeTolerance(AttackContext attack) {
   boolean isBurstActive() {
     long capacityMs = getSuspicionTimeoutMs() * 3 / 4;
     return Math.floorMod(attack.getElapsedMs(), BUCKET_CAPACITIES_PER_CYCLE * capacityMs)
-        < capacityMs;
+        < capacityMs * 9 / 10;
   }
 
   private long getSuspicionTimeoutMs() {

@@ -14,6 +14,7 @@ import io.cordon.replica.proto.ProbeMessage;
 import io.cordon.replica.proto.ProbedBatch;
 import io.cordon.replica.proto.ReplicaMessage;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -114,7 +115,9 @@ final class WithholdRepliesBehavior implements Behavior {
   private void submitWithoutVotes(Payload original, Consumer<Payload.Builder> sender) {
     Payload.Builder remainder = original.toBuilder().clearVotes();
     for (Vote vote : original.getVotesList()) {
-      if (demandRoundsByDigest.get(vote.getBatchDigest()) instanceof Long round) {
+      if (tactic == Tactic.FEIGN_GAP && isOmitted(vote)) {
+        attack.countAction("votes_withheld", 1);
+      } else if (demandRoundsByDigest.get(vote.getBatchDigest()) instanceof Long round) {
         holdMessage(
             () -> attack.getView().getCommitIndex() >= round + ProbeTolerance.VOTE_DELAY_ROUNDS,
             () -> sender.accept(Payload.newBuilder().addVotes(vote)));
@@ -125,6 +128,16 @@ final class WithholdRepliesBehavior implements Behavior {
       }
     }
     sender.accept(remainder);
+  }
+
+  /** A gap needs heights without a vote, so the colluders take turns, by digest, to omit one. */
+  private boolean isOmitted(Vote vote) {
+    List<Member> hostile = attack.listHostileMembers(ReplicaIds.getObject(vote.getReplicaId()));
+    return hostile.size() > 1
+        && hostile
+                .get(Math.floorMod(vote.getBatchDigest().byteAt(0), hostile.size()))
+                .getReplicaId()
+            == vote.getReplicaId();
   }
 
   private void feignGap(Member self) {

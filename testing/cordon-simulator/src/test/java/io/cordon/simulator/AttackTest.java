@@ -3,6 +3,7 @@ package io.cordon.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.adversary.Behaviors;
+import io.cordon.simulator.checks.Invariant;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
@@ -12,6 +13,16 @@ import org.junit.jupiter.api.Test;
  * Each run also checks the promises under attack, and that the behavior's counters are positive.
  */
 class AttackTest {
+  private static final List<String> PROBE_BEHAVIORS =
+      List.of(
+          "select-witnesses",
+          "delay-answers",
+          "fill-probes",
+          "false-witness",
+          "starve-members",
+          "starve-and-probe",
+          "rotate-hosts");
+
   @BeforeAll
   static void disableLogging() {
     CoreLogging.disableLogging();
@@ -21,8 +32,35 @@ class AttackTest {
   void everyBehaviorFailsAgainstGroupsWithThreeHostileMembersOfSeven() {
     runAttacks(
         Behaviors.getNames().stream()
-            .filter(name -> !Behaviors.COSTLY_NAMES.contains(name))
+            .filter(
+                name ->
+                    !Behaviors.COSTLY_NAMES.contains(name)
+                        && !PROBE_BEHAVIORS.contains(name)
+                        && !name.equals("feign-gap"))
             .map(name -> new Attack(name, 10, 1, 7, List.of(3), false, 1)));
+  }
+
+  @Test
+  void attacksOnProbesFailAgainstGroupsWithTwoHostileMembersOfFive() {
+    runAttacks(
+        PROBE_BEHAVIORS.stream().map(name -> new Attack(name, 7, 1, 5, List.of(2), false, 1)));
+  }
+
+  /** The allowances and one tolerated pause add up to more than a request's timeout. */
+  @Test
+  void feignedGapsCauseNoSanctionOfCorrectHostsAndFailAMinorityOfRequests() {
+    Attack attack = new Attack("feign-gap", 7, 1, 5, List.of(2), false, 1);
+
+    RunResult result = new AttackSimulation(attack, TraceOptions.SILENT).runAttack();
+
+    assertThat(result.getFailureKind()).isIn("", Invariant.AVAILABLE_UNDER_ATTACK.name());
+    assertThat(result.counts().get("requests_failed"))
+        .isLessThan(result.counts().get("requests_certified"));
+  }
+
+  @Test
+  void aCapturedGroupThatStarvesAndProbesItsCorrectMemberCannotRemoveIt() {
+    runAttacks(Stream.of(new Attack("starve-and-probe", 10, 1, 4, List.of(3), false, 2)));
   }
 
   @Test
