@@ -35,9 +35,14 @@ final class LoadMonitor {
     return Math.max(latestDelayMs, environment.getMonotonicTimeMs() - dueMs);
   }
 
-  boolean isSaturated() {
+  /** Returns the average delay as a fraction of {@link #SATURATED_DELAY_MS}. */
+  double getSaturation() {
     scheduleSample();
-    return averageDelayMs >= SATURATED_DELAY_MS;
+    return averageDelayMs / SATURATED_DELAY_MS;
+  }
+
+  boolean isSaturated() {
+    return getSaturation() >= 1;
   }
 
   /** Sampling continues while the signal is read or is high, so an idle host has no timer. */

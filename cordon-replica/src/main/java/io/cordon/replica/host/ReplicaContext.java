@@ -98,7 +98,7 @@ public final class ReplicaContext {
         .getMetrics()
         .registerGauge(
             "load_delay_milliseconds", "How long work waits for the processor", load::getDelayMs);
-    probes = new ProbeContext(host, clusterState, outbox::sendProbe, load::isSaturated);
+    probes = new ProbeContext(host, clusterState, outbox::sendProbe, load::getSaturation);
     admissionWindow = new AdmissionWindow(environment, load);
     environment
         .getMetrics()

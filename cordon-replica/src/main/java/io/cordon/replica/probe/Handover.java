@@ -27,6 +27,9 @@ final class Handover {
   /** One voter is asked first, and all of them after this. */
   private static final long FIRST_VOTER_MS = 200;
 
+  /** For a member that has reported every checkpoint, and so is not visibly behind. */
+  private static final int MAX_CURRENT_MEMBER_HEIGHTS = 8;
+
   private static final long REPEAT_INTERVAL_MS = 1_000;
 
   /** IDLE, then QUEUED by a gap, and FETCHING from the next poll until no batch is missing. */
@@ -89,6 +92,13 @@ final class Handover {
             .sum();
     missingHeights.removeIf(
         height -> height <= status.getSettledHeight() || height > status.getHeadHeight());
+    if (status.getMembersList().stream()
+        .anyMatch(
+            member ->
+                member.getVoterMask() == ownMask
+                    && member.getReportedHeight() >= status.getLastCheckpointHeight())) {
+      missingHeights.retainAll(missingHeights.stream().limit(MAX_CURRENT_MEMBER_HEIGHTS).toList());
+    }
     missingBatches.clear();
     Set<Long> discardedHeights = new TreeSet<>(missingHeights);
     for (OrderedHeight item : status.getHeightsList()) {

@@ -16,22 +16,23 @@ import io.cordon.replica.proto.SignedGap;
 import io.cordon.replica.proto.SignedReservation;
 import java.util.List;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
+import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What the probe classes of one host share.
  *
  * @param sender sends a message to a host on the PROBE channel, in one frame for each iteration
+ * @param saturation the wait for the processor, which is 1 where the host starts to refuse requests
  */
 public record ProbeContext(
     HostContext host,
     LocalClusterState clusterState,
     BiConsumer<Integer, ProbeMessage.Builder> sender,
-    BooleanSupplier saturation) {
+    DoubleSupplier saturation) {
   /** Returns whether this host is short of processor time. */
   boolean isSaturated() {
-    return saturation.getAsBoolean();
+    return saturation.getAsDouble() >= 1;
   }
 
   Roster getRoster() {

@@ -12,14 +12,23 @@ final class WitnessBudget {
   /** The bursts must cover the largest charge at this share. */
   private static final int MAX_SHARE_COUNT = 8;
 
-  private static final int MAX_DEMANDS_PER_CHARGE = 16;
+  private static final int MAX_DEMANDS_PER_CHARGE = 8;
+
+  /** Small handovers cost their messages, not their bytes. */
+  private static final int MIN_HANDOVER_KIB = 96;
+
   private static final int BYTES_PER_DEMAND = 16 << 10;
+
+  /**
+   * The budget shrinks with the load, before the host refuses requests. Idle witnesses still relay.
+   */
+  private static final int SATURATED_COST_FACTOR = 8;
 
   private final ProbeContext context;
   private final DomainLimiter demands =
       new DomainLimiter(/* tokensPerSecond= */ 24, MAX_SHARE_COUNT * MAX_DEMANDS_PER_CHARGE);
   private final DomainLimiter handoverKib =
-      new DomainLimiter(/* tokensPerSecond= */ 1 << 10, /* burstTokens= */ 8 << 10);
+      new DomainLimiter(/* tokensPerSecond= */ 1 << 10, MAX_SHARE_COUNT * ProbedCopy.MAX_GAP_KIB);
 
   WitnessBudget(ProbeContext context) {
     this.context = context;
@@ -34,7 +43,7 @@ final class WitnessBudget {
   }
 
   boolean tryChargeHandover(int recipientHost, int sizeKib) {
-    return tryCharge(handoverKib, recipientHost, sizeKib);
+    return tryCharge(handoverKib, recipientHost, Math.max(sizeKib, MIN_HANDOVER_KIB));
   }
 
   private boolean tryCharge(DomainLimiter limiter, int host, long tokenCount) {
@@ -42,9 +51,10 @@ final class WitnessBudget {
         WitnessSelection.listWitnessHosts(context.clusterState(), context.host().domain()).size();
     long charge = tokenCount * Math.min(shareCount, MAX_SHARE_COUNT);
     boolean accepted = limiter.tryAcquire(context.getRoster(), host, charge, context.getNowMs());
-    if (accepted && context.isSaturated()) {
-      // A saturated host does a quarter of the work. The other witnesses still relay.
-      limiter.chargeTokens(context.getRoster(), host, 3 * charge, context.getNowMs());
+    double factor = SATURATED_COST_FACTOR * context.saturation().getAsDouble();
+    if (accepted && factor > 1) {
+      limiter.chargeTokens(
+          context.getRoster(), host, (long) ((factor - 1) * (double) charge), context.getNowMs());
     }
     return accepted;
   }
