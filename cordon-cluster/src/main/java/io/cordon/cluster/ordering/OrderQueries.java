@@ -29,7 +29,9 @@ public final class OrderQueries {
     for (ObjectQuery objectQuery : query.getObjectsList()) {
       if (state.findGroup(objectQuery.getObject()) instanceof GroupState group) {
         ObjectStatus.Builder objectStatus = describeGroup(state, domain, group);
-        objectQuery.getBatchesList().forEach(vote -> addTally(group, vote, objectStatus));
+        objectQuery.getBatchesList().stream()
+            .filter(vote -> vote.getExpiryMs() >= state.getLogTimeMs())
+            .forEach(vote -> addTally(group, vote, objectStatus));
         objectQuery.getHeightsList().forEach(height -> addHeight(group, height, objectStatus));
         status.addObjects(objectStatus);
       }

@@ -5,10 +5,11 @@ import io.cordon.cluster.proto.TallyRecord;
 import io.cordon.cluster.proto.TallyRecordOrBuilder;
 import io.cordon.protocol.proto.Vote;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.function.ObjLongConsumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -31,20 +32,26 @@ public final class VoteTallies {
     }
   }
 
+  private static final Comparator<Key> SMALLEST_FIRST =
+      Comparator.comparingInt(Key::batchKib)
+          .thenComparingLong(Key::expiryMs)
+          .thenComparing(Key::batchDigest, ByteString.unsignedLexicographicalComparator());
+
   private final LinkedHashMap<Key, TallyRecord.Builder> tallies = new LinkedHashMap<>();
   private final Holds voterHolds =
       new Holds(TallyRecord.Builder::getHolderMask, TallyRecord.Builder::setHolderMask);
   private final Holds proposerHolds =
       new Holds(TallyRecord.Builder::getProposerMask, TallyRecord.Builder::setProposerMask);
 
-  private long lastDueCommitIndex;
+  private final Set<Key> waitingKeys = new HashSet<>();
 
   VoteTallies(List<TallyRecord> records) {
     for (TallyRecord record : records) {
-      tallies.put(
-          new Key(record.getBatchDigest(), record.getExpiryLogTimeMs(), record.getBatchKib()),
-          record.toBuilder());
-      lastDueCommitIndex = Math.max(lastDueCommitIndex, record.getDueCommitIndex());
+      Key key = new Key(record.getBatchDigest(), record.getExpiryLogTimeMs(), record.getBatchKib());
+      tallies.put(key, record.toBuilder());
+      if (record.getDueCommitIndex() != 0) {
+        waitingKeys.add(key);
+      }
       voterHolds.adjustCounts(record.getHolderMask(), 1);
       proposerHolds.adjustCounts(record.getProposerMask(), 1);
     }
@@ -95,7 +102,7 @@ public final class VoteTallies {
     if (tallies.get(key) instanceof TallyRecord.Builder tally
         && tally.getDueCommitIndex() <= commitIndex) {
       tally.setDueCommitIndex(dueCommitIndex);
-      lastDueCommitIndex = Math.max(lastDueCommitIndex, dueCommitIndex);
+      waitingKeys.add(key);
     }
   }
 
@@ -104,12 +111,12 @@ public final class VoteTallies {
    * throttle delays those who pump data.
    */
   public List<Key> listDueTallies(long commitIndex) {
-    return commitIndex > lastDueCommitIndex
+    waitingKeys.removeIf(key -> getDueCommitIndex(key) < commitIndex);
+    return waitingKeys.isEmpty()
         ? List.of()
-        : tallies.entrySet().stream()
-            .filter(entry -> entry.getValue().getDueCommitIndex() == commitIndex)
-            .map(Map.Entry::getKey)
-            .sorted(Comparator.comparingInt(Key::batchKib))
+        : waitingKeys.stream()
+            .filter(key -> getDueCommitIndex(key) == commitIndex)
+            .sorted(SMALLEST_FIRST)
             .toList();
   }
 
@@ -131,11 +138,15 @@ public final class VoteTallies {
     tallies.values().removeIf(VoteTallies::hasNoHolder);
   }
 
+  /** Removes the oldest tallies as far as they have expired. A later one can outlast its expiry. */
   public void removeExpired(long logTimeMs) {
-    tallies.keySet().stream()
-        .filter(key -> key.expiryMs() < logTimeMs)
-        .toList()
-        .forEach(this::removeTally);
+    while (!tallies.isEmpty() && tallies.firstEntry().getKey().expiryMs() < logTimeMs) {
+      removeTally(tallies.firstEntry().getKey());
+    }
+  }
+
+  private long getDueCommitIndex(Key key) {
+    return tallies.get(key) instanceof TallyRecord.Builder tally ? tally.getDueCommitIndex() : 0;
   }
 
   private void removeHolders(TallyRecord.Builder tally, long voterMask) {

@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 
 /**
  * Fetches the batches of one replica's gaps from their voters, one gap at a time.
@@ -40,6 +41,7 @@ final class Handover {
   }
 
   private final ProbeClock clock;
+  private final Predicate<SignedGap> signatureCheck;
   private final Set<Long> missingHeights = new TreeSet<>();
   private final Map<ByteString, OrderedHeight> missingBatches = new LinkedHashMap<>();
   private final Map<Long, ProbeClock.Instant> demandTimesByVoter = new TreeMap<>();
@@ -50,11 +52,12 @@ final class Handover {
   private long withheldSinceMs = Long.MAX_VALUE;
   private long excusedUntilMs = Long.MIN_VALUE;
 
-  Handover(ProbeClock clock) {
+  Handover(ProbeClock clock, Predicate<SignedGap> signatureCheck) {
+    this.signatureCheck = signatureCheck;
     this.clock = clock;
   }
 
-  /** Takes a gap whose signature is valid. */
+  /** Takes a gap from the replica's host. Its signature is checked only before voters get it. */
   void acceptGap(SignedGap signed) {
     if (phase == Phase.IDLE) {
       phase = Phase.QUEUED;
@@ -133,7 +136,7 @@ final class Handover {
     if (getNowMs() <= excusedUntilMs) {
       return Integer.MAX_VALUE;
     }
-    if (getNowMs() - lastGapMs > clock.getGapAllowanceMs()) {
+    if (getNowMs() - lastGapMs > REPEAT_INTERVAL_MS + clock.getGapAllowanceMs()) {
       return 0;
     }
     return needed ? clock.getGapAllowanceMs() : clock.getBacklogAllowanceMs();
@@ -151,13 +154,16 @@ final class Handover {
       List<MemberStatus> members, IntPredicate budget, BiConsumer<Member, Demand> sender) {
     int totalKib = missingBatches.values().stream().mapToInt(OrderedHeight::getBatchKib).sum();
     if (totalKib > ProbedCopy.MAX_GAP_KIB) {
-      missingHeights.clear();
-      missingBatches.clear();
+      discardGap();
     }
     if (missingBatches.isEmpty() || getNowMs() < nextDemandMs || !budget.test(totalKib)) {
       return;
     }
     boolean first = demandTimesByVoter.isEmpty();
+    if (first && !signatureCheck.test(gap)) {
+      discardGap();
+      return;
+    }
     nextDemandMs = getNowMs() + (first ? FIRST_VOTER_MS : REPEAT_INTERVAL_MS);
     for (MemberStatus voter : members) {
       List<Long> heights = listVotedHeights(voter);
@@ -189,6 +195,11 @@ final class Handover {
         .filter(item -> (item.getVoterMask() & voter.getVoterMask()) != 0)
         .map(OrderedHeight::getHeight)
         .toList();
+  }
+
+  private void discardGap() {
+    missingHeights.clear();
+    missingBatches.clear();
   }
 
   private long getNowMs() {

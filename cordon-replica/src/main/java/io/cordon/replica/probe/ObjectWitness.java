@@ -171,8 +171,11 @@ final class ObjectWitness {
     long replicaId = signed.getGap().getReplicaId();
     if (context.findReplica(object, replicaId) instanceof Member replica
         && replica.getHost() == host
-        && context.isValidGap(object, signed)) {
-      handoversByReplica.computeIfAbsent(replicaId, _ -> new Handover(clock)).acceptGap(signed);
+        && signed.getGap().getHeightsCount() <= ProbedCopy.MAX_GAP_HEIGHTS) {
+      handoversByReplica
+          .computeIfAbsent(
+              replicaId, _ -> new Handover(clock, gap -> context.isValidGap(object, gap)))
+          .acceptGap(signed);
     }
   }
 

@@ -55,7 +55,7 @@ final class ProbeClock {
    * Returns the time that a gap adds to an allowance. It covers a handover whose first voter fails.
    */
   long getGapAllowanceMs() {
-    return 3 * allowanceMs;
+    return 2 * allowanceMs;
   }
 
   /** Returns the time in which witnesses hand over the largest backlog that the log allows. */

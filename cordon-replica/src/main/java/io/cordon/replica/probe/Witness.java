@@ -50,6 +50,7 @@ public final class Witness {
   private final Map<Long, ProbeClock.Instant> submittedComplaints = new HashMap<>();
 
   private long querySequence;
+  private long queriedCommitIndex;
   private long nextQueryMs = Long.MIN_VALUE;
 
   /** {@code complaintSender} submits a complaint about the replica id to the log. */
@@ -78,6 +79,7 @@ public final class Witness {
   public void acceptRequest(int host, ProbeRequest request) {
     int object = request.getObject();
     if (context.host().cluster().isKnownObject(object)
+        && budget.hasCredit(host)
         && request.getBatchesCount() <= Probe.MAX_NEW_VOTES
         && request.getBatchesList().stream()
             .allMatch(batch -> Probe.getDigest(batch).size() == Digests.DIGEST_BYTES)
@@ -141,7 +143,11 @@ public final class Witness {
     }
   }
 
+  /** Only a new commit advances the clock or shows a vote. */
   private void sendQuery() {
+    if (objects.isEmpty() || context.clusterState().getCommitIndex() == queriedCommitIndex) {
+      return;
+    }
     List<ObjectWitness> active =
         objects.values().stream()
             .filter(ObjectWitness::isActive)
@@ -153,6 +159,7 @@ public final class Witness {
     Collections.shuffle(active, context.host().environment().getRandom());
     OrderQuery.Builder query = OrderQuery.newBuilder().setSequence(++querySequence);
     active.forEach(witness -> query.addObjects(witness.createQuery()));
+    queriedCommitIndex = context.clusterState().getCommitIndex();
     nextQueryMs = context.getNowMs() + QUERY_TIMEOUT_MS;
     querySender.accept(query.build());
   }

@@ -34,6 +34,11 @@ final class WitnessBudget {
     this.context = context;
   }
 
+  /** Returns false while the domain of {@code askerHost} is in debt for its demands. */
+  boolean hasCredit(int askerHost) {
+    return demands.tryAcquire(context.getRoster(), askerHost, 0, context.getNowMs());
+  }
+
   boolean tryChargeDemands(int askerHost, Collection<Demand> newDemands) {
     int demandCount =
         newDemands.stream()

@@ -15,7 +15,7 @@ record ProbeTolerance(AttackContext attack) {
 
   /** Returns the time that a gap adds to the allowance for a header. */
   long getGapExtensionMs() {
-    return getSuspicionTimeoutMs() * 3 / 8;
+    return getSuspicionTimeoutMs() / 4;
   }
 
   /**
