@@ -41,6 +41,10 @@ outside the JVM, for 844 received and 646 sent messages a second: about 300 µs 
 probes shared the large allowance of groups. Probes now have their own class, and both costs are charged. The effect of
 these changes was not measured by itself.
 
+The same build without the mesh was healthy before the attack (12.3 rounds a second, no suspended blocks), so the mesh caused the
+collapse. Its flood still failed 719,000 requests. Saturated hosts refused 65 of 75 calls a second, which needed 8% of the core, and
+the flood took what that freed. So 150 calls a second are now always admitted, and saturation lowers the flood's rates.
+
 The first queue delay was the duration of a class's backlog, which a flood can extend for ever. It is now the wait for one turn.
 
 A median of five samples as the load signal reacted too late for downloads, and was replaced by the earlier moving average.

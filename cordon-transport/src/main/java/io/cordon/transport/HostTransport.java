@@ -145,6 +145,11 @@ public final class HostTransport implements Network {
   }
 
   @Override
+  public void setSaturated(boolean saturated) {
+    scheduler.setSaturated(saturated);
+  }
+
+  @Override
   public void setMembership(Membership membership) {
     roster = new Roster(membership);
     for (Key key : List.copyOf(linksByHost.keySet())) {

@@ -46,6 +46,9 @@ public final class HostScheduler {
   /** Timers, callbacks and socket polls run between slices. */
   static final long SLICE_US = 4_000;
 
+  /** Under a flood, the machine spent four times as much on unsolicited traffic as was charged. */
+  private static final int SATURATED_RATE_DIVISOR = 4;
+
   private static final long SOURCE_QUANTUM_US = 1_000;
   private static final long EXCESS_POLL_INTERVAL_MS = 20;
   private static final int MAX_SOURCES_PER_CLASS = 16_384;
@@ -74,6 +77,7 @@ public final class HostScheduler {
   private final Level excessLevel;
   private final TokenBucket excessAllowance;
   private int domainCount;
+  private int rateDivisor = 1;
   private long addedCostUs;
   private boolean chargingNetworkCosts;
   private boolean sliceScheduled;
@@ -98,6 +102,12 @@ public final class HostScheduler {
   /** Sets the number of active domains, among which each class's share is divided. */
   public void setDomainCount(int newDomainCount) {
     domainCount = newDomainCount;
+  }
+
+  /** While set, the excess and the classes from UNSOLICITED down have lower rates. Bursts stay. */
+  public void setSaturated(boolean saturated) {
+    rateDivisor = saturated ? SATURATED_RATE_DIVISOR : 1;
+    excessAllowance.setRate(EXCESS_PERCENT * US_PER_SECOND_PER_PERCENT / rateDivisor);
   }
 
   /**
@@ -308,8 +318,12 @@ public final class HostScheduler {
       if (allowance == null) {
         return true;
       }
+      int divisor = trafficClass.compareTo(TrafficClass.UNSOLICITED) >= 0 ? rateDivisor : 1;
       allowance.setRate(
-          trafficClass.sharePercent * US_PER_SECOND_PER_PERCENT / Math.max(1, domainCount));
+          trafficClass.sharePercent
+              * US_PER_SECOND_PER_PERCENT
+              / Math.max(1, domainCount)
+              / divisor);
       return allowance.tryAcquire(0, nowMs);
     }
   }

@@ -77,6 +77,17 @@ final class HostSchedulerTest {
   }
 
   @Test
+  void floodGetsAQuarterOfItsShareOnASaturatedHost() {
+    scheduler.setSaturated(true);
+    startFlood(13);
+    long startUs = loop.cpuTimeUs;
+
+    loop.runForMs(10_000);
+
+    assertThat(loop.cpuTimeUs - startUs).isBetween(100_000L, 130_000L);
+  }
+
+  @Test
   void domainWithinItsBurstDoesNotWaitForAFloodInItsClass() {
     startFlood(13);
 

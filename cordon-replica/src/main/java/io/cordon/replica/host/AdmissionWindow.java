@@ -1,5 +1,6 @@
 package io.cordon.replica.host;
 
+import io.cordon.protocol.TokenBucket;
 import io.cordon.protocol.runtime.Environment;
 
 /**
@@ -14,11 +15,18 @@ public final class AdmissionWindow {
   static final long TARGET_LATENCY_MS = 1_500;
   static final int MIN_CALLS = 32;
 
+  /**
+   * Calls at this rate need about a sixth of a small core. They are always admitted: other work is
+   * then the cause of the shortage, and would take the time that refusals free.
+   */
+  private static final int GUARANTEED_CALLS_PER_SECOND = 150;
+
   /** The window stays for this long, because it removes the delay that caused it. */
   static final long HOLD_MS = 3_000;
 
   private final Environment environment;
   private final LoadMonitor load;
+  private final TokenBucket guaranteedCalls;
   private int callCount;
   private long limitedUntilMs = Long.MIN_VALUE;
 
@@ -29,12 +37,14 @@ public final class AdmissionWindow {
 
   AdmissionWindow(Environment environment, LoadMonitor load) {
     this.load = load;
+    guaranteedCalls =
+        new TokenBucket(GUARANTEED_CALLS_PER_SECOND, MIN_CALLS, environment.getMonotonicTimeMs());
     this.environment = environment;
   }
 
-  /** Returns the used share of the window, or 0 if the host has processor time to spare. */
+  /** Returns the used share of the window, or 0 if the window does not apply to the next call. */
   public double getLoad() {
-    return isLimited() ? callCount / getCapacity() : 0;
+    return isLimited() && !hasGuaranteedCall() ? callCount / getCapacity() : 0;
   }
 
   /**
@@ -51,6 +61,9 @@ public final class AdmissionWindow {
 
   public void addCall() {
     callCount++;
+    if (hasGuaranteedCall()) {
+      guaranteedCalls.chargeTokens(1);
+    }
     updateWindow();
   }
 
@@ -61,6 +74,10 @@ public final class AdmissionWindow {
 
   public void recordReceipt() {
     receiptCount++;
+  }
+
+  private boolean hasGuaranteedCall() {
+    return guaranteedCalls.tryAcquire(0, environment.getMonotonicTimeMs());
   }
 
   private double getCapacity() {

@@ -62,6 +62,7 @@ final class LoadMonitor {
             environment.getMonotonicTimeMs() - dueMs,
             environment.getQueueDelayMs(TrafficClass.CLIENTS));
     averageDelayMs += SAMPLE_WEIGHT * (Math.min(MAX_SAMPLE_MS, latestDelayMs) - averageDelayMs);
+    environment.getNetwork().setSaturated(averageDelayMs >= SATURATED_DELAY_MS);
     if (Math.max(latestDelayMs, averageDelayMs) >= SATURATED_DELAY_MS) {
       scheduleSample();
     }

@@ -72,6 +72,21 @@ class AdmissionWindowTest {
   }
 
   @Test
+  void lowRateIsAdmittedOnASaturatedHostWithASlowLog() {
+    harness.getHost(0).setComputeLatency(Latency.ofMs(40, 40));
+    harness.runLoad(0, 3_000);
+    harness.log.roundIntervalMs = 700;
+
+    for (int index = 0; index < 300; index++) {
+      harness.sendIncrement(0);
+      harness.cluster.runForMs(10);
+    }
+
+    assertThat(harness.getMetric(0, "replica_admission_limited")).isOne();
+    assertThat(harness.getMetric(0, "replica_refusals")).isZero();
+  }
+
+  @Test
   void aSlowLogSetsNoLimit() {
     harness.log.roundIntervalMs = 400;
     for (int index = 0; index < 250; index++) {

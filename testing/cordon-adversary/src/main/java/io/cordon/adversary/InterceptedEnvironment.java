@@ -23,6 +23,11 @@ final class InterceptedEnvironment extends ForwardingEnvironment implements Netw
   }
 
   @Override
+  public void setSaturated(boolean saturated) {
+    super.getNetwork().setSaturated(saturated);
+  }
+
+  @Override
   public void setMembership(Membership membership) {
     super.getNetwork().setMembership(membership);
   }
