@@ -34,6 +34,8 @@ public record Attack(
     NONE,
     /** A pause of 2 s. */
     PAUSE,
+    /** The same for the first two hosts of one domain instead, which are its standbys. */
+    PAUSE_STANDBYS,
     /** A crash and an immediate restart. */
     RESTART
   }

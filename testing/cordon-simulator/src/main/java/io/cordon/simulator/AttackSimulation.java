@@ -126,7 +126,14 @@ public final class AttackSimulation {
     for (long delayMs = 0;
         delayMs + PAUSE_MS <= scenario.faultPhaseMs();
         delayMs += PAUSE_INTERVAL_MS) {
-      for (SimulatedHost host : RandomChoices.drawSubset(random, hosts, pausedCount)) {
+      List<SimulatedHost> targets = RandomChoices.drawSubset(random, hosts, pausedCount);
+      if (attack.conditions().interruption() == Attack.Interruption.PAUSE_STANDBYS) {
+        targets =
+            simulation.cluster.getHostsOfDomain(targets.getFirst().getDomain()).stream()
+                .limit(2)
+                .toList();
+      }
+      for (SimulatedHost host : targets) {
         if (attack.conditions().interruption() == Attack.Interruption.RESTART) {
           scheduler.scheduleMs(delayMs, host::restart);
         } else {

@@ -159,8 +159,8 @@ public final class InvariantMonitor {
 
   @SuppressWarnings("ReferenceEquality") // A broadcast sends one instance to many receivers.
   private boolean checkMessage(int sender, int receiver, Channel channel, ByteString message) {
-    if (!isCorrectDomain(cluster.getHost(sender).getDomain())) {
-      recordHostileBatches(channel, message);
+    if (!compromisedDomains.isEmpty() && message != lastCheckedMessage) {
+      recordProposedBatches(channel, message);
     }
     if (message == lastCheckedMessage || !isCorrectDomain(cluster.getHost(sender).getDomain())) {
       return true;
@@ -182,8 +182,8 @@ public final class InvariantMonitor {
     return true;
   }
 
-  /** A captured group orders batches without a correct voter. */
-  private void recordHostileBatches(Channel channel, ByteString message) {
+  /** A captured group orders batches without a correct voter, also those of a correct proposer. */
+  private void recordProposedBatches(Channel channel, ByteString message) {
     try {
       if (channel == Channel.REPLICA) {
         Messages.parseMessage(ReplicaMessage.parser(), message)
