@@ -37,7 +37,7 @@ the loading of every state, so only signing, submitting and accusing wait.
 - It covered only standbys. Hosts that keep running while all standbys are rolled back need the timeline in the feed.
 - The check of attestations at once halted a test that changed its application's checkpoint rule in mid-run. The test had been nondeterministic all along.
 - Clients' audits of receipts brought the lost history's headers back, and two rolled-back domains were excluded. Hosts now do not compare a receipt from before
-  their start with the order. `RollbackTest` still failed while it restarted hosts in the millisecond of the last receipt; it now waits 100 ms.
+  their start with the order. The first rule used the receipt's age, which a message delay falsified; see [the review](changed-tests.md#the-wait-in-rollbacktest).
 
 ## Open
 

@@ -43,4 +43,4 @@ A member's "I have another header" is one host's word, so the client waits until
 receipt at that moment. With the correct member paused for 2 s, it revoked 26 receipts for one lie. It now asks once more, and the same test revokes one.
 
 After a rollback of most disks, correct receipts of the lost history look like lies about the order. A member therefore does not compare a receipt with the order if
-the client got it before the member's process started. That gives up a detection to keep correct domains from being excluded.
+the client sent its request before the member's process started. That gives up a detection to keep correct domains from being excluded.

@@ -174,7 +174,8 @@ public final class Node implements EventHandler {
             replicas.onRequest(connection, call.getCallId(), call.getRequest(), call.getTags());
         case SESSION_KEY -> replicas.onSessionKey(call.getSessionKey());
         case RECEIPT_SAMPLE ->
-            replicas.onReceiptSample(connection, call.getReceiptSample(), call.getSampleAgeMs());
+            replicas.onReceiptSample(
+                connection, call.getReceiptSample(), call.getSampleProcessId());
         case RECEIPT_AUDIT ->
             replicas.onReceiptAudit(connection, call.getCallId(), call.getReceiptAudit());
         default -> queries.answerCall(connection, call);

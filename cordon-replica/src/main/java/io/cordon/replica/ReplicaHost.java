@@ -57,6 +57,7 @@ public final class ReplicaHost {
   private final TransferServer transferServer;
   private final Witness witness;
   private final long startTimeMs;
+  private final long processId;
   private final SourceLimiter sampleLimiter = new SourceLimiter(/* tokensPerSecond= */ 1024);
 
   public ReplicaHost(
@@ -70,6 +71,7 @@ public final class ReplicaHost {
     requestStatistics = new RequestStatistics(context.environment);
     intake = new RequestIntake(context, replicas);
     startTimeMs = context.getNowMs();
+    processId = context.environment.getRandom().nextLong() | 1;
     transferServer = new TransferServer(context, replicas);
     witness =
         new Witness(
@@ -153,7 +155,7 @@ public final class ReplicaHost {
   }
 
   /** Compares the headers of an untrusted receipt with this host's own. */
-  public void onReceiptSample(ClientConnection connection, Receipt receipt, int ageMs) {
+  public void onReceiptSample(ClientConnection connection, Receipt receipt, long sampleProcessId) {
     int signatureCount = receipt.getSignaturesCount();
     if (signatureCount > Limits.MAX_REPLICA_COUNT
         || !sampleLimiter.tryAcquire(connection.getId(), signatureCount, context.getNowMs())) {
@@ -162,11 +164,11 @@ public final class ReplicaHost {
     for (HeaderSignature signature : receipt.getSignaturesList()) {
       SignedHeader header =
           SignedHeader.newBuilder().setHeader(receipt.getHeader()).setSignature(signature).build();
-      boolean precedesStart = context.getNowMs() - ageMs < startTimeMs;
+      boolean mayPrecedeStart = sampleProcessId != processId;
       routeHeader(
           header,
           copy ->
-              copy.headerDisputes.reportReceiptHeader(connection.getId(), header, precedesStart));
+              copy.headerDisputes.reportReceiptHeader(connection.getId(), header, mayPrecedeStart));
     }
   }
 
@@ -177,7 +179,10 @@ public final class ReplicaHost {
       throw new InvalidMessageException(
           "audit has %d headers, limit %d", audit.getHeadersCount(), Limits.MAX_AUDITED_HEADERS);
     }
-    AuditResult.Builder result = AuditResult.newBuilder();
+    AuditResult.Builder result =
+        AuditResult.newBuilder()
+            .setProcessId(processId)
+            .setUptimeMs(context.getNowMs() - startTimeMs);
     for (HeaderReference reference : audit.getHeadersList()) {
       if (replicas.getCopies(reference.getObject()).stream()
           .anyMatch(

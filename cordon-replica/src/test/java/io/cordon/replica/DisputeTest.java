@@ -51,7 +51,7 @@ class DisputeTest {
     SignedHeader wrong =
         harness.signHeader(6, getNextHeader().setPreviousStateRoot(WRONG_DIGEST).build());
     harness.runLoad(0, Limits.AUDIT_WINDOW_MS - 500);
-    harness.sendSample(1, createReceipt(wrong), /* ageMs= */ 0);
+    harness.sendSample(1, createReceipt(wrong), /* processId= */ 0);
     assertAccused(1, 6, Evidence.KindCase.WRONG_EXECUTION);
     assertThat(getEvidence(1).getWrongExecution().getStartRecord().hasReport()).isTrue();
   }
@@ -61,7 +61,7 @@ class DisputeTest {
     harness.runLoad(0, 500);
     SignedHeader wrong =
         harness.signHeader(6, getNextHeader().setResultsRoot(WRONG_DIGEST).build());
-    harness.sendSample(1, createReceipt(wrong), /* ageMs= */ 0);
+    harness.sendSample(1, createReceipt(wrong), /* processId= */ 0);
     assertAccused(1, 6, Evidence.KindCase.WRONG_EXECUTION);
   }
 
@@ -94,14 +94,19 @@ class DisputeTest {
   }
 
   @Test
-  void receiptFromBeforeTheProcessStartedIsNotComparedWithTheOrder() {
+  void receiptFromBeforeTheProcessStartedIsNotComparedWithTheOrder() throws Exception {
+    long earlierProcessId = harness.queryProcessId(1);
+    harness.runLoad(0, 500);
+    harness.getHost(1).crash();
+    harness.getHost(1).restart();
     harness.runLoad(0, 500);
     Receipt receipt =
         createReceipt(harness.signHeader(6, getNextHeader().setOrderHash(WRONG_DIGEST).build()));
-    harness.sendSample(1, receipt, /* ageMs= */ 5_000);
+    harness.sendSample(1, receipt, /* processId= */ 0);
+    harness.sendSample(1, receipt, earlierProcessId);
     harness.cluster.runForMs(1_000);
     assertThat(harness.accusations).isEmpty();
-    harness.sendSample(1, receipt, /* ageMs= */ 1_000);
+    harness.sendSample(1, receipt, harness.queryProcessId(1));
     assertAccused(1, 6, Evidence.KindCase.ORDER_CONTRADICTION);
   }
 

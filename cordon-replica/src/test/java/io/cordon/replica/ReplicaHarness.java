@@ -28,6 +28,7 @@ import io.cordon.protocol.proto.OrderQuery;
 import io.cordon.protocol.proto.OrderStatus;
 import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.proto.Receipt;
+import io.cordon.protocol.proto.ReceiptAudit;
 import io.cordon.protocol.proto.RecordQuery;
 import io.cordon.protocol.proto.ReplicaStatus;
 import io.cordon.protocol.proto.Request;
@@ -152,8 +153,15 @@ public final class ReplicaHarness {
     return sendRequest(host, createRequest(0, 0, ""));
   }
 
-  void sendSample(int host, Receipt receipt, int ageMs) {
-    getReplicas(host).onReceiptSample(new RecordingConnection(0), receipt, ageMs);
+  long queryProcessId(int host) throws InvalidMessageException {
+    long callId = -1;
+    getReplicas(host)
+        .onReceiptAudit(new RecordingConnection(0), callId, ReceiptAudit.getDefaultInstance());
+    return replies.remove(callId).getAuditResult().getProcessId();
+  }
+
+  void sendSample(int host, Receipt receipt, long processId) {
+    getReplicas(host).onReceiptSample(new RecordingConnection(0), receipt, processId);
   }
 
   void sendMessage(int sender, int receiver, Channel channel, Message message) {

@@ -438,7 +438,7 @@ public final class ClientCore {
       health.recordFailure(overtaken.host, overtaken.firstSendMs, nowMs);
     }
     proposers.recordBatchSize(pending.getObject(), receipt.getPath().getLeafCount(), nowMs);
-    auditor.addReceipt(state, pending.request.getRequest(), receipt);
+    auditor.addReceipt(state, pending, receipt);
     completeRequest(pending, outcome);
   }
 

@@ -53,6 +53,9 @@ public final class ReceiptAuditor {
     /** Without the result, which a member does not need. */
     final Receipt sample;
 
+    /** The first send of a request of the header, which precedes every signature. */
+    final long requestedAtMs;
+
     final long receivedAtMs;
     final List<Integer> unconfirmedHosts = new ArrayList<>(2);
     final List<RevokedReceipt> receipts = new ArrayList<>(1);
@@ -64,7 +67,8 @@ public final class ReceiptAuditor {
     /** Each query allows one sample, which bounds what a host can make the client send. */
     List<Integer> queriedHosts = List.of();
 
-    Audit(Receipt receipt, long nowMs) {
+    Audit(Receipt receipt, long requestedAtMs, long nowMs) {
+      this.requestedAtMs = requestedAtMs;
       sample = receipt.toBuilder().clearResult().clearPath().build();
       receivedAtMs = nowMs;
       nextQueryMs = nowMs + INTERVAL_MS / 2;
@@ -91,11 +95,13 @@ public final class ReceiptAuditor {
    * Takes a receipt that was verified against {@code state}. Members of the current view are asked
    * too.
    */
-  void addReceipt(VerifiedState state, Request request, Receipt receipt) {
+  void addReceipt(VerifiedState state, PendingRequest pending, Receipt receipt) {
+    Request request = pending.request.getRequest();
     ResultHeader header = receipt.getHeader();
     Audit audit =
         auditsByDigest.computeIfAbsent(
-            MessageDigests.hashResultHeader(header), _ -> createAudit(state, receipt));
+            MessageDigests.hashResultHeader(header),
+            _ -> createAudit(state, receipt, pending.attempts.getFirst().firstSendMs));
     audit.receipts.add(
         new RevokedReceipt(
             request.getClient(), request.getRequestId(), header.getObject(), header.getHeight()));
@@ -119,9 +125,14 @@ public final class ReceiptAuditor {
           && audit.queriedHosts.contains(host)
           && sampleCount++ < MAX_SAMPLES_PER_REPLY) {
         audit.queriedHosts = audit.queriedHosts.stream().filter(other -> other != host).toList();
-        int ageMs = (int) (environment.getMonotonicTimeMs() - audit.receivedAtMs);
+        // Any delay increases only the request's age, so a later start never passes as earlier.
+        long requestAgeMs = environment.getMonotonicTimeMs() - audit.requestedAtMs;
+        long processId = result.getUptimeMs() > requestAgeMs ? result.getProcessId() : 0;
         sendMessage(
-            host, ClientMessage.newBuilder().setReceiptSample(audit.sample).setSampleAgeMs(ageMs));
+            host,
+            ClientMessage.newBuilder()
+                .setReceiptSample(audit.sample)
+                .setSampleProcessId(processId));
       }
     }
   }
@@ -143,8 +154,8 @@ public final class ReceiptAuditor {
     }
   }
 
-  private Audit createAudit(VerifiedState state, Receipt receipt) {
-    Audit audit = new Audit(receipt, environment.getMonotonicTimeMs());
+  private Audit createAudit(VerifiedState state, Receipt receipt, long requestedAtMs) {
+    Audit audit = new Audit(receipt, requestedAtMs, environment.getMonotonicTimeMs());
     BitSet knownHosts = new BitSet();
     receipt.getSignaturesList().forEach(signature -> knownHosts.set(signature.getHost()));
     List<View> views = state.getObjectViews(receipt.getHeader().getObject()).getViewsList();

@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Hosts 0 to 4 sign every receipt, and hosts 5 and 6 are the other members. */
 class ReceiptAuditorTest {
@@ -37,6 +39,25 @@ class ReceiptAuditorTest {
     assertThat(revoked)
         .extracting(RevokedReceipt::requestId)
         .containsExactly(outcome.request().getRequest().getRequestId());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-1000, 7", "200, 0"})
+  void aSampleNamesOnlyAProcessThatStartedBeforeTheRequestEvenIfTheReceiptIsDelayed(
+      long startOffsetMs, long expectedProcessId) {
+    long startMs = hosts.scheduler.getTimeMs() + startOffsetMs;
+    hosts.setAllBehaviors(request -> hosts.createReceiptReply(request, 2_000));
+    hosts.auditBehaviors.put(
+        6,
+        digests ->
+            ScriptedHosts.createAuditReply(
+                AuditResult.newBuilder()
+                    .addAllUnconfirmedDigests(digests)
+                    .setProcessId(7)
+                    .setUptimeMs(hosts.scheduler.getTimeMs() - startMs)));
+    hosts.runRequest();
+    hosts.scheduler.runForMs(5_000);
+    assertThat(hosts.sampleProcessIds).containsOnly(expectedProcessId);
   }
 
   @Test

@@ -61,6 +61,7 @@ final class ScriptedHosts implements ClientEnvironment {
   final List<Integer> auditedHosts = new ArrayList<>();
   final List<Integer> requestHosts = new ArrayList<>();
   final List<Receipt> samples = new ArrayList<>();
+  final List<Long> sampleProcessIds = new ArrayList<>();
   final List<Completion> completions = new ArrayList<>();
   final List<Integer> sessionKeyHosts = new ArrayList<>();
   RequestTags lastTags = RequestTags.getDefaultInstance();
@@ -181,6 +182,7 @@ final class ScriptedHosts implements ClientEnvironment {
               .apply(digests);
     } else {
       samples.add(message.getReceiptSample());
+      sampleProcessIds.add(message.getSampleProcessId());
     }
     if (reply != null) {
       ManagerMessage.Builder answer = reply.message();

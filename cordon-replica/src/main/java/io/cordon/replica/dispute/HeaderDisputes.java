@@ -85,13 +85,13 @@ public final class HeaderDisputes {
   }
 
   /**
-   * Takes a header from a client's receipt. One that {@code precedesStart} of this process is not
+   * Takes a header from a client's receipt. One that {@code mayPrecedeStart} of this process is not
    * compared with the order: if most disks were rolled back, correct hosts signed it in the lost
    * history.
    */
-  public void reportReceiptHeader(long connectionId, SignedHeader header, boolean precedesStart) {
+  public void reportReceiptHeader(long connectionId, SignedHeader header, boolean mayPrecedeStart) {
     if (findNewKey(header) instanceof Key key
-        && !(precedesStart && (key.kind() == Kind.UNORDERED || key.kind() == Kind.WRONG_ORDER))) {
+        && !(mayPrecedeStart && (key.kind() == Kind.UNORDERED || key.kind() == Kind.WRONG_ORDER))) {
       context.disputeQueue.addJob(~connectionId, new VerificationJob(header));
     }
   }

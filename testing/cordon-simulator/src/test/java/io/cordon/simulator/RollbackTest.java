@@ -55,8 +55,6 @@ class RollbackTest {
     long lostHeight = sendRequests(10);
 
     hosts.forEach(SimulatedHost::crash);
-    // A restart outlasts a message delay, so hosts can tell that a receipt precedes their start.
-    runForMs(100);
     rolledBack.forEach(host -> host.restoreDisk(images.get(host.getIndex())));
     startHosts(rolledBack, false);
     runForMs(forkedMs);
