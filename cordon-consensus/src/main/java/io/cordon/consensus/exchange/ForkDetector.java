@@ -110,6 +110,11 @@ public final class ForkDetector {
     }
   }
 
+  /** The conflicts that {@code host} counted cannot be forwarded, and their senders halt too. */
+  public void onOwnStandbyHalting(int host) {
+    haltHost("standby host " + host + " found a history that contradicts this domain's", List.of());
+  }
+
   private @Nullable SnapshotManifest findContradictingManifest(ConsensusMessage message) {
     List<SnapshotManifest> manifests = message.getHistoryConflict().getManifestsList();
     for (int index = 0; index < Math.min(manifests.size(), MAX_MANIFESTS); index++) {
@@ -132,7 +137,7 @@ public final class ForkDetector {
   }
 
   private ConsensusMessage.Builder createReport(List<SnapshotManifest> otherManifests) {
-    HistoryConflict.Builder report = HistoryConflict.newBuilder().addAllManifests(otherManifests);
+    HistoryConflict.Builder report = HistoryConflict.newBuilder().setHalting(halting).addAllManifests(otherManifests);
     if (log.getSnapshot() instanceof Snapshot own) {
       report.addManifests(own.getManifest());
     }

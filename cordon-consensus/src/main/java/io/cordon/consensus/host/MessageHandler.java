@@ -144,6 +144,9 @@ final class MessageHandler {
       }
       case HISTORY_CONFLICT -> {
         // It has nothing that contradicts this host, or the fork detector would have taken it.
+        if (domain == context.domain() && message.getHistoryConflict().getHalting()) {
+          forkDetector.onOwnStandbyHalting(host);
+        }
       }
       case COLD_START_QUERY -> {
         if (validator != null) {
