@@ -4,7 +4,8 @@ import io.cordon.protocol.proto.Parameters;
 
 /** Format versions, size limits and default parameters that several modules share. */
 public final class Limits {
-  public static final int GENESIS_FORMAT_VERSION = 1;
+  public static final int MIN_GENESIS_FORMAT_VERSION = 1;
+  public static final int GENESIS_FORMAT_VERSION = 2;
   public static final int RECEIPT_FORMAT_VERSION = 2;
   public static final int EXCLUSION_FORMAT_VERSION = 2;
   public static final int STATE_PROOF_FORMAT_VERSION = 1;

@@ -40,7 +40,7 @@ public final class GenesisValidator {
     checkRange(
         "format_version",
         genesis.getFormatVersion(),
-        Limits.GENESIS_FORMAT_VERSION,
+        Limits.MIN_GENESIS_FORMAT_VERSION,
         Limits.GENESIS_FORMAT_VERSION);
     checkRange("seed length", genesis.getSeed().size(), 1, MAX_TEXT_LENGTH);
     checkRange("membership epoch", genesis.getMembership().getEpoch(), 0, 0);

@@ -16,11 +16,15 @@ public final class GenesisFile {
   /** Checks the syntax and the format version, but not the consistency of the content. */
   public static Genesis readGenesis(Path file) throws InvalidFileException {
     Genesis genesis = JsonFiles.readMessage(file, MAX_FILE_BYTES, Genesis.newBuilder()).build();
-    if (genesis.getFormatVersion() != Limits.GENESIS_FORMAT_VERSION) {
+    if (genesis.getFormatVersion() < Limits.MIN_GENESIS_FORMAT_VERSION
+        || genesis.getFormatVersion() > Limits.GENESIS_FORMAT_VERSION) {
       throw new InvalidFileException(
           file,
-          "format_version is %d, expected %d"
-              .formatted(genesis.getFormatVersion(), Limits.GENESIS_FORMAT_VERSION));
+          "format_version is %d, expected %d to %d"
+              .formatted(
+                  genesis.getFormatVersion(),
+                  Limits.MIN_GENESIS_FORMAT_VERSION,
+                  Limits.GENESIS_FORMAT_VERSION));
     }
     return genesis;
   }
