@@ -191,6 +191,7 @@ class HostTransportTest {
 
     // The bursts are 50 and 250 ms, and the rates 0.225 and 2 percent.
     assertThat(floodCount)
+        .isGreaterThanOrEqualTo(128)
         .isLessThan(3 + (300_000 + 23 * elapsedMs) / HostScheduler.PACKET_COST_US);
   }
 

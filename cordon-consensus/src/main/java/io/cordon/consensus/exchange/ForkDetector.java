@@ -137,7 +137,8 @@ public final class ForkDetector {
   }
 
   private ConsensusMessage.Builder createReport(List<SnapshotManifest> otherManifests) {
-    HistoryConflict.Builder report = HistoryConflict.newBuilder().setHalting(halting).addAllManifests(otherManifests);
+    HistoryConflict.Builder report =
+        HistoryConflict.newBuilder().setHalting(halting).addAllManifests(otherManifests);
     if (log.getSnapshot() instanceof Snapshot own) {
       report.addManifests(own.getManifest());
     }

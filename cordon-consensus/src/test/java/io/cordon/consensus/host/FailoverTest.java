@@ -45,7 +45,7 @@ final class FailoverTest {
     LogCluster cluster = startAtQuorum(seed % 2 == 0 ? 3 : 5, seed);
     int paused = cluster.findValidator(0);
     cluster.getMachine(paused).pause();
-    cluster.waitForDomains(LIVE_DOMAINS, Failover.ELECTION_TIMEOUT_MS + 225);
+    cluster.waitForDomains(LIVE_DOMAINS, 1_725);
     int successor = cluster.findValidator(0);
     cluster.runForMs(seed * 100L);
 
@@ -66,7 +66,7 @@ final class FailoverTest {
     }
 
     cluster.runForMs(100);
-    assertThat(cluster.countCommits(Failover.ELECTION_TIMEOUT_MS - 200)).isZero();
+    assertThat(cluster.countCommits(1_300)).isZero();
     cluster.waitForDomains(LIVE_DOMAINS, 325);
     assertThat(cluster.countCommits(1_000)).isGreaterThan(40);
     cluster.runForMs(600);

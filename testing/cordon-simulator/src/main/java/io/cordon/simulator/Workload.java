@@ -48,6 +48,7 @@ final class Workload {
   private final Set<String> registeredIds = new TreeSet<>();
   private boolean running;
   private boolean truthfulCoalition;
+  private boolean orderForged;
   private long nextRequestId;
   private int certifiedCount;
   private int failedCount;
@@ -77,6 +78,11 @@ final class Workload {
   /** Checks and counts receipts without a correct signer too, because no behavior lies. */
   void assumeTruthfulCoalition() {
     truthfulCoalition = true;
+  }
+
+  /** Accepts any order hash and height in a receipt without a correct signer. */
+  void assumeForgedOrder() {
+    orderForged = true;
   }
 
   void stopLoad() {
@@ -196,7 +202,7 @@ final class Workload {
               trace.printOutcome(request.getRequest(), outcome);
               if (outcome instanceof Outcome.Certified certified
                   && !truthfulCoalition
-                  && checker.isSignedByCoalitionAlone(certified.receipt())) {
+                  && checker.isSignedByCoalitionAlone(certified.receipt(), orderForged)) {
                 callback.accept(new Outcome.Unknown("the receipt has no correct signer"));
                 return;
               }

@@ -62,11 +62,16 @@ public final class OutcomeChecker {
 
   /**
    * Returns whether a quorum of compromised members signed; nothing is promised about its result.
+   * Its order hash is checked unless {@code orderForged}.
    */
-  public boolean isSignedByCoalitionAlone(Receipt receipt) {
+  public boolean isSignedByCoalitionAlone(Receipt receipt, boolean orderForged) {
     if (receipt.getSignaturesList().stream()
         .anyMatch(signature -> correctHost.test(signature.getHost()))) {
       return false;
+    }
+    if (!orderForged) {
+      checkSigners(receipt);
+      return true;
     }
     ResultHeader header = receipt.getHeader();
     checkQuorum(

@@ -98,7 +98,8 @@ public final class RecoveryChecker {
     for (SimulatedHost host : hosts) {
       String reason = host.getHandler(Node.class).getStatus().getNotReadyReason();
       // In an outage, the running hosts can lack the capacity for an object's quorum.
-      if (!reason.isEmpty() && !isMemberWithoutQuorum(host.getIndex())) {
+      if (!reason.isEmpty()
+          && !(reason.contains("its quorum is") && isMemberWithoutQuorum(host.getIndex()))) {
         return "host " + host.getIndex() + " is not ready: " + reason;
       }
     }
