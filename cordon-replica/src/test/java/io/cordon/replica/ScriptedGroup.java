@@ -182,6 +182,7 @@ final class ScriptedGroup {
     ObjectStatus.Builder status =
         ObjectStatus.newBuilder()
             .setObject(object)
+            .setQuorum(Views.getQuorum(getView()))
             .setHeadHeight(entries.size())
             .setLastCheckpointHeight(getLastCheckpointHeight())
             .setSettledHeight(getSettledHeight())

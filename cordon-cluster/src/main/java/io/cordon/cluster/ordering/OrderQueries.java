@@ -45,6 +45,7 @@ public final class OrderQueries {
         ObjectStatus.newBuilder()
             .setObject(group.object)
             .setCertifiedHeight(group.checkpoints.getLatestHeight())
+            .setQuorum(group.getQuorum())
             .setHeadHeight(group.chain.getHeight())
             .setLastCheckpointHeight(group.chain.lastCheckpointHeight)
             .setSettledHeight(group.checkpoints.getSettled().getHeight())

@@ -40,6 +40,9 @@ public final class Asker {
   /** A request takes no further batch above this size. */
   private static final int MAX_REQUEST_BYTES = 8 << 10;
 
+  /** The rate rises over this many ticks, so that a short stall opens few connections. */
+  private static final int RAMP_TICKS = 30;
+
   private static final long MIN_GAP_MS = 700;
 
   private record Reserved(ProbedBatch batch, long renewalRound) {}
@@ -59,11 +62,15 @@ public final class Asker {
   private long nextFreeRound;
   private int rotation;
 
+  /** Rises with each tick at which something is overdue, and falls with each other one. */
+  private int overdueTicks;
+
+  private double requestCredit;
+
   public Asker(ProbeContext context, ProbedCopy copy, LongConsumer requestCounter) {
     this.context = context;
     this.copy = copy;
     this.requestCounter = requestCounter;
-    rotation = context.host().domain() + copy.getObject();
   }
 
   /** Records that the witness on {@code host} has relayed a header or batch. */
@@ -73,6 +80,31 @@ public final class Asker {
 
   /** Call it once a tick. */
   public void askWitnesses(Overdue overdue) {
+    if (overdue.batches().isEmpty()
+        && overdue.heightsByReplica().isEmpty()
+        && overdue.unreportedReplicaIds().isEmpty()
+        && copy.getMissingMs() < MIN_GAP_MS) {
+      reservedBatches.clear();
+      overdueTicks = Math.max(0, overdueTicks - 1);
+      if (overdueTicks == 0) {
+        rotation = 0;
+        requestCredit = 1;
+      }
+    } else if (!context.isSaturated()) {
+      // A saturated host is probably the cause of its own waits, and probes would keep it
+      // saturated.
+      overdueTicks = Math.min(2 * RAMP_TICKS, overdueTicks + 1);
+      int fullRate =
+          Math.ceilDiv(context.getRoster().getActiveDomains().size(), TICKS_PER_ROTATION);
+      requestCredit +=
+          Math.min(fullRate, 2.0 * overdueTicks / RAMP_TICKS) / context.getLoadFactor();
+      if (requestCredit >= 1) {
+        sendRequests(overdue);
+      }
+    }
+  }
+
+  private void sendRequests(Overdue overdue) {
     reserveRounds(overdue.batches());
     ProbeRequest.Builder request =
         ProbeRequest.newBuilder().addAllUnreportedReplicaIds(overdue.unreportedReplicaIds());
@@ -93,8 +125,10 @@ public final class Asker {
     }
     request.setObject(copy.getObject());
     List<Integer> domains = context.getRoster().getActiveDomains();
-    for (int i = 0; i < Math.ceilDiv(domains.size(), TICKS_PER_ROTATION); i++) {
-      sendRequest(domains.get(Math.floorMod(++rotation, domains.size())), request);
+    for (; requestCredit >= 1; requestCredit--) {
+      sendRequest(
+          domains.get(Math.floorMod(context.host().domain() + rotation++, domains.size())),
+          request);
     }
     // Accused members may answer only a few witnesses.
     deliveringDomains.retainAll(domains);

@@ -126,6 +126,15 @@ final class ObjectWitness {
     queriedRequests.forEach((host, request) -> applyRequest(host, request, status));
     queriedRequests.clear();
 
+    // Late votes and headers harm nobody while q others answer, and a replacement only adds load.
+    long delayingCount =
+        status.getMembersList().stream()
+            .filter(
+                member ->
+                    probesByReplica.get(member.getMember().getReplicaId()) instanceof Probe probe
+                        && probe.delaysRequests(0))
+            .count();
+    boolean blocked = status.getMembersCount() - delayingCount < status.getQuorum();
     List<MemberStatus> lateMembers = new ArrayList<>();
     Map<Long, Probe> probes = new TreeMap<>(probesByReplica);
     probesByReplica.clear();
@@ -135,7 +144,8 @@ final class ObjectWitness {
           handoversByReplica.values().stream().anyMatch(item -> item.isVoterLate(member));
       if (probes.get(replicaId) instanceof Probe probe) {
         sendDemand(member.getMember(), probe.takeDemand());
-        late |= probe.isLate(getExtensionMs(member, status));
+        long extensionMs = getExtensionMs(member, status);
+        late |= probe.isReportLate(extensionMs) || (blocked && probe.delaysRequests(extensionMs));
         if (!probe.isEmpty()) {
           probesByReplica.put(replicaId, probe);
         }

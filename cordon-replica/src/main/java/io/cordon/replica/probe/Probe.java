@@ -135,15 +135,16 @@ final class Probe {
     }
   }
 
-  /**
-   * {@code extensionMs} is added to the allowance for the items that need execution, and twice for
-   * a report, which also passes the log.
-   */
-  boolean isLate(long extensionMs) {
+  /** Returns whether a vote is late, or a header by more than {@code extensionMs}. */
+  boolean delaysRequests(long extensionMs) {
     return votes.values().stream().anyMatch(item -> clock.isRecordLate(item.start()))
         || headers.values().stream()
-            .anyMatch(item -> clock.isMessageLate(item.start().addTime(extensionMs)))
-        || (reportStart != null && clock.isRecordLate(reportStart.addTime(2 * extensionMs)));
+            .anyMatch(item -> clock.isMessageLate(item.start().addTime(extensionMs)));
+  }
+
+  /** {@code extensionMs} counts twice, because a report also passes the log. */
+  boolean isReportLate(long extensionMs) {
+    return reportStart != null && clock.isRecordLate(reportStart.addTime(2 * extensionMs));
   }
 
   boolean isEmpty() {

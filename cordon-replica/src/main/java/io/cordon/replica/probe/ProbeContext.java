@@ -35,6 +35,11 @@ public record ProbeContext(
     return saturation.getAsDouble() >= 1;
   }
 
+  /** Returns by how much probe work shrinks: 1 on an idle host, and 8 where it refuses requests. */
+  double getLoadFactor() {
+    return Math.max(1, 8 * saturation.getAsDouble());
+  }
+
   Roster getRoster() {
     return clusterState.getRoster();
   }

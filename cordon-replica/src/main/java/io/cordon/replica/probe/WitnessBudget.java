@@ -19,11 +19,6 @@ final class WitnessBudget {
 
   private static final int BYTES_PER_DEMAND = 16 << 10;
 
-  /**
-   * The budget shrinks with the load, before the host refuses requests. Idle witnesses still relay.
-   */
-  private static final int SATURATED_COST_FACTOR = 8;
-
   private final ProbeContext context;
   private final DomainLimiter demands =
       new DomainLimiter(/* tokensPerSecond= */ 24, MAX_SHARE_COUNT * MAX_DEMANDS_PER_CHARGE);
@@ -56,7 +51,7 @@ final class WitnessBudget {
         WitnessSelection.listWitnessHosts(context.clusterState(), context.host().domain()).size();
     long charge = tokenCount * Math.min(shareCount, MAX_SHARE_COUNT);
     boolean accepted = limiter.tryAcquire(context.getRoster(), host, charge, context.getNowMs());
-    double factor = SATURATED_COST_FACTOR * context.saturation().getAsDouble();
+    double factor = context.getLoadFactor();
     if (accepted && factor > 1) {
       limiter.chargeTokens(
           context.getRoster(), host, (long) ((factor - 1) * (double) charge), context.getNowMs());
