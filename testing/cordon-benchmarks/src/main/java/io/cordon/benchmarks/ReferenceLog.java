@@ -24,7 +24,7 @@ import java.util.SplittableRandom;
 
 /**
  * The commits of the reference deployment: 40 domains of 10 hosts, 300 objects of 7 replicas, 200
- * batches in each round of 20 ms, and the checkpoint headers that they make the members owe.
+ * batches in each round of 20 ms, and the members' checkpoint reports.
  */
 public final class ReferenceLog {
   public static final int DOMAIN_COUNT = 40;

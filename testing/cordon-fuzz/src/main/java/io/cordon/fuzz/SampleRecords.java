@@ -181,11 +181,16 @@ final class SampleRecords {
     if (hasStart) {
       statements.setStart(signHeader(ACCUSED_HOST, getHeader(startHeight)));
     }
-    return new WrongExecutionBuilder(executor, SERVICES)
-        .buildEvidence(
-            statements.build(),
-            outputs.get(startHeight - 1).state(),
-            inputs.subList(startHeight, 3));
+    Evidence.Builder evidence =
+        new WrongExecutionBuilder(executor, SERVICES)
+                .buildEvidence(
+                    statements.build(),
+                    outputs.get(startHeight - 1).state(),
+                    inputs.subList(startHeight, 3))
+                .toBuilder();
+    // A record of format_version 1 cannot have this field.
+    evidence.getWrongExecutionBuilder().clearExpectedHeaderDigest();
+    return evidence.build();
   }
 
   /** Returns {@code epochs} and one more, whose membership {@code edit} has changed. */
