@@ -41,7 +41,8 @@ select_jvm_options() {
     manager) JVM_OPTIONS=("@$2") ;;
     # A fixed heap keeps the process under 1 GiB; journal/gateway.md has the measurements.
     gateway)
-      JVM_OPTIONS=(-XX:+UseParallelGC -Xms640m -Xmx640m -Xmn320m -XX:+ExitOnOutOfMemoryError -XX:+UseCompactObjectHeaders
+      JVM_OPTIONS=(-XX:+UseParallelGC -Xmx640m -XX:InitialRAMPercentage=100 -XX:NewRatio=1
+        -XX:+ExitOnOutOfMemoryError -XX:+UseCompactObjectHeaders
         -XX:TrimNativeHeapInterval=2000 -Dio.netty.leakDetection.level=disabled)
       ;;
     # These hash much data, and only C2 uses the SHA instructions.

@@ -114,7 +114,13 @@ final class GatewayCommand implements Callable<Integer> {
       } catch (IOException e) {
         throw new IOException("cannot listen on " + listenAddress + ": " + e.getMessage(), e);
       }
-      Runtime.getRuntime().addShutdownHook(new Thread(gateway::close));
+      Runtime.getRuntime()
+          .addShutdownHook(
+              new Thread(
+                  () -> {
+                    gateway.close();
+                    client.close(); // Audits the last receipts.
+                  }));
       command
           .commandLine()
           .getOut()
