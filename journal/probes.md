@@ -38,7 +38,23 @@ These were made by reasoning and estimates, unless a figure is given.
 4. **Stalls counted as overload.** With members that answered just within the allowances, 8 to 40% of requests were refused at 10 requests/s,
    indefinitely. The order delay is no longer an admission signal.
 
+5. **Tolerances that added up to the timeout.** On 400 machines at 9 rounds a second (6d30442), two stall delays of 12 rounds, 16 rounds for a vote and
+   500 ms for a header made 5 s. Members that answered just in time drew no complaint and failed 80% of their groups' requests. The simulator's 50 ms
+   rounds had hidden it. The delays are now 8 and 12 rounds, and headers are probed at once after probed votes.
+6. **A full mesh of connections**, so that a cold dial could never make a member late. Dialling it made six correct domains silent, and its idle links cost
+   about 12% of a core (98aefbe). It is deleted.
+7. **Probes fed an overload.** With 2 s pauses and no attacker (ff1082d), a woken host sent 166 requests a second, opened 100 connections in 4 s and drew
+   complaints. Their transfers saturated further hosts, which asked too: 127,000 requests failed and the cluster did not recover. Every estimate above
+   had used 110 µs a message, but one to a rarely used peer costs about 300 µs there. Askers now ramp up and stop when saturated, witnesses shed work before
+   requests, and late votes and headers count only in a blocked group.
+8. **A captured group outran its witnesses** at a fixed cap of 2 MiB/s, and in 10 domains at 1 MiB/s. Voters need to serve only D/2 + 1 - f correct
+   witnesses to stay below a majority of complaints, so the cap now follows that number.
+9. **Shared limits at a witness.** A colluding asker took a probe's 64 header slots and the relayed headers. Limits are now for each asker.
+
 ## Left open
 
-- Members that answer just in time are never displaced. In the simulator, with 50 ms rounds and four such members of seven, the median is 1.9 to 2.4 s.
+- Members that answer just in time are never displaced, and slow their group about tenfold.
+- Members that also feign gaps gain another second, and with the tolerance for pauses they fail requests until the long-term bucket is full: 22% over
+  45 s with four hostile members of seven (simulator, 4db8d17). Charging that second would displace them, but would also let a captured group frame the
+  members that it starves, at the cost of one member of its own. Safety from framing was preferred.
 - The handover budget is for each domain and witness host. Several captured groups that starve members of one domain at the capped rate could exceed it.
