@@ -136,3 +136,59 @@ condition and follows more replicas. The simulator's change adds an obstacle tha
 memory limit still counts them. The heap options restore the settings for which the limits were chosen, so those scenarios do not test the launcher's current ones.
 
 `emptyBatchesPurgeInBoundedSteps` and `aDuplicateGetsTheStoredResultUntilTheRetentionEnds` keep their assertions, at times shifted by the purge delay.
+
+## Release 0.2.0
+
+This is a second model's reading of the test changes since e8d1dc4, up to 8d678f4. That model wrote none of them. Its own changes have had no review.
+
+### The wait in RollbackTest
+
+**The wait hid a fault. It is removed, and the system fixed.** A host subtracted a sample's age from its own clock to decide whether the receipt
+preceded its start. A delay of the receipt or the sample made a receipt of the lost history look new. Without the wait, two of three cases failed.
+
+| option | verdict |
+|---|---|
+| A margin on the age | A paused client exceeds any margin |
+| The timeline in every signed header | It also stops hostile holders of old receipts, but changes receipts, evidence and both verifiers. Not built. |
+| The host reports its uptime and a random process id. The client returns the id only if the uptime exceeds the age of its *request*. | **Chosen.** A delay can only suppress the comparison, and a restart changes the id. |
+
+The new random draw changed the test's schedule and exposed a second fault. A standby that halted on f + 1 conflicting positions had no certificate to
+forward, so the other standbys of its domain kept running. They now halt with it.
+
+### Restored
+
+| change | finding |
+|---|---|
+| `AVAILABLE_UNDER_ATTACK` tolerates failures for 15 s in a group that can be blocked | **Weaker, and its author did not list it.** `fourHostileMembersOfSevenCannotFailARequest` passed with 112 failed requests under `stall` (the last sent at 6.6 s) and 11 under `withhold-replies`. Three `silent` members failed 6. The old test allowed none. This meets the 15 s target, so the test is renamed and the changelog states it. The other behaviors of three members must again fail nothing. |
+| `OutcomeChecker` no longer checked the order hash of a receipt without a correct signer | Too wide. Only `forge-receipt` is now exempt. |
+| `RecoveryChecker` accepted any unready host in a group without a quorum; not listed either | Too wide. It now accepts only that reason. |
+| `HostSelectionTest` lost its bound on candidates | The second attempt is bounded again, by three times the first. The old design did not widen under load at all. |
+| `HostTransportTest` lost its lower bound | Restored. The upper bound rose from 146 + 45/s to 2,700 + 200/s empty messages, because the limit is now CPU time. |
+| `FailoverTest`: a pause may take 1,725 ms, not 500 | Weaker by design. The limit followed the product's constant, and is a literal again. |
+
+### Weaker, and not restored
+
+| change | what no test checks now |
+|---|---|
+| `FullBlockAttackTest` deleted | Withholding together with full blocks, at 40 domains and 65 ms rounds |
+| Five cases of `SlowLogTest`, and the overload and grace cases of `LatenessTest` and `HostileAnswersTest`, deleted | That more than f slow domains, or a member that loads for a minute, cause no conviction; that a member that never votes leaves when its grace period ends. `ProbeTest` covers pauses. |
+| `feign-gap` has its own test, which accepts a violation of `AVAILABLE_UNDER_ATTACK` | The 15 s target for that behavior. Up to half of all requests may fail. Sanctions are checked first, so that part holds. |
+| `large-batches` and `outrun-members` are left out of `AttackTest` and of drawn seeds | Those behaviors, in `bin/check` |
+| `ProbeTest`: a new bound went from 4.5 to 5 s after it failed | Nothing earlier. The bound is the sum of the designed delays. |
+| `MassReplacementTest` runs seed 1 | By its author's count, 1 of 60 runs on other seeds takes 15.6 s. A group without a quorum waits 5 s for stalling candidates, not 1 s. |
+| An unproven dissent causes removal and ineligibility, not purgatory | By design |
+
+### Accepted
+
+| change | reason |
+|---|---|
+| `RestartTest`: 8 state versions, not 4 | Four more serve the audit window. A leak of one each 5 s would exceed 8 in these runs of 50 s or more, and the ratios for disk use are unchanged. |
+| `ClientCoreTest`: audits in place of samples | Stricter: the counts are exact. |
+| `ReferenceLog` ignores a block's signer | The signer was not in a commit before. Header and content are now compared too. |
+| `SignatureChecker.setDivergent` | One object of one test, while its service is nondeterministic |
+| The `domain` fuzz target accepts any `HistoryConflictException` | Only from a compromised host on its own domain's channels; any other invariant stop still fails. |
+| `CommitTest`, `DagFloodTest`, `TwinQuotaTest`, `RoundIntervalTest`, `OrderingTest`, `VotingTest`, `WithheldBatchesTest`, `WireFormatTest` | The same properties at the new quotas |
+| `SpareTest`, `ExclusionTest`, `LogDriver`, `HostileDomainsTest` | They follow the new placement rules. Candidates in purgatory are now checked at every commit. |
+| `ScenarioIT`, `DataDirectoryTest`, `DistributedRunIT`, `OperationsIT`, `ReleaseIT` | Stricter, except that the status page may load its own script |
+
+The remaining changes to service, gateway, backup and block-limit tests were judged from their authors' descriptions and the test names alone.

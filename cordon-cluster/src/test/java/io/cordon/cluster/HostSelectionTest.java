@@ -53,8 +53,14 @@ class HostSelectionTest {
   void attemptsThatWidenUnderLoadKeepTheRankOfEverySlowTransfer() {
     startReferenceCluster();
     loseDomains(6, /* transferMs= */ 12_000);
+    driver.runFor(4_000);
+    long firstAttemptCount = countCandidatesForVacancies();
+    driver.runFor(4_000);
+    assertThat(countCandidatesForVacancies())
+        .as("the second attempt covers 3 domains for each vacancy")
+        .isBetween(firstAttemptCount + 1, 3 * firstAttemptCount);
 
-    driver.runUntil(this::areGroupsFull, 12_500);
+    driver.runUntil(this::areGroupsFull, 4_500);
 
     assertThat(driver.machine.findPlacementProblem()).isNull();
   }

@@ -30,7 +30,7 @@ class AttackTest {
 
   @Test
   void everyBehaviorFailsAgainstGroupsWithThreeHostileMembersOfSeven() {
-    runAttacks(
+    assertOnlySilenceFailsRequests(
         Behaviors.getNames().stream()
             .filter(
                 name ->
@@ -64,7 +64,7 @@ class AttackTest {
   }
 
   @Test
-  void fourHostileMembersOfSevenCannotFailARequest() {
+  void fourHostileMembersOfSevenFailNoRequestAfterFifteenSeconds() {
     runAttacks(
         Stream.of("withhold-replies", "stall")
             .map(name -> new Attack(name, 13, 1, 7, List.of(4, 4, 4), false, 1)));
@@ -93,6 +93,21 @@ class AttackTest {
     assertThat(results)
         .allSatisfy(result -> assertThat(result.counts()).containsEntry("excluded_domains", 3L))
         .anySatisfy(result -> assertThat(result.counts()).containsKey("checkpoint_voided"));
+  }
+
+  /** The simulation itself tolerates failed requests for 15 s in a group that can be blocked. */
+  private static void assertOnlySilenceFailsRequests(Stream<Attack> attacks) {
+    List<Attack> attackList = attacks.toList();
+    assertThat(runAttacks(attackList.stream()))
+        .zipSatisfy(
+            attackList,
+            (result, attack) -> {
+              if (!attack.behavior().equals("silent")) {
+                assertThat(result.counts().get("uncaptured_requests_failed"))
+                    .as("%s", attack)
+                    .isZero();
+              }
+            });
   }
 
   private static List<RunResult> runAttacks(Stream<Attack> attacks) {
