@@ -139,15 +139,16 @@ public final class BlockFetcher {
 
   /** A missing parent can be among the received blocks that wait in the host's scheduler. */
   private void sendRequestsAfterQueuedBlocks(long deadlineMs) {
-    if (environment.getQueueDelayMs(TrafficClass.BLOCKS) > 0
-        && environment.getMonotonicTimeMs() < deadlineMs) {
+    boolean backlogged = environment.getQueueDelayMs(TrafficClass.BLOCKS) > 0;
+    if (backlogged && environment.getMonotonicTimeMs() < deadlineMs) {
       environment.schedule(FIRST_REQUEST_DELAY_MS, () -> sendRequestsAfterQueuedBlocks(deadlineMs));
     } else {
-      sendRequests();
+      // Queued messages carry old progress, so a backlog can hide any lag.
+      sendRequests(backlogged || peers.isBehindByRounds(LAG_ROUNDS));
     }
   }
 
-  private void sendRequests() {
+  private void sendRequests(boolean lagging) {
     scheduled = false;
     scannedVersion = getVersion();
     long nowMs = environment.getMonotonicTimeMs();
@@ -169,14 +170,14 @@ public final class BlockFetcher {
         }
       }
     }
-    if (referencesByHost.size() > 1 && peers.isBehindByRounds(LAG_ROUNDS)) {
+    if (referencesByHost.size() > 1 && lagging) {
       List<Integer> hosts = List.copyOf(referencesByHost.keySet());
       int host = hosts.get(environment.getRandom().nextInt(hosts.size()));
       referencesByHost.keySet().retainAll(List.of(host));
     }
     referencesByHost.forEach(this::sendRequest);
     queryHolders(requestable, nowMs);
-    int compactCount = peers.isBehindByRounds(LAG_ROUNDS) ? 1 : MAX_REFERENCES;
+    int compactCount = lagging ? 1 : MAX_REFERENCES;
     for (CompactBlocks.Entry entry :
         current.compactBlocks.pollRequests(compactCount, nowMs, this::tryAcquireRequest)) {
       sendAcquiredRequest(entry.source.host(), List.of(entry.block.getKey().toReference()));

@@ -38,6 +38,10 @@ public final class CatchUp {
 
   private static final int MIN_TIMEOUT_MS = 300;
   private static final int MAX_TIMEOUT_DOUBLINGS = 4;
+
+  /** The most busy time that extends one timeout, which bounds the cost of a silent server. */
+  private static final int MAX_BUSY_EXTENSION_MS = 3 * MIN_TIMEOUT_MS;
+
   private static final int MAX_CHUNK_RETRIES = 3;
   private static final int FAILURE_BACKOFF_MS = 50;
 
@@ -56,6 +60,7 @@ public final class CatchUp {
     final Progress startProgress;
     final int startEpochCount;
     long requestMs;
+    long requestBusyTimeMs;
     int retryCount;
     @Nullable SnapshotDownload download;
 
@@ -210,7 +215,9 @@ public final class CatchUp {
     boolean betterServer =
         alternative != null && countFailures(alternative.host) < countFailures(current.host);
     long timeoutMs = betterServer ? MIN_TIMEOUT_MS : scaleByFailures(MIN_TIMEOUT_MS, current.host);
-    if (nowMs - current.requestMs < timeoutMs) {
+    // A busy event loop may not have read the reply yet, and another server would send a duplicate.
+    long busyMs = environment.getBusyTimeMs() - current.requestBusyTimeMs;
+    if (nowMs - current.requestMs < timeoutMs + Math.min(busyMs, MAX_BUSY_EXTENSION_MS)) {
       return;
     }
     if (current.download != null && current.retryCount++ < MAX_CHUNK_RETRIES) {
@@ -248,6 +255,7 @@ public final class CatchUp {
 
   private void sendRequest(Session current, ConsensusMessage.Builder request) {
     current.requestMs = environment.getMonotonicTimeMs();
+    current.requestBusyTimeMs = environment.getBusyTimeMs();
     peers.sendMessage(current.host, Channel.CATCH_UP, request);
   }
 

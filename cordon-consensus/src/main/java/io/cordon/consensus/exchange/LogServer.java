@@ -1,6 +1,7 @@
 package io.cordon.consensus.exchange;
 
 import com.google.protobuf.ByteString;
+import io.cordon.consensus.commit.Committer;
 import io.cordon.consensus.dag.Block;
 import io.cordon.consensus.dag.BlockKey;
 import io.cordon.consensus.dag.Dag;
@@ -214,13 +215,9 @@ public final class LogServer {
 
     int byteCount = 0;
     long round = Math.max(request.getFirstRound(), dag.getPrunedRound() + 1);
+    Set<BlockKey> listedKeys = new HashSet<>();
     for (; round <= dag.getHighestRound() && byteCount < PAGE_BYTES; round++) {
-
-      for (Vertex vertex : dag.getRound(round).getVertices()) {
-        if (vertex.getDomain() < request.getLatestRoundsCount()
-            && round <= request.getLatestRounds(vertex.getDomain())) {
-          continue;
-        }
+      for (Vertex vertex : listMissingVertices(dag, round, request, listedKeys)) {
         ByteString encoding = vertex.block.getEncoding();
         // The requester fetches what a truncated round lacks when later blocks reference it.
         if (byteCount < 4 * PAGE_BYTES) {
@@ -233,6 +230,37 @@ public final class LogServer {
       }
     }
     page.setNextRound(round <= dag.getHighestRound() ? round : 0);
+  }
+
+  /**
+   * Returns the blocks of {@code round} that the requester lacks, after their missing ancestors. A
+   * late block can be below the first requested round, and the whole page can depend on it.
+   *
+   * @param listedKeys the blocks of the page so far, to which the result is added
+   */
+  private static List<Vertex> listMissingVertices(
+      Dag dag, long round, RangeRequest request, Set<BlockKey> listedKeys) {
+    List<Vertex> vertices = new ArrayList<>(dag.getRound(round).getVertices());
+    if (request.getLatestRoundsCount() != dag.getRoster().getDomainCount()) {
+      return vertices;
+    }
+    vertices.removeIf(vertex -> round <= request.getLatestRounds(vertex.getDomain()));
+    vertices.forEach(vertex -> listedKeys.add(vertex.block.getKey()));
+    // The request is untrusted, so the depth of the traversal has its own limit.
+    long garbageRound =
+        Math.max(
+            Math.max(request.getGarbageRound(), dag.getPrunedRound()),
+            Committer.computeGarbageRound(round - 1));
+    for (int index = 0; index < vertices.size(); index++) {
+      for (Vertex parent : vertices.get(index).parents) {
+        if (parent.getRound() > Math.max(garbageRound, request.getLatestRounds(parent.getDomain()))
+            && listedKeys.add(parent.block.getKey())) {
+          vertices.add(parent);
+        }
+      }
+    }
+    vertices.sort(Comparator.comparingLong(Vertex::getRound));
+    return vertices;
   }
 
   /**

@@ -234,6 +234,15 @@ public final class Peers {
     return domains.getSize() > log.getChain().getRoster().getMaxFaulty();
   }
 
+  /** Returns whether another standby of this domain is more than {@code rounds} ahead. */
+  public boolean isBehindOwnStandby(int rounds) {
+    Progress own = log.getProgress();
+    return findPeers(other -> isAhead(other, own, rounds)).stream()
+        .anyMatch(
+            peer ->
+                peer.domain == context.domain() && log.getChain().getRoster().isStandby(peer.host));
+  }
+
   /** Returns whether {@code other} is in a later epoch, or more than {@code rounds} further. */
   public static boolean isAhead(Progress other, Progress own, int rounds) {
     return other.getEpoch() == own.getEpoch()

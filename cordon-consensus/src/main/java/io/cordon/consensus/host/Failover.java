@@ -73,6 +73,7 @@ final class Failover {
   private final Peers peers;
   private final Acceptor acceptor;
   private final LongConsumer takeoverCounter;
+  private final LagMonitor lagMonitor = new LagMonitor();
   private List<Integer> standbys = List.of();
   private @Nullable Election election;
   private @Nullable Validator validator;
@@ -138,6 +139,9 @@ final class Failover {
   void onTick() {
     resumePermitted &= !isRecovered();
     acceptor.onTick();
+    lagMonitor.recordTick(
+        validator != null && LagMonitor.isLagging(log, peers, context.domain()),
+        environment.getMonotonicTimeMs());
     validatorSilentTicks = Math.min(validatorSilentTicks + 1, ELECTION_TIMEOUT_TICKS);
     if (validator != null) {
       validator.onTick();
@@ -388,6 +392,9 @@ final class Failover {
       return "the host is draining";
     } else if (standbys.size() > 1 && current.getBlockedTickCount() >= RESIGNATION_TICKS) {
       return "it cannot create blocks with the standbys that elected it";
+    } else if (current.replicator.hasFollowerMajority(VALIDATOR_ALIVE_TICKS)
+        && lagMonitor.tryStartHandover(environment.getMonotonicTimeMs())) {
+      return "it has lagged the log for " + LagMonitor.LAG_TIMEOUT_MS + " ms";
     }
     return null;
   }

@@ -215,6 +215,20 @@ public final class Replicator {
     return countFollowers(this::hasStoredProposal) - (hasStoredProposal(local) ? 1 : 0) >= majority;
   }
 
+  /**
+   * Returns whether the other standbys that answered within {@code tickCount} are a majority that
+   * can elect a successor. During a cold start they need not have recovered.
+   */
+  public boolean hasFollowerMajority(int tickCount) {
+    Follower local = requireNonNull(followers.get(context.host()));
+    Predicate<Follower> eligible =
+        follower ->
+            follower.silentTickCount <= tickCount
+                && follower.latest.getBallot() == ballot
+                && (follower.latest.getRecovered() || proposal.getNumber() == 0);
+    return countFollowers(eligible) - (eligible.test(local) ? 1 : 0) >= majority;
+  }
+
   public boolean isProposalOutstanding() {
     return !chosen;
   }

@@ -1,0 +1,58 @@
+package io.cordon.consensus.host;
+
+import io.cordon.consensus.commit.Committer;
+import io.cordon.consensus.exchange.Peers;
+import io.cordon.consensus.log.LocalLog;
+
+/** Decides when a lagging validator resigns. See journal/slow-validator.md. */
+final class LagMonitor {
+  private static final int MAX_LAG_ROUNDS = 8;
+
+  /** It is larger because it includes the round trip to the other validators. */
+  private static final int MAX_OWN_BLOCK_LAG_ROUNDS = 2 * MAX_LAG_ROUNDS;
+
+  /** A shorter lag, such as the catch-up after a pause, costs less than a takeover. */
+  static final int LAG_TIMEOUT_MS = 2_000;
+
+  /** A saturated host has few ticks, so the timeout counts time, but at most this for a pause. */
+  static final int MAX_TICK_DURATION_MS = 250;
+
+  /** It doubles with each handover, so that equally slow standbys stop exchanging the role. */
+  static final int MIN_BACKOFF_MS = 60_000;
+
+  private static final int MAX_BACKOFF_MS = 64 * MIN_BACKOFF_MS;
+
+  private long previousTickMs;
+  private long lagDurationMs;
+  private long nextHandoverMs = Long.MIN_VALUE;
+  private long backoffMs = MIN_BACKOFF_MS;
+
+  /**
+   * A backlog in the sockets also delays the other domains' progress reports. The lag then shows
+   * only in a follower's progress, or in the age of the last committed block of {@code domain}.
+   */
+  static boolean isLagging(LocalLog log, Peers peers, int domain) {
+    Committer committer = log.getCurrent().committer;
+    long ownBlockLagRounds = committer.getCommittedRound() - committer.getTipRound(domain);
+    boolean advancing = log.getProgressAgeMs() < LAG_TIMEOUT_MS / 2;
+    return (advancing && ownBlockLagRounds > MAX_OWN_BLOCK_LAG_ROUNDS)
+        || peers.isBehindOwnStandby(MAX_LAG_ROUNDS)
+        || peers.isBehindByRounds(MAX_LAG_ROUNDS);
+  }
+
+  void recordTick(boolean lagging, long nowMs) {
+    long tickDurationMs = Math.clamp(nowMs - previousTickMs, 0, MAX_TICK_DURATION_MS);
+    lagDurationMs = lagging ? lagDurationMs + tickDurationMs : 0;
+    previousTickMs = nowMs;
+  }
+
+  /** Returns whether the validator must resign at {@code nowMs}, and if so starts the backoff. */
+  boolean tryStartHandover(long nowMs) {
+    if (lagDurationMs < LAG_TIMEOUT_MS || nowMs < nextHandoverMs) {
+      return false;
+    }
+    nextHandoverMs = nowMs + backoffMs;
+    backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS);
+    return true;
+  }
+}
