@@ -34,7 +34,7 @@ domains alive, a paused or powerless validator stops the log for about 1.6 s ins
 
 Submissions and proposals now follow the real duration of a round, with no cap.
 
-Raising the validators' own limit of 100 ms **was a wrong guess**. They request about 190 ms under a flood, so standbys without replicas were allowed 250 ms.
+The validators' own limit was 100 ms. They request about 190 ms under a flood, so standbys without replicas were allowed 250 ms.
 On 400 machines, one run each:
 
 | commit | before any fault |
@@ -43,5 +43,5 @@ On 400 machines, one run each:
 | 6d30442 | About 6 rounds a second on cold JVMs; later an interval of 80 ms |
 | 98aefbe, with more load on validators from other changes | From 230 ms it fell by 2 ms a second, and was still 173 ms |
 
-Processor time a second did not fall with slower rounds, so the rule had nothing to converge on. A request is again at most 100 ms, and the interval 150 ms with the
-half for the slowest validator. That was not measured again. No run on 400 machines has yet shown that pauses sanction nobody: the first collapsed before its pauses.
+Processor time a second did not seem to fall with slower rounds, so the limit returned to 100 ms. That **was a wrong guess**: cold starts
+need the 250 ms, as [slow-validator.md](slow-validator.md#round-interval) shows. No run on 400 machines has yet shown that pauses sanction nobody: the first collapsed before its pauses.

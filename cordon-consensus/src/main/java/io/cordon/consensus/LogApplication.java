@@ -16,6 +16,11 @@ public interface LogApplication {
   /** Returns the payload of the validator's next block, of 0 to {@code maxBytes} bytes. */
   ByteString takePayload(int maxBytes);
 
+  /** Returns whether the event loop also has load that does not fall when rounds get longer. */
+  default boolean isEventLoopShared() {
+    return true;
+  }
+
   /** Applies the commit that follows the last applied commit or restored snapshot. */
   CommitOutcome applyCommit(Commit commit);
 

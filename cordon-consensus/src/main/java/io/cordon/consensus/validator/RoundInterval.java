@@ -18,10 +18,13 @@ public final class RoundInterval {
   static final int SAMPLE_INTERVAL_MS = 250;
 
   /**
-   * A round's own cost grows with the number of domains. A loop that is still busy at this interval
-   * has load that longer rounds only delay. See journal/pause-recovery.md.
+   * Bounds the request of a loop that also serves replicas, whose load longer rounds only delay. A
+   * round's own cost grows with the number of domains.
    */
   static final int MAX_MS_PER_DOMAIN = 3;
+
+  /** A loop that stays busy at any interval must still leave a failover this many rounds. */
+  private static final int MIN_ROUNDS_PER_SUSPICION_TIMEOUT = 16;
 
   /** The interval grows if the slowest validator would be busier than this. */
   static final int MAX_BUSY_PERCENT = 85;
@@ -50,11 +53,14 @@ public final class RoundInterval {
   }
 
   /** Updates the own request. A stalled log or a new epoch says nothing about a round's cost. */
-  void addSample(Sample sample, int domainCount) {
+  void addSample(Sample sample, int domainCount, boolean loopShared) {
     long roundCount = sample.round() - previous.round();
     if (roundCount > 0) {
       double busyMsPerRound = (double) (sample.busyTimeMs() - previous.busyTimeMs()) / roundCount;
-      int limitMs = Math.min(MAX_MS_PER_DOMAIN * domainCount, parameters.getIdleRoundIntervalMs());
+      int limitMs =
+          loopShared
+              ? Math.min(MAX_MS_PER_DOMAIN * domainCount, parameters.getIdleRoundIntervalMs())
+              : parameters.getSuspicionTimeoutMs() / MIN_ROUNDS_PER_SUSPICION_TIMEOUT;
       double neededMs = Math.min(busyMsPerRound * 100 / TARGET_BUSY_PERCENT, limitMs);
       requestedMs +=
           (neededMs - requestedMs) * (neededMs > requestedMs ? INCREASE_WEIGHT : DECREASE_WEIGHT);

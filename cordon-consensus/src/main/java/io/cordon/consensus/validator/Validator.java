@@ -120,7 +120,10 @@ public final class Validator {
       coldStart.sendQueries();
     }
     if (interval.isSampleDue(nowMs)) {
-      interval.addSample(takeSample(), log.getChain().getRoster().getActiveDomains().size());
+      interval.addSample(
+          takeSample(),
+          log.getChain().getRoster().getActiveDomains().size(),
+          application.isEventLoopShared());
       peers.setRequestedIntervalMs(interval.getRequestedMs());
     }
     interval.selectInterval(

@@ -14,6 +14,7 @@ class RoundIntervalTest {
   private final RoundInterval interval = new RoundInterval(Limits.DEFAULT_PARAMETERS, sample);
 
   private int domainCount = 40;
+  private boolean loopShared;
 
   @Test
   void requestConvergesOnTheTargetShareAndFallsAgainWithTheCost() {
@@ -27,8 +28,8 @@ class RoundIntervalTest {
   void stalledLogAndNewEpochLeaveTheRequest() {
     addSamples(40, 5, 18);
     int expectedMs = interval.getRequestedMs();
-    interval.addSample(new RoundInterval.Sample(20_000, 19_000, sample.round()), 40);
-    interval.addSample(new RoundInterval.Sample(21_000, 20_000, 1), 40);
+    interval.addSample(new RoundInterval.Sample(20_000, 19_000, sample.round()), 40, false);
+    interval.addSample(new RoundInterval.Sample(21_000, 20_000, 1), 40, false);
     assertThat(interval.getRequestedMs()).isEqualTo(expectedMs);
   }
 
@@ -38,7 +39,7 @@ class RoundIntervalTest {
     "1, 4000000000, 45",
     "13, 4000000000, 45",
     "14, 90, 90",
-    "14, 100, 100",
+    "14, 190, 190",
     "13, 0, 30",
     "26, 0, 30",
     "27, 0, 20"
@@ -54,7 +55,7 @@ class RoundIntervalTest {
   @Test
   void busyValidatorsOfASmallClusterKeepTheConfiguredInterval() {
     domainCount = 4;
-
+    loopShared = true;
     addSamples(40, 5, 54);
     long[] requestsMs = new long[domainCount];
     Arrays.fill(requestsMs, interval.getRequestedMs());
@@ -63,9 +64,11 @@ class RoundIntervalTest {
   }
 
   @Test
-  void loopThatIsBusyAtEveryIntervalRequestsAtMostTheIdleInterval() {
+  void dedicatedValidatorRequestsUpToASixteenthOfTheSuspicionTimeout() {
+    addSamples(40, 1, 114);
+    assertThat(interval.getRequestedMs()).isEqualTo(190);
     addSamples(40, 1, 250);
-    assertThat(interval.getRequestedMs()).isEqualTo(100);
+    assertThat(interval.getRequestedMs()).isEqualTo(250);
   }
 
   @Test
@@ -93,7 +96,7 @@ class RoundIntervalTest {
               sample.timeMs() + RoundInterval.SAMPLE_INTERVAL_MS,
               sample.busyTimeMs() + (long) roundsPerSample * busyMsPerRound,
               sample.round() + roundsPerSample);
-      interval.addSample(sample, domainCount);
+      interval.addSample(sample, domainCount, loopShared);
     }
   }
 }

@@ -28,6 +28,11 @@ public abstract class ForwardingLogApplication implements LogApplication {
   }
 
   @Override
+  public boolean isEventLoopShared() {
+    return delegate.isEventLoopShared();
+  }
+
+  @Override
   public CommitOutcome applyCommit(Commit commit) {
     return delegate.applyCommit(commit);
   }
