@@ -33,7 +33,10 @@ final class LagMonitor {
    */
   static boolean isLagging(LocalLog log, Peers peers, int domain) {
     Committer committer = log.getCurrent().committer;
-    long ownBlockLagRounds = committer.getCommittedRound() - committer.getTipRound(domain);
+    // A new domain's validator can still be applying an epoch that lacks the domain.
+    boolean inEpoch = domain < committer.getDag().getRoster().getDomainCount();
+    long ownBlockLagRounds =
+        inEpoch ? committer.getCommittedRound() - committer.getTipRound(domain) : 0;
     boolean advancing = log.getProgressAgeMs() < LAG_TIMEOUT_MS / 2;
     return (advancing && ownBlockLagRounds > MAX_OWN_BLOCK_LAG_ROUNDS)
         || peers.isBehindOwnStandby(MAX_LAG_ROUNDS)
