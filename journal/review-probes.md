@@ -1,0 +1,44 @@
+# Review of probes, placement and checkpoint reports
+
+A model that wrote none of this code read it, and tried with executable attacks to stall a replacement, steer placement and get a correct host sanctioned.
+Each attack is a [behavior](../docs/attacks.md#behaviors). The options are those of `bin/cordon-simulator attack`, whose default is 13 domains and groups of 7.
+
+## Attacks that succeeded
+
+| attack | result | cause | now |
+|---|---|---|---|
+| `outrun-members`, `--domains 16 --hostile-members 5` | At 9b14bde both correct hosts were in purgatory after 6 s and resigned after 8 s, and the vacancy never filled | The captors ordered 6 MiB/s and served only the witnesses that they needed for a majority. Those could not hand over that rate, and complained. | Fixed by 1643449 |
+| The same, `--domains 10 --replicas 4 --hostile-members 3` | At cbb2149 the same after 21 and 23 s | The throttle was a constant, but a small cluster has fewer served witnesses | Fixed by 9e1923c |
+| `withhold-replies` | At 998f89e 5% of requests failed without end, and 28% with `select-witnesses` | The proposer counted the wait of a stalled batch as load, and refused | Fixed |
+| `withhold-replies`, `--duration-ms 90000` | Requests failed again after 56 s | Displaced members returned after 30 s, with drained buckets | Fixed by 9e1923c |
+| `fill-probes` | 1 to 7% failed without end | A colluder took the probe's slots, and each header went to one asker | Fixed by 9e1923c |
+| Any displacement of two members | Both returned within 200 ms, not one at a time | A loaded candidate freed the transfer slot before it had joined | Fixed by e35dd38 |
+| A random seed without an adversary | One client refused every request for ever | With all hosts suspected, four draws over four domains always ended at the same dead one | Fixed by c3f86b8 |
+| `delay-answers`, `--hostile-members 3,4,4 --duration-ms 130000` | At 1ad5fc5 7 of 3,968 fail, the last after 89 s | A tolerated pause and the allowances add up to more than 5 s | **Open.** The long-term bucket ends each series. |
+| `feign-gap`, the same options | 77% failed without end at 8d9c95d, 28% at 5867728, and at 1ad5fc5 237 of 4,017, the last after 102 s | The same, and a gap's extension. Charging the extension would let captors frame a starved member. | **Open** |
+
+Both open attacks need more than n - q hostile members, and affect only that object. They break the target that no request fails after 15 s.
+
+## Attacks that failed
+
+- `hold-vacancy`: a wrong report is evidence through its block, so the disputing domain is excluded, and no dispute delays a join.
+- `starve-members` and `starve-and-probe` in captured groups: witnesses supply the correct members.
+- `false-accuse` and `starve-and-probe` while correct hosts pause or restart every 5 s, and `false-accuse` with an old checkpoint pinned by `stall`.
+- `rotate-hosts` with nine hosts a domain failed requests only in its first 4 s.
+- `steer-placement` removed no correct member of a leading domain.
+- A flood did not stop the witnesses' clocks: `flood+withhold-replies` with `--cpu-slowdown 4` still ended in displacements.
+
+## Found by reading, and not run
+
+- The first rule for gaps excused a member for as long as its witness fetched, and a hostile domain could exhaust its own budget for that. The attack
+  that was written for it was displaced after 11 s. The rule was replaced (8d9c95d) before a better one was tried.
+- A hostile domain could hold a group's one slot for moves by having its candidate cancelled every few seconds, with host reports or free drains. That would
+  delay the return of a correct domain, not a replacement. Since e35dd38 a stalled move delays no other.
+
+## What was misleading
+
+A behavior that is tuned to a tolerance passes trivially once the tolerance changes, because it is then displaced at once. `delay-answers` and
+`feign-gap` passed in that way after the buckets changed, and failed again when retuned. After any change to probes, compare `ProbeTolerance` with
+the new rules, and check that these runs have no early `view_change`.
+
+The simulator charges nothing for execution, so it cannot show whether `large-batches` makes correct members late.
