@@ -89,7 +89,8 @@ public final class RecoveryChecker {
       }
       for (Member member : view.getMembersList()) {
         boolean stopped = !cluster.getHost(member.getHost()).isRunning();
-        if (stopped || (correctDomain.test(member.getDomain()) && !isServing(member))) {
+        boolean mustServe = correctDomain.test(member.getDomain()) && Views.hasQuorum(view);
+        if (stopped || (mustServe && !isServing(member))) {
           return "replica %d of object %d on host %d is not serving"
               .formatted(member.getReplicaId(), object, member.getHost());
         }
