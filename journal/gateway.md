@@ -1,7 +1,7 @@
 # Gateway access and speed
 
 **Access.** A warning for a non-loopback address left a pharmacy's key open to the network. The gateway now refuses such an
-address without both a token and TLS; a token alone would travel in clear text. Client certificates were left out, because
+address without both a token and TLS; a token alone would travel in clear text. Client certificates came later, because
 pharmacy software can set a header more easily.
 
 **Speed.** The expected bottleneck was the JDK's HTTP server. It was not: warm, the gateway reached 90 to 93% of the Java
@@ -20,5 +20,37 @@ row is one pair of 4 s runs, in order; the first has cold JVMs. No request faile
 | 1 | 17 | 16 | 60.3, 84 | 60.6, 79 |
 | 1 | 17 | 17 | 60.3, 67 | 60.4, 63 |
 
-**Open.** A self-contained record repeats the membership once per epoch change, by calculation about 35 KB each at 400
-hosts. Records that refer to `epochs.json` would be constant in size, but would not verify from the genesis file alone.
+## Many keys
+
+Each key needed its own JVM. A directory of `NAME.key` with `NAME.token` or `NAME.crt` needs no new file format, and `init` already
+writes it. Certificates are pinned: trusting an issuer and mapping its subject names would let the issuer act as any pharmacy.
+9,000 callers need 16,384 connections, whose incomplete requests could have held 2 GiB, so those share a budget of 8 MiB.
+
+The goal was 80% of the Java client's rate with 9,000 keys, in under 1 GiB. Memory meets it. The rate met it only in the least loaded
+session, and not with 9,000 concurrent callers. Each cell has the last pairs of one session, as client/gateway in thousands of
+requests a second, on 32 shared cores. The load average differs too much between rows to attribute a gain to a change.
+
+| variant | load | 2,048 callers | 9,000 callers | peak MiB |
+|---|---|---|---|---|
+| 807efb9: one event loop, a virtual thread a request, G1 with 512 MiB | 79-87 | 5.6/4.4, 8.6/6.2, 13.8/7.1 | 14.6/5.7 | 963 |
+| Eight loops, asynchronous handlers | 71 | 7.9/10.4, 12.5/11.5, 14.5/12.3 | 19.9/7.8 | 909 |
+| 98d2df3: also native heap trimming and compact headers; profiled | 44-59 | 13.0/13.9, 19.7/19.8, 20.7/18.1 | 46.6/20.6, 35.6/17.3 | 796 |
+| Parallel collector with 640 MiB | 41-111 | 7.9/5.4, 9.5/6.3, 8.1/7.0 | 10.5/5.1, 10.1/5.6, 10.4/8.6 | 838 |
+| 1ad5fc5: the same | 82-88 | 8.0/6.5, 11.5/8.3, 10.9/8.4 | 15.0/17.2, 44.3/19.8, 27.3/8.7 | 840 |
+
+- The first two rows include connection setup. In the fourth, hosts shed load with 9,000 callers, and both paths had failed requests.
+- The single loop took 54 µs a request and the virtual threads 114 µs. The eight loops together take 104 µs in the second row.
+- Collector threads took 27 µs a request with G1, and 14 to 19 µs with the parallel collector and the larger heap.
+- With 9,000 callers the gateway sustains 20,000 to 25,000 a second, but some requests take 2 s or more, against a p99 of 0.5 s for the
+  client. The cause is open. The profile is flat: the largest method, writing the record's base64 text, has 8%.
+
+## Receipts without the membership
+
+A record repeated the membership for each epoch, 34 KB at 400 hosts. Version 2 omits them and needs no new field, because its
+certificate already names the membership by digest. The verifier cuts the shared chain there, so a later exclusion does not invalidate an older receipt.
+
+The existing `epochs.json` had a full membership for each epoch: by calculation over 100 MB after 1,000 changes, too much for the gateway's
+heap. With only the changed hosts and domains it has 3.2 MB, mostly certificates.
+
+A client's name is certified only in the genesis file and the management history. A name inside the receipt would be unauthenticated, so
+`verify` shows a client that was enrolled later by its id.
