@@ -48,10 +48,14 @@ record Demand(int vacancyCount, int unresponsiveCount, int suspectedCount, int q
         && !isLeaving(state, member);
   }
 
-  /** Returns whether the domain has been silent for maxLagMs, outside a grace period. */
+  /**
+   * Returns whether the domain has been silent for maxLagMs, outside a grace period. Slow rounds
+   * make correct domains look so, and transfers would slow them further.
+   */
   static boolean isUnresponsive(ClusterState state, int domain) {
     DomainRecord.Builder record = state.domains.get(domain);
     return state.getActiveMs() >= record.getGraceEndMs()
+        && state.progress.getMeanRoundMs() <= state.timeouts.maxRoundMs
         && state.getActiveMs() - record.getLastHeardMs() > state.timeouts.maxLagMs;
   }
 

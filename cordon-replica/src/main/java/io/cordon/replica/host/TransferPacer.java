@@ -12,6 +12,7 @@ public final class TransferPacer {
   private static final int OVERLOAD_URGENT_CHUNKS_PER_TICK = 2;
   private static final int IDLE_BACKGROUND_CHUNKS_PER_TICK = 2;
   private static final int TICKS_PER_YIELDED_CHUNK = 4;
+  private static final int SATURATED_TICKS_PER_YIELDED_CHUNK = 16;
 
   /** A download that has received nothing for longer, as under a stall, delays no other. */
   private static final int PRECEDENCE_TICKS = 4;
@@ -80,7 +81,9 @@ public final class TransferPacer {
   public void recordRequest(Priority priority, long download) {
     chunkCounts[priority.ordinal()]++;
     if (isYielding(priority, download)) {
-      nextYieldedChunkTick = tickCount + TICKS_PER_YIELDED_CHUNK;
+      nextYieldedChunkTick =
+          tickCount
+              + (load.isSaturated() ? SATURATED_TICKS_PER_YIELDED_CHUNK : TICKS_PER_YIELDED_CHUNK);
     }
   }
 

@@ -62,7 +62,7 @@ public final class Proposer {
   private static final long PRESSURE_DELAY_MS = 300;
 
   /** Longer than a reservation, so that probes work off the backlog of stalled batches. */
-  private static final int ROUNDS_PER_STALLED_BATCH = 3;
+  private static final int ROUNDS_PER_SLOWED_BATCH = 3;
 
   /** Members that answer witnesses in time let a batch be ordered within this many rounds. */
   private static final int MAX_RELAYED_ROUNDS = 26;
@@ -70,6 +70,8 @@ public final class Proposer {
   /** The rounds that a batch costs on top if it executes no new request. */
   private static final int REDUNDANT_BATCH_ROUNDS = 3;
 
+  private static final int CONGESTED_ORDER_ROUNDS = 7;
+  private static final int SMALL_BATCH_REQUESTS = 32;
   private static final long RENEWAL_MS = 1_500;
   private static final long MIN_PROBED_LIFETIME_MS = 1_000;
   private static final long MAX_PENDING_MS = 15_000;
@@ -87,6 +89,9 @@ public final class Proposer {
   private long lastProposalMs;
   private long lastExpiryMs;
   private boolean proposalScheduled;
+
+  /** The last batch took {@link #CONGESTED_ORDER_ROUNDS} to be ordered, where five are normal. */
+  private boolean congested;
 
   /** Whether a batch was stalled at the last tick. */
   private boolean stalled;
@@ -136,7 +141,8 @@ public final class Proposer {
   }
 
   public void recordOrdered(OrderEntry entry) {
-    if (unorderedBatches.remove(entry.getBatchDigest()) != null) {
+    if (unorderedBatches.remove(entry.getBatchDigest()) instanceof PendingBatch pending) {
+      congested = pending.countWaitedRounds(context) >= CONGESTED_ORDER_ROUNDS;
       scheduleProposal();
     }
   }
@@ -307,10 +313,14 @@ public final class Proposer {
     while (calls.hasWaitingCalls()
         && unorderedBatches.size() < MAX_UNORDERED_BATCHES
         && proposalTokens.getTokenCount(context.clusterState.getCommitIndex()) > 0) {
+      List<ClientCall> batchCalls = calls.takeBatch();
+      // While votes wait for room in blocks, small batches, such as those of hedges, are merged.
+      boolean slowed =
+          (congested && batchCalls.size() < SMALL_BATCH_REQUESTS)
+              || !listStalledBatches().isEmpty();
       proposalTokens.takeTokens(
-          listStalledBatches().isEmpty() ? 1 : ROUNDS_PER_STALLED_BATCH,
-          context.clusterState.getCommitIndex());
-      proposeBatch(calls.takeBatch());
+          slowed ? ROUNDS_PER_SLOWED_BATCH : 1, context.clusterState.getCommitIndex());
+      proposeBatch(batchCalls);
     }
   }
 
