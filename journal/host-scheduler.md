@@ -45,6 +45,14 @@ The same build without the mesh was healthy before the attack (12.3 rounds a sec
 collapse. Its flood still failed 719,000 requests. Saturated hosts refused 65 of 75 calls a second, which needed 8% of the core, and
 the flood took what that freed. So 150 calls a second are now always admitted, and saturation lowers the flood's rates.
 
+That guarantee broke the `overload` scenario, whose hosts complete about 60 calls a second each: the backlog had no bound. Refused calls now
+count against the rate too, so the guarantee ends when more than 150 a second arrive. One run each, at load averages of 40 to 86:
+
+| guarantee | certified, of 100,018 | median to a receipt; to a failure | seconds without a receipt |
+|---|---|---|---|
+| 150 admitted calls a second | 6,315 | 4.4 s; 2.3 s | 12 |
+| Only while at most 150 arrive | 14,067 | 2.3 s; 0.15 s | 1 |
+
 The first queue delay was the duration of a class's backlog, which a flood can extend for ever. It is now the wait for one turn.
 
 A median of five samples as the load signal reacted too late for downloads, and was replaced by the earlier moving average.

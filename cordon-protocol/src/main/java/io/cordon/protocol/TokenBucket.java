@@ -23,14 +23,18 @@ public final class TokenBucket {
 
   /** Takes {@code tokenCount} tokens if the bucket holds that many. */
   public boolean tryAcquire(long tokenCount, long nowMs) {
+    if (!hasTokens(tokenCount, nowMs)) {
+      return false;
+    }
+    chargeTokens(tokenCount);
+    return true;
+  }
+
+  public boolean hasTokens(long tokenCount, long nowMs) {
     milliTokens =
         Math.min(capacityMilliTokens, milliTokens + (nowMs - lastRefillMs) * tokensPerSecond);
     lastRefillMs = nowMs;
-    if (milliTokens < tokenCount * MS_PER_SECOND) {
-      return false;
-    }
-    milliTokens -= tokenCount * MS_PER_SECOND;
-    return true;
+    return milliTokens >= tokenCount * MS_PER_SECOND;
   }
 
   /** Takes tokens for a cost that is known only afterwards. The balance can become negative. */

@@ -172,6 +172,9 @@ final class RequestIntake {
   }
 
   private void refuseCall(ClientCall call, Rejection rejection) {
+    if (rejection.equals(Proposer.OVERLOADED)) {
+      context.admissionWindow.recordArrival();
+    }
     context.metrics.refusals.accept(1);
     call.sendRefusal(rejection);
   }

@@ -16,8 +16,9 @@ public final class AdmissionWindow {
   static final int MIN_CALLS = 32;
 
   /**
-   * Calls at this rate need about a sixth of a small core. They are always admitted: other work is
-   * then the cause of the shortage, and would take the time that refusals free.
+   * Calls at this rate need about a sixth of a small core. While no more arrive, all are admitted:
+   * other work is then the cause of the shortage, and would take the time that refusals free.
+   * Refused calls count too, or a host that completes fewer would queue without bound.
    */
   private static final int GUARANTEED_CALLS_PER_SECOND = 150;
 
@@ -38,7 +39,8 @@ public final class AdmissionWindow {
   AdmissionWindow(Environment environment, LoadMonitor load) {
     this.load = load;
     guaranteedCalls =
-        new TokenBucket(GUARANTEED_CALLS_PER_SECOND, MIN_CALLS, environment.getMonotonicTimeMs());
+        new TokenBucket(
+            GUARANTEED_CALLS_PER_SECOND, 2 * MIN_CALLS, environment.getMonotonicTimeMs());
     this.environment = environment;
   }
 
@@ -61,10 +63,13 @@ public final class AdmissionWindow {
 
   public void addCall() {
     callCount++;
-    if (hasGuaranteedCall()) {
-      guaranteedCalls.chargeTokens(1);
-    }
+    recordArrival();
     updateWindow();
+  }
+
+  /** Counts a call that is admitted, or refused for overload, against the guaranteed rate. */
+  public void recordArrival() {
+    guaranteedCalls.tryAcquire(1, environment.getMonotonicTimeMs());
   }
 
   public void removeCall() {
@@ -76,8 +81,9 @@ public final class AdmissionWindow {
     receiptCount++;
   }
 
+  /** The lower half of the bucket is a debt, so a short gap between calls admits none. */
   private boolean hasGuaranteedCall() {
-    return guaranteedCalls.tryAcquire(0, environment.getMonotonicTimeMs());
+    return guaranteedCalls.hasTokens(MIN_CALLS, environment.getMonotonicTimeMs());
   }
 
   private double getCapacity() {

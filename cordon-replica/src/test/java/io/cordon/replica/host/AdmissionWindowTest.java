@@ -87,6 +87,19 @@ class AdmissionWindowTest {
   }
 
   @Test
+  void highRateGetsNoGuaranteedCallsOnASaturatedHostWithASlowLog() {
+    harness.getHost(0).setComputeLatency(Latency.ofMs(40, 40));
+    harness.runLoad(0, 3_000);
+    harness.log.roundIntervalMs = 2_000;
+
+    for (int index = 0; index < 1_500; index++) {
+      harness.sendIncrement(0);
+      harness.cluster.runForMs(2);
+      assertThat(harness.getMetric(0, "replica_unanswered_calls")).isLessThan(150);
+    }
+  }
+
+  @Test
   void aSlowLogSetsNoLimit() {
     harness.log.roundIntervalMs = 400;
     for (int index = 0; index < 250; index++) {
