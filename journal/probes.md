@@ -50,6 +50,9 @@ These were made by reasoning and estimates, unless a figure is given.
 8. **A captured group outran its witnesses** at a fixed cap of 2 MiB/s, and in 10 domains at 1 MiB/s. Voters need to serve only D/2 + 1 - f correct
    witnesses to stay below a majority of complaints, so the cap now follows that number.
 9. **Shared limits at a witness.** A colluding asker took a probe's 64 header slots and the relayed headers. Limits are now for each asker.
+10. **A saturated asker asks nothing**, which ended failure 7 but leaves a blocked group without witnesses on a busy host. On one overloaded machine, a
+    scenario with withheld replies and pauses failed 10 to 30% of its requests, against 4% at e8d1dc4. Asking at a tenth of the rate failed 2,341 requests
+    in place of 3,074, one run each under different background load. That is within the noise, so it was not kept.
 
 ## Left open
 
