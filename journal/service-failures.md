@@ -29,6 +29,23 @@ The first attempt reused the abandonment of lost batches, with one entry for eac
 an abandoned batch treats its order as forked, and here every copy holds it: no candidate joined within 30 s. And after 90 s of divergence the
 object had 1,966 heights, so the added entries took its tables to 4,312 items. Now one entry abandons the range, and a copy replays from its snapshot.
 
+## An object that recovers before the change is submitted
+
+Members that restarted with more memory signed the heights that a prepared change named, and the log accepted the change until their next checkpoint.
+
+| option | verdict |
+|---|---|
+| Refuse if the order has grown | Unsound: members sign heights that are already ordered, and the log does not see signatures |
+| An operator change that fences first | Not built. It needs two rounds of signatures, and a third change to undo it. |
+| Every member stops signing when a checkpoint is overdue | Not built. It would delay receipts after every outage. |
+| The query fences a failed member durably, and the change names the view and checkpoint | Chosen |
+
+A fence ends only with a later checkpoint, and an unfenced member appears only with a new view. Either makes the log refuse the change.
+The query needs no role, so anyone can delay a faulted or overdue member's signatures until the next checkpoint.
+
+What remains, by reading: members report the results in their memory. One that signed a height, restarted, and then failed on it or computed another result
+does not report that signature. Former members are neither asked nor fenced.
+
 ## Nondeterminism
 
 Executing twice detects a result that differs in each call, but not one that is constant in each process, such as the iteration order of `Set.of`.

@@ -4,15 +4,20 @@ import io.cordon.client.CordonClient;
 import io.cordon.client.ReceiptHeights;
 import io.cordon.client.VerifiedState;
 import io.cordon.protocol.Views;
+import io.cordon.protocol.proto.AbandonHeights;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.OperatorChange;
 import io.cordon.protocol.proto.View;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -23,6 +28,7 @@ import picocli.CommandLine.Option;
         "Write the operator change that restarts objects on which the service hangs, fails or diverges. It keeps every write that has a receipt.")
 final class ServiceRecoverCommand implements Callable<Integer> {
   private static final long TIMEOUT_MS = 10_000;
+  private static final long POLL_INTERVAL_MS = 500;
 
   @Mixin GenesisOptions genesis;
   @Mixin ObjectOptions objectOptions;
@@ -42,8 +48,10 @@ final class ServiceRecoverCommand implements Callable<Integer> {
 
   @Mixin OutputOptions output;
 
+  private final Set<Integer> unreachableHosts = new HashSet<>();
+
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     if (objectOptions.objects.isEmpty()) {
       throw new IllegalArgumentException("--object is required; cordon status names the objects");
     }
@@ -52,43 +60,69 @@ final class ServiceRecoverCommand implements Callable<Integer> {
       OperatorChange.Builder change =
           OperatorChange.newBuilder().setSequence(state.getStanding().getOperatorSequence());
       for (int object : objectOptions.listObjects(client.getCluster())) {
-        long firstHeight = findLastKeptHeight(client, state, object) + 1;
+        AbandonHeights action = prepareAbandonment(client, object);
         output.printProgress(
             "Object %d: no height from %d on has a receipt. Their requests are discarded."
-                .formatted(object, firstHeight));
-        change
-            .addActionsBuilder()
-            .getAbandonHeightsBuilder()
-            .setObject(object)
-            .setFirstHeight(firstHeight);
+                .formatted(object, action.getFirstHeight()));
+        change.addActionsBuilder().setAbandonHeights(action);
       }
       ChangeFiles.writeUnsignedChange(changeFile, change.build(), output);
       return CordonCommand.EXIT_SUCCESS;
     }
   }
 
-  private long findLastKeptHeight(CordonClient client, VerifiedState state, int object)
-      throws IOException {
-    View view = state.getView(object);
+  /** The first query fences the members. A later one shows that their fences are durable. */
+  private AbandonHeights prepareAbandonment(CordonClient client, int object)
+      throws IOException, InterruptedException {
+    queryMembers(client, client.fetchStatus(TIMEOUT_MS).getView(object));
+    long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(TIMEOUT_MS);
+    while (true) {
+      Thread.sleep(POLL_INTERVAL_MS);
+      VerifiedState state = client.fetchStatus(TIMEOUT_MS);
+      View view = state.getView(object);
+      long headHeight = state.getHead(object).getHeight();
+      Map<Integer, HostStatus> statuses = queryMembers(client, view);
+      List<Integer> unfencedHosts =
+          view.getMembersList().stream()
+              .filter(member -> ReceiptHeights.findFence(statuses, member, headHeight).isEmpty())
+              .map(Member::getHost)
+              .toList();
+      if (unfencedHosts.isEmpty() || System.nanoTime() - deadlineNanos >= 0) {
+        unfencedHosts.forEach(
+            host ->
+                output.printProgress(
+                    "Host %d has not confirmed a fence for object %d.".formatted(host, object)));
+        return planAbandonment(view, statuses, headHeight);
+      }
+    }
+  }
+
+  private Map<Integer, HostStatus> queryMembers(CordonClient client, View view) {
     Map<Integer, HostStatus> statuses = new TreeMap<>();
     for (Member member : view.getMembersList()) {
       try {
         statuses.put(
             member.getHost(),
-            client.getMaintenanceCalls().fetchResultDigests(member.getHost(), object));
+            client.getMaintenanceCalls().fetchResultDigests(member.getHost(), view.getObject()));
       } catch (IOException e) {
-        output.printProgress("No answer from " + e.getMessage());
+        if (unreachableHosts.add(member.getHost())) {
+          output.printProgress("No answer from " + e.getMessage());
+        }
       }
     }
+    return statuses;
+  }
+
+  private AbandonHeights planAbandonment(
+      View view, Map<Integer, HostStatus> statuses, long headHeight) throws IOException {
     int signerCount =
         trustsMembers ? Views.getQuorum(view) : ReceiptHeights.countCorrectSigners(view);
-    long headHeight = state.getHead(object).getHeight();
-    long height = ReceiptHeights.findLastPossibleHeight(view, statuses, headHeight, signerCount);
-    if (height == headHeight) {
+    AbandonHeights action = ReceiptHeights.planAbandonment(view, statuses, headHeight, signerCount);
+    if (action.getFirstHeight() > headHeight) {
       throw new IOException(
-          "object %d has nothing to discard: %d of its %d members agree on its last height, %d, or have not answered or caught up"
-              .formatted(object, signerCount, view.getReplicaCount(), headHeight));
+          "object %d has nothing to discard: %d of its %d members agree on its last height, %d, or are not fenced or caught up"
+              .formatted(view.getObject(), signerCount, view.getReplicaCount(), headHeight));
     }
-    return height;
+    return action;
   }
 }

@@ -2,12 +2,19 @@ package io.cordon.client;
 
 import com.google.protobuf.ByteString;
 import io.cordon.protocol.Views;
+import io.cordon.protocol.proto.AbandonHeights;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.ReplicaStatus;
+import io.cordon.protocol.proto.SigningFence;
 import io.cordon.protocol.proto.View;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 
 /** Bounds the heights that have a receipt, from the members' reports of their results. */
 public final class ReceiptHeights {
@@ -18,11 +25,50 @@ public final class ReceiptHeights {
     return 2 * Views.getQuorum(view) - view.getReplicaCount();
   }
 
+  /** Returns the member's fence, if that rules out its signature above {@code headHeight}. */
+  public static Optional<SigningFence> findFence(
+      Map<Integer, HostStatus> statuses, Member member, long headHeight) {
+    return Optional.ofNullable(HostStatuses.findReplica(statuses, member))
+        .filter(ReplicaStatus::hasFence)
+        .map(ReplicaStatus::getFence)
+        .filter(fence -> fence.getOrderedHeight() <= headHeight);
+  }
+
+  /**
+   * Returns the action that abandons the heights that cannot get a receipt. Its first height is
+   * above {@code headHeight} if there are none. Only the members that are fenced at the most common
+   * certified height count, because any other can still sign any result.
+   */
+  public static AbandonHeights planAbandonment(
+      View view, Map<Integer, HostStatus> statuses, long headHeight, int signerCount) {
+    Map<Long, Set<Integer>> hostsByCertifiedHeight = new TreeMap<>();
+    for (Member member : view.getMembersList()) {
+      findFence(statuses, member, headHeight)
+          .ifPresent(
+              fence ->
+                  hostsByCertifiedHeight
+                      .computeIfAbsent(fence.getCertifiedHeight(), _ -> new HashSet<>())
+                      .add(member.getHost()));
+    }
+    Map.Entry<Long, Set<Integer>> fencedHosts =
+        hostsByCertifiedHeight.entrySet().stream()
+            .max(Comparator.comparingInt(entry -> entry.getValue().size()))
+            .orElse(Map.entry(0L, Set.of()));
+    Map<Integer, HostStatus> fencedStatuses = new HashMap<>(statuses);
+    fencedStatuses.keySet().retainAll(fencedHosts.getValue());
+    return AbandonHeights.newBuilder()
+        .setObject(view.getObject())
+        .setFirstHeight(findLastPossibleHeight(view, fencedStatuses, headHeight, signerCount) + 1)
+        .setExpectedView(view.getNumber())
+        .setExpectedCertifiedHeight(fencedHosts.getKey())
+        .build();
+  }
+
   /**
    * Returns the highest height up to {@code headHeight} for which {@code signerCount} members can
    * have signed one result. A vacancy, or a member whose result is unknown, counts for any result.
    */
-  public static long findLastPossibleHeight(
+  static long findLastPossibleHeight(
       View view, Map<Integer, HostStatus> statuses, long headHeight, int signerCount) {
     long height = headHeight;
     while (height > 0 && countPossibleSigners(view, statuses, height) < signerCount) {

@@ -3,6 +3,7 @@ package io.cordon.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.protocol.crypto.Digests;
+import io.cordon.protocol.proto.AbandonHeights;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.ReplicaStatus;
 import io.cordon.protocol.proto.View;
@@ -44,5 +45,36 @@ class ReceiptHeightsTest {
     assertThat(
             ReceiptHeights.findLastPossibleHeight(view.build(), statuses, HEAD_HEIGHT, signerCount))
         .isEqualTo(expectedHeight);
+  }
+
+  /** Each word is one faulted member's fence, as certified and ordered height; "-" is none. */
+  @ParameterizedTest
+  @CsvSource({
+    "1:3 1:3 1:3 -, 2",
+    "1:3 1:3 1:3 0:3, 2",
+    "1:3 1:3 - -, 4",
+    "1:3 1:3 0:3 -, 4",
+    "1:3 1:3 1:4 1:4, 4"
+  })
+  void aMemberWithoutAMatchingFenceCountsAsASigner(String fences, long expectedFirstHeight) {
+    View.Builder view = View.newBuilder().setReplicaCount(4);
+    Map<Integer, HostStatus> statuses = new HashMap<>();
+    for (String word : fences.split(" ")) {
+      int host = view.getMembersCount();
+      view.addMembersBuilder().setHost(host);
+      ReplicaStatus.Builder status =
+          ReplicaStatus.newBuilder().setPhase("faulted").setExecutedHeight(1);
+      if (!word.equals("-")) {
+        status
+            .getFenceBuilder()
+            .setCertifiedHeight(word.charAt(0) - '0')
+            .setOrderedHeight(word.charAt(2) - '0');
+      }
+      statuses.put(host, HostStatus.newBuilder().addReplicas(status).build());
+    }
+    AbandonHeights action =
+        ReceiptHeights.planAbandonment(view.build(), statuses, HEAD_HEIGHT, /* signerCount= */ 2);
+    assertThat(action.getFirstHeight()).isEqualTo(expectedFirstHeight);
+    assertThat(action.getExpectedCertifiedHeight()).isEqualTo(1);
   }
 }

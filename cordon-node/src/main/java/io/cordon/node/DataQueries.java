@@ -92,10 +92,12 @@ final class DataQueries {
     }
   }
 
-  /** Digests reveal no request data, so this query needs no role. */
+  /**
+   * Needs no role: digests reveal no request data, and only a faulted or overdue member is fenced.
+   */
   HostStatus answerResultQuery(int object) {
     HostStatus.Builder status = HostStatus.newBuilder();
-    replicas.findDetailedStatus(object).ifPresent(status::addReplicas);
+    replicas.prepareRecovery(object).ifPresent(status::addReplicas);
     return status.build();
   }
 

@@ -59,8 +59,7 @@ record ProbeAdapter(ReplicaContext context, Replica copy, Voter voter) implement
   public boolean trySignHeader(long height, Consumer<SignedHeader> callback) {
     if (height > copy.execution.getReleasedHeight()
         || !(copy.order.findHeader(height) instanceof ResultHeader header)
-        || !copy.order.getPosition(height).signable
-        || !copy.role.canSign(copy.order.getPosition(height).entry)) {
+        || !copy.canSignHeight(height)) {
       return false;
     }
     context.signer.signHeader(getReplicaId(), header, callback);

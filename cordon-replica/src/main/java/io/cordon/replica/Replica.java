@@ -36,6 +36,7 @@ import io.cordon.replica.store.BatchStore;
 import io.cordon.replica.store.BatchStore.StoredBatch;
 import io.cordon.replica.store.CheckpointTracker;
 import io.cordon.replica.store.OrderLog;
+import io.cordon.replica.store.RecoveryFence;
 import io.cordon.replica.store.ReplicaRole;
 import io.cordon.replica.transfer.BaseStateLoader;
 import io.cordon.replica.transfer.Compactor;
@@ -44,6 +45,8 @@ import io.cordon.replica.transfer.JoinRequester;
 import io.cordon.replica.transfer.SnapshotStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** One local copy of an object. It connects the parts and routes events to them. */
 final class Replica implements ExecutionPipeline.Listener {
@@ -69,6 +72,7 @@ final class Replica implements ExecutionPipeline.Listener {
 
   private final ReplicaContext context;
   private final Voter voter;
+  private final RecoveryFence fence;
   private final OverdueReports overdueReports;
   private final JoinRequester joiner;
   private final ExecutionProver prover;
@@ -94,6 +98,7 @@ final class Replica implements ExecutionPipeline.Listener {
       position.header = manifest.getHeader();
     }
     execution = new ExecutionPipeline(context, order, batches, base.getHeight(), this);
+    fence = new RecoveryFence(role, batches);
     checkpoints = new CheckpointTracker(role, order);
     loader = new BaseStateLoader(context, role, snapshots, base, this::startExecution);
     voter = new Voter(context, role, batches, execution);
@@ -116,6 +121,7 @@ final class Replica implements ExecutionPipeline.Listener {
 
   void applyUpdate(Group group, GroupUpdate update) {
     role.updateGroup(group);
+    fence.clearObsoleteFence();
     order.acceptTrusted(update.getHead(), update.getEntriesList());
     update.getEntriesList().forEach(proposer::recordOrdered);
     proposer.scheduleProposal();
@@ -177,7 +183,8 @@ final class Replica implements ExecutionPipeline.Listener {
       asker.askWitnesses(
           new Asker.Overdue(
               proposer.listStalledBatches(),
-              proposer.listMissingHeaders(),
+              // Fenced peers would get complaints for the headers that they must not sign.
+              fence.isSet() ? Map.of() : proposer.listMissingHeaders(),
               overdueReports.findOverdueMembers(role, context.clusterState.getActiveTimeMs())));
     }
     headers.compareWaitingHeaders();
@@ -217,8 +224,7 @@ final class Replica implements ExecutionPipeline.Listener {
     if (entry.getCheckpoint() && order.getPosition(entry.getHeight()).signable) {
       reporter.addHeader(header);
     }
-    if (role.canSign(entry)
-        && order.getPosition(entry.getHeight()).signable
+    if (canSignHeight(entry.getHeight())
         && context.clusterState.getLogTimeMs() - entry.getLogTimeMs() <= MAX_REPLY_AGE_MS
         && batches.findBatch(entry.getBatchDigest()) instanceof StoredBatch stored
         && role.findRecentMember(stored.proposerReplicaId) instanceof Member recipient) {
@@ -275,8 +281,24 @@ final class Replica implements ExecutionPipeline.Listener {
         .build();
   }
 
+  boolean canSignHeight(long height) {
+    OrderLog.Position position = order.getPosition(height);
+    return position.signable && role.canSign(position.entry) && fence.allowsSigning(height);
+  }
+
+  /** Fences the member if its object has failed, and returns its status with its results. */
+  ReplicaStatus prepareRecovery() {
+    if ((execution.isFaulted() || findOverdueEntry() != null)
+        && context.environment.getLogStorage().isWritable()) {
+      fence.setFence(execution.getExecutedHeight(), order.getOrderedHeight());
+    }
+    ReplicaStatus.Builder status = getStatus().toBuilder().addAllResultDigests(listResultDigests());
+    fence.findDurableFence().ifPresent(status::setFence);
+    return status.build();
+  }
+
   /** Returns the digests of the executed headers after the latest certified checkpoint. */
-  List<ByteString> listResultDigests() {
+  private List<ByteString> listResultDigests() {
     List<ByteString> digests = new ArrayList<>();
     for (long height = execution.getExecutedHeight();
         height > role.getLatestCheckpoint().getHeight()
@@ -291,13 +313,19 @@ final class Replica implements ExecutionPipeline.Listener {
    * Returns whether the group has stopped agreeing on results, as under a nondeterministic service.
    */
   private boolean isUncertified() {
+    return findOverdueEntry() instanceof OrderEntry entry && role.canSign(entry);
+  }
+
+  /** Returns the first uncertified entry if its checkpoint is overdue, or else null. */
+  private @Nullable OrderEntry findOverdueEntry() {
     Parameters parameters = context.cluster.getParameters();
     long timeoutMs =
         2L * (parameters.getCheckpointIntervalMs() + parameters.getSuspicionTimeoutMs());
     return order.findPosition(role.getLatestCheckpoint().getHeight() + 1)
-            instanceof OrderLog.Position first
-        && role.canSign(first.entry)
-        && context.clusterState.getLogTimeMs() - first.entry.getLogTimeMs() > timeoutMs;
+                instanceof OrderLog.Position first
+            && context.clusterState.getLogTimeMs() - first.entry.getLogTimeMs() > timeoutMs
+        ? first.entry
+        : null;
   }
 
   private String getPhase() {

@@ -216,14 +216,9 @@ public final class ReplicaHost {
     return requestStatistics.createSummary();
   }
 
-  /** Returns the status of the host's member of {@code object}, with its result digests. */
-  public Optional<ReplicaStatus> findDetailedStatus(int object) {
-    return Optional.ofNullable(replicas.findMember(object))
-        .map(
-            member ->
-                member.getStatus().toBuilder()
-                    .addAllResultDigests(member.listResultDigests())
-                    .build());
+  /** Fences the host's member of {@code object} if that has failed, and returns its results. */
+  public Optional<ReplicaStatus> prepareRecovery(int object) {
+    return Optional.ofNullable(replicas.findMember(object)).map(Replica::prepareRecovery);
   }
 
   public List<ReplicaStatus> getStatuses() {

@@ -5,6 +5,7 @@ import io.cordon.protocol.proto.Checkpoint;
 import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.OrderEntry;
+import io.cordon.protocol.proto.SigningFence;
 import io.cordon.protocol.proto.View;
 import io.cordon.protocol.runtime.Storage;
 import io.cordon.protocol.runtime.StorageKey;
@@ -101,6 +102,7 @@ public final class ReplicaRole {
             .setReplicaId(replicaId)
             .setCommitIndex(commitIndex)
             .setMaySign(false)
+            .clearFence()
             .build();
     resigned = false;
     rebound = true;
@@ -113,6 +115,17 @@ public final class ReplicaRole {
   /** Commits the id to this copy. The caller syncs the log storage before it asks to join. */
   public void allowSigning() {
     record = record.toBuilder().setMaySign(true).build();
+    writeRecord();
+  }
+
+  /** Stores {@code fence}. The caller syncs the log storage before it reports the fence. */
+  void setFence(SigningFence fence) {
+    record = record.toBuilder().setFence(fence).build();
+    writeRecord();
+  }
+
+  void clearFence() {
+    record = record.toBuilder().clearFence().build();
     writeRecord();
   }
 

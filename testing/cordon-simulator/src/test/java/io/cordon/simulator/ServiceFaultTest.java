@@ -16,6 +16,7 @@ import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.ManagerMessage;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.OperatorAction;
+import io.cordon.protocol.proto.Parameters;
 import io.cordon.protocol.proto.View;
 import io.cordon.replica.RequestSummary;
 import io.cordon.simulator.faults.FaultyServices;
@@ -30,16 +31,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * The simulation checks that no host crashes, no domain is excluded and no certified write is lost.
  */
 class ServiceFaultTest {
-  private final TestCluster keys =
-      TestCluster.newBuilder()
-          .setDomains(5, 1)
-          .setObjects(2, 4)
-          .setParameters(Limits.DEFAULT_PARAMETERS.toBuilder().setRoundIntervalMs(100).build())
-          .build();
-  private final Simulation simulation =
-      new Simulation(
-          new Scenario(1, keys, 10, List.of(), 0, 0, List.of(), List.of(), /* outage= */ true),
-          TraceOptions.SILENT);
+  private Simulation simulation = createSimulation(Limits.DEFAULT_PARAMETERS.toBuilder());
 
   @ParameterizedTest
   @EnumSource
@@ -59,6 +51,7 @@ class ServiceFaultTest {
               .allMatch(Workload.Completion::certified);
 
           View view = simulation.getClusterState().getGroup(0).getView();
+          queryMembers(view);
           long headHeight = simulation.getClusterState().getHead(0).getHeight();
           simulation.runForMs(1_000);
           Map<Integer, HostStatus> statuses = queryMembers(view);
@@ -75,9 +68,8 @@ class ServiceFaultTest {
               view.getMembersCount() < view.getReplicaCount()
                   ? Views.getQuorum(view)
                   : ReceiptHeights.countCorrectSigners(view);
-          long lastHeight =
-              ReceiptHeights.findLastPossibleHeight(view, statuses, headHeight, signerCount);
-          abandonHeights(0, lastHeight + 1);
+          submitAbandonment(
+              ReceiptHeights.planAbandonment(view, statuses, headHeight, signerCount));
           assertThat(getLastChangeError()).isEmpty();
           simulation.monitor.setDivergent(0, false);
         });
@@ -88,19 +80,110 @@ class ServiceFaultTest {
     FailureCaseTest.runUnderLoad(
         simulation,
         _ -> {
-          abandonHeights(
-              0,
-              simulation.getClusterState().getGroup(0).getCheckpointsList().getLast().getHeight());
+          submitAbandonment(
+              AbandonHeights.newBuilder().setFirstHeight(getCertifiedHeight()).build());
           assertThat(getLastChangeError()).contains("is certified up to height");
         });
   }
 
-  private void abandonHeights(int object, long firstHeight) {
+  /** The long checkpoint interval keeps the heights uncertified until the change is submitted. */
+  @Test
+  void anObjectThatRecoversBeforeTheChangeIsSubmittedLosesNoWriteWithAReceipt() {
+    simulation =
+        createSimulation(Limits.DEFAULT_PARAMETERS.toBuilder().setCheckpointIntervalMs(10_000));
+    FailureCaseTest.runUnderLoad(
+        simulation,
+        _ -> {
+          waitForCheckpoint();
+          AbandonHeights action = prepareChangeAndEndFault();
+          simulation.runForMs(5_000);
+          submitAbandonment(action);
+          assertThat(getLastChangeError()).isEmpty();
+        });
+  }
+
+  @Test
+  void aLaterCheckpointClearsTheFenceAndInvalidatesTheChange() {
+    FailureCaseTest.runUnderLoad(
+        simulation,
+        _ -> {
+          AbandonHeights action = prepareChangeAndEndFault();
+          waitForCheckpoint();
+          submitAbandonment(action);
+          assertThat(getLastChangeError()).contains("certified");
+        });
+  }
+
+  @Test
+  void aChangeForAnotherViewOrAnEarlierCheckpointIsRefused() {
+    FailureCaseTest.runUnderLoad(
+        simulation,
+        _ -> {
+          AbandonHeights action = injectFaultAndPrepareChange(25_000);
+          submitAbandonment(
+              action.toBuilder().setExpectedView(action.getExpectedView() + 1).build());
+          assertThat(getLastChangeError()).contains("may have new receipts");
+          submitAbandonment(
+              action.toBuilder()
+                  .setExpectedCertifiedHeight(action.getExpectedCertifiedHeight() - 1)
+                  .build());
+          assertThat(getLastChangeError()).contains("may have new receipts");
+          submitAbandonment(action);
+          assertThat(getLastChangeError()).isEmpty();
+        });
+  }
+
+  private static Simulation createSimulation(Parameters.Builder parameters) {
+    TestCluster keys =
+        TestCluster.newBuilder()
+            .setDomains(5, 1)
+            .setObjects(2, 4)
+            .setParameters(parameters.setRoundIntervalMs(100).build())
+            .build();
+    return new Simulation(
+        new Scenario(1, keys, 10, List.of(), 0, 0, List.of(), List.of(), /* outage= */ true),
+        TraceOptions.SILENT);
+  }
+
+  private AbandonHeights injectFaultAndPrepareChange(long durationMs) {
+    long startTimeMs = simulation.getClusterState().getLogTimeMs() + 500;
+    simulation.faultyServices.setFault(
+        FaultyServices.Mode.OUT_OF_MEMORY, 0, startTimeMs, startTimeMs + 5_000);
+    simulation.runForMs(durationMs);
+    View view = simulation.getClusterState().getGroup(0).getView();
+    queryMembers(view);
+    long headHeight = simulation.getClusterState().getHead(0).getHeight();
+    AbandonHeights action =
+        ReceiptHeights.planAbandonment(
+            view, queryMembers(view), headHeight, ReceiptHeights.countCorrectSigners(view));
+    assertThat(action.getFirstHeight()).isLessThanOrEqualTo(headHeight);
+    return action;
+  }
+
+  private AbandonHeights prepareChangeAndEndFault() {
+    AbandonHeights action = injectFaultAndPrepareChange(1_500);
+    simulation.faultyServices.clearFault();
+    for (Member member : simulation.getClusterState().getGroup(0).getView().getMembersList()) {
+      simulation.cluster.getHost(member.getHost()).restart();
+    }
+    return action;
+  }
+
+  private void waitForCheckpoint() {
+    long previousHeight = getCertifiedHeight();
+    for (int i = 0; i < 200 && getCertifiedHeight() == previousHeight; i++) {
+      simulation.runForMs(100);
+    }
+    assertThat(getCertifiedHeight()).isGreaterThan(previousHeight);
+  }
+
+  private long getCertifiedHeight() {
+    return simulation.getClusterState().getGroup(0).getCheckpointsList().getLast().getHeight();
+  }
+
+  private void submitAbandonment(AbandonHeights action) {
     simulation.faults.sendOperatorChange(
-        OperatorAction.newBuilder()
-            .setAbandonHeights(
-                AbandonHeights.newBuilder().setObject(object).setFirstHeight(firstHeight))
-            .build());
+        OperatorAction.newBuilder().setAbandonHeights(action).build());
     simulation.runForMs(2_000);
   }
 

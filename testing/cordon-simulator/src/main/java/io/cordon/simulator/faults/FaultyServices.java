@@ -38,6 +38,10 @@ public final class FaultyServices {
     this.endTimeMs = endTimeMs;
   }
 
+  public void clearFault() {
+    mode = null;
+  }
+
   /** Returns the services of {@code host}. */
   public ServiceResolver createResolver(ServiceResolver correct, int host) {
     return version -> correct.findService(version).map(service -> new FaultyService(service, host));

@@ -1,0 +1,66 @@
+package io.cordon.replica.store;
+
+import io.cordon.protocol.proto.SigningFence;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a member from signing results that {@code cordon service recover} has not seen, for as long
+ * as the log can accept the change that the command prepares.
+ */
+public final class RecoveryFence {
+  private final ReplicaRole role;
+  private final BatchStore batches;
+  private @Nullable SigningFence durableFence;
+
+  /** Not stored, because a replay can give other results than the reported ones. */
+  private long lastSignableHeight;
+
+  public RecoveryFence(ReplicaRole role, BatchStore batches) {
+    this.role = role;
+    this.batches = batches;
+  }
+
+  /** Sets the fence unless it is set, and makes it durable. */
+  public void setFence(long executedHeight, long orderedHeight) {
+    if (!isSet()) {
+      durableFence = null;
+      lastSignableHeight = executedHeight;
+      role.setFence(
+          SigningFence.newBuilder()
+              .setCertifiedHeight(role.getLatestCheckpoint().getHeight())
+              .setOrderedHeight(orderedHeight)
+              .build());
+    }
+    if (findDurableFence().isEmpty()) {
+      SigningFence fence = role.getRecord().getFence();
+      batches.syncWrites(() -> durableFence = fence);
+    }
+  }
+
+  /** An abandonment removes all members, so an id that is not a member stays fenced. */
+  public void clearObsoleteFence() {
+    if (isSet()
+        && role.isMember()
+        && role.getLatestCheckpoint().getHeight() > getCertifiedHeight()) {
+      role.clearFence();
+    }
+  }
+
+  public boolean isSet() {
+    return role.getRecord().hasFence();
+  }
+
+  public boolean allowsSigning(long height) {
+    return !isSet() || height <= Math.max(lastSignableHeight, getCertifiedHeight());
+  }
+
+  public Optional<SigningFence> findDurableFence() {
+    return Optional.ofNullable(durableFence)
+        .filter(fence -> isSet() && fence.equals(role.getRecord().getFence()));
+  }
+
+  private long getCertifiedHeight() {
+    return role.getRecord().getFence().getCertifiedHeight();
+  }
+}
