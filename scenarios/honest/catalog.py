@@ -191,7 +191,23 @@ SCENARIOS = {
         options="--pin-domain d00",
         conditions=[*RECOVERED, c.check_move_back, c.check_no_failed_request],
     ),
-    "no-spare": Scenario(
+    "no-quorum": Scenario(
+        domains=7,
+        hosts_per_domain=1,
+        objects=4,
+        replicas=2,
+        rate=100,
+        seconds=55,
+        options="--pin-domain d00 --pin-domain d01 --parameter spare_count=0",
+        conditions=[
+            c.check_all_decided,
+            partial(c.check_smallest_view, member_count=0),
+            partial(c.check_refusals, start_ms=22_000, end_ms=36_000),
+            partial(c.check_service_from, start_ms=42_000),
+            c.check_move_back,
+        ],
+    ),
+    "early-release": Scenario(
         domains=7,
         hosts_per_domain=1,
         objects=4,
@@ -201,8 +217,7 @@ SCENARIOS = {
         conditions=[
             c.check_all_decided,
             partial(c.check_smallest_view, member_count=4),
-            partial(c.check_refusals, start_ms=22_000, end_ms=36_000),
-            partial(c.check_service_from, start_ms=42_000),
+            partial(c.check_service_from, start_ms=22_000),
             c.check_move_back,
         ],
     ),
