@@ -14,7 +14,11 @@ function updateChildren(current, next) {
     const child = current.childNodes[index];
     if (child === undefined) {
       current.appendChild(nextChild);
-    } else if (child instanceof Element && nextChild instanceof Element && child.tagName === nextChild.tagName) {
+    } else if (
+      child instanceof Element &&
+      nextChild instanceof Element &&
+      child.tagName === nextChild.tagName
+    ) {
       updateElement(child, nextChild);
     } else if (!child.isEqualNode(nextChild)) {
       child.replaceWith(nextChild);
