@@ -70,6 +70,19 @@ class ReceiptSizeTest {
     runVerify("").assertExitCode(0);
   }
 
+  @Test
+  void aReportWithoutAClientNameNamesTheLookupCommand() throws Exception {
+    writeResponse(0);
+    ObjectNode report = (ObjectNode) runVerify("").assertExitCode(0).parseJson();
+    assertThat(RecordChecker.describeReport(report).getFirst())
+        .contains(cluster.getGenesis().getClients(1).getName())
+        .doesNotContain("cordon clients");
+
+    report.remove("client_name");
+    assertThat(RecordChecker.describeReport(report).getFirst())
+        .contains("client 1 ", "'cordon clients' lists the name");
+  }
+
   private CommandResult runVerify(String options) {
     return runCommand(
         "verify --json --genesis %s/genesis.json %s/response.json" + options, directory, directory);
