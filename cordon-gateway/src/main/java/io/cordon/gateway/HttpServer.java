@@ -32,6 +32,7 @@ import java.net.InetSocketAddress;
 import java.security.cert.X509Certificate;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -98,6 +99,10 @@ final class HttpServer implements AutoCloseable {
           Math.min(MAX_LOOPS, Runtime.getRuntime().availableProcessors()),
           NioIoHandler.newFactory());
 
+  /** Netty accepts 16 connections per iteration, and an iteration of a busy loop is long. */
+  private final EventLoopGroup acceptLoop =
+      new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+
   /** Its parties are the open server and each request whose response is not yet written. */
   private final Phaser activeRequests = new Phaser(1);
 
@@ -118,7 +123,7 @@ final class HttpServer implements AutoCloseable {
     this.maxConnections = maxConnections;
     ChannelFuture binding =
         new ServerBootstrap()
-            .group(loops)
+            .group(acceptLoop, loops)
             .channel(NioServerSocketChannel.class)
             .handler(new ConnectionLimiter())
             .childOption(
@@ -161,7 +166,9 @@ final class HttpServer implements AutoCloseable {
   }
 
   private void stopLoops() {
-    loops.shutdownGracefully(0, FLUSH_TIMEOUT_SECONDS, TimeUnit.SECONDS).awaitUninterruptibly();
+    for (EventLoopGroup group : List.of(acceptLoop, loops)) {
+      group.shutdownGracefully(0, FLUSH_TIMEOUT_SECONDS, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
   }
 
   private void acceptConnection(Channel channel, @Nullable Supplier<SSLEngine> tls) {

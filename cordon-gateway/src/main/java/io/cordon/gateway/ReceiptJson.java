@@ -97,7 +97,7 @@ public final class ReceiptJson {
               formatRequestId(record.getReceipt().getRequest().getRequest().getRequestId()));
     }
     if (withRecord) {
-      receipt.put("record", Base64.getEncoder().encodeToString(record.toByteArray()));
+      receipt.put("record", record.toByteArray()); // Jackson writes it as base64.
     }
     return response;
   }

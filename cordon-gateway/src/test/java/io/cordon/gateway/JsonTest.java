@@ -1,0 +1,35 @@
+package io.cordon.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.Base64;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class JsonTest {
+  @Test
+  void encodeTreeWritesOneUtf8LineWithStandardBase64() {
+    byte[] record = new byte[10_000];
+    new SplittableRandom(1).nextBytes(record);
+    String text = ("é" + Character.toString(0x20BB7)).repeat(5_000);
+
+    byte[] line = Json.encodeTree(Json.createObject().put("text", text).put("record", record));
+
+    assertThat(new String(line, UTF_8))
+        .isEqualTo(
+            "{\"text\":\"%s\",\"record\":\"%s\"}\n",
+            text, Base64.getEncoder().encodeToString(record));
+  }
+
+  @Test
+  void encodeTreePreservesUnpairedSurrogates() {
+    String high = String.valueOf(Character.MIN_HIGH_SURROGATE);
+    for (String text : List.of(high, high + "x", high + high, "x" + Character.MIN_LOW_SURROGATE)) {
+      ObjectNode tree = Json.createObject().put("text", text);
+      assertThat(Json.parseObject(Json.encodeTree(tree)).path("text").asText()).isEqualTo(text);
+    }
+  }
+}
