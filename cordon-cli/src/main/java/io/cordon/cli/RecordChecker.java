@@ -153,7 +153,9 @@ public final class RecordChecker {
                   report.path("corroborator_count")));
     }
     String clientName =
-        report.path("client_name").asText("enrolled after genesis; 'cordon clients' lists the name of this id");
+        report
+            .path("client_name")
+            .asText("enrolled after genesis; 'cordon clients' lists the name of this id");
     List<String> lines = new ArrayList<>();
     lines.add("Valid receipt for client %s (%s).".formatted(report.path("client"), clientName));
     lines.add(

@@ -72,8 +72,9 @@ final class GatewayBenchmarkCommand implements Callable<Integer> {
       names = "--port",
       required = true,
       paramLabel = "PORT",
-      description = "The gateway's port on 127.0.0.1.")
-  int port;
+      split = ",",
+      description = "The port of each gateway on 127.0.0.1.")
+  List<Integer> ports;
 
   @Option(
       names = "--concurrency",
@@ -110,7 +111,10 @@ final class GatewayBenchmarkCommand implements Callable<Integer> {
           };
       for (int callerCount : callerCounts) {
         measureSender("client", callerCount, keys.size(), () -> clientSender);
-        measureSender("gateway", callerCount, keys.size(), () -> new HttpSender(tokens));
+        for (int port : ports) {
+          measureSender(
+              "gateway " + port, callerCount, keys.size(), () -> new HttpSender(port, tokens));
+        }
       }
     }
     return 0;
@@ -118,12 +122,13 @@ final class GatewayBenchmarkCommand implements Callable<Integer> {
 
   /** Keeps one connection, as a pharmacy does. The gateway's response body is one line. */
   private final class HttpSender implements Sender {
-    private final Socket socket = new Socket(InetAddress.getLoopbackAddress(), port);
-    private final BufferedReader input =
-        new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+    private final Socket socket;
+    private final BufferedReader input;
     private final List<String> tokens;
 
-    HttpSender(List<String> tokens) throws IOException {
+    HttpSender(int port, List<String> tokens) throws IOException {
+      socket = new Socket(InetAddress.getLoopbackAddress(), port);
+      input = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
       this.tokens = tokens;
       socket.setSoTimeout(2 * TIMEOUT_MS);
     }
@@ -168,6 +173,8 @@ final class GatewayBenchmarkCommand implements Callable<Integer> {
     }
     Queue<Long> latenciesNs = new ConcurrentLinkedQueue<>();
     LongAdder failureCount = new LongAdder();
+    LongAdder inWindowCount = new LongAdder();
+    long windowNs = TimeUnit.SECONDS.toNanos(seconds);
     long startNs = System.nanoTime();
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       for (int caller = 0; caller < callerCount; caller++) {
@@ -177,10 +184,12 @@ final class GatewayBenchmarkCommand implements Callable<Integer> {
             () -> {
               try (sender) {
                 for (long nowNs = System.nanoTime();
-                    nowNs - startNs < TimeUnit.SECONDS.toNanos(seconds);
+                    nowNs - startNs < windowNs;
                     nowNs = System.nanoTime()) {
                   if (sender.sendRequest(drawKeyIndex(keyCount), prefix + nowNs)) {
-                    latenciesNs.add(System.nanoTime() - nowNs);
+                    long endNs = System.nanoTime();
+                    latenciesNs.add(endNs - nowNs);
+                    inWindowCount.add(endNs - startNs < windowNs ? 1 : 0);
                   } else {
                     failureCount.increment();
                   }
@@ -198,10 +207,11 @@ final class GatewayBenchmarkCommand implements Callable<Integer> {
         .commandLine()
         .getOut()
         .printf(
-            "%-7s %4d callers: %6.0f requests/s, p50 %6.1f ms, p99 %6.1f ms, %d failed%n",
+            "%-13s %4d callers: %6.0f requests/s until the last response, %6d within --seconds, p50 %6.1f ms, p99 %6.1f ms, %d failed%n",
             name,
             callerCount,
             sortedMs.length / elapsedSeconds,
+            inWindowCount.sum() / seconds,
             getQuantile(sortedMs, 0.5),
             getQuantile(sortedMs, 0.99),
             failureCount.sum());
