@@ -41,7 +41,7 @@ Members that restarted with more memory signed the heights that a prepared chang
 | The query fences a failed member durably, and the change names the view and checkpoint | Chosen |
 
 A fence ends only with a later checkpoint, and an unfenced member appears only with a new view. Either makes the log refuse the change.
-The query needs no role, so anyone can delay a faulted or overdue member's signatures until the next checkpoint.
+The query needs the backup role. Without one, anyone could stop an overdue member's signatures and get it complaints.
 
 What remains, by reading: members report the results in their memory. One that signed a height, restarted, and then failed on it or computed another result
 does not report that signature. Former members are neither asked nor fenced.

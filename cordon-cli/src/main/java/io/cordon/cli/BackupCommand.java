@@ -3,7 +3,6 @@ package io.cordon.cli;
 import io.cordon.cli.backup.BackupDirectory;
 import io.cordon.cli.backup.BackupDownloader;
 import io.cordon.cli.backup.ObjectBackup;
-import io.cordon.cli.setup.ClusterDirectory;
 import io.cordon.client.ClientKey;
 import io.cordon.client.CordonClient;
 import io.cordon.protocol.files.DurableFiles;
@@ -14,7 +13,6 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -28,12 +26,7 @@ final class BackupCommand implements Callable<Integer> {
 
   @Mixin OutputDirectoryOptions destination;
 
-  @Option(
-      names = "--key",
-      paramLabel = "FILE",
-      description =
-          "A client key with the backup role. Default: backup.key next to the genesis file.")
-  @Nullable Path keyFile;
+  @Mixin BackupKeyOptions keyOptions;
 
   @Mixin ObjectOptions objectOptions;
 
@@ -57,11 +50,7 @@ final class BackupCommand implements Callable<Integer> {
     Path outputDirectory = destination.getEmptyDirectory();
     try (CordonClient client = genesis.connectClient()) {
       List<Integer> objects = objectOptions.listObjects(client.getCluster());
-      ClientKey key =
-          client.loadKey(
-              keyFile != null
-                  ? keyFile
-                  : genesis.file.resolveSibling(ClusterDirectory.BACKUP_KEY_FILE_NAME));
+      ClientKey key = keyOptions.loadKey(client, genesis);
       Files.setPosixFilePermissions(
           DurableFiles.createDirectories(outputDirectory),
           PosixFilePermissions.fromString("rwx------"));

@@ -1,5 +1,6 @@
 package io.cordon.cli;
 
+import io.cordon.client.ClientKey;
 import io.cordon.client.CordonClient;
 import io.cordon.client.ReceiptHeights;
 import io.cordon.client.VerifiedState;
@@ -25,13 +26,14 @@ import picocli.CommandLine.Option;
 @Command(
     name = "recover",
     description =
-        "Write the operator change that restarts objects on which the service hangs, fails or diverges. It keeps every write that has a receipt.")
+        "Write the operator change that restarts objects on which the service hangs, fails or diverges.  It keeps every height that the members report as possibly signed.")
 final class ServiceRecoverCommand implements Callable<Integer> {
   private static final long TIMEOUT_MS = 10_000;
   private static final long POLL_INTERVAL_MS = 500;
 
   @Mixin GenesisOptions genesis;
   @Mixin ObjectOptions objectOptions;
+  @Mixin BackupKeyOptions keyOptions;
 
   @Option(
       names = "--trust-members",
@@ -56,11 +58,12 @@ final class ServiceRecoverCommand implements Callable<Integer> {
       throw new IllegalArgumentException("--object is required; cordon status names the objects");
     }
     try (CordonClient client = genesis.connectClient()) {
+      ClientKey key = keyOptions.loadKey(client, genesis);
       VerifiedState state = client.fetchStatus(TIMEOUT_MS);
       OperatorChange.Builder change =
           OperatorChange.newBuilder().setSequence(state.getStanding().getOperatorSequence());
       for (int object : objectOptions.listObjects(client.getCluster())) {
-        AbandonHeights action = prepareAbandonment(client, object);
+        AbandonHeights action = prepareAbandonment(client, key, object);
         output.printProgress(
             "Object %d: no height from %d on has a receipt. Their requests are discarded."
                 .formatted(object, action.getFirstHeight()));
@@ -72,16 +75,18 @@ final class ServiceRecoverCommand implements Callable<Integer> {
   }
 
   /** The first query fences the members. A later one shows that their fences are durable. */
-  private AbandonHeights prepareAbandonment(CordonClient client, int object)
+  private AbandonHeights prepareAbandonment(CordonClient client, ClientKey key, int object)
       throws IOException, InterruptedException {
-    queryMembers(client, client.fetchStatus(TIMEOUT_MS).getView(object));
+    if (queryMembers(client, key, client.fetchStatus(TIMEOUT_MS).getView(object)).isEmpty()) {
+      throw new IOException("no member of object " + object + " answered");
+    }
     long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(TIMEOUT_MS);
     while (true) {
       Thread.sleep(POLL_INTERVAL_MS);
       VerifiedState state = client.fetchStatus(TIMEOUT_MS);
       View view = state.getView(object);
       long headHeight = state.getHead(object).getHeight();
-      Map<Integer, HostStatus> statuses = queryMembers(client, view);
+      Map<Integer, HostStatus> statuses = queryMembers(client, key, view);
       List<Integer> unfencedHosts =
           view.getMembersList().stream()
               .filter(member -> ReceiptHeights.findFence(statuses, member, headHeight).isEmpty())
@@ -97,13 +102,13 @@ final class ServiceRecoverCommand implements Callable<Integer> {
     }
   }
 
-  private Map<Integer, HostStatus> queryMembers(CordonClient client, View view) {
+  private Map<Integer, HostStatus> queryMembers(CordonClient client, ClientKey key, View view) {
     Map<Integer, HostStatus> statuses = new TreeMap<>();
     for (Member member : view.getMembersList()) {
       try {
         statuses.put(
             member.getHost(),
-            client.getMaintenanceCalls().fetchResultDigests(member.getHost(), view.getObject()));
+            client.getMaintenanceCalls().prepareRecovery(member.getHost(), key, view.getObject()));
       } catch (IOException e) {
         if (unreachableHosts.add(member.getHost())) {
           output.printProgress("No answer from " + e.getMessage());

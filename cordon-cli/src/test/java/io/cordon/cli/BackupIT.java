@@ -55,6 +55,7 @@ class BackupIT {
                   .assertExitCode(1)
                   .error())
           .contains("does not have the backup role");
+      checkRecoveryIsRefused(original);
       sendRequest(original, "authorize", 2, "C1");
       original
           .sendRequest(key, "{\"op\":\"reverse\",\"prescription_id\":\"RX-2\",\"claim_id\":\"C1\"}")
@@ -266,5 +267,22 @@ class BackupIT {
         "min_refill_interval_ms": 0, "valid_for_ms": %d}"""
                         .formatted(time, index, index == 0 ? 1_000 : 86_400_000))
             .toList());
+  }
+
+  private static void checkRecoveryIsRefused(OperatedCluster cluster) {
+    Path changeFile = cluster.root.resolve("recover.json");
+    String command = "service recover --object 0 --genesis %s --output %s --key %s";
+    assertThat(
+            runCommand(command, cluster.genesis, changeFile, cluster.root.resolve("auditor.key"))
+                .assertExitCode(1)
+                .error())
+        .contains("does not have the backup role", "no member of object 0 answered");
+    assertThat(
+            runCommand(command, cluster.genesis, changeFile, cluster.root.resolve("backup.key"))
+                .assertExitCode(1)
+                .error())
+        .contains("has not confirmed a fence", "object 0 has nothing to discard")
+        .doesNotContain("No answer");
+    assertThat(changeFile).doesNotExist();
   }
 }

@@ -76,11 +76,11 @@ public final class MaintenanceCalls {
         .getBackupChunk();
   }
 
-  /** Returns the uncertified status of the host's member of {@code object}, with result digests. */
-  public HostStatus fetchResultDigests(int host, int object) throws IOException {
+  /** Fences the host's member of {@code object} if that has failed, and returns its results. */
+  public HostStatus prepareRecovery(int host, ClientKey backupKey, int object) throws IOException {
     return callHost(
             host,
-            ClientMessage.newBuilder().setHostQuery(HostQuery.newBuilder().setObject(object)),
+            signBackupQuery(host, backupKey, BackupRequest.newBuilder().setFailedObject(object)),
             ReplyCase.HOST_STATUS)
         .getHostStatus();
   }

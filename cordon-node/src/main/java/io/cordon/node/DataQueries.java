@@ -24,7 +24,7 @@ import java.util.Locale;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Answers the queries whose replies hold request data. Each needs a role. */
+/** Answers the queries that reveal request data or fence a member. Each needs a role. */
 final class DataQueries {
   private final HostContext context;
   private final LocalClusterState clusterState;
@@ -76,6 +76,9 @@ final class DataQueries {
     if (findRefusal(credentials, Purpose.BACKUP_REQUEST, Role.ROLE_BACKUP)
         instanceof ManagerMessage.Builder refusal) {
       replier.accept(refusal);
+    } else if (request.hasFailedObject()) {
+      replier.accept(
+          ManagerMessage.newBuilder().setHostStatus(prepareRecovery(request.getFailedObject())));
     } else if (!request.hasChunk()) {
       replier.accept(
           standby.findStateProof() instanceof StateProof proof
@@ -92,10 +95,7 @@ final class DataQueries {
     }
   }
 
-  /**
-   * Needs no role: digests reveal no request data, and only a faulted or overdue member is fenced.
-   */
-  HostStatus answerResultQuery(int object) {
+  private HostStatus prepareRecovery(int object) {
     HostStatus.Builder status = HostStatus.newBuilder();
     replicas.prepareRecovery(object).ifPresent(status::addReplicas);
     return status.build();

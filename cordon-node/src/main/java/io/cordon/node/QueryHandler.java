@@ -83,10 +83,7 @@ final class QueryHandler {
   private ManagerMessage.Builder createReply(ClientMessage call) {
     ManagerMessage.Builder reply = ManagerMessage.newBuilder();
     if (call.hasHostQuery()) {
-      return reply.setHostStatus(
-          call.getHostQuery().hasObject()
-              ? dataQueries.answerResultQuery(call.getHostQuery().getObject())
-              : statusSupplier.get());
+      return reply.setHostStatus(statusSupplier.get());
     }
     if (call.hasDrainCommand()) {
       return applyDrainCommand(call.getDrainCommand());

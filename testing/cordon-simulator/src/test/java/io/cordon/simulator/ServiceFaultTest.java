@@ -2,21 +2,26 @@ package io.cordon.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.cordon.client.ReceiptHeights;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.node.Node;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.Views;
+import io.cordon.protocol.crypto.Digests;
+import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.AbandonHeights;
+import io.cordon.protocol.proto.BackupQuery;
+import io.cordon.protocol.proto.BackupRequest;
 import io.cordon.protocol.proto.ClientMessage;
-import io.cordon.protocol.proto.HostQuery;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.ManagerMessage;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.OperatorAction;
 import io.cordon.protocol.proto.Parameters;
+import io.cordon.protocol.proto.Role;
 import io.cordon.protocol.proto.View;
 import io.cordon.replica.RequestSummary;
 import io.cordon.simulator.faults.FaultyServices;
@@ -31,6 +36,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * The simulation checks that no host crashes, no domain is excluded and no certified write is lost.
  */
 class ServiceFaultTest {
+  private TestCluster keys;
   private Simulation simulation = createSimulation(Limits.DEFAULT_PARAMETERS.toBuilder());
 
   @ParameterizedTest
@@ -133,11 +139,12 @@ class ServiceFaultTest {
         });
   }
 
-  private static Simulation createSimulation(Parameters.Builder parameters) {
-    TestCluster keys =
+  private Simulation createSimulation(Parameters.Builder parameters) {
+    keys =
         TestCluster.newBuilder()
             .setDomains(5, 1)
             .setObjects(2, 4)
+            .addClientRole(Role.ROLE_BACKUP)
             .setParameters(parameters.setRoundIntervalMs(100).build())
             .build();
     return new Simulation(
@@ -198,10 +205,6 @@ class ServiceFaultTest {
 
   private Map<Integer, HostStatus> queryMembers(View view) {
     Map<Integer, HostStatus> statuses = new TreeMap<>();
-    ClientMessage query =
-        ClientMessage.newBuilder()
-            .setHostQuery(HostQuery.newBuilder().setObject(view.getObject()))
-            .build();
     for (Member member : view.getMembersList()) {
       simulation
           .cluster
@@ -213,9 +216,25 @@ class ServiceFaultTest {
                       member.getHost(),
                       Messages.parseTrusted(ManagerMessage.parser(), reply).getHostStatus()),
               () -> {})
-          .sendToHost(query.toByteString());
+          .sendToHost(signQuery(member.getHost(), view.getObject()).toByteString());
     }
     simulation.runForMs(250);
     return statuses;
+  }
+
+  private ClientMessage signQuery(int host, int object) {
+    BackupRequest request =
+        BackupRequest.newBuilder()
+            .setHost(host)
+            .setDeadlineMs(Long.MAX_VALUE)
+            .setFailedObject(object)
+            .build();
+    ByteString signature =
+        keys.createClientSigner(request.getClient())
+            .signDigest(
+                Purpose.BACKUP_REQUEST, Digests.computeDigest(Purpose.BACKUP_REQUEST, request));
+    return ClientMessage.newBuilder()
+        .setBackupQuery(BackupQuery.newBuilder().setRequest(request).setSignature(signature))
+        .build();
   }
 }
