@@ -183,6 +183,7 @@ forward, so the other standbys of its domain kept running. They now halt with it
 | change | reason |
 |---|---|
 | `RestartTest`: 8 state versions, not 4 | Four more serve the audit window. A leak of one each 5 s would exceed 8 in these runs of 50 s or more, and the ratios for disk use are unchanged. |
+| `ServiceFaultTest` trusts the members in its two nondeterministic modes | It restarts a member, whose replayed result no longer rules out a receipt. The other two modes use the default. |
 | `ClientCoreTest`: audits in place of samples | Stricter: the counts are exact. |
 | `ReferenceLog` ignores a block's signer | The signer was not in a commit before. Header and content are now compared too. |
 | `SignatureChecker.setDivergent` | One object of one test, while its service is nondeterministic |

@@ -43,8 +43,9 @@ Members that restarted with more memory signed the heights that a prepared chang
 A fence ends only with a later checkpoint, and an unfenced member appears only with a new view. Either makes the log refuse the change.
 The query needs the backup role. Without one, anyone could stop an overdue member's signatures and get it complaints.
 
-What remains, by reading: members report the results in their memory. One that signed a height, restarted, and then failed on it or computed another result
-does not report that signature. Former members are neither asked nor fenced.
+Members report the results in their memory, so one that signed a height, restarted, and then failed on it would hide that signature. So would a
+successor. Storing each signed result would cost a synced write for each batch. Instead a member counts as a possible signer of every height before the
+first proposal that its process received, unless operators pass `--trust-members`.
 
 ## Nondeterminism
 

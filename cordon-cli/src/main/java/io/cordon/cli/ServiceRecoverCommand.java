@@ -4,7 +4,6 @@ import io.cordon.client.ClientKey;
 import io.cordon.client.CordonClient;
 import io.cordon.client.ReceiptHeights;
 import io.cordon.client.VerifiedState;
-import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.AbandonHeights;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.Member;
@@ -26,7 +25,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "recover",
     description =
-        "Write the operator change that restarts objects on which the service hangs, fails or diverges.  It keeps every height that the members report as possibly signed.")
+        "Write the operator change that restarts objects on which the service hangs, fails or diverges.  It keeps every write that has a receipt.")
 final class ServiceRecoverCommand implements Callable<Integer> {
   private static final long TIMEOUT_MS = 10_000;
   private static final long POLL_INTERVAL_MS = 500;
@@ -38,7 +37,7 @@ final class ServiceRecoverCommand implements Callable<Integer> {
   @Option(
       names = "--trust-members",
       description =
-          "Keep only the results that a quorum reports. A member that lies can then hide a receipt.")
+          "Keep only the results that a quorum reports. A member that lies, or that restarted or joined after a result, can then hide a receipt.")
   boolean trustsMembers;
 
   @Option(
@@ -120,12 +119,12 @@ final class ServiceRecoverCommand implements Callable<Integer> {
 
   private AbandonHeights planAbandonment(
       View view, Map<Integer, HostStatus> statuses, long headHeight) throws IOException {
-    int signerCount =
-        trustsMembers ? Views.getQuorum(view) : ReceiptHeights.countCorrectSigners(view);
-    AbandonHeights action = ReceiptHeights.planAbandonment(view, statuses, headHeight, signerCount);
+    int signerCount = ReceiptHeights.countCorrectSigners(view, trustsMembers);
+    AbandonHeights action =
+        ReceiptHeights.planAbandonment(view, statuses, headHeight, trustsMembers);
     if (action.getFirstHeight() > headHeight) {
       throw new IOException(
-          "object %d has nothing to discard: %d of its %d members agree on its last height, %d, or are not fenced or caught up"
+          "object %d has nothing to discard: %d of its %d members agree on its last height, %d, or are not fenced, not caught up or started after it"
               .formatted(view.getObject(), signerCount, view.getReplicaCount(), headHeight));
     }
     return action;

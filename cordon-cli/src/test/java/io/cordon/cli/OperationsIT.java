@@ -174,6 +174,35 @@ class OperationsIT {
   }
 
   @Test
+  void anObjectWithAFailedServiceIsRecoveredWithItsCertifiedWrites() throws Exception {
+    firstStep = "(name.length == 1 ? 1 : \"xx\".repeat(Integer.MAX_VALUE).length())";
+    startCluster(1, 1, 1, 1, 1, 1);
+    Path key = cluster.root.resolve("clients/client-0000.key");
+    assertThat(cluster.sendRequest(key, REQUEST).parseJson().at("/result/value").asInt())
+        .isEqualTo(1);
+    assertThat(cluster.sendRequest(key, "{\"counter\":\"oversized\"}").exitCode()).isNotZero();
+
+    Path change = directory.resolve("recover.json");
+    runCommand("service recover --object 0 --genesis %s --output %s", cluster.genesis, change)
+        .assertExitCode(0);
+    cluster
+        .submitChange(change, cluster.getOperatorKey(0), cluster.getOperatorKey(1))
+        .assertExitCode(0);
+
+    String request = "request --json --idempotency-key second --genesis %s --key %s %s";
+    waitUntil(
+        "object 0 serves",
+        () -> runCommand(request, cluster.genesis, key, REQUEST).exitCode() == 0);
+    assertThat(
+            runCommand(request, cluster.genesis, key, REQUEST)
+                .parseJson()
+                .at("/result/value")
+                .asInt())
+        .isEqualTo(2);
+    cluster.assertNoSanction();
+  }
+
+  @Test
   void anExclusionRecordOutlivesItsServiceVersionAndEveryHostKey() throws Exception {
     firstStep = "(System.getProperty(\"cordon.host.directory\", \"\").endsWith(\"d0-0\") ? 2 : 1)";
     startCluster(4, 1, 1, 1, 1, 1);

@@ -21,8 +21,9 @@ public final class ReceiptHeights {
   private ReceiptHeights() {}
 
   /** Of a receipt's q signers, at most n - q can be hostile and deny their result. */
-  public static int countCorrectSigners(View view) {
-    return 2 * Views.getQuorum(view) - view.getReplicaCount();
+  public static int countCorrectSigners(View view, boolean trustsMembers) {
+    int quorum = Views.getQuorum(view);
+    return trustsMembers ? quorum : 2 * quorum - view.getReplicaCount();
   }
 
   /** Returns the member's fence, if that rules out its signature above {@code headHeight}. */
@@ -40,7 +41,7 @@ public final class ReceiptHeights {
    * certified height count, because any other can still sign any result.
    */
   public static AbandonHeights planAbandonment(
-      View view, Map<Integer, HostStatus> statuses, long headHeight, int signerCount) {
+      View view, Map<Integer, HostStatus> statuses, long headHeight, boolean trustsMembers) {
     Map<Long, Set<Integer>> hostsByCertifiedHeight = new TreeMap<>();
     for (Member member : view.getMembersList()) {
       findFence(statuses, member, headHeight)
@@ -58,33 +59,36 @@ public final class ReceiptHeights {
     fencedStatuses.keySet().retainAll(fencedHosts.getValue());
     return AbandonHeights.newBuilder()
         .setObject(view.getObject())
-        .setFirstHeight(findLastPossibleHeight(view, fencedStatuses, headHeight, signerCount) + 1)
+        .setFirstHeight(findLastPossibleHeight(view, fencedStatuses, headHeight, trustsMembers) + 1)
         .setExpectedView(view.getNumber())
         .setExpectedCertifiedHeight(fencedHosts.getKey())
         .build();
   }
 
   /**
-   * Returns the highest height up to {@code headHeight} for which {@code signerCount} members can
-   * have signed one result. A vacancy, or a member whose result is unknown, counts for any result.
+   * Returns the highest height up to {@code headHeight} for which enough members can have signed
+   * one result. A vacancy, or a member whose result is unknown, counts for any result. Without
+   * {@code trustsMembers}, a replayed result is unknown.
    */
   static long findLastPossibleHeight(
-      View view, Map<Integer, HostStatus> statuses, long headHeight, int signerCount) {
+      View view, Map<Integer, HostStatus> statuses, long headHeight, boolean trustsMembers) {
+    int signerCount = countCorrectSigners(view, trustsMembers);
     long height = headHeight;
-    while (height > 0 && countPossibleSigners(view, statuses, height) < signerCount) {
+    while (height > 0
+        && countPossibleSigners(view, statuses, height, trustsMembers) < signerCount) {
       height--;
     }
     return height;
   }
 
   private static int countPossibleSigners(
-      View view, Map<Integer, HostStatus> statuses, long height) {
+      View view, Map<Integer, HostStatus> statuses, long height, boolean trustsMembers) {
     int unknownCount = Math.max(view.getReplicaCount(), view.getMembersCount());
     int matchingCount = 0;
     Map<ByteString, Integer> countsByDigest = new HashMap<>();
     for (Member member : view.getMembersList()) {
-      // A member that joined later has replayed the height, and so reproduces a certified result.
-      if (!(HostStatuses.findReplica(statuses, member) instanceof ReplicaStatus status)) {
+      if (!(HostStatuses.findReplica(statuses, member) instanceof ReplicaStatus status)
+          || (!trustsMembers && isReplayed(status, height))) {
         continue;
       }
       long index = status.getResultDigestsCount() - 1 - (status.getExecutedHeight() - height);
@@ -99,5 +103,9 @@ public final class ReceiptHeights {
       }
     }
     return matchingCount + unknownCount;
+  }
+
+  private static boolean isReplayed(ReplicaStatus status, long height) {
+    return status.getFirstOriginalHeight() == 0 || height < status.getFirstOriginalHeight();
   }
 }

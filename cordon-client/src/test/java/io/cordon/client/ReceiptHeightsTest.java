@@ -35,15 +35,18 @@ class ReceiptHeightsTest {
       int host = view.getMembersCount();
       view.addMembersBuilder().setHost(host);
       ReplicaStatus.Builder status =
-          ReplicaStatus.newBuilder().setPhase("faulted").setExecutedHeight(word.length());
+          ReplicaStatus.newBuilder()
+              .setFirstOriginalHeight(1)
+              .setPhase("faulted")
+              .setExecutedHeight(word.length());
       word.chars().forEach(result -> status.addResultDigests(Digests.encodeLong(result)));
       if (!word.equals("?")) {
         statuses.put(host, HostStatus.newBuilder().addReplicas(status).build());
       }
     }
-    int signerCount = ReceiptHeights.countCorrectSigners(view.build());
     assertThat(
-            ReceiptHeights.findLastPossibleHeight(view.build(), statuses, HEAD_HEIGHT, signerCount))
+            ReceiptHeights.findLastPossibleHeight(
+                view.build(), statuses, HEAD_HEIGHT, /* trustsMembers= */ false))
         .isEqualTo(expectedHeight);
   }
 
@@ -63,7 +66,10 @@ class ReceiptHeightsTest {
       int host = view.getMembersCount();
       view.addMembersBuilder().setHost(host);
       ReplicaStatus.Builder status =
-          ReplicaStatus.newBuilder().setPhase("faulted").setExecutedHeight(1);
+          ReplicaStatus.newBuilder()
+              .setFirstOriginalHeight(1)
+              .setPhase("faulted")
+              .setExecutedHeight(1);
       if (!word.equals("-")) {
         status
             .getFenceBuilder()
@@ -73,7 +79,8 @@ class ReceiptHeightsTest {
       statuses.put(host, HostStatus.newBuilder().addReplicas(status).build());
     }
     AbandonHeights action =
-        ReceiptHeights.planAbandonment(view.build(), statuses, HEAD_HEIGHT, /* signerCount= */ 2);
+        ReceiptHeights.planAbandonment(
+            view.build(), statuses, HEAD_HEIGHT, /* trustsMembers= */ false);
     assertThat(action.getFirstHeight()).isEqualTo(expectedFirstHeight);
     assertThat(action.getExpectedCertifiedHeight()).isEqualTo(1);
   }

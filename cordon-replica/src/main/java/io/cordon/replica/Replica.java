@@ -122,6 +122,7 @@ final class Replica implements ExecutionPipeline.Listener {
   void applyUpdate(Group group, GroupUpdate update) {
     role.updateGroup(group);
     fence.clearObsoleteFence();
+    fence.recordOrdered(update.getEntriesList());
     order.acceptTrusted(update.getHead(), update.getEntriesList());
     update.getEntriesList().forEach(proposer::recordOrdered);
     proposer.scheduleProposal();
@@ -292,7 +293,10 @@ final class Replica implements ExecutionPipeline.Listener {
         && context.environment.getLogStorage().isWritable()) {
       fence.setFence(execution.getExecutedHeight(), order.getOrderedHeight());
     }
-    ReplicaStatus.Builder status = getStatus().toBuilder().addAllResultDigests(listResultDigests());
+    ReplicaStatus.Builder status =
+        getStatus().toBuilder()
+            .addAllResultDigests(listResultDigests())
+            .setFirstOriginalHeight(fence.getFirstOriginalHeight());
     fence.findDurableFence().ifPresent(status::setFence);
     return status.build();
   }

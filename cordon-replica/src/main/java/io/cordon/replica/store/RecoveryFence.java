@@ -1,6 +1,9 @@
 package io.cordon.replica.store;
 
+import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.SigningFence;
+import io.cordon.replica.store.BatchStore.StoredBatch;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +18,8 @@ public final class RecoveryFence {
 
   /** Not stored, because a replay can give other results than the reported ones. */
   private long lastSignableHeight;
+
+  private long firstOriginalHeight;
 
   public RecoveryFence(ReplicaRole role, BatchStore batches) {
     this.role = role;
@@ -45,6 +50,27 @@ public final class RecoveryFence {
         && role.getLatestCheckpoint().getHeight() > getCertifiedHeight()) {
       role.clearFence();
     }
+  }
+
+  /** Only a batch that first reached this process, as a proposal, is marked as authenticated. */
+  public void recordOrdered(List<OrderEntry> entries) {
+    if (!role.isMember()) {
+      firstOriginalHeight = 0;
+      return;
+    }
+    for (OrderEntry entry : entries) {
+      if (firstOriginalHeight == 0
+          && role.canSign(entry)
+          && batches.findBatch(entry.getBatchDigest()) instanceof StoredBatch stored
+          && stored.authenticated) {
+        firstOriginalHeight = entry.getHeight();
+      }
+    }
+  }
+
+  /** See {@code ReplicaStatus.first_original_height}. */
+  public long getFirstOriginalHeight() {
+    return firstOriginalHeight;
   }
 
   public boolean isSet() {

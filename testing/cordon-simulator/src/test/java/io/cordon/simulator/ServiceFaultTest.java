@@ -8,7 +8,6 @@ import io.cordon.fixtures.TestCluster;
 import io.cordon.node.Node;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.Messages;
-import io.cordon.protocol.Views;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.AbandonHeights;
@@ -68,14 +67,12 @@ class ServiceFaultTest {
               simulation.cluster.getHost(view.getMembers(0).getHost()).getHandler(Node.class);
           RequestSummary requests = member.createOverview().requests();
           assertThat(requests.failedCount()).isGreaterThan(requests.requestCount() / 2);
-          // With a vacancy, one result of four could have a receipt, so operators trust the
-          // members.
-          int signerCount =
-              view.getMembersCount() < view.getReplicaCount()
-                  ? Views.getQuorum(view)
-                  : ReceiptHeights.countCorrectSigners(view);
+          // With a vacancy or a restart, one result of four could have a receipt.
+          boolean trustsMembers =
+              mode == FaultyServices.Mode.RESULT_PER_HOST
+                  || mode == FaultyServices.Mode.RESULT_PER_CALL;
           submitAbandonment(
-              ReceiptHeights.planAbandonment(view, statuses, headHeight, signerCount));
+              ReceiptHeights.planAbandonment(view, statuses, headHeight, trustsMembers));
           assertThat(getLastChangeError()).isEmpty();
           simulation.monitor.setDivergent(0, false);
         });
@@ -105,6 +102,43 @@ class ServiceFaultTest {
           simulation.runForMs(5_000);
           submitAbandonment(action);
           assertThat(getLastChangeError()).isEmpty();
+        });
+  }
+
+  @Test
+  void heightsWithAReceiptAreKeptIfTheirReplayFails() {
+    simulation =
+        createSimulation(Limits.DEFAULT_PARAMETERS.toBuilder().setCheckpointIntervalMs(10_000));
+    FailureCaseTest.runUnderLoad(
+        simulation,
+        _ -> {
+          waitForCheckpoint();
+          simulation.runForMs(500);
+          long startTimeMs = simulation.getClusterState().getLogTimeMs();
+          simulation.runForMs(2_000);
+          long signedHeight = simulation.getClusterState().getHead(0).getHeight();
+          simulation.runForMs(500);
+          simulation.faultyServices.setFault(
+              FaultyServices.Mode.OUT_OF_MEMORY, 0, startTimeMs, startTimeMs + 2_000);
+          restartMembers();
+          simulation.runForMs(3_000);
+          View view = simulation.getClusterState().getGroup(0).getView();
+          queryMembers(view);
+          long headHeight = simulation.getClusterState().getHead(0).getHeight();
+          Map<Integer, HostStatus> statuses = queryMembers(view);
+
+          assertThat(
+                  ReceiptHeights.planAbandonment(
+                          view, statuses, headHeight, /* trustsMembers= */ true)
+                      .getFirstHeight())
+              .isLessThanOrEqualTo(signedHeight);
+          assertThat(
+                  ReceiptHeights.planAbandonment(
+                          view, statuses, headHeight, /* trustsMembers= */ false)
+                      .getFirstHeight())
+              .isGreaterThan(signedHeight);
+          simulation.faultyServices.clearFault();
+          restartMembers();
         });
   }
 
@@ -162,7 +196,7 @@ class ServiceFaultTest {
     long headHeight = simulation.getClusterState().getHead(0).getHeight();
     AbandonHeights action =
         ReceiptHeights.planAbandonment(
-            view, queryMembers(view), headHeight, ReceiptHeights.countCorrectSigners(view));
+            view, queryMembers(view), headHeight, /* trustsMembers= */ false);
     assertThat(action.getFirstHeight()).isLessThanOrEqualTo(headHeight);
     return action;
   }
@@ -170,10 +204,14 @@ class ServiceFaultTest {
   private AbandonHeights prepareChangeAndEndFault() {
     AbandonHeights action = injectFaultAndPrepareChange(1_500);
     simulation.faultyServices.clearFault();
+    restartMembers();
+    return action;
+  }
+
+  private void restartMembers() {
     for (Member member : simulation.getClusterState().getGroup(0).getView().getMembersList()) {
       simulation.cluster.getHost(member.getHost()).restart();
     }
-    return action;
   }
 
   private void waitForCheckpoint() {
