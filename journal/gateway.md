@@ -42,7 +42,41 @@ requests a second, on 32 shared cores. The load average differs too much between
 - The single loop took 54 µs a request and the virtual threads 114 µs. The eight loops together take 104 µs in the second row.
 - Collector threads took 27 µs a request with G1, and 14 to 19 µs with the parallel collector and the larger heap.
 - With 9,000 callers the gateway sustains 20,000 to 25,000 a second, but some requests take 2 s or more, against a p99 of 0.5 s for the
-  client. The cause is open. The profile is flat: the largest method, writing the record's base64 text, has 8%.
+  client. The next section has the cause. The profile is flat: the largest method, writing the record's base64 text, has 8%.
+
+## 9,000 concurrent callers
+
+The gateway seemed to reach 32 to 49% of the client's rate, with a tail of 2 s. The suspects were its heap, the client's limit of pending
+requests (200,000, so never reached) and the benchmark's HTTP client. None causes the tail.
+
+**The tail is the client library's retry delay.** The access log has it, so it arises after the request is read. After one run stopped sending, the
+gateway completed 4 requests in each of two seconds, idle and without a collection, and then 1,442 with a median age of 4.8 s. That matches `HedgePolicy`: without new
+requests the retry budget gains 5 a second, and a retry without budget waits six median latencies, at least 2 s. Hosts refuse 1,300 to 8,700
+requests in each run of series B. The Java client has the same tail (p99 up to 2.6 s), and so has a gateway with 4 GiB. The delay protects an overloaded cluster, so it stays.
+
+The benchmark divided by the time until the last response, so one late retry lowered either path's rate by up to a third. It now also prints the rate within the window.
+
+Two costs were the gateway's own:
+
+- Collections paused it for 20% of a profiled run. Formatting the response was 41% of all allocation. Writing JSON and base64 directly to bytes
+  lowers allocation from 41 to 36 KB a request, and pauses from 10.4 to 8.6 µs a request.
+- The listener shared a loop with 1,100 busy connections, and up to 903 connections waited in the listen queue. With its own loop the most was 19.
+
+Each series alternates its variants on one cluster, in 8 s runs. Rates are thousands of requests a second within the window.
+
+| series, load average | variant | rates | sum, of the client's | pauses, µs a request | peak MiB |
+|---|---|---|---|---|---|
+| A, 65-87 | Java client | 7.3, 13.8, 42.3, 19.8 | | | |
+| | Before both changes | 9.5, 13.4, 26.2, 14.7 | 77% | 10.4 | 834 |
+| | dd803a6 | 10.1, 14.8, 27.5, 13.4 | 79% | 8.6 | 886 |
+| | Also `-Xmn448m`, 8 collector threads | 9.2, 23.3, 15.4, 23.2 | 86% | 6.7 | 837 |
+| B, 56-70 | Java client | 18.9, 24.5, 22.9, 25.4 | | | |
+| | dd803a6 | 19.3, 16.2, 20.5, 22.1 | 85% | 7.4 | 837 |
+| | Also `-Xmx4g` | 15.3, 19.4, 20.5, 27.2 | 90% | 1.3 | 2,317 |
+
+Requests failed in the first run of each variant of A (329 to 8,670) and in the client's second (75). The changes' effect on the rate is within the noise.
+The larger young generation was not adopted: it leaves 192 MiB for old objects, and live data with TLS is unmeasured (90 MiB without).
+No gateway run exceeded 27,600 a second, and the client has reached 46,600, so the gateway may miss 80% on an idle machine.
 
 ## Receipts without the membership
 
