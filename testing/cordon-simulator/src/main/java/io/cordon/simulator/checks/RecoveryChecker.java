@@ -100,7 +100,8 @@ public final class RecoveryChecker {
       String reason = host.getHandler(Node.class).getStatus().getNotReadyReason();
       // In an outage, the running hosts can lack the capacity for an object's quorum.
       if (!reason.isEmpty()
-          && !(reason.contains("its quorum is") && isMemberWithoutQuorum(host.getIndex()))) {
+          && !(reason.matches(".*(its quorum is|is uncertified).*")
+              && isMemberWithoutQuorum(host.getIndex()))) {
         return "host " + host.getIndex() + " is not ready: " + reason;
       }
     }
