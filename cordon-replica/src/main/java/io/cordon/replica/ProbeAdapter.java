@@ -71,7 +71,10 @@ record ProbeAdapter(ReplicaContext context, Replica copy, Voter voter) implement
     voter.voteOnDemand(digest, batch, onRejected);
   }
 
-  /** A member that has just started votes once it has executed all that it can. */
+  /**
+   * A member that has just started votes once it has executed all that it can. Its group can starve
+   * it only above the settled height.
+   */
   @Override
   public boolean canVote() {
     return copy.role.isMember()
@@ -79,6 +82,7 @@ record ProbeAdapter(ReplicaContext context, Replica copy, Voter voter) implement
         && (voter.hasVoted()
             || copy.execution.isCaughtUp()
             || (copy.execution.hasState()
+                && getFirstMissingHeight() > copy.role.getGroup().getSettledHeight()
                 && copy.fetcher.getStalledMs() >= ExecutionPipeline.MAX_LAG_MS));
   }
 }
