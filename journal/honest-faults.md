@@ -209,3 +209,34 @@ gained so little is not located.
 
 `all-disks` resumes about 3 s after its restart. Its one failure was not reproduced. A start is almost all processor time, so it takes
 longer in proportion when the processors are shared.
+
+## After probes and the host scheduler
+
+One run for each commit, on the 32-core machine beside other work. *Load* is the load average at the start and the end. The scenarios with 120 managers need an idle
+machine and were **not run**, nor were the soaks.
+
+| scenario | commit | load | result |
+|---|---|---|---|
+| `move-back` | 3406339 | 42, 95 | Passed |
+| | 528274a | 30, 38 | Passed |
+| `one-survivor` | 3406339 | 85, 68 | Passed: 32 replicas in 4.8 s |
+| `all-disks` | 3406339 | 68, 36 | Passed |
+| `failover` | 3406339 | 46, 64 | Passed: 98 to 206 ms after kills, 1,560 to 1,597 ms after pauses |
+| `long-pause` | 3406339 | 107, 96 | Passed |
+| `starvation` | 8d678f4 | 96, 67 | Passed |
+| `host-disks` | 8d678f4 | 34, 39 | Passed |
+| `domain-disks` | f8956b5 | 28, 36 | Passed |
+| `all-disks-empty`, `all-disks-damaged` | f8956b5 | 81, 28 | Passed |
+| `overload` | 8d678f4 | 86, 60 | **Failed** three conditions, with 9 s between two receipts: [guaranteed admission](host-scheduler.md) had no bound |
+| | 78a1384 with the fix | 39, 80 | **Failed**: one second without a receipt of the burst |
+| | bcafff7 | 58, 57 | Passed: 2.3 s to a receipt. It is still marginal. |
+| `overload-four-managers` | 3406339 | 37, 28 | **Failed**: no receipt of the burst in its first second |
+| | bcafff7 | 44, 28 | Passed: 1.4 s to a receipt |
+| `no-spare` | 3406339 | 95, 85 | **Failed**: 1,392 receipts where it expected refusals |
+| `early-release` | bcafff7 | 41, 37 | Passed: no failed request |
+| `no-quorum` | f8956b5 | 66, 57 | Passed: 1,392 of 1,392 refused |
+| | 528274a | 28, 30 | Passed |
+
+`no-spare` was outdated: the log now releases reachable hosts from purgatory, and the groups had a quorum again after 0.4 s. Its schedule is now `early-release`, which
+requires service from 22 s. `no-quorum` requires the refusals, in the same interval as before. Two drafts of it were wrong. Pausing three domains of seven stalls
+the log, so no view loses its quorum. Pausing all holders for 33 s is outside P4's conditions, which the testkit reports as a violation.

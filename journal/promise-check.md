@@ -84,3 +84,43 @@ Two mistakes were the reviewer's:
 - Operator changes, drains, backups, the gateway and its idempotency keys, and hostile clients.
 - Receipts' signatures were verified only by the project's client, and the audit trusts the management history that the
   testkit downloaded. The schedules and checkers are not in the repository.
+
+# Second check, after probes replaced disputes in the log
+
+Another model repeated the method with new schedules, seeds, audit script and Porcupine model (commit 97cd067). It had written
+none of the code before, and changed only `AdmissionWindow` (f8956b5) during the check. **No violation of P1 to P4 was found.**
+Each run has 12 objects and 12,400 requests in 62 s. Other work shared the 32 cores; *load* is the load average at a run's start and end.
+
+| schedule | domains × hosts; groups | faults |
+|---|---|---|
+| withhold | 9 × 1; 4, 5, 6 | Two domains run both `withhold`s, `false-accuse` and `corrupt-snapshot`; four 2 s pauses; a domain is killed |
+| disks | 7 × 1; 4, 5, 6 | Old, empty and damaged disks in two domains; pauses; a one-way partition; a 3/4 partition with a rollback inside; all hosts killed |
+| hostile | 10 × 1; 5, 6, 7 | Three domains (`valid-flood`, `frame`, `false-accuse`; both `withhold`s, `corrupt-snapshot`; `fork`); a pause, a restart, both kinds of partition; all hosts killed |
+| standbys | 4 × 3; 3, 4 | Standbys paused, cut off, and restarted with old and empty disks; `equivocate` and `wrong-reply`; all hosts killed |
+| liars | 9 × 1; 4, 5, 6 | One domain runs `flood`, `frame`, `steer-placement` and `stall`, and one lies; a 6 s pause, a restart, a one-way partition of four; all hosts killed |
+
+| commit | schedule | seed | load | certified | longest outage | longest vacancy; with a spare domain | testkit, audit | Porcupine |
+|---|---|---|---|---|---|---|---|---|
+| c5b001e | withhold | 50101 | 36, 37 | 12,400 | 2.1 s | 0.1 s; 0.1 s | pass | pass |
+| c5b001e | disks | 50102 | 28, 46 | 11,052 | 11.1 s | 33.4 s; 0.7 s | pass | **1 undecided** |
+| c5b001e | hostile | 50103 | 64, 107 | 8,552 | 16.6 s | 2.0 s; 2.0 s | pass | **2 undecided** |
+| c5b001e | standbys | 50104 | 67, 86 | 11,170 | 8.9 s | To the end; 0.6 s | pass | pass |
+| 78a1384 with f8956b5's change | hostile | 50105 | 70, 71 | 9,688 | 15.0 s | 0.3 s; 0.3 s | pass | **1 undecided** |
+| f8956b5 | liars | 50106 | 36, 66 | 10,855 | 10.4 s | 30.3 s; 2.7 s | pass | pass |
+| 3d4f045 | standbys | 50204 | 66, 56 | 11,411 | 7.4 s | To the end; 0.5 s | pass | pass |
+| 3d4f045 | disks | 50202 | 57, 58 | 11,554 | 7.3 s | 5.2 s; 5.2 s | pass | **1 undecided** |
+| bcafff7 | liars | 50206 | 56, 57 | 11,707 | 7.7 s | 28.1 s; 0.4 s | pass | **1 undecided** |
+| bcafff7 | withhold | 50201 | 57, 41 | 12,400 | 4.0 s | 0.1 s; 0.1 s | pass | pass |
+| 528274a | disks | 50302 | 37, 44 | 11,675 | 9.5 s | 31.0 s; 0.2 s | pass | pass |
+
+- Every written prescription was read back. In `standbys` the exclusion leaves three domains, so groups of four have no spare.
+- The six provable liars were excluded, and nobody else. `cordon verify` and the JavaScript verifier accepted the six records, and rejected each with one bit changed.
+- Porcupine timed out on 6 of 25,305 prescriptions, all busy ones with many unknown outcomes, which the testkit accepted. It first searches for a
+  witness in the receipts' order and without most unknown requests; without that, one run alone had seven timeouts. It rejected all 825 altered
+  histories: 25 a run with a lost write, a stale read, and an executed write marked as refused.
+- In 50103, 279 requests failed in the flood's first 9 s, and others for 7 s after service had resumed. The median latency was 0.7 s before any fault. With
+  [guaranteed admission](host-scheduler.md), 50105 failed none before all hosts were killed, but its load was lower too.
+- In 50204 a correct host entered purgatory on complaints 20 s after its restart, 0.2 s after another domain's exclusion. Probably two complaints from the
+  restart had not lapsed, and became a majority of three domains. This was not confirmed.
+
+The list under [Not checked](#not-checked) applies again.
