@@ -42,3 +42,26 @@ A behavior that is tuned to a tolerance passes trivially once the tolerance chan
 the new rules, and check that these runs have no early `view_change`.
 
 The simulator charges nothing for execution, so it cannot show whether `large-batches` makes correct members late.
+
+## Final runs
+
+All at f8956b5. The matrix used `--domains 40 --duration-ms 20000` and one seed, so it is too short to show the two open attacks.
+
+| run | result |
+|---|---|
+| Groups of 7, `--hostile-members 2,4`, all 28 behaviors | 27 passed |
+| Groups of 20, `--hostile-members 6,13`, without the three costly behaviors | 24 of 25 passed |
+| Seeds 1 to 5,500 | 5,487 passed |
+
+No run of the matrix sanctioned a correct host. Both failures are `withhold-replies` with a counter at 0, because it ignores the witnesses of object 1.
+With the two objects exchanged it delays its answers instead, and passed. Besides it, `silent`, `stall`, `delay-answers` and `feign-gap` failed 1 to 78 requests, all within 15 s.
+
+| failed seeds | cause | now |
+|---|---|---|
+| 1748, 2779, 3498, 4888, 5453 | The checker required readiness of a group that had no capacity for a quorum | The checker is corrected |
+| 2420 | The checker required a stored batch for the queued vote of a removed replica | The checker is corrected |
+| 1031, 3924, 4952 | A member that lacked settled heights voted on a witness's demand (traced in 1031) | Fixed by 9507f34 |
+| 2337, 3577, 3993 | The same above the settled height (traced in 2337). Without that vote, captors could frame a member that they starve. | **Open** |
+| 4278 | `rotate-hosts` with `starve-and-probe` blocked a group of 3 for over 30 s, through 19 views and with no displacement by complaints. Probably the seed's short `purgatory_ms` refills free drains as fast as they are used; that was not confirmed. | **Open** |
+
+Only the failed seeds were run again after those changes.
