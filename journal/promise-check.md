@@ -112,11 +112,12 @@ Each run has 12 objects and 12,400 requests in 62 s. Other work shared the 32 co
 | bcafff7 | liars | 50206 | 56, 57 | 11,707 | 7.7 s | 28.1 s; 0.4 s | pass | **1 undecided** |
 | bcafff7 | withhold | 50201 | 57, 41 | 12,400 | 4.0 s | 0.1 s; 0.1 s | pass | pass |
 | 528274a | disks | 50302 | 37, 44 | 11,675 | 9.5 s | 31.0 s; 0.2 s | pass | pass |
+| 9507f34 | disks | 50402 | 28, 29 | 11,972 | 8.1 s | 30.5 s; 0.6 s | pass | **1 undecided** |
 
 - Every written prescription was read back. In `standbys` the exclusion leaves three domains, so groups of four have no spare.
 - The six provable liars were excluded, and nobody else. `cordon verify` and the JavaScript verifier accepted the six records, and rejected each with one bit changed.
-- Porcupine timed out on 6 of 25,305 prescriptions, all busy ones with many unknown outcomes, which the testkit accepted. It first searches for a
-  witness in the receipts' order and without most unknown requests; without that, one run alone had seven timeouts. It rejected all 825 altered
+- Porcupine timed out on 7 of 27,575 prescriptions, all busy ones with many unknown outcomes, which the testkit accepted. It first searches for a
+  witness in the receipts' order and without most unknown requests; without that, one run alone had seven timeouts. It rejected all 900 altered
   histories: 25 a run with a lost write, a stale read, and an executed write marked as refused.
 - In 50103, 279 requests failed in the flood's first 9 s, and others for 7 s after service had resumed. The median latency was 0.7 s before any fault. With
   [guaranteed admission](host-scheduler.md), 50105 failed none before all hosts were killed, but its load was lower too.
