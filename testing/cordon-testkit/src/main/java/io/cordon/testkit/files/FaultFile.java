@@ -1,6 +1,7 @@
 package io.cordon.testkit.files;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.cordon.adversary.Behaviors;
 import io.cordon.protocol.proto.Genesis;
 import io.cordon.protocol.proto.Host;
 import io.cordon.testkit.files.Fault.Action;
@@ -16,25 +17,7 @@ import java.util.Set;
 
 /** Reads {@code faults.jsonl}. A mistake in it must fail before the cluster starts. */
 public final class FaultFile {
-  private static final List<String> BEHAVIORS =
-      List.of(
-          "silent",
-          "slow",
-          "wrong-reply",
-          "equivocate",
-          "fork",
-          "withhold-replies",
-          "withhold-data",
-          "corrupt-snapshot",
-          "false-accuse",
-          "frame",
-          "steer-placement",
-          "stall",
-          "flood",
-          "covert-fork",
-          "forge-receipt",
-          "valid-flood",
-          "mixed");
+  private static final List<String> BEHAVIORS = Behaviors.getNames();
   private static final List<String> FIELDS =
       List.of("at_ms", "action", "targets", "disk", "duration_ms", "one_way", "behavior");
 
