@@ -168,6 +168,31 @@ About 43 core-hours, fees included. [honest-faults.md](honest-faults.md#second-r
 | The same machines, started by mistake and not used | The same | 2 | 4 |
 | Small scenarios, 14,500 simulator seeds and the two soaks | 4 of 8 cores, and one for a trial | 33 to 50 | 23 |
 
+## Disputes outside the log
+
+[disputes-at-scale.md](disputes-at-scale.md) has the results. The large cluster had 400 hosts, eight load machines of five cores and a coordinator of six.
+Barriers replaced the guessed start times. A trial on fresh JVMs takes 3.5 minutes: 30 s to start, 25 s idle, 90 s of load and the read-back.
+
+| use | machines | commit | minutes | core-hours |
+|---|---|---|---|---|
+| Two trials of the scripts | 42 | f201304 | 4 | 3 |
+| State roots | 10 of 8 cores | | 2 | 2 |
+| Start, copy and preload | 409 | | 8 | 58 |
+| `withhold-replies` | | 6d30442 | 5.5 | 40 |
+| Pauses; `flood`; `flood` without the mesh | | 98aefbe | 12 | 90 |
+| Pauses without the mesh | | ff1082d | 6 | 47 |
+| `flood`; `withhold-replies` | | c5b001e | 7 | 54 |
+| Pauses; `flood` | | 8d678f4 | 8 | 60 |
+| **No result** | | | 11 | 81 |
+| `flood`; `withhold-replies`; pauses; a loss and a lie; `false-accuse`; `silent`; `valid-flood` | | f8956b5 | 27 | 199 |
+
+Three read-backs were stopped by hand to save machine time: those of both floods at 98aefbe, and of `withhold-replies` at c5b001e. Three more reached their time limit: the pauses at ff1082d and the floods at c5b001e and 8d678f4.
+P1 is undecided in those six. No receipt in any trial violated it.
+
+Three machines were lost in the 11 minutes, each while its manager started, for a cause that is not known. Each loss blocked a barrier. The first replacement could not
+build its state files, because the stored format had changed since the roots were computed, and that went unnoticed for two minutes. So all trials ran on prescriptions
+stored as at 6d30442, without their ids, and on a version 1 genesis file. The last series used a patched coordinator that skips a host after 20 s of silence. It lost three more machines. The script still lacks that option.
+
 ## Total
 
-All runs together used about 1,645 core-hours.
+All runs together used about 2,280 core-hours.

@@ -1,0 +1,93 @@
+# The old and the new design on 400 machines
+
+At e8d1dc4 every dispute went through the log. The new design has [probes](probes.md), [fixed blocks](fixed-block-size.md), a
+[scheduler](host-scheduler.md) and a [reconciler](reconciler.md). This page compares them with 100 million prescriptions and 20,000 requests/s.
+[The method](../docs/performance.md#method) and [the machine time](machine-runs.md#disputes-outside-the-log) are elsewhere.
+
+**Limits of the comparison.** Every row is one trial. The rows of e8d1dc4 are earlier runs on other machines of the same type, with the adversary of
+that commit, and with 12 withholding domains where the others have 13. The two designs did not alternate. Most steps contain several changes, because they were
+merged faster than a trial runs, so their own gains are unknown. All new rows used one set of machines.
+
+## Without an attack
+
+The 10 s before each trial's first fault.
+
+| commit | median, ms | rounds/s | validators / other hosts busy | correct domains convicted before any fault |
+|---|---|---|---|---|
+| e8d1dc4 | About 280 | 14 to 17 | 63 / 43% | |
+| 6d30442: probes, no scheduler; spares still transferring | 419 | 11.8 | 64 / 57% | 0 |
+| 98aefbe: scheduler, full mesh of connections | 1,037 and 845 | 5.4 and 5.9 | 60 to 65 / 76 to 99% | 6 and 3 |
+| The same without the mesh, and 25 s idle before the load | 362 | 12.3 | 61 / 45% | 0 |
+| ff1082d without the mesh | 403 | 10.4 | 60 / 47% | 1 |
+| c5b001e, 8d678f4: requested interval capped at 100 ms | 364 to 426 | 11.4 to 12.4 | 62 to 65 / 50 to 57% | 5, 3, 3 and 2 |
+| f8956b5: cap of 250 ms; a lagging validator hands over | 302 to 314 | 12.9 to 14.3 | 58 to 62 / 44 to 47% | 0 in seven trials |
+
+So the new design costs at most about a tenth of the median, which is within the spread of earlier runs (229 to 327 ms).
+
+## Flood
+
+Twelve domains flood for 45 s (900,000 requests), and a thirteenth lies after 20 s. Sanctions are those of correct domains and hosts in those 45 s.
+
+| commit and change | failed | median | liar replaced in | sanctions | rounds/s | other hosts busy |
+|---|---|---|---|---|---|---|
+| e8d1dc4 | 606,418 | | 16.9 s | 4 domains | 2 to 3 | |
+| 98aefbe: the design as planned | 790,717 | Timeout | 24.4 s | 11 hosts | 3.8 | 100% |
+| Without the mesh | 718,832 | Timeout | 28.5 s | 1 domain, 15 hosts | 4.0 | 100% |
+| c5b001e: a class for probes; messages cost 300 µs, sends included; witnesses shed work | 365,001 | 3.2 s | 26.3 s | 13 hosts | 4.7 | 100% |
+| 8d678f4: askers slow down with load; a floor for admitted requests | 101,468 | 2.2 s | 22.3 s | 2 domains, 5 hosts | 5.2 | 100% |
+| f8956b5: merged batches and no early spares in a congested log; handover | 46,241 | 1.2 s | 15.2 s | None | 4.8 | 88% |
+
+At f8956b5 `valid-flood` failed 18,336 requests, and `false-accuse` 6,891. **`false-accuse` is worse than at e8d1dc4,** where it failed none and the median was about 440 ms
+(now 648). It then cost only the standbys, and now saturates ordinary hosts for some seconds. The liar was replaced in 0.7 s then, and in 0.8 s now.
+
+## Withheld replies
+
+| commit and change | failed | in objects with at most 2 hostile members | sanctions | rounds/s | read-back |
+|---|---|---|---|---|---|
+| e8d1dc4 | 688,034 | All objects failed | None | 3 to 4 | Failed for every object |
+| 6d30442 | 327,299 | 24,356 | None | 8.9 | Failed for one captured object |
+| c5b001e: shorter stall delay and allowances; stalled objects leave the admission window | 142,103 | 4,302 | 7 hosts | 9.7 | Stopped |
+| f8956b5 | 128,161 | 967 | None | 8.4 | Complete |
+
+`silent` from 13 domains ran only at f8956b5. It failed 288,754 requests, 32,846 of them in objects with at most 2 hostile members.
+
+## Pauses
+
+Ten pauses of 20 hosts for 2 s, 5 s apart, in 1.26 million requests. Each includes two or three standbys of one domain. The old design had no such run; three of its six
+single pauses put a domain's hosts in purgatory.
+
+| commit | failed | sanctions during the pauses | afterwards |
+|---|---|---|---|
+| 98aefbe | 302,127 | 2 domains, 37 hosts | It was overloaded before the first pause |
+| ff1082d without the mesh | 126,935 | 75 hosts | **No recovery:** 178 hosts sanctioned in the next 100 s, and the read-back failed |
+| 8d678f4 | 0 | None | One domain with a slow validator was convicted |
+| f8956b5 | 182 | None | None |
+
+## What the runs showed
+
+1. **The bottleneck moved and did not vanish.** The design assumed that ordinary hosts have CPU to spare. They are 45% busy, a saturated machine loses a further
+   20% to steal time, and a message to a rarely used peer costs about 300 µs outside the JVM, against the 110 µs of the estimates. In the first flood
+   the JVM got 44% of a saturated core.
+2. **Priority inversion.** A saturated host refused clients, and the flood took the time that this freed. Requests needed 8% of the core for workers, and got 3%.
+3. **Probes fed an overload.** A host that woke from one pause opened 100 connections, replayed at 1.5 times the normal rate, and drew complaints. Saturated hosts
+   each asked for 160 probes a second, and complaints started up to 110 candidates a second. No attacker was needed.
+4. **Slow machines decide a cold start.** A few validators were saturated at a pace that left most others 60% busy, while their followers were 25% busy.
+5. **Slow rounds did not reduce the batches.** A host proposed 15.9 a second at 5 rounds a second, and 13.6 at 12, so 382 items waited for block space. Hedged requests are the suspected cause.
+
+## Wrong guesses
+
+- A full mesh was to save handshakes during an attack. Dialling it convicted correct domains, and the flood was no better with it.
+- A cap of 100 ms was to restore the old latency. The latency stayed, and slow validators fell behind.
+- The refusals in healthy objects at 6d30442 were first put down to a limit on unanswered calls. They came from the admission window.
+- The first trials started the load as soon as `/readyz` answered, and so measured the transfers of 300 spares.
+
+## Open
+
+- **Withholding.** Members are removed at about 3 a second, and 126 groups were blocked. Nearly half of the substitutes are hostile, and hosts that leave
+  purgatory displace correct members again. Why complaints reach a majority so slowly is not located.
+- **Silent members.** Complaints start about 50 candidates a second and up to 48 are cancelled. Transfers of 11 MB/s saturate the hosts, their probe requests fall from
+  112 a second to 9, and resident memory reaches 2.7 GiB.
+- **A flood's first 10 s** have 87% of its failures. Hosts accept about 300 connections and compile new code then.
+- **Rounds under a flood** last 200 ms, although validators are only 68% busy. That alone triples the latency.
+- **The tail of a recovery.** Under the flood, 49 of the liar's 52 replicas were replaced within 5 s, and the last after 15 s.
+- The 182 requests that failed in the pauses were refused for overload, and their clients had no retry budget left (from one load machine's sample).
