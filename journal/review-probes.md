@@ -65,3 +65,7 @@ With the two objects exchanged it delays its answers instead, and passed. Beside
 | 4278 | `rotate-hosts` with `starve-and-probe` blocked a group of 3 for over 30 s, through 19 views and with no displacement by complaints. Probably the seed's short `purgatory_ms` refills free drains as fast as they are used; that was not confirmed. | **Open** |
 
 Only the failed seeds were run again after those changes.
+
+On real processes, the fault file refused the eleven new behaviors until 86b73db, because it had its own list of names. At that commit `bin/attack-matrix`
+passed for all eleven with its defaults (10 domains, 3 hostile, groups of 7, 20 s), and no request failed. `wrong-reply`, `withhold-replies`, `forge-receipt`,
+`steer-placement` and `flood` passed at de4eca2. The other twelve behaviors, 40 domains and groups of 20 were not run on real processes.
