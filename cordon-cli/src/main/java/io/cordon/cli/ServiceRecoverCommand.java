@@ -25,7 +25,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "recover",
     description =
-        "Write the operator change that restarts objects on which the service hangs, fails or diverges.  It keeps every write that has a receipt.")
+        "Write the operator change that restarts objects on which the service hangs, fails or diverges. It keeps every write that has a receipt.")
 final class ServiceRecoverCommand implements Callable<Integer> {
   private static final long TIMEOUT_MS = 10_000;
   private static final long POLL_INTERVAL_MS = 500;

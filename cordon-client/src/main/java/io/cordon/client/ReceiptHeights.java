@@ -20,7 +20,10 @@ import java.util.TreeMap;
 public final class ReceiptHeights {
   private ReceiptHeights() {}
 
-  /** Of a receipt's q signers, at most n - q can be hostile and deny their result. */
+  /**
+   * Of a receipt's q signers, at most n - q can be hostile and deny their result, or none with
+   * {@code trustsMembers}.
+   */
   public static int countCorrectSigners(View view, boolean trustsMembers) {
     int quorum = Views.getQuorum(view);
     return trustsMembers ? quorum : 2 * quorum - view.getReplicaCount();

@@ -82,14 +82,6 @@ public final class Dag {
     return vertex;
   }
 
-  /** Returns the parents above the garbage round, or null if one is missing. */
-  @Nullable List<Vertex> findParents(Block block) {
-    List<Vertex> parents = new ArrayList<>();
-    List<BlockKey> missingParents = new ArrayList<>();
-    resolveParents(block, parents, missingParents);
-    return missingParents.isEmpty() ? parents : null;
-  }
-
   public List<BlockKey> findMissingParents(Block block) {
     List<BlockKey> missingParents = new ArrayList<>();
     resolveParents(block, new ArrayList<>(), missingParents);

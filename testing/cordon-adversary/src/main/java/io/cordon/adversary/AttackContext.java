@@ -8,7 +8,6 @@ import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.ResultHeaders;
 import io.cordon.protocol.Roster;
-import io.cordon.protocol.Views;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.BlockHeader;
@@ -29,7 +28,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What one behavior is constructed with.
@@ -153,10 +151,6 @@ record AttackContext(
         .map(domain -> WitnessSelection.selectWitness(getView(), domain, object))
         .filter(this::isCorrectHost)
         .toList();
-  }
-
-  @Nullable Member findOwnMember(int object) {
-    return Views.findByHost(getView().getGroup(object).getView().getMembersList(), host.host());
   }
 
   List<Member> listOwnMembers() {
