@@ -19,6 +19,7 @@ from typing import Any
 
 POLL_SECONDS = 5
 SOCKET_TIMEOUT_SECONDS = 30
+SILENCE_TIMEOUT_SECONDS = 3 * POLL_SECONDS
 UPLOAD_CHUNK_BYTES = 1 << 20
 FILE_NAME_PATTERN = re.compile(r"\w[\w.-]*")
 
@@ -30,7 +31,7 @@ class Barrier(StrEnum):
     PRELOADED = "preloaded"  # Hosts have their state files. Its release starts the managers.
     READY = "ready"  # Its release time is at_ms 0 of the traces and the fault schedule.
     FINISHED = "finished"  # Released after the read-back and the audit.
-    STOPPED = "stopped"  # No manager runs, so the next trial may use the same keys.
+    STOPPED = "stopped"  # Released from the start. The manager has ended; files are uploaded.
 
 
 class TrialError(Exception):
@@ -49,19 +50,47 @@ class BarrierServer(ThreadingHTTPServer):
         self.arrival_condition = threading.Condition(lock)
         self.release_condition = threading.Condition(lock)
         self.arrivals: dict[str, set[str]] = {barrier: set() for barrier in Barrier}
-        self.release_times_ms: dict[str, int] = {Barrier.CONNECTED: 0}
+        self.release_times_ms: dict[str, int] = {Barrier.CONNECTED: 0, Barrier.STOPPED: 0}
+        self.last_request_seconds: dict[str, float] = {}
+        self.last_join_seconds = float("inf")
+        self.lost_hosts: set[str] = set()
         self.error = ""
 
-    def wait_for_arrivals(self, barrier: Barrier, names: set[str], timeout_seconds: float) -> None:
+    def wait_for_arrivals(
+        self,
+        barrier: Barrier,
+        hosts: set[str],
+        loads: set[str],
+        timeout_seconds: float,
+        max_lost_hosts: int,
+    ) -> None:
+        """Adds the missing hosts to `lost_hosts` if all are silent and within the limit."""
+        deadline = time.monotonic() + timeout_seconds
         with self.arrival_condition:
-            self.arrival_condition.wait_for(
-                lambda: bool(self.error) or names <= self.arrivals[barrier], timeout_seconds
-            )
-            missing_names = sorted(names - self.arrivals[barrier])
-        if self.error:
-            raise TrialError(self.error)
-        if missing_names:
-            raise TrialError(f"not {barrier} after {timeout_seconds} s: {' '.join(missing_names)}")
+            while not self.error:
+                missing = (hosts | loads) - self.arrivals[barrier] - self.lost_hosts
+                if not missing or (
+                    missing <= hosts
+                    and len(missing | self.lost_hosts) <= max_lost_hosts
+                    and all(map(self.is_silent, missing))
+                ):
+                    self.lost_hosts |= missing
+                    return
+                if time.monotonic() > deadline:
+                    names = " ".join(sorted(missing))
+                    raise TrialError(f"not {barrier} after {timeout_seconds} s: {names}")
+                self.arrival_condition.wait(1)
+        raise TrialError(self.error)
+
+    def is_silent(self, name: str) -> bool:
+        """For a participant that never connected, the timeout starts when the last other did."""
+        start_seconds = self.last_request_seconds.get(name, self.last_join_seconds)
+        return time.monotonic() - start_seconds > SILENCE_TIMEOUT_SECONDS
+
+    def record_request(self, name: str) -> None:
+        if name not in self.last_request_seconds:
+            self.last_join_seconds = time.monotonic()
+        self.last_request_seconds[name] = time.monotonic()
 
     def release_barrier(self, barrier: Barrier, delay_ms: int = 0) -> int:
         """Gives every participant the Unix time `delay_ms` from now, and returns that time."""
@@ -107,6 +136,9 @@ class BarrierHandler(BaseHTTPRequestHandler):
         name, resource = parts[1:]
         if name not in self.server.directories or not FILE_NAME_PATTERN.fullmatch(resource):
             return HTTPStatus.NOT_FOUND, f"unknown participant or invalid file name in {self.path}"
+        if name in self.server.lost_hosts:
+            return HTTPStatus.GONE, f"the trial continues without {name}"
+        self.server.record_request(name)
         if resource in self.server.arrivals:
             return self.server.record_arrival(resource, name)
         if resource == "error":
@@ -171,7 +203,7 @@ class BarrierClient:
             except OSError as error:
                 if isinstance(error, socket.gaierror) or time.monotonic() > deadline:
                     raise TrialError(f"no coordinator at {self.address}: {error}") from error
-                time.sleep(0.5)
+                time.sleep(0.25)
 
     def upload_files(self, files: list[Path]) -> None:
         for file in filter(Path.exists, files):
@@ -191,6 +223,6 @@ def join_trial(
         with contextlib.suppress(OSError, TrialError):
             client.post_resource("error", (str(error) or repr(error)).encode())
         raise
-    # The coordinator closes its port after this release, possibly between two polls.
+    # The coordinator closes its port after the last arrival or its timeout.
     with contextlib.suppress(ConnectionError):
         client.wait_for_release(Barrier.STOPPED)

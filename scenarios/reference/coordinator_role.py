@@ -1,6 +1,7 @@
 """Releases a trial's barriers, audits the cluster, collects the results and checks them."""
 
 import json
+import shutil
 import subprocess
 import sys
 import time
@@ -26,7 +27,9 @@ def release_barriers(
     start_seconds = time.monotonic()
 
     def wait_for_arrivals(barrier: Barrier, names: set[str], timeout_seconds: float) -> None:
-        server.wait_for_arrivals(barrier, names, timeout_seconds)
+        server.wait_for_arrivals(
+            barrier, names & hosts, loads, timeout_seconds, arguments.max_lost_hosts
+        )
         print(f"{barrier} after {time.monotonic() - start_seconds:.0f} s", file=sys.stderr)
 
     wait_for_arrivals(Barrier.PRELOADED, hosts | loads, arguments.timeout_seconds)
@@ -43,7 +46,6 @@ def release_barriers(
     server.release_barrier(Barrier.FINISHED)
     try:
         wait_for_arrivals(Barrier.STOPPED, hosts | loads, UPLOAD_TIMEOUT_SECONDS)
-        server.release_barrier(Barrier.STOPPED)
     except TrialError as error:
         # The histories can be checked without a host's files.
         print(f"warning: {error}", file=sys.stderr)
@@ -51,11 +53,12 @@ def release_barriers(
     return start_ms
 
 
-def write_report(arguments: Namespace, loads: set[str]) -> int:
+def write_report(arguments: Namespace) -> int:
     """Returns the exit code of `cordon-testkit report`."""
     output_directory = arguments.output
     metrics_file = output_directory / "metrics.jsonl.gz"
-    with metrics_file.open("wb") as output:
+    trial = json.loads((output_directory / "trial.json").read_bytes())
+    with metrics_file.open("ab") as output:
         for file in sorted(output_directory.glob("hosts/*/metrics.jsonl.gz")):
             output.write(file.read_bytes())
             file.unlink()
@@ -64,13 +67,13 @@ def write_report(arguments: Namespace, loads: set[str]) -> int:
         "report",
         genesis=arguments.cluster / "genesis.json",
         preload=arguments.cluster,
-        load=[output_directory / name for name in sorted(loads)],
+        load=[output_directory / name for name in trial["loads"]],
         audit=output_directory,
         metrics=metrics_file,
-        faults=arguments.faults or [],
+        faults=list(output_directory.glob("faults.jsonl")),
         adversary_report=sorted(output_directory.glob("hosts/*/adversary.json")),
-        warm_up_ms=arguments.warm_up_seconds * 1000,
-        clock_error_ms=arguments.clock_error_ms,
+        warm_up_ms=trial["warm_up_ms"],
+        clock_error_ms=trial["clock_error_ms"],
         output=output_directory,
     )
     return subprocess.run(command).returncode
@@ -83,18 +86,32 @@ def run_coordinator(arguments: Namespace) -> int:
     directories = {name: output_directory / "hosts" / name for name in hosts}
     directories |= {name: output_directory / name for name in loads}
     with serve_barriers(arguments.coordinator, arguments.trial, directories) as server:
+        server.lost_hosts = hosts & set(arguments.lost_hosts)
         # Participants that are connected learn of an error in the arguments at once.
-        server.wait_for_arrivals(Barrier.CONNECTED, hosts | loads, arguments.timeout_seconds)
+        server.wait_for_arrivals(
+            Barrier.CONNECTED, hosts, loads, arguments.timeout_seconds, arguments.max_lost_hosts
+        )
         output_directory.mkdir(parents=True)
         faults = read_faults(arguments.kit, arguments.cluster, arguments.faults)
+        if arguments.faults:
+            shutil.copy(arguments.faults, output_directory / "faults.jsonl")
         start_ms = release_barriers(arguments, server, hosts, loads)
     trial = {
         "start_ms": start_ms,
         "warm_up_ms": arguments.warm_up_seconds * 1000,
+        "clock_error_ms": arguments.clock_error_ms,
+        "loads": sorted(loads),
+        "lost_hosts": sorted(server.lost_hosts),
         "faults": [asdict(fault) for fault in faults],
     }
     (output_directory / "trial.json").write_text(json.dumps(trial) + "\n")
-    exit_code = write_report(arguments, loads)
+    return 0 if arguments.defer_check else check_trial(arguments)
+
+
+def check_trial(arguments: Namespace) -> int:
+    """Writes the report and the summary from the collected files."""
+    output_directory = arguments.output
+    exit_code = write_report(arguments)
     if (output_directory / "report.json").exists():
         summary = format_summary(output_directory)
         (output_directory / "summary.txt").write_text(summary)

@@ -10,12 +10,12 @@ import threading
 import time
 from argparse import Namespace
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from functools import partial
 from http import HTTPStatus
 from pathlib import Path
 
-from barriers import Barrier, BarrierClient, TrialError, join_trial
+from barriers import POLL_SECONDS, Barrier, BarrierClient, TrialError, join_trial
 from sampling import fetch_page, record_samples
 from trial_files import Fault, create_empty_directory, read_faults, read_http_addresses, run_testkit
 
@@ -114,11 +114,18 @@ def apply_faults(
         apply_step()
 
 
-def run_manager(arguments: Namespace, directory: Path, client: BarrierClient) -> None:
-    address = read_http_addresses(arguments.cluster)[arguments.name]
-    all_faults = read_faults(arguments.kit, arguments.cluster, arguments.faults)
-    faults = [fault for fault in all_faults if arguments.name in fault.hosts]
+def prepare_host(arguments: Namespace, directory: Path) -> list[Fault]:
+    """Fills `directory`, and returns this host's faults."""
+    create_empty_directory(directory)
+    faults = read_faults(arguments.kit, arguments.cluster, arguments.faults)
     link_initial_state(arguments, copy_host_directory(arguments.cluster, arguments.name, directory))
+    return [fault for fault in faults if arguments.name in fault.hosts]
+
+
+def run_manager(
+    arguments: Namespace, directory: Path, faults: list[Fault], client: BarrierClient
+) -> None:
+    address = read_http_addresses(arguments.cluster)[arguments.name]
     command = build_manager_command(arguments, directory, faults)
     is_profiled = arguments.name in arguments.profile
     java_options = [os.getenv("CORDON_JAVA_OPTIONS", ""), PROFILE_OPTION if is_profiled else ""]
@@ -160,12 +167,17 @@ def run_manager(arguments: Namespace, directory: Path, client: BarrierClient) ->
 
 
 def run_host(arguments: Namespace) -> int:
+    directory = arguments.work / f"trial-{arguments.name}"
+    # The preparation overlaps the end of the previous trial.
+    preparation = ThreadPoolExecutor().submit(prepare_host, arguments, directory)
     with join_trial(
         arguments.coordinator, arguments.trial, arguments.name, arguments.timeout_seconds
     ) as client:
-        directory = create_empty_directory(arguments.work / f"trial-{arguments.name}")
+        while wait([preparation], POLL_SECONDS).not_done:
+            # The coordinator counts a host without requests as lost.
+            client.wait_for_release(Barrier.CONNECTED)
         try:
-            run_manager(arguments, directory, client)
+            run_manager(arguments, directory, preparation.result(), client)
         finally:
             with contextlib.suppress(ConnectionRefusedError):
                 client.upload_files([directory / name for name in RESULT_FILE_NAMES])

@@ -2,8 +2,10 @@
 
 import select
 import subprocess
+import time
 import zlib
 from argparse import Namespace
+from pathlib import Path
 
 from barriers import Barrier, TrialError, join_trial
 from trial_files import build_command, create_empty_directory, run_testkit
@@ -13,6 +15,14 @@ UNLIMITED_READ_BACK = 2**31 - 1
 
 def get_load_name(index: int) -> str:
     return f"load-{index}"
+
+
+def wait_for_history(process: subprocess.Popen[bytes], run_file: Path) -> None:
+    """After its history and `run_file`, the process only computes statistics for a terminal."""
+    while process.poll() is None:
+        if run_file.exists() and run_file.read_text().endswith("\n}\n"):
+            return
+        time.sleep(0.2)
 
 
 def run_load(arguments: Namespace) -> int:
@@ -39,22 +49,24 @@ def run_load(arguments: Namespace) -> int:
             trace=directory / "trace.jsonl",
             start_at="stdin",
             connect_timeout_ms=arguments.timeout_seconds * 1000 // 2,
-            read_back=UNLIMITED_READ_BACK,
-            read_back_rate=arguments.rate,
+            read_back=0 if arguments.skip_read_back else UNLIMITED_READ_BACK,
+            read_back_rate=arguments.read_back_rate or arguments.rate,
             output=directory,
         )
         with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
             try:
+                assert process.stdin
                 assert process.stdout
                 while not select.select([process.stdout], [], [], 1)[0]:
                     # Raises if another participant has aborted the trial.
                     client.wait_for_release(Barrier.CONNECTED)
                 if not process.stdout.readline():
                     raise TrialError(f"load exited with {process.wait()} before it was ready")
-                process.communicate(f"{client.wait_for_release(Barrier.READY)}\n".encode())
+                process.stdin.write(f"{client.wait_for_release(Barrier.READY)}\n".encode())
+                process.stdin.close()
+                wait_for_history(process, directory / "run.json")
             finally:
                 process.kill()
-        # Exit code 1 with this file is a failed read-back, which the report shows.
         if not (directory / "run.json").exists():
             raise TrialError(f"load exited with {process.returncode}")
         with subprocess.Popen(["gzip", "--fast", directory / "history.jsonl"]):

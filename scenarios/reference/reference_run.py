@@ -12,7 +12,7 @@ import sys
 from pathlib import Path
 
 from barriers import FILE_NAME_PATTERN, TrialError
-from coordinator_role import run_coordinator
+from coordinator_role import check_trial, run_coordinator
 from host_role import run_host
 from load_role import run_load
 from trial_files import run_testkit
@@ -97,6 +97,8 @@ def parse_arguments() -> argparse.Namespace:
     add("--rate", type=float, required=True, help="requests/s of this machine")
     add("--seconds", type=int, default=90, help="duration with the ramp; default: %(default)s")
     add("--ramp-seconds", type=int, default=30, help="default: %(default)s")
+    add("--read-back-rate", type=float, help="reads/s of this machine; default: --rate")
+    add("--skip-read-back", action="store_true", help="leaves the check of P1 undecided")
 
     subparser = subparsers.add_parser("coordinator", parents=parents[:2], help="collect and check")
     subparser.set_defaults(run_subcommand=run_coordinator)
@@ -106,7 +108,14 @@ def parse_arguments() -> argparse.Namespace:
     add("--idle-seconds", type=int, default=25, help="before the load; default: %(default)s")
     add("--warm-up-seconds", type=int, default=35, help="not measured; default: %(default)s")
     add("--clock-error-ms", type=int, default=10, help="as for report; default: %(default)s")
+    add("--max-lost-hosts", type=int, default=0, help="continue without this many silent hosts")
+    add("--lost-hosts", nargs="*", default=[], help="hosts that are known to be lost")
+    add("--defer-check", action="store_true", help="exit after collecting; run check later")
     add("--output", type=parse_path, required=True, help="new directory for the results")
+
+    subparser = subparsers.add_parser("check", parents=parents[:1], help="check a collected trial")
+    subparser.set_defaults(run_subcommand=check_trial)
+    subparser.add_argument("--output", type=parse_path, required=True, help="the coordinator's")
     return parser.parse_args()
 
 

@@ -2,8 +2,9 @@
 
 import gzip
 import json
+import re
 import statistics
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -12,7 +13,7 @@ from typing import Any
 WINDOW_SECONDS = 5
 ROLES = ("validator", "follower", "other", "hostile")
 MIN_LISTED_THREAD_PERCENT = 0.5
-MAX_LISTED_SANCTIONS = 20
+MAX_LISTED_ITEMS = 20
 
 
 @dataclass(frozen=True)
@@ -35,6 +36,19 @@ class Interval:
         section = "machine_cpu_ms"
         rates = {name: self.compute_rate(section, name) for name in self.after[section]}
         return 100 - 100 * (rates["idle"] + rates["iowait"]) / sum(rates.values())
+
+    def compute_cpu_shares(self) -> dict[str, float]:
+        """Returns percentages of a core. Kernel threads count as other processes."""
+        section = "machine_cpu_ms"
+        percents = {name: self.compute_rate(section, name) / 10 for name in self.after[section]}
+        jvm_percent = 100 * self.compute_rate("metrics", "process_cpu_seconds_total")
+        process_percent = percents["user"] + percents["nice"] + percents["system"]
+        return {
+            "JVM": jvm_percent,
+            "other processes": process_percent - jvm_percent,
+            "interrupts": percents["irq"] + percents["softirq"],
+            "steal": percents["steal"],
+        }
 
 
 def get_role(sample: dict[str, Any], compromise_times_ms: dict[str, float]) -> str:
@@ -116,6 +130,39 @@ def format_threads(intervals: list[Interval]) -> str:
     )
 
 
+def format_cpu_shares(intervals: list[Interval]) -> str:
+    shares = [interval.compute_cpu_shares() for interval in intervals]
+    return ", ".join(
+        f"{name} {statistics.mean(share[name] for share in shares):.1f}" for name in shares[0]
+    )
+
+
+def count_failure_reasons(directory: Path, warm_up_ms: int) -> Counter[str]:
+    """Counts the measured requests without a receipt. Numbers in a reason become N."""
+    counts: Counter[str] = Counter()
+    for path in directory.glob("load-*/history.jsonl.gz"):
+        with gzip.open(path) as file:
+            for entry in (json.loads(line) for line in file if b'"reason"' in line):
+                if entry["outcome"] != "certified" and entry["request"]["at_ms"] >= warm_up_ms:
+                    counts[entry["outcome"] + ": " + re.sub(r"\d+", "N", entry["reason"])] += 1
+    return counts
+
+
+def generate_outcome_lines(directory: Path, report: dict[str, Any]) -> Iterator[str]:
+    trial = json.loads((directory / "trial.json").read_bytes())
+    yield f"Lost hosts: {' '.join(trial['lost_hosts']) or 'none'}"
+    yield f"Failed requests: {report['requests_failed']} of {report['requests_sent']}"
+    reasons = count_failure_reasons(directory, trial["warm_up_ms"])
+    reasons["certified after the timeout"] = report["requests_failed"] - reasons.total()
+    for reason, count in (+reasons).most_common(MAX_LISTED_ITEMS):
+        yield f"{count:>9} {json.dumps(reason)}"
+    yield f"Read-back: {json.dumps(report['read_back'])}"
+    for name in ("recoveries", "violations", "captured_violations", "undecided"):
+        if name in report:
+            yield f"{name.replace('_', ' ').capitalize()}: {len(report[name])}"
+            yield from (f"  {json.dumps(item)}" for item in report[name][:MAX_LISTED_ITEMS])
+
+
 def list_phases(directory: Path, second_count: int) -> list[range]:
     """Splits the measured seconds at the first fault."""
     trial = json.loads((directory / "trial.json").read_bytes())
@@ -129,6 +176,7 @@ def generate_lines(directory: Path) -> Iterator[str]:
     intervals = read_intervals(directory)
     second_count = len(report["timeline"])
     phases = list_phases(directory, second_count)
+    yield from generate_outcome_lines(directory, report)
     yield "\nBy time, then by phase. The last columns are the median machine's CPU use in percent."
     yield format_row("seconds", "failed", "p50 ms", "p99 ms", "rounds/s", *ROLES)
     for start in range(0, second_count, WINDOW_SECONDS):
@@ -139,6 +187,7 @@ def generate_lines(directory: Path) -> Iterator[str]:
         for role in ROLES:
             if selected := select_intervals(intervals, role, phase):
                 yield f"{role:>9}: {format_threads(selected)}"
+                yield f"{'':>9}  machine: {format_cpu_shares(selected)}"
     if groups := report.get("requests_by_hostile_members"):
         yield "\nFrom the first compromise, by the object's largest number of hostile members"
         yield format_row("hostile", "objects", "sent", "failed", "last ms", "p50 ms", "p99 ms")
@@ -149,7 +198,7 @@ def generate_lines(directory: Path) -> Iterator[str]:
             yield format_row(*cells, latency.get("p50"), latency.get("p99"))
     if (sanctions := report.get("correct_host_sanctions")) is not None:
         yield f"\nSanctions of correct hosts: {len(sanctions)}"
-        yield from map(json.dumps, sanctions[:MAX_LISTED_SANCTIONS])
+        yield from map(json.dumps, sanctions[:MAX_LISTED_ITEMS])
 
 
 def format_summary(directory: Path) -> str:

@@ -44,6 +44,13 @@ public final class AvailabilityChecker {
 
   public static CheckResult checkReadBack(LoadRunner.ReadBack readBack) {
     CheckResult result = new CheckResult();
+    if (readBack.selected() == 0 && readBack.written() > 0) {
+      result
+          .undecided()
+          .add(
+              new Violation(
+                  "P1", null, "the read-back was skipped, so a lost write would not be seen"));
+    }
     for (int object : readBack.unreadObjects()) {
       result
           .undecided()
