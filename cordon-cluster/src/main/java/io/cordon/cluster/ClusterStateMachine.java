@@ -24,7 +24,6 @@ import io.cordon.cluster.state.CommitChanges;
 import io.cordon.cluster.state.DomainBlock;
 import io.cordon.cluster.state.GroupState;
 import io.cordon.cluster.state.MemberState;
-import io.cordon.cluster.state.OrderedBatch;
 import io.cordon.cluster.state.Placement;
 import io.cordon.cluster.state.ReplicaIds;
 import io.cordon.cluster.suspicion.Complaints;
@@ -197,11 +196,8 @@ public final class ClusterStateMachine {
           GroupUpdate.newBuilder()
               .setHead(group.chain.getHead())
               .setGroup(group.buildGroup(state.roster))
-              .setPlacementChanged(true);
-      for (OrderedBatch ordered :
-          group.chain.getBatchesAbove(group.checkpoints.getLatestHeight())) {
-        groupUpdate.addEntries(ordered.createEntry());
-      }
+              .setPlacementChanged(true)
+              .addAllEntries(group.chain.listEntriesAbove(group.checkpoints.getLatestHeight()));
       update.addGroups(groupUpdate);
     }
     return update.build();
@@ -265,7 +261,7 @@ public final class ClusterStateMachine {
 
   public ClusterSnapshot createSnapshot() {
     ByteString encodedState = state.toRecord().toByteString();
-    List<ObjectViews> views = state.groups.stream().map(group -> group.views).toList();
+    List<ObjectViews> views = state.groups.stream().map(group -> group.getViews()).toList();
     List<OrderHead> heads = state.groups.stream().map(group -> group.chain.getHead()).toList();
     Standing standing = state.buildStanding();
     StateSummary summary =

@@ -144,7 +144,9 @@ class OrderingTest {
             Messages.parseTrusted(StateRecord.parser(), wide.machine.createSnapshot().state())
                 .getGroupsList())
         .allSatisfy(
-            group -> assertThat(group.getTalliesCount()).isEqualTo(VoteTallies.MAX_HELD_TALLIES));
+            group ->
+                assertThat(new VoteTallies(group.getTallies()).getTallyCount())
+                    .isEqualTo(VoteTallies.MAX_HELD_TALLIES));
   }
 
   @Test

@@ -351,9 +351,7 @@ public final class Node implements EventHandler {
     public List<Integer> getFollowedObjects() {
       return Stream.concat(
               replicas.getHeldObjects().stream(),
-              IntStream.range(0, context.cluster().getObjectCount())
-                  .filter(object -> Views.isPlacedOn(clusterState.getGroup(object), context.host()))
-                  .boxed())
+              clusterState.getPlacedObjects(context.host()).stream().boxed())
           .distinct()
           .toList();
     }

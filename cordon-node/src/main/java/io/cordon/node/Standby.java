@@ -25,7 +25,6 @@ import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.Roster;
-import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.CertifiedState;
 import io.cordon.protocol.proto.CommitCertificate;
 import io.cordon.protocol.proto.Evidence;
@@ -45,7 +44,6 @@ import io.cordon.protocol.runtime.HostContext;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -213,9 +211,7 @@ final class Standby implements LogApplication {
 
   @Override
   public boolean isEventLoopShared() {
-    return clusterState.isInitialized()
-        && IntStream.range(0, context.cluster().getObjectCount())
-            .anyMatch(object -> Views.isPlacedOn(clusterState.getGroup(object), context.host()));
+    return !clusterState.getPlacedObjects(context.host()).isEmpty();
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.cordon.protocol.proto.GroupUpdate;
 import io.cordon.protocol.proto.OrderHead;
 import io.cordon.protocol.proto.Standing;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,7 @@ public final class LocalClusterState {
   private final Group[] groups;
   private final OrderHead[] heads;
   private final Map<ByteString, ClientDirectory> directories = new HashMap<>();
+  private final Map<Integer, BitSet> placedObjectsByHost = new HashMap<>();
   private ClientDirectory clients;
   private Roster roster;
   private Standing standing = Standing.getDefaultInstance();
@@ -64,6 +66,8 @@ public final class LocalClusterState {
       heads[object] = groupUpdate.getHead();
       if (groupUpdate.hasGroup()) {
         groups[object] = groupUpdate.getGroup();
+        placedObjectsByHost.forEach(
+            (host, objects) -> objects.set(object, Views.isPlacedOn(groups[object], host)));
       }
     }
   }
@@ -95,6 +99,22 @@ public final class LocalClusterState {
 
   public Group getGroup(int object) {
     return groups[object];
+  }
+
+  /**
+   * Returns the objects with a member or candidate on {@code host}. Only the first call for a host
+   * scans all groups.
+   */
+  public BitSet getPlacedObjects(int host) {
+    return (BitSet) placedObjectsByHost.computeIfAbsent(host, this::findPlacedObjects).clone();
+  }
+
+  private BitSet findPlacedObjects(int host) {
+    BitSet objects = new BitSet();
+    for (int object = 0; object < groups.length; object++) {
+      objects.set(object, Views.isPlacedOn(groups[object], host));
+    }
+    return objects;
   }
 
   public OrderHead getHead(int object) {

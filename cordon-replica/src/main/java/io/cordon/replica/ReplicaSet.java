@@ -14,6 +14,7 @@ import io.cordon.replica.proto.ReplicaRecord;
 import io.cordon.replica.store.ReplicaRole;
 import io.cordon.replica.transfer.ReplicaStorage;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -169,7 +170,9 @@ final class ReplicaSet {
   }
 
   private void reconcileObjects() {
-    for (int object = 0; object < context.cluster.getObjectCount(); object++) {
+    BitSet objects = context.clusterState.getPlacedObjects(context.localHost);
+    copiesByObject.keySet().forEach(objects::set);
+    for (int object : objects.stream().toArray()) {
       Group group = context.clusterState.getGroup(object);
       for (Replica copy : getCopies(object)) {
         if (isFollowing(copy) && !copy.role.getGroup().equals(group)) {

@@ -46,7 +46,7 @@ final class Disputes {
         || step.getStartHeight() != step.getHeight() - 1
         || step.getStateRoot().size() != Digests.DIGEST_BYTES
         || !(group.chain.findByHeight(step.getHeight()) instanceof OrderedBatch ordered)
-        || !step.getOrderHash().equals(MessageDigests.hashOrderEntry(ordered.createEntry()))) {
+        || !step.getOrderHash().equals(MessageDigests.hashOrderEntry(ordered.getEntry()))) {
       return false;
     }
     boolean last = step.getHeight() == pending.getCheckpoint().getHeight();
@@ -139,6 +139,6 @@ final class Disputes {
         .allMatch(
             height ->
                 group.chain.findByHeight(height) instanceof OrderedBatch ordered
-                    && ordered.abandonedHeight == 0);
+                    && ordered.getEntry().getAbandonedHeight() == 0);
   }
 }

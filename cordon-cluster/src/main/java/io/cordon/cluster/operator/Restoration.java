@@ -37,18 +37,15 @@ final class Restoration {
 
     long configVersion = state.configs.getCurrent().getVersion();
     OrderEntry entry =
-        group
-            .chain
-            .appendEntry(
-                OrderEntry.newBuilder()
-                    .setView(group.getView().getNumber())
-                    .setBatchDigest(Digests.computeDigest(Purpose.RESTORED_STATE, stateRoot))
-                    .setLogTimeMs(state.getLogTimeMs())
-                    .setConfigDigest(state.configs.getDigest(configVersion))
-                    .setCheckpoint(true),
-                configVersion,
-                0)
-            .createEntry();
+        group.chain.appendEntry(
+            OrderEntry.newBuilder()
+                .setView(group.getView().getNumber())
+                .setBatchDigest(Digests.computeDigest(Purpose.RESTORED_STATE, stateRoot))
+                .setLogTimeMs(state.getLogTimeMs())
+                .setConfigDigest(state.configs.getDigest(configVersion))
+                .setCheckpoint(true),
+            configVersion,
+            0);
     group.chain.discardBatchesUpTo(entry.getHeight());
     group.chain.lastCheckpointHeight = entry.getHeight();
     group.chain.lastCheckpointLogTimeMs = state.getLogTimeMs();

@@ -2,13 +2,13 @@ package io.cordon.cluster.ordering;
 
 import com.google.protobuf.ByteString;
 import io.cordon.cluster.state.DomainBlock;
+import io.cordon.cluster.state.PackedDigest;
 import io.cordon.cluster.state.ReplicaIds;
 import io.cordon.cluster.state.VoteTallies;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.proto.Payload;
 import java.util.Arrays;
-import java.util.BitSet;
 
 /**
  * The votes of the commit that is being applied, as one linked list for each object. A block has
@@ -29,7 +29,7 @@ final class CommitVotes {
   private long[] replicaIds = {};
   private long[] expiriesMs = {};
   private int[] batchKibs = {};
-  private final BitSet proposerVotes = new BitSet();
+  private boolean[] proposerVotes = {};
   private byte[] digests = {};
   private DomainBlock[] blocks = {};
   private int voteCount;
@@ -69,7 +69,7 @@ final class CommitVotes {
     replicaIds[vote] = replicaId;
     expiriesMs[vote] = expiryMs;
     batchKibs[vote] = batchKib;
-    proposerVotes.set(vote, byProposer);
+    proposerVotes[vote] = byProposer;
     blocks[vote] = block;
     source.copyTo(digests, offset, vote * Digests.DIGEST_BYTES, Digests.DIGEST_BYTES);
     if (firstVotes[object] == NO_VOTE) {
@@ -101,12 +101,12 @@ final class CommitVotes {
   }
 
   boolean isByProposer(int vote) {
-    return proposerVotes.get(vote);
+    return proposerVotes[vote];
   }
 
   VoteTallies.Key createKey(int vote) {
     return new VoteTallies.Key(
-        ByteString.copyFrom(digests, vote * Digests.DIGEST_BYTES, Digests.DIGEST_BYTES),
+        PackedDigest.fromArray(digests, vote * Digests.DIGEST_BYTES),
         expiriesMs[vote],
         batchKibs[vote]);
   }
@@ -141,5 +141,6 @@ final class CommitVotes {
     digests = Arrays.copyOf(digests, capacity * Digests.DIGEST_BYTES);
     batchKibs = Arrays.copyOf(batchKibs, capacity);
     blocks = Arrays.copyOf(blocks, capacity);
+    proposerVotes = Arrays.copyOf(proposerVotes, capacity);
   }
 }

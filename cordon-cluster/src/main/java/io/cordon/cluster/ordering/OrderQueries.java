@@ -1,6 +1,5 @@
 package io.cordon.cluster.ordering;
 
-import io.cordon.cluster.proto.TallyRecordOrBuilder;
 import io.cordon.cluster.state.ClusterState;
 import io.cordon.cluster.state.GroupState;
 import io.cordon.cluster.state.MemberState;
@@ -64,12 +63,12 @@ public final class OrderQueries {
   }
 
   private static void addTally(GroupState group, Vote vote, ObjectStatus.Builder status) {
-    if (group.tallies.findTally(new VoteTallies.Key(vote)) instanceof TallyRecordOrBuilder tally) {
+    if (group.tallies.findTally(new VoteTallies.Key(vote)) instanceof VoteTallies.Tally tally) {
       status.addTallies(
           OpenTally.newBuilder()
               .setBatch(vote)
-              .setVoterMask(tally.getVoterMask())
-              .setFirstCommitIndex(tally.getFirstCommitIndex()));
+              .setVoterMask(tally.voterMask())
+              .setFirstCommitIndex(tally.firstCommitIndex()));
     }
   }
 

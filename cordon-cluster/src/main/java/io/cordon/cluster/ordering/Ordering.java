@@ -6,7 +6,6 @@ import io.cordon.cluster.state.DomainBlock;
 import io.cordon.cluster.state.GroupState;
 import io.cordon.cluster.state.MemberState;
 import io.cordon.cluster.state.OrderChain;
-import io.cordon.cluster.state.OrderedBatch;
 import io.cordon.cluster.state.VoteTallies;
 import io.cordon.cluster.suspicion.Suspicion;
 import io.cordon.protocol.Batches;
@@ -22,7 +21,7 @@ import io.cordon.protocol.proto.Payload;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
-/** Gives heights to batches that have a quorum of votes . */
+/** Gives heights to batches that have a quorum of votes. */
 public final class Ordering {
   /** Bounds the batches that one piece of wrong-execution evidence must hold. */
   static final int MAX_CHECKPOINT_DISTANCE = 128;
@@ -130,12 +129,13 @@ public final class Ordering {
   }
 
   private void applyVotes(GroupState group, VoteTallies.Key key, Voters voters) {
-    if (group.chain.findByDigest(key.batchDigest()) instanceof OrderedBatch ordered) {
+    long height = group.chain.findHeight(key.batchDigest());
+    if (height != OrderChain.NO_HEIGHT) {
+      long accountableMask = 0;
       for (MemberState member : group.members) {
-        if (member.isAccountable(ordered.height)) {
-          ordered.voterMask |= voters.voterMask() & member.voterMask;
-        }
+        accountableMask |= member.isAccountable(height) ? member.voterMask : 0;
       }
+      group.chain.addVoters(height, voters.voterMask() & accountableMask);
       return;
     }
     long commitIndex = state.progress.getCommitIndex();
@@ -148,7 +148,7 @@ public final class Ordering {
       appendEntry(
           group,
           OrderEntry.newBuilder()
-              .setBatchDigest(key.batchDigest())
+              .setBatchDigest(key.batchDigest().toByteString())
               .setBatchKib(key.batchKib())
               .setAuthenticated(isAuthenticated(group, voterCount, key.expiryMs())),
           voterMask);
@@ -250,7 +250,7 @@ public final class Ordering {
         && hasRoomForCheckpoint(group);
   }
 
-  private OrderedBatch appendEntry(GroupState group, OrderEntry.Builder entry, long voterMask) {
+  private void appendEntry(GroupState group, OrderEntry.Builder entry, long voterMask) {
     OrderChain chain = group.chain;
     chain.kibSinceCheckpoint += entry.getBatchKib();
     boolean checkpoint =
@@ -261,16 +261,17 @@ public final class Ordering {
             || state.getLogTimeMs() - chain.lastCheckpointLogTimeMs >= checkpointIntervalMs;
     long configVersion = state.configs.getCurrent().getVersion();
     entry
-        .setView(group.getView().getNumber())
+        .setView(group.getViewNumber())
         .setLogTimeMs(state.getLogTimeMs())
         .setConfigDigest(state.configs.getDigest(configVersion))
         .setCheckpoint(checkpoint);
-    OrderedBatch ordered = chain.appendEntry(entry, configVersion, voterMask);
-    state.changes.getGroupUpdate(group).addEntries(entry.build());
+    state
+        .changes
+        .getGroupUpdate(group)
+        .addEntries(chain.appendEntry(entry, configVersion, voterMask));
     if (checkpoint) {
       startCheckpoint(group);
     }
-    return ordered;
   }
 
   private void startCheckpoint(GroupState group) {

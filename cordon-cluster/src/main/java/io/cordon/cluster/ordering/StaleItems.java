@@ -3,8 +3,8 @@ package io.cordon.cluster.ordering;
 import io.cordon.cluster.state.ClusterState;
 import io.cordon.cluster.state.GroupState;
 import io.cordon.cluster.state.MemberState;
+import io.cordon.cluster.state.OrderChain;
 import io.cordon.cluster.state.VoteTallies;
-import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.proto.CheckpointReport;
 import io.cordon.protocol.proto.Vote;
 
@@ -36,8 +36,7 @@ public final class StaleItems {
     VoteTallies.Key key = new VoteTallies.Key(vote);
     return vote.getExpiryMs() < state.getLogTimeMs()
         || (group.tallies.getVoterMask(key) & voter.voterMask) != 0
-        || (vote.getBatchDigest().size() == Digests.DIGEST_BYTES
-            && group.chain.findByDigest(vote.getBatchDigest()) != null);
+        || group.chain.findHeight(key.batchDigest()) != OrderChain.NO_HEIGHT;
   }
 
   private boolean isStaleReport(CheckpointReport report) {

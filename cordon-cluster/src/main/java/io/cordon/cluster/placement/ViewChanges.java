@@ -160,9 +160,9 @@ public final class ViewChanges {
   /** Forgets the views that a client can no longer accept. */
   public void removeExpiredViews(GroupState group) {
     long oldestEndMs = state.getLogTimeMs() - state.cluster.getParameters().getViewWindowMs();
-    while (group.views.getViewsCount() > 1
-        && group.views.getViews(0).getEndTimeMs() < oldestEndMs) {
-      group.views = group.views.toBuilder().removeViews(0).build();
+    while (group.getViews().getViewsCount() > 1
+        && group.getViews().getViews(0).getEndTimeMs() < oldestEndMs) {
+      group.setViews(group.getViews().toBuilder().removeViews(0).build());
     }
   }
 
@@ -185,13 +185,13 @@ public final class ViewChanges {
             .setReplicaCount(replicaCount)
             .setStartTimeMs(state.getLogTimeMs());
     group.members.forEach(member -> view.addMembers(member.member));
-    group.views =
-        group.views.toBuilder()
+    group.setViews(
+        group.getViews().toBuilder()
             .setViews(
-                group.views.getViewsCount() - 1,
+                group.getViews().getViewsCount() - 1,
                 previous.toBuilder().setEndTimeMs(Math.max(1, state.getLogTimeMs())))
             .addViews(view)
-            .build();
+            .build());
     group.chain.checkpointRequired = true;
     state.progress.setViewsChanged(true);
     state.addRecord(

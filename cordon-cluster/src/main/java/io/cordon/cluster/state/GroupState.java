@@ -36,7 +36,11 @@ public final class GroupState {
   public final CheckpointSet checkpoints;
 
   /** The views that were current within the view window; the last is current. */
-  public ObjectViews views;
+  private ObjectViews views;
+
+  // Those of the current view, which every commit reads.
+  private int quorum;
+  private long viewNumber;
 
   private List<Integer> ranking = List.of();
   private int[] ranks = new int[0];
@@ -44,14 +48,14 @@ public final class GroupState {
   GroupState(int object, GroupRecord record, ConfigHistory configs) {
     this.object = object;
     placement = record.getPlacement().toBuilder();
-    views = record.getViews();
+    setViews(record.getViews());
     lostBatch = record.getLostBatch().toBuilder();
     record.getMembersList().forEach(member -> members.add(new MemberState(member)));
     record.getCandidatesList().forEach(candidate -> candidates.add(candidate.toBuilder()));
     formerMembers = new ArrayList<>(record.getFormerMembersList());
     record.getPenaltiesList().forEach(penalty -> penalties.put(penalty.getDomain(), penalty));
     chain = new OrderChain(object, record.getChain(), configs);
-    tallies = new VoteTallies(record.getTalliesList());
+    tallies = new VoteTallies(record.getTallies());
     checkpoints = new CheckpointSet(record);
   }
 
@@ -63,7 +67,7 @@ public final class GroupState {
             .setContiguousHeight(checkpoints.contiguousHeight)
             .setViews(views)
             .setChain(chain.toRecord())
-            .addAllTallies(tallies.toRecords())
+            .setTallies(tallies.encodeTallies())
             .addAllFormerMembers(formerMembers)
             .addAllPenalties(penalties.values());
     members.forEach(member -> record.addMembers(member.toRecord()));
@@ -86,12 +90,26 @@ public final class GroupState {
         + checkpoints.pending.size();
   }
 
+  public ObjectViews getViews() {
+    return views;
+  }
+
+  public void setViews(ObjectViews newViews) {
+    views = newViews;
+    quorum = Views.getQuorum(getView());
+    viewNumber = getView().getNumber();
+  }
+
+  public long getViewNumber() {
+    return viewNumber;
+  }
+
   public View getView() {
     return views.getViews(views.getViewsCount() - 1);
   }
 
   public int getQuorum() {
-    return Views.getQuorum(getView());
+    return quorum;
   }
 
   public boolean hasQuorum() {

@@ -16,6 +16,7 @@ public final class MemberState {
   public final long voterMask;
 
   final long copyId;
+  private final long joinHeight;
 
   /** The domains that have complained in the current period of {@code Complaints}. */
   public final BitSet complaints;
@@ -33,6 +34,7 @@ public final class MemberState {
     member = record.getMember();
     id = member.getReplicaId();
     host = member.getHost();
+    joinHeight = member.getJoinHeight();
     domain = member.getDomain();
     voterMask = 1L << record.getVoterBit();
 
@@ -61,6 +63,6 @@ public final class MemberState {
 
   /** Returns whether the replica was a member when {@code height} was ordered. */
   public boolean isAccountable(long height) {
-    return height > member.getJoinHeight();
+    return height > joinHeight;
   }
 }

@@ -7,18 +7,33 @@ import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.OrderHead;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** An object's order head and its recent heights. */
 public final class OrderChain {
+  /** Heights start at 1. */
+  public static final long NO_HEIGHT = 0;
+
   private static final int CHECKPOINT_FLAG = 1;
-  private static final int MARKER_FLAG = 16;
-  private static final int RANGE_FLAG = 32;
   private static final int AUTHENTICATED_FLAG = 2;
+  private static final int MARKER_FLAG = 4;
+  private static final int RANGE_FLAG = 8;
+
+  // The fields of a row, whose digest is that of the batch.
+  private static final int VOTER_MASK = 0;
+  private static final int FLAGS = 1;
+  private static final int BATCH_KIB = 2;
+  private static final int LOG_TIME_MS = 3;
+  private static final int VIEW = 4;
+  private static final int CONFIG_VERSION = 5;
+  private static final int ABANDONED_HEIGHT = 6;
+
+  /** The first of four fields. A snapshot omits them, which shrinks an entry to about 40 bytes. */
+  private static final int PREVIOUS_ORDER_HASH = 7;
 
   public long lastCheckpointHeight;
   public long lastCheckpointLogTimeMs;
@@ -31,34 +46,25 @@ public final class OrderChain {
   public final TreeMap<Long, Long> lastHeightByConfig = new TreeMap<>();
 
   private final int object;
-  private final List<OrderedBatch> recentBatches = new ArrayList<>();
-  private final DigestIndex digestIndex = new DigestIndex(recentBatches);
+  private final ConfigHistory configs;
+  private final DigestTable rows = new DigestTable(PREVIOUS_ORDER_HASH + 4);
+  private final TreeMap<Long, ByteString> markedDigestsByHeight = new TreeMap<>();
   private long height;
   private ByteString orderHash;
 
   OrderChain(int object, ChainRecord record, ConfigHistory configs) {
     this.object = object;
+    this.configs = configs;
     height = record.getFirstHeight() - 1;
     orderHash = record.getPreviousOrderHash();
     Iterator<ByteString> markedDigests = record.getMarkedHeaderDigestsList().iterator();
-    long logTimeMs = 0;
-    for (int i = 0; i < record.getBatchDigestsCount(); i++) {
-      logTimeMs += record.getLogTimeIncrementsMs(i);
-      int flags = record.getFlags(i);
-      OrderEntry.Builder entry =
-          OrderEntry.newBuilder()
-              .setBatchKib(record.getBatchKibs(i))
-              .setView(record.getViews(i))
-              .setBatchDigest(record.getBatchDigests(i))
-              .setAbandonedHeight(record.getAbandonedHeights(i))
-              .setAbandonsRange((flags & RANGE_FLAG) != 0)
-              .setMarkedHeaderDigest(
-                  (flags & MARKER_FLAG) == 0 ? ByteString.EMPTY : markedDigests.next())
-              .setLogTimeMs(logTimeMs)
-              .setConfigDigest(configs.getDigest(record.getConfigVersions(i)))
-              .setAuthenticated((flags & AUTHENTICATED_FLAG) != 0)
-              .setCheckpoint((flags & CHECKPOINT_FLAG) != 0);
-      appendEntry(entry, record.getConfigVersions(i), record.getVoterMasks(i));
+    DigestTable stored = DigestTable.decodeRows(record.getEntries(), PREVIOUS_ORDER_HASH);
+    for (int row = 0; row < stored.getRowCount(); row++) {
+      OrderEntry.Builder entry = readUnlinkedEntry(stored, row);
+      if ((stored.getField(row, FLAGS) & MARKER_FLAG) != 0) {
+        entry.setMarkedHeaderDigest(markedDigests.next());
+      }
+      appendEntry(entry, stored.getField(row, CONFIG_VERSION), stored.getField(row, VOTER_MASK));
     }
     lastCheckpointHeight = record.getLastCheckpointHeight();
     lastCheckpointLogTimeMs = record.getLastCheckpointLogTimeMs();
@@ -69,41 +75,17 @@ public final class OrderChain {
         .forEach(use -> lastHeightByConfig.put(use.getVersion(), use.getLastHeight()));
   }
 
-  /** The order hashes are left out and recomputed, which shrinks an entry to about 40 bytes. */
   ChainRecord toRecord() {
     ChainRecord.Builder record =
         ChainRecord.newBuilder()
             .setFirstHeight(getFirstHeight())
-            .setPreviousOrderHash(
-                recentBatches.isEmpty()
-                    ? orderHash
-                    : recentBatches.getFirst().getPreviousOrderHash())
+            .setPreviousOrderHash(rows.getRowCount() == 0 ? orderHash : getPreviousOrderHash(0))
+            .setEntries(rows.encodeRows(PREVIOUS_ORDER_HASH))
+            .addAllMarkedHeaderDigests(markedDigestsByHeight.values())
             .setLastCheckpointHeight(lastCheckpointHeight)
             .setLastCheckpointLogTimeMs(lastCheckpointLogTimeMs)
             .setKibSinceCheckpoint(kibSinceCheckpoint)
             .setCheckpointRequired(checkpointRequired);
-    long logTimeMs = 0;
-    for (OrderedBatch batch : recentBatches) {
-
-      record
-          .addBatchKibs(batch.batchKib)
-          .addBatchDigests(batch.getBatchDigest())
-          .addLogTimeIncrementsMs(batch.logTimeMs - logTimeMs)
-          .addViews(batch.view)
-          .addAbandonedHeights(batch.abandonedHeight)
-          .addConfigVersions(batch.configVersion)
-          .addVoterMasks(batch.voterMask)
-          .addFlags(
-              (batch.abandonsRange ? RANGE_FLAG : 0)
-                  | (batch.checkpoint ? CHECKPOINT_FLAG : 0)
-                  | (batch.markedHeaderDigest.isEmpty() ? 0 : MARKER_FLAG)
-                  | (batch.authenticated ? AUTHENTICATED_FLAG : 0));
-
-      logTimeMs = batch.logTimeMs;
-      if (!batch.markedHeaderDigest.isEmpty()) {
-        record.addMarkedHeaderDigests(batch.markedHeaderDigest);
-      }
-    }
     lastHeightByConfig.forEach(
         (version, lastHeight) ->
             record.addConfigUses(
@@ -117,7 +99,7 @@ public final class OrderChain {
 
   /** Returns the oldest retained height, or the next height if none is retained. */
   long getFirstHeight() {
-    return height + 1 - recentBatches.size();
+    return height + 1 - rows.getRowCount();
   }
 
   public OrderHead getHead() {
@@ -129,50 +111,119 @@ public final class OrderChain {
   }
 
   /** Links {@code entry}, which it modifies, to the head and makes it the head. */
-  public OrderedBatch appendEntry(OrderEntry.Builder entry, long configVersion, long voterMask) {
+  public OrderEntry appendEntry(OrderEntry.Builder entry, long configVersion, long voterMask) {
     height++;
     OrderEntry linked =
         entry.setObject(object).setHeight(height).setPreviousOrderHash(orderHash).build();
-    OrderedBatch batch = new OrderedBatch(linked, configVersion, voterMask);
+    int row = rows.addRow(PackedDigest.fromByteString(linked.getBatchDigest()));
+    rows.setField(row, VOTER_MASK, voterMask);
+    rows.setField(
+        row,
+        FLAGS,
+        (linked.getAbandonsRange() ? RANGE_FLAG : 0)
+            | (linked.getCheckpoint() ? CHECKPOINT_FLAG : 0)
+            | (linked.getAuthenticated() ? AUTHENTICATED_FLAG : 0));
+    rows.setField(row, BATCH_KIB, linked.getBatchKib());
+    rows.setField(row, LOG_TIME_MS, linked.getLogTimeMs());
+    rows.setField(row, VIEW, linked.getView());
+    rows.setField(row, CONFIG_VERSION, configVersion);
+    rows.setField(row, ABANDONED_HEIGHT, linked.getAbandonedHeight());
+    PackedDigest previous = PackedDigest.fromByteString(orderHash);
+    rows.setField(row, PREVIOUS_ORDER_HASH, previous.word0());
+    rows.setField(row, PREVIOUS_ORDER_HASH + 1, previous.word1());
+    rows.setField(row, PREVIOUS_ORDER_HASH + 2, previous.word2());
+    rows.setField(row, PREVIOUS_ORDER_HASH + 3, previous.word3());
+    if (!linked.getMarkedHeaderDigest().isEmpty()) {
+      rows.setBits(row, FLAGS, MARKER_FLAG);
+      markedDigestsByHeight.put(height, linked.getMarkedHeaderDigest());
+    }
     orderHash = MessageDigests.hashOrderEntry(linked);
-    recentBatches.add(batch);
-    digestIndex.addLastBatch(linked.getBatchDigest());
     lastHeightByConfig.put(configVersion, height);
-    return batch;
+    return linked;
   }
 
-  public @Nullable OrderedBatch findByDigest(ByteString batchDigest) {
-    return digestIndex.findBatch(batchDigest);
+  /** Returns the highest retained height of {@code batchDigest}, or {@link #NO_HEIGHT}. */
+  public long findHeight(PackedDigest batchDigest) {
+    int row = rows.findLastRow(batchDigest, rows.getRowCount());
+    return row == DigestTable.NO_ROW ? NO_HEIGHT : getFirstHeight() + row;
   }
 
   public @Nullable OrderedBatch findByHeight(long batchHeight) {
-    return batchHeight < getFirstHeight() || batchHeight > height
-        ? null
-        : recentBatches.get((int) (batchHeight - getFirstHeight()));
+    if (batchHeight < getFirstHeight() || batchHeight > height) {
+      return null;
+    }
+    int row = (int) (batchHeight - getFirstHeight());
+    return new OrderedBatch(readEntry(row), rows.getField(row, VOTER_MASK));
   }
 
-  /** Returns the retained batches above {@code floorHeight}. */
-  public List<OrderedBatch> getBatchesAbove(long floorHeight) {
-    return recentBatches.subList(countBatchesUpTo(floorHeight), recentBatches.size());
+  /** Returns the retained entries above {@code floorHeight}. */
+  public List<OrderEntry> listEntriesAbove(long floorHeight) {
+    return streamRowsAbove(floorHeight).mapToObj(this::readEntry).toList();
   }
 
   /** Returns false if {@code batch} executes as the empty batch, which every replica has. */
   public boolean needsBatch(OrderedBatch batch) {
-    return !batch.hasBatchDigest(
-            MessageDigests.hashBatch(Batch.newBuilder().setObject(object).build()))
-        && getBatchesAbove(batch.height).stream()
-            .noneMatch(later -> later.abandonedHeight == batch.height);
+    return !batch
+            .getBatchDigest()
+            .equals(MessageDigests.hashBatch(Batch.newBuilder().setObject(object).build()))
+        && streamRowsAbove(batch.height)
+            .noneMatch(row -> rows.getField(row, ABANDONED_HEIGHT) == batch.height);
+  }
+
+  /** Adds late voters to {@code batchHeight}, which is retained. */
+  public void addVoters(long batchHeight, long voterMask) {
+    rows.setBits((int) (batchHeight - getFirstHeight()), VOTER_MASK, voterMask);
   }
 
   public void removeVoter(long voterMask) {
-    recentBatches.forEach(batch -> batch.voterMask &= ~voterMask);
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      rows.clearBits(row, VOTER_MASK, voterMask);
+    }
   }
 
   public void discardBatchesUpTo(long lastHeight) {
-    recentBatches.subList(0, countBatchesUpTo(lastHeight)).clear();
+    rows.removeFirstRows(countBatchesUpTo(lastHeight));
+    markedDigestsByHeight.headMap(getFirstHeight()).clear();
+  }
+
+  private IntStream streamRowsAbove(long floorHeight) {
+    return IntStream.range(countBatchesUpTo(floorHeight), rows.getRowCount());
   }
 
   private int countBatchesUpTo(long lastHeight) {
-    return Math.clamp(lastHeight + 1 - getFirstHeight(), 0, recentBatches.size());
+    return Math.clamp(lastHeight + 1 - getFirstHeight(), 0, rows.getRowCount());
+  }
+
+  private OrderEntry readEntry(int row) {
+    long rowHeight = getFirstHeight() + row;
+    return readUnlinkedEntry(rows, row)
+        .setObject(object)
+        .setHeight(rowHeight)
+        .setPreviousOrderHash(getPreviousOrderHash(row))
+        .setMarkedHeaderDigest(markedDigestsByHeight.getOrDefault(rowHeight, ByteString.EMPTY))
+        .build();
+  }
+
+  private OrderEntry.Builder readUnlinkedEntry(DigestTable table, int row) {
+    long flags = table.getField(row, FLAGS);
+    return OrderEntry.newBuilder()
+        .setBatchDigest(table.getDigest(row).toByteString())
+        .setBatchKib((int) table.getField(row, BATCH_KIB))
+        .setView(table.getField(row, VIEW))
+        .setLogTimeMs(table.getField(row, LOG_TIME_MS))
+        .setConfigDigest(configs.getDigest(table.getField(row, CONFIG_VERSION)))
+        .setAbandonedHeight(table.getField(row, ABANDONED_HEIGHT))
+        .setAbandonsRange((flags & RANGE_FLAG) != 0)
+        .setAuthenticated((flags & AUTHENTICATED_FLAG) != 0)
+        .setCheckpoint((flags & CHECKPOINT_FLAG) != 0);
+  }
+
+  private ByteString getPreviousOrderHash(int row) {
+    return new PackedDigest(
+            rows.getField(row, PREVIOUS_ORDER_HASH),
+            rows.getField(row, PREVIOUS_ORDER_HASH + 1),
+            rows.getField(row, PREVIOUS_ORDER_HASH + 2),
+            rows.getField(row, PREVIOUS_ORDER_HASH + 3))
+        .toByteString();
   }
 }

@@ -1,17 +1,12 @@
 package io.cordon.cluster.state;
 
+import static io.cordon.cluster.state.DigestTable.NO_ROW;
+
 import com.google.protobuf.ByteString;
-import io.cordon.cluster.proto.TallyRecord;
-import io.cordon.cluster.proto.TallyRecordOrBuilder;
 import io.cordon.protocol.proto.Vote;
+import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
-import java.util.function.ObjLongConsumer;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,83 +21,102 @@ public final class VoteTallies {
   public static final int MAX_HELD_TALLIES = 32;
 
   /** Expiry and size are part of the key, so a member that misstates one cannot spoil a tally. */
-  public record Key(ByteString batchDigest, long expiryMs, int batchKib) {
+  public record Key(PackedDigest batchDigest, long expiryMs, int batchKib) {
     public Key(Vote vote) {
-      this(vote.getBatchDigest(), vote.getExpiryMs(), vote.getBatchKib());
+      this(
+          PackedDigest.fromByteString(vote.getBatchDigest()),
+          vote.getExpiryMs(),
+          vote.getBatchKib());
     }
   }
+
+  /** The voters of a batch, and the commit that had its first vote. */
+  public record Tally(long voterMask, long firstCommitIndex) {}
+
+  // The fields of a row.
+  private static final int EXPIRY_MS = 0;
+  private static final int BATCH_KIB = 1;
+  private static final int VOTER_MASK = 2;
+  private static final int FIRST_COMMIT_INDEX = 3;
+
+  /** If not 0, the batch has its quorum and waits for further votes until this commit. */
+  private static final int DUE_COMMIT_INDEX = 4;
+
+  // The voters that hold the tally: as another member's batch, and as their own.
+  private static final int HOLDER_MASK = 5;
+  private static final int PROPOSER_MASK = 6;
+  private static final int FIELD_COUNT = 7;
 
   private static final Comparator<Key> SMALLEST_FIRST =
       Comparator.comparingInt(Key::batchKib)
           .thenComparingLong(Key::expiryMs)
-          .thenComparing(Key::batchDigest, ByteString.unsignedLexicographicalComparator());
+          .thenComparing(
+              key -> key.batchDigest().toByteString(),
+              ByteString.unsignedLexicographicalComparator());
 
-  private final LinkedHashMap<Key, TallyRecord.Builder> tallies = new LinkedHashMap<>();
-  private final Holds voterHolds =
-      new Holds(TallyRecord.Builder::getHolderMask, TallyRecord.Builder::setHolderMask);
-  private final Holds proposerHolds =
-      new Holds(TallyRecord.Builder::getProposerMask, TallyRecord.Builder::setProposerMask);
+  private final DigestTable rows;
 
-  private final Set<Key> waitingKeys = new HashSet<>();
+  /** The number of tallies that each voter bit holds, in each of the two masks. */
+  private final byte[] heldCounts = new byte[2 * Long.SIZE];
 
-  VoteTallies(List<TallyRecord> records) {
-    for (TallyRecord record : records) {
-      Key key = new Key(record.getBatchDigest(), record.getExpiryLogTimeMs(), record.getBatchKib());
-      tallies.put(key, record.toBuilder());
-      if (record.getDueCommitIndex() != 0) {
-        waitingKeys.add(key);
-      }
-      voterHolds.adjustCounts(record.getHolderMask(), 1);
-      proposerHolds.adjustCounts(record.getProposerMask(), 1);
+  /** No row is due after this commit. */
+  private long lastDueCommitIndex;
+
+  public VoteTallies(ByteString encoding) {
+    rows = DigestTable.decodeRows(encoding, FIELD_COUNT);
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      lastDueCommitIndex = Math.max(lastDueCommitIndex, rows.getField(row, DUE_COMMIT_INDEX));
+      adjustCounts(HOLDER_MASK, rows.getField(row, HOLDER_MASK), 1);
+      adjustCounts(PROPOSER_MASK, rows.getField(row, PROPOSER_MASK), 1);
     }
   }
 
-  List<TallyRecord> toRecords() {
-    return tallies.values().stream().map(TallyRecord.Builder::build).toList();
+  ByteString encodeTallies() {
+    return rows.encodeRows(FIELD_COUNT);
   }
 
-  int getTallyCount() {
-    return tallies.size();
+  public int getTallyCount() {
+    return rows.getRowCount();
   }
 
-  public @Nullable TallyRecordOrBuilder findTally(Key key) {
-    return tallies.get(key);
+  public @Nullable Tally findTally(Key key) {
+    int row = findRow(key);
+    return row == NO_ROW
+        ? null
+        : new Tally(rows.getField(row, VOTER_MASK), rows.getField(row, FIRST_COMMIT_INDEX));
   }
 
   public long getVoterMask(Key key) {
-    return tallies.get(key) instanceof TallyRecord.Builder tally ? tally.getVoterMask() : 0;
+    return getField(key, VOTER_MASK);
   }
 
   /** {@code proposerMask} has those of the voters that say that they proposed the batch. */
   public void addVotes(Key key, long voterMask, long proposerMask, long commitIndex) {
-    TallyRecord.Builder tally =
-        tallies.computeIfAbsent(
-            key,
-            _ ->
-                TallyRecord.newBuilder()
-                    .setBatchDigest(key.batchDigest())
-                    .setExpiryLogTimeMs(key.expiryMs())
-                    .setBatchKib(key.batchKib())
-                    .setFirstCommitIndex(commitIndex));
-    long newVoterMask = voterMask & ~tally.getVoterMask();
-    tally.setVoterMask(tally.getVoterMask() | voterMask);
-    voterHolds.addHolders(tally, newVoterMask & ~proposerMask);
-    proposerHolds.addHolders(tally, newVoterMask & proposerMask);
+    int row = findRow(key);
+    if (row == NO_ROW) {
+      row = rows.addRow(key.batchDigest());
+      rows.setField(row, EXPIRY_MS, key.expiryMs());
+      rows.setField(row, BATCH_KIB, key.batchKib());
+      rows.setField(row, FIRST_COMMIT_INDEX, commitIndex);
+    }
+    long newVoterMask = voterMask & ~rows.getField(row, VOTER_MASK);
+    rows.setBits(row, VOTER_MASK, voterMask);
+    row = addHolders(row, HOLDER_MASK, newVoterMask & ~proposerMask);
+    addHolders(row, PROPOSER_MASK, newVoterMask & proposerMask);
   }
 
   /** Returns whether the tally's wait for further votes has begun and is over. */
   public boolean isWaitOver(Key key, long commitIndex) {
-    return tallies.get(key) instanceof TallyRecord.Builder tally
-        && tally.getDueCommitIndex() != 0
-        && commitIndex >= tally.getDueCommitIndex();
+    long dueCommitIndex = getField(key, DUE_COMMIT_INDEX);
+    return dueCommitIndex != 0 && commitIndex >= dueCommitIndex;
   }
 
   /** Makes an existing tally wait until {@code dueCommitIndex}, unless it is waiting already. */
   public void startWait(Key key, long commitIndex, long dueCommitIndex) {
-    if (tallies.get(key) instanceof TallyRecord.Builder tally
-        && tally.getDueCommitIndex() <= commitIndex) {
-      tally.setDueCommitIndex(dueCommitIndex);
-      waitingKeys.add(key);
+    int row = findRow(key);
+    if (row != NO_ROW && rows.getField(row, DUE_COMMIT_INDEX) <= commitIndex) {
+      rows.setField(row, DUE_COMMIT_INDEX, dueCommitIndex);
+      lastDueCommitIndex = Math.max(lastDueCommitIndex, dueCommitIndex);
     }
   }
 
@@ -111,96 +125,109 @@ public final class VoteTallies {
    * throttle delays those who pump data.
    */
   public List<Key> listDueTallies(long commitIndex) {
-    waitingKeys.removeIf(key -> getDueCommitIndex(key) < commitIndex);
-    return waitingKeys.isEmpty()
-        ? List.of()
-        : waitingKeys.stream()
-            .filter(key -> getDueCommitIndex(key) == commitIndex)
-            .sorted(SMALLEST_FIRST)
-            .toList();
+    if (commitIndex > lastDueCommitIndex) {
+      return List.of();
+    }
+    List<Key> keys = new ArrayList<>();
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      if (rows.getField(row, DUE_COMMIT_INDEX) == commitIndex) {
+        keys.add(
+            new Key(
+                rows.getDigest(row),
+                rows.getField(row, EXPIRY_MS),
+                (int) rows.getField(row, BATCH_KIB)));
+      }
+    }
+    keys.sort(SMALLEST_FIRST);
+    return List.copyOf(keys);
   }
 
-  /** Returns the voter mask of the removed tally, or 0 if there was none. */
-  public long removeTally(Key key) {
-    if (!(tallies.remove(key) instanceof TallyRecord.Builder tally)) {
-      return 0;
+  public void removeTally(Key key) {
+    int row = findRow(key);
+    if (row != NO_ROW) {
+      removeRow(row);
     }
-    removeHolders(tally, ~0L);
-    return tally.getVoterMask();
   }
 
   /** Removes the votes of a member that leaves. */
   public void removeVoter(long voterMask) {
-    for (TallyRecord.Builder tally : tallies.values()) {
-      tally.setVoterMask(tally.getVoterMask() & ~voterMask);
-      removeHolders(tally, voterMask);
+    for (int row = rows.getRowCount() - 1; row >= 0; row--) {
+      rows.clearBits(row, VOTER_MASK, voterMask);
+      removeHolders(row, HOLDER_MASK, voterMask);
+      removeHolders(row, PROPOSER_MASK, voterMask);
+      if (hasNoHolder(row)) {
+        rows.removeRow(row);
+      }
     }
-    tallies.values().removeIf(VoteTallies::hasNoHolder);
   }
 
   /** Removes the oldest tallies as far as they have expired. A later one can outlast its expiry. */
   public void removeExpired(long logTimeMs) {
-    while (!tallies.isEmpty() && tallies.firstEntry().getKey().expiryMs() < logTimeMs) {
-      removeTally(tallies.firstEntry().getKey());
+    while (rows.getRowCount() > 0 && rows.getField(0, EXPIRY_MS) < logTimeMs) {
+      removeRow(0);
     }
   }
 
-  private long getDueCommitIndex(Key key) {
-    return tallies.get(key) instanceof TallyRecord.Builder tally ? tally.getDueCommitIndex() : 0;
+  private int findRow(Key key) {
+    int row = rows.getRowCount();
+    do {
+      row = rows.findLastRow(key.batchDigest(), row);
+    } while (row != NO_ROW
+        && (rows.getField(row, EXPIRY_MS) != key.expiryMs()
+            || rows.getField(row, BATCH_KIB) != key.batchKib()));
+    return row;
   }
 
-  private void removeHolders(TallyRecord.Builder tally, long voterMask) {
-    voterHolds.removeHolders(tally, voterMask);
-    proposerHolds.removeHolders(tally, voterMask);
+  /** Returns 0 if {@code key} has no tally. */
+  private long getField(Key key, int field) {
+    int row = findRow(key);
+    return row == NO_ROW ? 0 : rows.getField(row, field);
   }
 
-  private static boolean hasNoHolder(TallyRecord.Builder tally) {
-    return (tally.getHolderMask() | tally.getProposerMask()) == 0;
+  private void removeRow(int row) {
+    removeHolders(row, HOLDER_MASK, ~0L);
+    removeHolders(row, PROPOSER_MASK, ~0L);
+    rows.removeRow(row);
   }
 
-  /** One of the two masks of holders, with the number of tallies that each voter bit is set in. */
-  private final class Holds {
-    private final ToLongFunction<TallyRecord.Builder> getMask;
-    private final ObjLongConsumer<TallyRecord.Builder> setMask;
-    private final int[] tallyCounts = new int[Long.SIZE];
+  private boolean hasNoHolder(int row) {
+    return (rows.getField(row, HOLDER_MASK) | rows.getField(row, PROPOSER_MASK)) == 0;
+  }
 
-    Holds(
-        ToLongFunction<TallyRecord.Builder> getMask, ObjLongConsumer<TallyRecord.Builder> setMask) {
-      this.getMask = getMask;
-      this.setMask = setMask;
-    }
-
-    void addHolders(TallyRecord.Builder tally, long voterMask) {
-      for (long mask = voterMask; mask != 0; mask &= mask - 1) {
-        if (tallyCounts[Long.numberOfTrailingZeros(mask)] == MAX_HELD_TALLIES) {
-          releaseOldest(Long.lowestOneBit(mask));
+  /** A voter at its limit releases its oldest tally. Returns the new index of {@code row}. */
+  private int addHolders(int row, int maskField, long voterMask) {
+    int currentRow = row;
+    for (long mask = voterMask; mask != 0; mask &= mask - 1) {
+      if (heldCounts[getCountIndex(maskField, mask)] == MAX_HELD_TALLIES) {
+        int oldestRow = 0;
+        while ((rows.getField(oldestRow, maskField) & Long.lowestOneBit(mask)) == 0) {
+          oldestRow++;
+        }
+        removeHolders(oldestRow, maskField, Long.lowestOneBit(mask));
+        if (hasNoHolder(oldestRow)) {
+          rows.removeRow(oldestRow);
+          currentRow -= oldestRow < currentRow ? 1 : 0;
         }
       }
-      setMask.accept(tally, getMask.applyAsLong(tally) | voterMask);
-      adjustCounts(voterMask, 1);
     }
+    rows.setBits(currentRow, maskField, voterMask);
+    adjustCounts(maskField, voterMask, 1);
+    return currentRow;
+  }
 
-    void removeHolders(TallyRecord.Builder tally, long voterMask) {
-      adjustCounts(getMask.applyAsLong(tally) & voterMask, -1);
-      setMask.accept(tally, getMask.applyAsLong(tally) & ~voterMask);
-    }
+  private void removeHolders(int row, int maskField, long voterMask) {
+    adjustCounts(maskField, rows.getField(row, maskField) & voterMask, -1);
+    rows.clearBits(row, maskField, voterMask);
+  }
 
-    void adjustCounts(long voterMask, int increment) {
-      for (long mask = voterMask; mask != 0; mask &= mask - 1) {
-        tallyCounts[Long.numberOfTrailingZeros(mask)] += increment;
-      }
+  private void adjustCounts(int maskField, long voterMask, int increment) {
+    for (long mask = voterMask; mask != 0; mask &= mask - 1) {
+      heldCounts[getCountIndex(maskField, mask)] += (byte) increment;
     }
+  }
 
-    private void releaseOldest(long voterMask) {
-      Iterator<TallyRecord.Builder> iterator = tallies.values().iterator();
-      TallyRecord.Builder tally = iterator.next();
-      while ((getMask.applyAsLong(tally) & voterMask) == 0) {
-        tally = iterator.next();
-      }
-      removeHolders(tally, voterMask);
-      if (hasNoHolder(tally)) {
-        iterator.remove();
-      }
-    }
+  /** Returns the index in {@link #heldCounts} for the lowest bit of {@code voterMask}. */
+  private static int getCountIndex(int maskField, long voterMask) {
+    return 2 * Long.numberOfTrailingZeros(voterMask) + maskField - HOLDER_MASK;
   }
 }
