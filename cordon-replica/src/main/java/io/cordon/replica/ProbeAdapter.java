@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.ResultHeader;
 import io.cordon.protocol.proto.SignedHeader;
-import io.cordon.replica.execution.ExecutionPipeline;
 import io.cordon.replica.host.ReplicaContext;
 import io.cordon.replica.ordering.Voter;
 import io.cordon.replica.probe.ProbedCopy;
@@ -72,17 +71,14 @@ record ProbeAdapter(ReplicaContext context, Replica copy, Voter voter) implement
   }
 
   /**
-   * A member that has just started votes once it has executed all that it can. Its group can starve
-   * it only above the settled height.
+   * A member votes on demand once it has executed what was ordered before its start and its join. A
+   * later lag does not stop it, because a captured group can cause one.
    */
   @Override
   public boolean canVote() {
     return copy.role.isMember()
         && context.environment.getLogStorage().isWritable()
-        && (voter.hasVoted()
-            || copy.execution.isCaughtUp()
-            || (copy.execution.hasState()
-                && getFirstMissingHeight() > copy.role.getGroup().getSettledHeight()
-                && copy.fetcher.getStalledMs() >= ExecutionPipeline.MAX_LAG_MS));
+        && copy.execution.hasReachedCatchUpHeight()
+        && copy.execution.getExecutedHeight() >= copy.role.getJoinHeight();
   }
 }

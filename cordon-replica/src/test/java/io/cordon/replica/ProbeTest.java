@@ -116,6 +116,29 @@ class ProbeTest {
   }
 
   @Test
+  void aRestartedMemberThatVotersStarveNeitherVotesNorGetsComplaints() {
+    harness
+        .cluster
+        .getNetwork()
+        .addFilter(
+            (from, to, channel, frame) ->
+                from > 4
+                    || (channel == Channel.PROBE
+                        ? Messages.parseTrusted(ProbeMessage.parser(), frame).getAnswersCount() == 0
+                        : to < 5));
+    harness.incrementCounter(0);
+    harness.getHost(5).restart();
+    harness.getHost(6).restart();
+    harness.log.filter = (host, payload) -> host != 4 || payload.getVotesCount() == 0;
+
+    sendLoad(15_000);
+
+    assertThat(harness.countVotes(5) + harness.countVotes(6)).isZero();
+    assertThat(countComplainers(4)).isGreaterThanOrEqualTo(OTHER_WITNESS_COUNT);
+    assertNoComplaint(5, 7);
+  }
+
+  @Test
   void aMemberThatDiscardsTheBatchesOfWitnessesGetsComplaints() {
     harness
         .cluster

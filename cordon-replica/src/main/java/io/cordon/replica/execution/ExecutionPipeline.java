@@ -205,12 +205,13 @@ public final class ExecutionPipeline {
         context.getNowMs() - next.appendedAtMs, lastLogTimeMs - next.entry.getLogTimeMs());
   }
 
+  /** Returns whether all that was ordered when the chain last became complete is executed. */
+  public boolean hasReachedCatchUpHeight() {
+    return state != null && !stopped && catchUpHeight >= 0 && executedHeight >= catchUpHeight;
+  }
+
   public boolean isCaughtUp() {
-    return state != null
-        && !stopped
-        && catchUpHeight >= 0
-        && executedHeight >= catchUpHeight
-        && getLagMs() <= MAX_LAG_MS;
+    return hasReachedCatchUpHeight() && getLagMs() <= MAX_LAG_MS;
   }
 
   /** An abandoned height does not call the service. */

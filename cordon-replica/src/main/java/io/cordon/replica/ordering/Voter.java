@@ -53,7 +53,6 @@ public final class Voter {
   private final Set<StoredBatch> demandedBatches = new LinkedHashSet<>();
 
   private final Map<Integer, RoundBucket> tokensByDomain = new HashMap<>();
-  private boolean voted;
 
   public Voter(
       ReplicaContext context, ReplicaRole role, BatchStore batches, ExecutionPipeline execution) {
@@ -117,10 +116,6 @@ public final class Voter {
         && role.findRecentMember(stored.proposerReplicaId) instanceof Member proposer) {
       getTokens(proposer.getDomain()).takeTokens(tokenCount, context.clusterState.getCommitIndex());
     }
-  }
-
-  public boolean hasVoted() {
-    return voted;
   }
 
   /** Submits the votes that are due, or with {@code all} every vote that has had no effect yet. */
@@ -198,7 +193,6 @@ public final class Voter {
   }
 
   private void submitVote(StoredBatch stored, long queueKey) {
-    voted = true;
     context
         .outbox
         .getPayload()

@@ -135,9 +135,14 @@ final class Probe {
     }
   }
 
-  /** Returns whether a vote is late, or a header by more than {@code extensionMs}. */
+  /**
+   * Returns whether a vote or a header is late by more than {@code extensionMs}. A vote gets no
+   * extension for an ordinary gap, because a request would then wait for it twice.
+   */
   boolean delaysRequests(long extensionMs) {
-    return votes.values().stream().anyMatch(item -> clock.isRecordLate(item.start()))
+    long voteExtensionMs = Math.max(0, extensionMs - clock.getGapAllowanceMs());
+    return votes.values().stream()
+            .anyMatch(item -> clock.isRecordLate(item.start().addTime(voteExtensionMs)))
         || headers.values().stream()
             .anyMatch(item -> clock.isMessageLate(item.start().addTime(extensionMs)));
   }

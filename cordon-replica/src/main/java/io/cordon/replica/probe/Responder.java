@@ -110,7 +110,9 @@ public final class Responder {
     long gapHeight = copy.getFirstMissingHeight();
     if (!open.gapNamed
         && copy.getMissingMs() >= MIN_GAP_MS
-        && (gapHeight <= open.reportHeight || open.headerHeights.ceiling(gapHeight) != null)) {
+        && (!copy.canVote()
+            || gapHeight <= open.reportHeight
+            || open.headerHeights.ceiling(gapHeight) != null)) {
       open.gapNamed = true;
       sendAnswer(
           host,

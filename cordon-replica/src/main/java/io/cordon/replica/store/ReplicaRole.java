@@ -168,6 +168,10 @@ public final class ReplicaRole {
     return firstRetiredView >= 0;
   }
 
+  public long getJoinHeight() {
+    return joinHeight;
+  }
+
   public long getFirstRetiredView() {
     return firstRetiredView;
   }
