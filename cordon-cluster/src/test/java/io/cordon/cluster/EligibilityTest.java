@@ -3,12 +3,14 @@ package io.cordon.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Member;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Neither speed nor the number of a domain's hosts changes which domains a group ends up in. */
 class EligibilityTest {
@@ -132,8 +134,12 @@ class EligibilityTest {
     }
   }
 
-  @Test
-  void eachHostHasOneFreeDrainEvenIfTheReplicaMovesEveryTime() {
+  @ParameterizedTest
+  @ValueSource(ints = {4_200, 30_000})
+  void eachHostHasOneFreeDrainEvenIfTheReplicaMovesEveryTime(int purgatoryMs) {
+    driver =
+        LogDriver.startGroup(
+            13, 10, 7, Limits.DEFAULT_PARAMETERS.toBuilder().setPurgatoryMs(purgatoryMs).build());
     driver.transferMs = 200;
     int drainCount = 0;
     while (driver.machine.listIneligibleDomains(0).isEmpty() && drainCount < 100) {

@@ -34,13 +34,13 @@ public final class Penalties {
 
   /**
    * A domain has one free drain for each host, which covers a rolling reboot at any speed, and
-   * regains one per purgatoryMs. Any other drain is an offence for each replica of {@code host}.
+   * regains one per drainRefillMs. Any other drain is an offence for each replica of {@code host}.
    */
   public static void recordDrain(ClusterState state, int host) {
     int domain = state.roster.getDomainOf(host);
     DomainRecord.Builder record = state.domains.get(domain);
     long nowMs = state.getActiveMs();
-    long chargeMs = state.timeouts.purgatoryMs;
+    long chargeMs = state.timeouts.drainRefillMs;
     long refillMs = Math.max(nowMs, record.getDrainRefillMs()) + chargeMs;
     if (refillMs <= nowMs + chargeMs * state.roster.getActiveHosts(domain).size()) {
       record.setDrainRefillMs(refillMs);

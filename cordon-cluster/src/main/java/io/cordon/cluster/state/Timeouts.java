@@ -46,6 +46,12 @@ public final class Timeouts {
   /** The first purgatory entry: 30 s. */
   public final long purgatoryMs;
 
+  /**
+   * Time in which a domain regains one free drain: 30 s. It exceeds observationMs for any
+   * purgatoryMs, or a domain could always change hosts before complaints displace its member.
+   */
+  public final long drainRefillMs;
+
   /** Time without an offence after which one offence is forgotten: 5 min. */
   public final long decayMs;
 
@@ -63,7 +69,8 @@ public final class Timeouts {
     candidateLifetimeMs = suspicionMs * 15;
     disputeMs = suspicionMs * 5;
     purgatoryMs = parameters.getPurgatoryMs();
-    decayMs = purgatoryMs * 10;
+    drainRefillMs = Math.max(purgatoryMs, observationMs * 3);
+    decayMs = Math.max(purgatoryMs * 10, drainRefillMs);
   }
 
   /** Returns {@code durationMs} doubled once per earlier offence, up to a limit. */
