@@ -86,5 +86,4 @@ certificate already names the membership by digest. The verifier cuts the shared
 The existing `epochs.json` had a full membership for each epoch: by calculation over 100 MB after 1,000 changes, too much for the gateway's
 heap. With only the changed hosts and domains it has 3.2 MB, mostly certificates.
 
-A client's name is certified only in the genesis file and the management history. A name inside the receipt would be unauthenticated, so
-`verify` shows a client that was enrolled later by its id.
+[receipt-size.md](receipt-size.md) has the rest of the bound, and the names of clients.

@@ -136,10 +136,11 @@ export class EpochChain {
 
   /** @param {SignedHeader} signedHeader */
   verifyHeader({ header, signature }) {
+    const maxHeaderCount = this.genesis.format_version === 1 ? 256 : 32;
     checkRule(
       "H1",
-      signature.path.leaf_count <= 256,
-      `signature covers ${signature.path.leaf_count} headers, limit 256`,
+      signature.path.leaf_count <= maxHeaderCount,
+      `signature covers ${signature.path.leaf_count} headers, limit ${maxHeaderCount}`,
     );
     const leaf = hashParts(
       "result_header",

@@ -28,7 +28,7 @@ try {
   const report = verifyRecord(genesis, readRecord(paths[1]), () =>
     paths.length === 3 || existsSync(epochFile)
       ? parseEpochs(genesis, readFileSync(epochFile, "utf8"))
-      : [],
+      : { epochs: [] },
   );
   console.log(JSON.stringify({ valid: true, ...report }));
 } catch (error) {

@@ -1,21 +1,24 @@
-import { createMembership, parseStoredEpochs } from "./codec.js";
+import { EpochChain } from "./chain.js";
+import { createMembership, isPresent, parseStoredEpochs } from "./codec.js";
+import { hashMessage } from "./digests.js";
+import { checkRule } from "./rules.js";
 
-/** @import { EpochChange, Genesis } from "./messages.js" */
+/** @import { EpochFile, Genesis } from "./messages.js" */
 
 /**
- * Returns the changes in an epoch file. They are not yet verified.
+ * Returns the content of an epoch file. It is not yet verified.
  *
  * @param {Genesis} genesis
  * @param {string} text
- * @returns {EpochChange[]}
+ * @returns {EpochFile}
  */
 export function parseEpochs(genesis, text) {
-  const { format_version, epochs, deltas } = parseStoredEpochs(text);
-  if (format_version === 1) return epochs;
+  const { format_version, epochs, deltas, client_names } = parseStoredEpochs(text);
+  if (format_version === 1) return { epochs, client_names };
   if (format_version !== 2)
     throw new Error(`the epoch file has format_version ${format_version}, expected 1 or 2`);
   let current = genesis.membership;
-  return deltas.map(({ certificate, membership, domain_indexes, host_indexes }) => {
+  const changes = deltas.map(({ certificate, membership, domain_indexes, host_indexes }) => {
     current = createMembership({
       ...membership,
       domains: replaceElements(current.domains, domain_indexes, membership.domains),
@@ -23,6 +26,27 @@ export function parseEpochs(genesis, text) {
     });
     return { certificate, membership: current };
   });
+  return { epochs: changes, client_names };
+}
+
+/**
+ * Returns the certified name of a client that was enrolled after genesis, if the file has it.
+ *
+ * @param {Genesis} genesis
+ * @param {EpochFile} epochFile
+ * @param {number} clientId
+ */
+export function findEnrolledName(genesis, { epochs, client_names }, clientId) {
+  if (!client_names || !isPresent(client_names)) return undefined;
+  const { certificate, names } = client_names;
+  const chain = new EpochChain(genesis, epochs.slice(0, Number(certificate.statement.epoch)));
+  chain.verifyMinimalCertificate(certificate, chain.getMembership(certificate.statement.epoch));
+  checkRule(
+    "N1",
+    hashMessage("client_names", names).equals(certificate.statement.summary.client_names_digest),
+    "the client names are not certified",
+  );
+  return names.clients.find(({ id }) => id === clientId)?.name;
 }
 
 /**

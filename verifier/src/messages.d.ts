@@ -1,8 +1,13 @@
 // The fields that the verifier reads, as codec.js decodes them. A submessage whose presence
 // matters is tested with isPresent.
 
+export interface Client {
+  id: number;
+  name: string;
+}
+
 export interface Genesis {
-  clients: { id: number; name: string }[];
+  clients: Client[];
   format_version: number;
   parameters: { max_request_lifetime_ms: number; view_window_ms: number };
   membership: Membership;
@@ -29,7 +34,12 @@ export interface CommitCertificate {
   statement: {
     epoch: bigint;
     log_time_ms: bigint;
-    summary: { membership_digest: Buffer; views_root: Buffer; heads_root: Buffer };
+    summary: {
+      membership_digest: Buffer;
+      views_root: Buffer;
+      heads_root: Buffer;
+      client_names_digest: Buffer;
+    };
   };
   attestations: { host: number; signature: Buffer }[];
 }
@@ -148,9 +158,13 @@ export interface Evidence {
   };
 }
 
-export interface StoredEpochs {
-  format_version: number;
+export interface EpochFile {
   epochs: EpochChange[];
+  client_names?: { certificate: CommitCertificate; names: { clients: Client[] } };
+}
+
+export interface StoredEpochs extends EpochFile {
+  format_version: number;
   deltas: (EpochChange & { domain_indexes: number[]; host_indexes: number[] })[];
 }
 

@@ -1,6 +1,7 @@
 import { EpochChain } from "./chain.js";
 import { decodeRecord, isPresent } from "./codec.js";
 import { hashMessage } from "./digests.js";
+import { findEnrolledName } from "./epochs.js";
 import { verifyExclusion } from "./exclusion.js";
 import { verifyReceipt } from "./receipt.js";
 import { checkRule } from "./rules.js";
@@ -10,10 +11,10 @@ import { checkRule } from "./rules.js";
  *
  * @param {import("./messages.js").Genesis} genesis
  * @param {Buffer} file
- * @param {() => import("./messages.js").EpochChange[]} readEpochs Reads the epoch file, for a receipt of version 2.
+ * @param {() => import("./messages.js").EpochFile} readEpochs Reads the epoch file, for a receipt of version 2.
  * @throws {import("./rules.js").RuleViolation}
  */
-export function verifyRecord(genesis, file, readEpochs = () => []) {
+export function verifyRecord(genesis, file, readEpochs = () => ({ epochs: [] })) {
   const { format_version, epochs, receipt, exclusion } = decodeRecord(file);
   const maxVersion = isPresent(receipt) && epochs.length > 0 ? 1 : 2;
   checkRule(
@@ -23,11 +24,15 @@ export function verifyRecord(genesis, file, readEpochs = () => []) {
   );
   checkRule("F4", isPresent(receipt) || isPresent(exclusion), "the record has no kind");
   const usesEpochFile = isPresent(receipt) && format_version === 2;
+  const epochFile = usesEpochFile ? readEpochs() : { epochs };
   const chain = new EpochChain(
     genesis,
-    usesEpochFile ? selectEpochs(genesis, readEpochs(), receipt.certificate) : epochs,
+    usesEpochFile ? selectEpochs(genesis, epochFile.epochs, receipt.certificate) : epochs,
   );
-  return isPresent(receipt) ? verifyReceipt(chain, receipt) : verifyExclusion(chain, exclusion);
+  if (!isPresent(receipt)) return verifyExclusion(chain, exclusion);
+  const report = verifyReceipt(chain, receipt);
+  report.client_name ??= findEnrolledName(genesis, epochFile, report.client);
+  return report;
 }
 
 /**

@@ -5,9 +5,10 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
 import { fileURLToPath } from "node:url";
-import { getEncoding, parseGenesis } from "../src/codec.js";
+import { EpochChain } from "../src/chain.js";
+import { decodeRecord, getEncoding, parseGenesis } from "../src/codec.js";
 import { isValidEd25519 } from "../src/digests.js";
-import { parseEpochs } from "../src/epochs.js";
+import { findEnrolledName, parseEpochs } from "../src/epochs.js";
 import { verifyRecord } from "../src/record.js";
 import { RuleViolation } from "../src/rules.js";
 
@@ -74,6 +75,28 @@ test("a receipt of version 2 needs an unaltered epoch file, and names its client
   assert.throws(() => verifyRecord(genesis, file, () => parseEpochs(genesis, altered)), {
     rule: "E2",
   });
+});
+
+test("a client that was enrolled later is named only from a certified list", () => {
+  const { genesis } = generated;
+  /** @param {string} text */
+  const findName = (text) => findEnrolledName(genesis, parseEpochs(genesis, text), 1000);
+  assert.equal(findName(epochText), "enrolled");
+  assert.equal(findEnrolledName(genesis, readEpochs(), 1001), undefined);
+  assert.throws(() => findName(epochText.replace('"enrolled"', '"other"')), { rule: "N1" });
+  const file = JSON.parse(epochText);
+  file.client_names.certificate.attestations.pop();
+  assert.throws(() => findName(JSON.stringify(file)), { rule: "C3" });
+});
+
+test("a signature covers at most 32 headers if the genesis file has version 2", () => {
+  const chain = new EpochChain({ ...cluster.genesis, format_version: 2 }, []);
+  const {
+    header,
+    signatures: [signature],
+  } = decodeRecord(Buffer.from(cluster.vectors[0].record, "base64")).receipt.receipt;
+  signature.path.leaf_count = 33;
+  assert.throws(() => chain.verifyHeader({ header, signature }), { rule: "H1" });
 });
 
 test("signatures follow the shared vectors", () => {

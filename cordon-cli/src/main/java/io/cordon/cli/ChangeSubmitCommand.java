@@ -6,7 +6,6 @@ import io.cordon.client.History;
 import io.cordon.client.VerifiedState;
 import io.cordon.gateway.Json;
 import io.cordon.protocol.ClusterIdentity;
-import io.cordon.protocol.EpochChain;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.files.EpochFile;
@@ -82,18 +81,16 @@ final class ChangeSubmitCommand implements Callable<Integer> {
 
   /** The change has its outcome already, so a failure here is only reported. */
   private void saveNewEpochs(CordonClient client) {
+    EpochFileUpdater updater = new EpochFileUpdater(client, genesis.file, output::printProgress);
     try {
-      EpochChain chain = client.fetchStatus(timeoutMs).getChain();
-      if (chain.getChanges().size() > client.getCluster().getKnownChain().getChanges().size()) {
-        EpochFile.writeEpochs(chain, genesis.file);
+      if (updater.updateFile(client.fetchStatus(timeoutMs))) {
         output.printProgress(
             "Updated "
                 + genesis.file.resolveSibling(EpochFile.FILE_NAME)
                 + "; distribute it with the genesis file.");
       }
     } catch (IOException e) {
-      output.printProgress(
-          "warning: " + EpochFile.FILE_NAME + " was not updated; run 'cordon epochs': " + e);
+      updater.reportFailure(e);
     }
   }
 

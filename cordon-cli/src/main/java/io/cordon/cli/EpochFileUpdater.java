@@ -1,36 +1,51 @@
 package io.cordon.cli;
 
-import io.cordon.protocol.ClusterIdentity;
+import io.cordon.client.CordonClient;
+import io.cordon.client.VerifiedState;
 import io.cordon.protocol.EpochChain;
 import io.cordon.protocol.files.EpochFile;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.function.Consumer;
 
-/** Saves the epochs that a command's receipts need, next to the genesis file. */
+/** Saves the epochs and client names that receipts need, next to the genesis file. */
 final class EpochFileUpdater {
-  private final Path genesisFile;
-  private final PrintWriter errorOutput;
-  private long lastEpoch;
+  private static final long QUERY_TIMEOUT_MS = 30_000;
 
-  EpochFileUpdater(ClusterIdentity cluster, Path genesisFile, PrintWriter errorOutput) {
+  private final CordonClient client;
+  private final Path genesisFile;
+  private final Consumer<String> warningOutput;
+  private EpochChain lastChain;
+
+  EpochFileUpdater(CordonClient client, Path genesisFile, Consumer<String> warningOutput) {
+    this.client = client;
     this.genesisFile = genesisFile;
-    this.errorOutput = errorOutput;
-    lastEpoch = cluster.getKnownChain().getRoster().getEpoch();
+    this.warningOutput = warningOutput;
+    lastChain = client.getCluster().getKnownChain();
   }
 
-  /** A failure is only a warning, because the cluster keeps every epoch. */
-  void saveEpochs(EpochChain chain) {
-    if (chain.getRoster().getEpoch() <= lastEpoch) {
-      return;
-    }
-    lastEpoch = chain.getRoster().getEpoch();
+  /**
+   * Returns whether it wrote the file. A failure is only a warning, because the cluster keeps the
+   * file's content.
+   */
+  boolean updateFile(VerifiedState state) {
     try {
+      EpochChain chain = client.fetchEpochChain(state, QUERY_TIMEOUT_MS);
+      if (chain.equals(lastChain)) {
+        return false;
+      }
+      lastChain = chain;
       EpochFile.writeEpochs(chain, genesisFile);
+      return true;
     } catch (IOException e) {
-      errorOutput.printf(
-          "warning: cannot write %s (%s); receipts need epoch %d, so run 'cordon epochs' on a writable copy of the genesis file%n",
-          genesisFile.resolveSibling(EpochFile.FILE_NAME), e, lastEpoch);
+      reportFailure(e);
+      return false;
     }
+  }
+
+  void reportFailure(IOException cause) {
+    warningOutput.accept(
+        "warning: cannot update %s (%s); receipts need it, so run 'cordon epochs' on a writable copy of the genesis file"
+            .formatted(genesisFile.resolveSibling(EpochFile.FILE_NAME), cause));
   }
 }

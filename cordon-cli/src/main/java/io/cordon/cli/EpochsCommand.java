@@ -13,17 +13,18 @@ import picocli.CommandLine.Mixin;
 @Command(
     name = "epochs",
     description =
-        "Save the certified memberships next to the genesis file, so that the cluster stays reachable when its genesis hosts are replaced.")
+        "Save the certified memberships and client names next to the genesis file. Receipts need them, and so do clients once the genesis hosts are replaced.")
 final class EpochsCommand implements Callable<Integer> {
-  private static final long TIMEOUT_MS = 10_000;
 
   @Mixin GenesisOptions genesis;
+  @Mixin HistoryOptions history;
   @Mixin OutputOptions output;
 
   @Override
   public Integer call() throws IOException {
     try (CordonClient client = genesis.connectClient()) {
-      EpochChain chain = client.fetchStatus(TIMEOUT_MS).getChain();
+      EpochChain chain =
+          client.fetchEpochChain(client.fetchStatus(history.timeoutMs), history.timeoutMs);
       EpochFile.writeEpochs(chain, genesis.file);
       long epoch = chain.getRoster().getEpoch();
       output.printReport(

@@ -131,10 +131,10 @@ final class GatewayCommand implements Callable<Integer> {
               gateway.getAddress().getPort(),
               Files.isDirectory(keyPath) ? keyPath.resolve("NAME.token") : getTokenFile());
       EpochFileUpdater epochFile =
-          new EpochFileUpdater(client.getCluster(), genesis.file, command.commandLine().getErr());
+          new EpochFileUpdater(client, genesis.file, command.commandLine().getErr()::println);
       while (true) {
         Thread.sleep(REFRESH_INTERVAL_MS);
-        client.findEpochChain().ifPresent(epochFile::saveEpochs);
+        client.findTrackedState().ifPresent(epochFile::updateFile);
         codec.refreshCodec();
       }
     }

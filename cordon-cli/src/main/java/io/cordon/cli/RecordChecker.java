@@ -114,10 +114,10 @@ public final class RecordChecker {
     int clientId = record.getReceipt().getRequest().getRequest().getClient();
     ObjectNode report =
         Json.createObject().put("valid", true).put("kind", "receipt").put("client", clientId);
-    cluster.getGenesis().getClientsList().stream()
-        .filter(client -> client.getId() == clientId)
-        .findFirst()
-        .ifPresent(client -> report.put("client_name", client.getName()));
+    cluster
+        .getKnownChain()
+        .findClientName(clientId)
+        .ifPresent(name -> report.put("client_name", name));
     byte[] payload = record.getReceipt().getRequest().getRequest().getPayload().toByteArray();
     Optional<Map<String, Object>> signedFields = codec.decodeRequest(payload);
     signedFields.ifPresentOrElse(
@@ -155,7 +155,7 @@ public final class RecordChecker {
     String clientName =
         report
             .path("client_name")
-            .asText("enrolled after genesis; 'cordon clients' lists the name of this id");
+            .asText("not named in the genesis file or epochs.json; see 'cordon epochs'");
     List<String> lines = new ArrayList<>();
     lines.add("Valid receipt for client %s (%s).".formatted(report.path("client"), clientName));
     lines.add(

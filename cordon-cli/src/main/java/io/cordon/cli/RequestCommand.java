@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -50,7 +51,8 @@ final class RequestCommand implements Callable<Integer> {
   @Option(
       names = "--receipt",
       paramLabel = "FILE",
-      description = "Save the response for 'verify' in a new file.")
+      description =
+          "Save the receipt for 'verify' in a new file: the whole response if FILE ends in .json, and otherwise the smaller binary record.")
   @Nullable Path receiptFile;
 
   @CommandLine.Parameters(
@@ -59,7 +61,6 @@ final class RequestCommand implements Callable<Integer> {
   String requestText;
 
   @Mixin OutputOptions output;
-  @CommandLine.Spec CommandLine.Model.CommandSpec command;
 
   @Override
   public Integer call() throws IOException {
@@ -79,11 +80,19 @@ final class RequestCommand implements Callable<Integer> {
               client.loadKey(keyFile), codec.encodeRequest(Json.convertToMap(request)), options)
           .join()) {
         case Outcome.Certified certified -> {
+          ObjectNode response = ReceiptJson.formatResponse(codec, request, certified, true);
+          output.printReport(
+              response,
+              List.of(response.path("result").toString(), RecordChecker.describeReceipt(response)));
           if (receiptFile != null) {
-            new EpochFileUpdater(client.getCluster(), genesis.file, command.commandLine().getErr())
-                .saveEpochs(certified.state().getChain());
+            boolean asJson = receiptFile.toString().toLowerCase(Locale.ROOT).endsWith(".json");
+            DurableFiles.writePrivateFile(
+                receiptFile,
+                asJson ? Json.encodeTree(response) : certified.toRecord().toByteArray());
+            new EpochFileUpdater(client, genesis.file, output::printProgress)
+                .updateFile(certified.state());
           }
-          yield printResponse(ReceiptJson.formatResponse(codec, request, certified, true));
+          yield CordonCommand.EXIT_SUCCESS;
         }
         case Outcome.Refused refused ->
             printProblem(
@@ -118,16 +127,6 @@ final class RequestCommand implements Callable<Integer> {
       throw new IllegalArgumentException("the request exceeds " + MAX_INPUT_BYTES + " bytes");
     }
     return input;
-  }
-
-  private int printResponse(ObjectNode response) throws IOException {
-    output.printReport(
-        response,
-        List.of(response.path("result").toString(), RecordChecker.describeReceipt(response)));
-    if (receiptFile != null) {
-      DurableFiles.writePrivateFile(receiptFile, Json.encodeTree(response));
-    }
-    return CordonCommand.EXIT_SUCCESS;
   }
 
   private int printProblem(Problem problem, String label, String reason) {

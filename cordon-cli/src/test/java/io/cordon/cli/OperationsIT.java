@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cordon.cli.setup.LoopbackPorts;
 import io.cordon.protocol.Limits;
+import io.cordon.protocol.proto.VerifiableRecord;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -94,7 +95,7 @@ class OperationsIT {
           .contains("of 1 current operators, expected 2");
       cluster.sendRequest(key, REQUEST).assertExitCode(2);
       cluster.submitChange(enrolment, cluster.getOperatorKey(2)).assertExitCode(0);
-      cluster.sendRequest(key, REQUEST).assertExitCode(0);
+      checkReceiptNamesClient(key, "shop");
 
       cluster.applyChange(
           "update_client: {name: shop, roles: [backup], rate_limit: 50, public_key: '%s'}"
@@ -351,6 +352,20 @@ class OperationsIT {
         .contains("not installed");
     Files.copy(jar, cluster.getHostDirectory(lackingHost).resolve("services/v2.jar"));
     cluster.waitUntilActive(lackingHost);
+  }
+
+  private void checkReceiptNamesClient(Path key, String name) throws IOException {
+    Path receipt = directory.resolve(name + ".receipt");
+    Files.delete(cluster.genesis.resolveSibling("epochs.json"));
+    runCommand(
+            "request --genesis %s --key %s --receipt %s %s", cluster.genesis, key, receipt, REQUEST)
+        .assertExitCode(0);
+    assertThat(VerifiableRecord.parseFrom(Files.readAllBytes(receipt)).hasReceipt()).isTrue();
+    assertThat(
+            runCommand("verify --genesis %s %s", cluster.genesis, receipt)
+                .assertExitCode(0)
+                .output())
+        .contains("(" + name + ")");
   }
 
   private void startCluster(int objectCount, int... hostCounts) throws IOException {

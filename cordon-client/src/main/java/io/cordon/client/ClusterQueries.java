@@ -33,6 +33,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -142,6 +143,16 @@ final class ClusterQueries {
   }
 
   History fetchHistory(Deadline deadline) throws IOException {
+    return fetchHistory(deadline, _ -> true);
+  }
+
+  /** Verifies all records and keeps few: each epoch's record has a complete membership. */
+  History fetchOperatorChanges(Deadline deadline) throws IOException {
+    return fetchHistory(deadline, ManagementRecord::hasOperatorChange);
+  }
+
+  private History fetchHistory(Deadline deadline, Predicate<ManagementRecord> filter)
+      throws IOException {
     VerifiedState state = fetchState(deadline);
     long sourceTimeoutMs = deadline.getRemainingMs() / HISTORY_SOURCES_PER_TIMEOUT;
     String lastError = "timeout";
@@ -152,7 +163,7 @@ final class ClusterQueries {
       try {
         StateSummary summary = state.getStatement().getSummary();
         return new History(
-            state, downloadRecords(host, summary, deadline.limitTo(sourceTimeoutMs)));
+            state, downloadRecords(host, summary, filter, deadline.limitTo(sourceTimeoutMs)));
       } catch (InvalidMessageException e) {
         lastError = describeError(host, e);
       }
@@ -239,25 +250,30 @@ final class ClusterQueries {
     }
   }
 
-  private List<ManagementRecord> downloadRecords(int host, StateSummary summary, Deadline deadline)
+  private List<ManagementRecord> downloadRecords(
+      int host, StateSummary summary, Predicate<ManagementRecord> filter, Deadline deadline)
       throws InvalidMessageException, InterruptedIOException {
     List<ManagementRecord> records = new ArrayList<>();
     ByteString digest = cluster.getClusterId();
     long byteCount = 0;
-    while (records.size() < summary.getHistoryLength()) {
+    long recordCount = 0;
+    while (recordCount < summary.getHistoryLength()) {
       ClientMessage.Builder query =
           ClientMessage.newBuilder()
-              .setHistoryQuery(HistoryQuery.newBuilder().setFirstSequence(records.size()));
+              .setHistoryQuery(HistoryQuery.newBuilder().setFirstSequence(recordCount));
       HistoryPage page = callHost(host, query, ReplyCase.HISTORY, deadline).getHistory();
       byteCount += page.getSerializedSize();
       if (page.getRecordsCount() == 0 || byteCount > MAX_HISTORY_BYTES) {
         throw new InvalidMessageException(
             "history ends after %d of %d records and %d bytes",
-            records.size(), summary.getHistoryLength(), byteCount);
+            recordCount, summary.getHistoryLength(), byteCount);
       }
       for (ManagementRecord record : page.getRecordsList()) {
-        if (records.size() < summary.getHistoryLength()) {
-          records.add(record);
+        if (recordCount < summary.getHistoryLength()) {
+          recordCount++;
+          if (filter.test(record)) {
+            records.add(record);
+          }
           digest = MessageDigests.extendHistory(digest, record);
         }
       }

@@ -24,7 +24,6 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -70,6 +69,7 @@ public final class CordonClient implements AutoCloseable {
           System::currentTimeMillis, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
   private final ClusterQueries queries;
   private final Revocations revocations;
+  private final EpochChainCache epochChains;
   private final Semaphore pendingPermits;
   private final byte[] requestIdPrefix = new byte[RANDOM_ID_PREFIX_BYTES];
   private final AtomicLong requestCount = new AtomicLong();
@@ -99,6 +99,7 @@ public final class CordonClient implements AutoCloseable {
     }
     queries = new ClusterQueries(cluster, logTime, loops.getFirst()::callHost);
     revocations = new Revocations(cluster, queries);
+    epochChains = new EpochChainCache(cluster, queries);
   }
 
   /** Returns at once; connections are opened when they are needed. */
@@ -183,7 +184,8 @@ public final class CordonClient implements AutoCloseable {
       }
       ByteString publicKey = Ed25519.INSTANCE.derivePublicKey(key.privateKey());
       if (!historyFetched && !idsByPublicKey.containsKey(publicKey)) {
-        fetchHistory(KEY_LOOKUP_TIMEOUT_MS)
+        queries
+            .fetchOperatorChanges(new Deadline(KEY_LOOKUP_TIMEOUT_MS))
             .listClients(cluster.getGenesis())
             .values()
             .forEach(indexClient);
@@ -311,14 +313,22 @@ public final class CordonClient implements AutoCloseable {
   }
 
   /**
-   * Returns the epochs of every receipt so far, without any call to the cluster. It is empty before
-   * the first certified state.
+   * Returns a state that is at least as new as that of every receipt so far, without any call to
+   * the cluster. It is empty before the first certified state.
    */
-  public Optional<EpochChain> findEpochChain() {
+  public Optional<VerifiedState> findTrackedState() {
     return loops.stream()
         .flatMap(loop -> loop.findState().stream())
-        .map(VerifiedState::getChain)
-        .max(Comparator.comparingLong(chain -> chain.getRoster().getEpoch()));
+        .reduce((first, second) -> first.isOlderThan(second.getStatement()) ? second : first);
+  }
+
+  /**
+   * Returns the epochs and client names up to at least {@code state}, for {@link
+   * EpochFile#writeEpochs}. It calls the cluster only if a client was enrolled. Until one of them
+   * changes, it returns the same instance.
+   */
+  public EpochChain fetchEpochChain(VerifiedState state, long timeoutMs) throws IOException {
+    return epochChains.fetchChain(state, new Deadline(timeoutMs));
   }
 
   /** Returns why the client would not send requests now, without any call to the cluster. */

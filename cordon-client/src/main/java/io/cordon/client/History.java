@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
-/** The complete management history up to {@code state}, verified against its history digest. */
+/** The management history up to {@code state}, verified against its history digest. */
 public record History(VerifiedState state, List<ManagementRecord> records) {
   /** Returns every client by id, revoked ones included, after the applied operator changes. */
   public NavigableMap<Integer, Client> listClients(Genesis genesis) {

@@ -51,9 +51,8 @@ final class OperatorChangeSubmitter {
 
   private OperatorChangeOutcome findOutcome(OperatorChange change, Deadline deadline)
       throws IOException {
-    for (ManagementRecord record : queries.fetchHistory(deadline).records()) {
-      if (record.hasOperatorChange()
-          && record.getOperatorChange().getChange().getChange().equals(change)) {
+    for (ManagementRecord record : queries.fetchOperatorChanges(deadline).records()) {
+      if (record.getOperatorChange().getChange().getChange().equals(change)) {
         return record.getOperatorChange();
       }
     }

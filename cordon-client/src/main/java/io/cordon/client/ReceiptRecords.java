@@ -23,16 +23,15 @@ public final class ReceiptRecords {
   private ReceiptRecords() {}
 
   static VerifiableRecord createRecord(Outcome.Certified outcome) {
-    VerifiedState state = outcome.state();
+
     return VerifiableRecord.newBuilder()
         .setFormatVersion(Limits.RECEIPT_FORMAT_VERSION)
         .setReceipt(
-            ReceiptRecord.newBuilder()
+            outcome
+                .state()
+                .createViewProof(outcome.getObject(), outcome.receipt().getHeader().getView())
                 .setRequest(outcome.request().toBuilder().clearSignature())
-                .setReceipt(outcome.receipt())
-                .setCertificate(state.getCertificate())
-                .setViews(state.getObjectViews(outcome.getObject()))
-                .setViewsPath(state.createViewsPath(outcome.getObject())))
+                .setReceipt(outcome.receipt()))
         .build();
   }
 

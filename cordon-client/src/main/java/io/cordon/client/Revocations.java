@@ -88,7 +88,7 @@ final class Revocations {
         == operatorSequence) {
       return;
     }
-    History history = queries.fetchHistory(new Deadline(QUERY_TIMEOUT_MS));
+    History history = queries.fetchOperatorChanges(new Deadline(QUERY_TIMEOUT_MS));
     Map<Integer, KeyChange> changes = new HashMap<>();
     for (ManagementRecord record : history.records()) {
       History.listChangedClients(record)

@@ -6,19 +6,17 @@ import io.cordon.protocol.EpochChain;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Roster;
-import io.cordon.protocol.crypto.MerkleTree;
 import io.cordon.protocol.proto.CertifiedState;
 import io.cordon.protocol.proto.CommitCertificate;
 import io.cordon.protocol.proto.CommitStatement;
-import io.cordon.protocol.proto.MerklePath;
 import io.cordon.protocol.proto.ObjectViews;
 import io.cordon.protocol.proto.OrderHead;
 import io.cordon.protocol.proto.Parameters;
+import io.cordon.protocol.proto.ReceiptRecord;
 import io.cordon.protocol.proto.Standing;
 import io.cordon.protocol.proto.StateQuery;
 import io.cordon.protocol.proto.StateSummary;
 import io.cordon.protocol.proto.View;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -29,20 +27,18 @@ public final class VerifiedState {
 
   private final EpochChain chain;
   private final CommitCertificate certificate;
-  private final List<ObjectViews> views;
-  private final MerkleTree viewsTree;
+  private final ViewsTree views;
   private final @Nullable CertifiedState details;
 
   private VerifiedState(
       EpochChain chain,
       CommitCertificate certificate,
-      List<ObjectViews> views,
-      MerkleTree viewsTree,
+      ViewsTree views,
       @Nullable CertifiedState details) {
     this.chain = chain;
     this.certificate = certificate;
     this.views = views;
-    this.viewsTree = viewsTree;
+
     this.details = details;
   }
 
@@ -51,7 +47,7 @@ public final class VerifiedState {
     StateQuery.Builder query = StateQuery.newBuilder().setDetailed(detailed);
     if (known != null) {
       query.setKnownEpoch(known.getRoster().getEpoch());
-      query.setKnownViewsRoot(known.viewsTree.getRoot());
+      query.setKnownViewsRoot(known.views.getRoot());
     }
     return query.build();
   }
@@ -79,12 +75,12 @@ public final class VerifiedState {
       checkDigest("standing", standingDigest, summary.getStandingDigest());
     }
     CertifiedState details = detailed ? reply : null;
-    if (known != null && known.viewsTree.getRoot().equals(summary.getViewsRoot())) {
-      return new VerifiedState(chain, certificate, known.views, known.viewsTree, details);
+    if (known != null && known.views.getRoot().equals(summary.getViewsRoot())) {
+      return new VerifiedState(chain, certificate, known.views, details);
     }
-    MerkleTree viewsTree = MessageDigests.buildViewsTree(reply.getViewsList());
-    checkDigest("views", viewsTree.getRoot(), summary.getViewsRoot());
-    return new VerifiedState(chain, certificate, reply.getViewsList(), viewsTree, details);
+    ViewsTree views = new ViewsTree(reply.getViewsList());
+    checkDigest("views", views.getRoot(), summary.getViewsRoot());
+    return new VerifiedState(chain, certificate, views, details);
   }
 
   /**
@@ -146,20 +142,21 @@ public final class VerifiedState {
   }
 
   public int getObjectCount() {
-    return views.size();
+    return views.getObjectCount();
   }
 
   /** Returns the object's current view. */
   public View getView(int object) {
-    return views.get(object).getViewsList().getLast();
+    return getObjectViews(object).getViewsList().getLast();
   }
 
   public ObjectViews getObjectViews(int object) {
-    return views.get(object);
+    return views.getObjectViews(object);
   }
 
-  MerklePath createViewsPath(int object) {
-    return viewsTree.createPath(object);
+  /** Returns a record with the fields that certify one of this state's views. */
+  ReceiptRecord.Builder createViewProof(int object, long viewNumber) {
+    return views.createProof(object, viewNumber).setCertificate(certificate);
   }
 
   /** Only a state from a detailed query has a standing. */

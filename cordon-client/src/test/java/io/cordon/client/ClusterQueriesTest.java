@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.cordon.client.core.LogTimeEstimator;
 import io.cordon.fixtures.ScriptedAuthority;
 import io.cordon.fixtures.TestCluster;
+import io.cordon.protocol.EpochChain;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.proto.CertifiedState;
 import io.cordon.protocol.proto.ClientMessage;
@@ -48,6 +49,39 @@ class ClusterQueriesTest {
     assertThat(queries.fetchHistory(new Deadline(20_000)).records())
         .hasSize(3)
         .isEqualTo(authority.getHistory());
+  }
+
+  @Test
+  void clientNamesAreFetchedOncePerEnrolmentAndNeverReplacedByOlderOnes() throws IOException {
+    EpochChainCache cache = new EpochChainCache(cluster.getIdentity(), queries);
+    Deadline deadline = new Deadline(20_000);
+    VerifiedState initialState = queries.fetchState(deadline);
+    int clientId = authority.enrolClient("shop");
+    EpochChain chain = cache.fetchChain(queries.fetchState(deadline), deadline);
+    assertThat(chain.findClientName(clientId)).hasValue("shop");
+
+    IntStream.range(0, 7).forEach(host -> liars.put(host, ClusterQueriesTest::alterHistory));
+    assertThat(cache.fetchChain(queries.fetchState(deadline), deadline)).isSameAs(chain);
+    assertThat(cache.fetchChain(initialState, deadline)).isSameAs(chain);
+    authority.excludeDomain(6, List.of(), 1);
+    chain = cache.fetchChain(queries.fetchState(deadline), deadline);
+    assertThat(chain.getChanges()).hasSize(1);
+    assertThat(chain.findClientName(clientId)).hasValue("shop");
+
+    authority.enrolClient("second-shop");
+    assertThatThrownBy(() -> cache.fetchChain(queries.fetchState(deadline), deadline))
+        .hasMessageContaining("history_digest");
+  }
+
+  @Test
+  void aStateWhoseViewsAreDividedWronglyAmongObjectsIsRefused() {
+    authority.changeView(0, List.of(1, 2, 3, 4, 5), 1);
+    CertifiedState.Builder state = authority.certifyState(1).toBuilder();
+    state.getViewsBuilder(1).addViews(0, authority.getView(0));
+    state.getViewsBuilder(0).removeViews(1);
+    assertThatThrownBy(
+            () -> VerifiedState.verifyState(cluster.getIdentity(), null, false, state.build()))
+        .hasMessageContaining("views at index 1 are of objects [0, 1]");
   }
 
   @Test

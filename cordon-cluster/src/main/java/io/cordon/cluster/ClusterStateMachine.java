@@ -31,6 +31,7 @@ import io.cordon.cluster.suspicion.Epochs;
 import io.cordon.cluster.suspicion.Exclusions;
 import io.cordon.cluster.suspicion.Suspicion;
 import io.cordon.protocol.ClusterIdentity;
+import io.cordon.protocol.EnrolledClients;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Messages;
@@ -39,6 +40,7 @@ import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.BlockRecord;
 import io.cordon.protocol.proto.CheckpointReport;
+import io.cordon.protocol.proto.ClientNames;
 import io.cordon.protocol.proto.ClusterUpdate;
 import io.cordon.protocol.proto.Corroboration;
 import io.cordon.protocol.proto.GroupUpdate;
@@ -264,6 +266,9 @@ public final class ClusterStateMachine {
     List<ObjectViews> views = state.groups.stream().map(group -> group.getViews()).toList();
     List<OrderHead> heads = state.groups.stream().map(group -> group.chain.getHead()).toList();
     Standing standing = state.buildStanding();
+    ClientNames clientNames =
+        EnrolledClients.listNames(
+            state.cluster.getGenesis(), state.configs.getCurrent().getClientOverridesList());
     StateSummary summary =
         StateSummary.newBuilder()
             .setStateDigest(Digests.computeDigest(Purpose.CLUSTER_STATE, encodedState))
@@ -273,6 +278,7 @@ public final class ClusterStateMachine {
             .setStandingDigest(MessageDigests.hashStanding(standing))
             .setHistoryLength(state.progress.getHistoryLength())
             .setHistoryDigest(state.progress.getHistoryDigest())
+            .setClientNamesDigest(EnrolledClients.hashNames(clientNames))
             .build();
     return new ClusterSnapshot(encodedState, summary, views, heads, standing);
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.cordon.cluster.state.Placement;
 import io.cordon.fixtures.TestCluster;
+import io.cordon.protocol.EnrolledClients;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.MessageDigests;
@@ -16,6 +17,7 @@ import io.cordon.protocol.proto.AddHost;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.Checkpoint;
 import io.cordon.protocol.proto.Client;
+import io.cordon.protocol.proto.ClientNames;
 import io.cordon.protocol.proto.ExecutionConfig;
 import io.cordon.protocol.proto.Genesis;
 import io.cordon.protocol.proto.Host;
@@ -57,6 +59,20 @@ class OperatorChangesTest {
     driver.orderBatch(0);
     assertThat(driver.entries.getLast().getConfigDigest())
         .isEqualTo(driver.clusterState.getClients().getConfigDigest());
+  }
+
+  @Test
+  void anEnrolledClientHasACertifiedNameThatCannotChange() {
+    Client.Builder client = Client.newBuilder().setId(100).setName("shop");
+    ClientNames names = ClientNames.newBuilder().addClients(client).build();
+    assertThat(applyChange(revokeClient)).isEmpty();
+    assertThat(driver.machine.createSnapshot().summary().getClientNamesDigest()).isEmpty();
+    assertThat(applyChange(OperatorAction.newBuilder().setPutClient(client.setRevoked(true))))
+        .isEmpty();
+    assertThat(applyChange(OperatorAction.newBuilder().setPutClient(client.setName("other"))))
+        .contains("cannot be renamed");
+    assertThat(driver.machine.createSnapshot().summary().getClientNamesDigest())
+        .isEqualTo(EnrolledClients.hashNames(names));
   }
 
   @Test

@@ -80,7 +80,7 @@ public final class Gateway implements AutoCloseable {
   private final RevokedReceipts revokedReceipts;
   private final RequestMonitor monitor;
   private final HttpServer server;
-  private long encodedEpoch = -1;
+  private @Nullable EpochChain encodedChain;
   private ByteBuffer encodedEpochFile = ByteBuffer.allocate(0);
 
   /** Starts serving on {@code address}. */
@@ -197,12 +197,14 @@ public final class Gateway implements AutoCloseable {
     return switch (target.getPath()) {
       case "/v1/revoked-receipts" ->
           listRevokedReceipts(Objects.requireNonNull(key), target.getQuery());
-      case "/v1/epochs" ->
-          backend
-              .findEpochChain()
-              .map(chain -> createResponse(200, JSON_TYPE, encodeEpochFile(chain)))
-              .orElseGet(
-                  () -> createProblem(Problem.UNAVAILABLE, "there is no certified state yet"));
+      case "/v1/epochs" -> {
+        try {
+          yield createResponse(
+              200, JSON_TYPE, encodeEpochFile(backend.fetchEpochChain(settings.timeoutMs())));
+        } catch (IOException e) {
+          yield createProblem(Problem.UNAVAILABLE, String.valueOf(e.getMessage()));
+        }
+      }
       case "/metrics" ->
           createResponse(
               200,
@@ -233,11 +235,11 @@ public final class Gateway implements AutoCloseable {
    * copy a heap buffer for each.
    */
   private synchronized ByteBuf encodeEpochFile(EpochChain chain) {
-    if (chain.getRoster().getEpoch() > encodedEpoch) {
+    if (!chain.equals(encodedChain)) {
       byte[] content =
           JsonFiles.formatMessage(EpochFile.encodeEpochs(chain)).getBytes(StandardCharsets.UTF_8);
       encodedEpochFile = ByteBuffer.allocateDirect(content.length).put(content).flip();
-      encodedEpoch = chain.getRoster().getEpoch();
+      encodedChain = chain;
     }
     return Unpooled.wrappedBuffer(encodedEpochFile);
   }

@@ -7,6 +7,7 @@ import io.cordon.client.Outcome;
 import io.cordon.client.RequestOptions;
 import io.cordon.client.RevokedReceipt;
 import io.cordon.protocol.EpochChain;
+import java.io.IOException;
 import java.util.Collection;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -21,8 +22,8 @@ public interface GatewayBackend {
   /** Returns why an object cannot serve or none of {@code keys} is accepted, or else nothing. */
   Optional<String> findNotReadyReason(Collection<ClientKey> keys);
 
-  /** Returns the epochs of every receipt so far, or nothing before the first certified state. */
-  Optional<EpochChain> findEpochChain();
+  /** Returns the epochs and client names of every receipt so far. It may block. */
+  EpochChain fetchEpochChain(long timeoutMs) throws IOException;
 
   /** {@code listener} must not block. */
   void setRevocationListener(Consumer<RevokedReceipt> listener);
@@ -30,8 +31,12 @@ public interface GatewayBackend {
   static GatewayBackend createForClient(CordonClient client) {
     return new GatewayBackend() {
       @Override
-      public Optional<EpochChain> findEpochChain() {
-        return client.findEpochChain();
+      public EpochChain fetchEpochChain(long timeoutMs) throws IOException {
+        return client.fetchEpochChain(
+            client
+                .findTrackedState()
+                .orElseThrow(() -> new IOException("there is no certified state yet")),
+            timeoutMs);
       }
 
       @Override

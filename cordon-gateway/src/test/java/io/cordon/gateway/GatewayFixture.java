@@ -124,11 +124,10 @@ abstract class GatewayFixture implements GatewayBackend {
   }
 
   @Override
-  public Optional<EpochChain> findEpochChain() {
+  public EpochChain fetchEpochChain(long timeoutMs) {
     try {
-      return Optional.of(
-          new EpochChain(cluster.getIdentity())
-              .extendChain(authority.certifyState(1).getEpochsList()));
+      return new EpochChain(cluster.getIdentity())
+          .extendChain(authority.certifyState(1).getEpochsList());
     } catch (InvalidMessageException e) {
       throw new AssertionError(e);
     }

@@ -5,6 +5,7 @@ import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.crypto.SignatureScheme;
 import io.cordon.protocol.crypto.Signer;
+import io.cordon.protocol.proto.CertifiedNames;
 import io.cordon.protocol.proto.EpochChange;
 import io.cordon.protocol.proto.ExecutionConfig;
 import io.cordon.protocol.proto.Genesis;
@@ -56,6 +57,11 @@ public final class ClusterIdentity {
   /** Verifies {@code changes}, and returns an identity that starts from their last membership. */
   public ClusterIdentity withKnownEpochs(List<EpochChange> changes) throws InvalidMessageException {
     return new ClusterIdentity(this, knownChain.extendChain(changes), countsAsSanction);
+  }
+
+  /** Verifies {@code names} against the known epochs, and returns an identity that has them. */
+  public ClusterIdentity withClientNames(CertifiedNames names) throws InvalidMessageException {
+    return new ClusterIdentity(this, knownChain.withClientNames(names), countsAsSanction);
   }
 
   /** Returns the epochs that are known before any host is contacted. */

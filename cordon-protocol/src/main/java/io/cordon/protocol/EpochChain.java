@@ -1,26 +1,44 @@
 package io.cordon.protocol;
 
+import io.cordon.protocol.proto.CertifiedNames;
+import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.CommitCertificate;
+import io.cordon.protocol.proto.CommitStatement;
 import io.cordon.protocol.proto.EpochChange;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** An immutable verified sequence of memberships, from the genesis file on. */
+/**
+ * An immutable verified sequence of memberships, from the genesis file on, with the names of the
+ * clients.
+ */
 public final class EpochChain {
   private final ClusterIdentity cluster;
   private final List<EpochChange> changes;
   private final List<Roster> rosters;
+  private final CertifiedNames clientNames;
 
   /** Creates the chain that has only epoch 0. */
   public EpochChain(ClusterIdentity cluster) {
-    this(cluster, List.of(), List.of(cluster.getGenesisRoster()));
+    this(
+        cluster,
+        List.of(),
+        List.of(cluster.getGenesisRoster()),
+        CertifiedNames.getDefaultInstance());
   }
 
-  private EpochChain(ClusterIdentity cluster, List<EpochChange> changes, List<Roster> rosters) {
+  private EpochChain(
+      ClusterIdentity cluster,
+      List<EpochChange> changes,
+      List<Roster> rosters,
+      CertifiedNames clientNames) {
     this.cluster = cluster;
     this.changes = changes;
     this.rosters = rosters;
+    this.clientNames = clientNames;
   }
 
   /** Verifies {@code newChanges} and returns the longer chain. Known epochs are skipped. */
@@ -59,7 +77,36 @@ public final class EpochChain {
           "membership of epoch %d does not match its certificate", expectedEpoch);
     }
     return new EpochChain(
-        cluster, append(changes, change), append(rosters, new Roster(change.getMembership())));
+        cluster,
+        append(changes, change),
+        append(rosters, new Roster(change.getMembership())),
+        clientNames);
+  }
+
+  /** Verifies {@code names}, whose certificate may be of any epoch of the chain. */
+  public EpochChain withClientNames(CertifiedNames names) throws InvalidMessageException {
+    CommitStatement statement = names.getCertificate().getStatement();
+    Certificates.verifyMinimalCertificate(
+        cluster, getRoster(statement.getEpoch()), names.getCertificate());
+    if (!EnrolledClients.hashNames(names.getNames())
+        .equals(statement.getSummary().getClientNamesDigest())) {
+      throw new InvalidMessageException("client_names do not match their certificate");
+    }
+    return new EpochChain(cluster, changes, rosters, names);
+  }
+
+  public CertifiedNames getClientNames() {
+    return clientNames;
+  }
+
+  /** It is empty if the client was enrolled after the certificate of {@link #getClientNames}. */
+  public Optional<String> findClientName(int clientId) {
+    return Stream.concat(
+            cluster.getGenesis().getClientsList().stream(),
+            clientNames.getNames().getClientsList().stream())
+        .filter(client -> client.getId() == clientId)
+        .map(Client::getName)
+        .findFirst();
   }
 
   /** Returns the membership of the last epoch. */
@@ -75,10 +122,16 @@ public final class EpochChain {
     return rosters.get((int) epoch);
   }
 
-  /** Returns the chain that ends at {@code lastEpoch}, which must be in this chain. */
+  /**
+   * Returns the chain that ends at {@code lastEpoch}, which must be in this chain, without client
+   * names.
+   */
   public EpochChain getPrefix(int lastEpoch) {
     return new EpochChain(
-        cluster, changes.subList(0, lastEpoch), rosters.subList(0, lastEpoch + 1));
+        cluster,
+        changes.subList(0, lastEpoch),
+        rosters.subList(0, lastEpoch + 1),
+        CertifiedNames.getDefaultInstance());
   }
 
   /** Returns the changes in order; element i starts epoch i + 1. */

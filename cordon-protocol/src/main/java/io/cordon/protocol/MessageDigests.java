@@ -97,8 +97,13 @@ public final class MessageDigests {
     return new MerkleTree(results.stream().map(MessageDigests::hashResult).toList());
   }
 
+  /** Each view is a leaf, so a receipt does not grow with the number of recent view changes. */
   public static MerkleTree buildViewsTree(List<ObjectViews> views) {
-    return new MerkleTree(views.stream().map(MessageDigests::hashViews).toList());
+    return new MerkleTree(
+        views.stream()
+            .flatMap(object -> object.getViewsList().stream())
+            .map(view -> hashViews(ObjectViews.newBuilder().addViews(view).build()))
+            .toList());
   }
 
   public static MerkleTree buildHeadsTree(List<OrderHead> heads) {

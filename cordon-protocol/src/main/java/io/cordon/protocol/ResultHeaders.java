@@ -16,8 +16,11 @@ import java.util.List;
  * caches the signatures that it has verified. It is thread-safe.
  */
 public final class ResultHeaders {
-  /** Bounds the length of a signature's Merkle path. */
-  public static final int MAX_HEADERS_PER_SIGNATURE = 256;
+  /** Bounds a signature's Merkle path, so that a receipt with five signers is under 4 KB. */
+  public static final int MAX_HEADERS_PER_SIGNATURE = 32;
+
+  /** The limit in a cluster whose genesis file has format_version 1. */
+  private static final int MAX_HEADERS_PER_SIGNATURE_IN_VERSION_1 = 256;
 
   private static final int MAX_CACHED_SIGNATURES = 8192;
 
@@ -83,10 +86,14 @@ public final class ResultHeaders {
   /** Checks that the named host signed {@code header}. It does not check membership of a view. */
   public void verifyHeader(Roster roster, ResultHeader header, HeaderSignature signature)
       throws InvalidMessageException {
-    if (signature.getPath().getLeafCount() > MAX_HEADERS_PER_SIGNATURE) {
+    int maxHeaderCount =
+        cluster.getGenesis().getFormatVersion() == 1
+            ? MAX_HEADERS_PER_SIGNATURE_IN_VERSION_1
+            : MAX_HEADERS_PER_SIGNATURE;
+    if (signature.getPath().getLeafCount() > maxHeaderCount) {
       throw new InvalidMessageException(
           "header signature covers %d headers, limit %d",
-          signature.getPath().getLeafCount(), MAX_HEADERS_PER_SIGNATURE);
+          signature.getPath().getLeafCount(), maxHeaderCount);
     }
     ByteString root =
         MerkleTree.computeRoot(hashLeaf(signature.getReplicaId(), header), signature.getPath());

@@ -219,7 +219,12 @@ final class OperatorPlan {
 
   private void putClient(Client client) throws InvalidMessageException {
     GenesisValidator.validateClient(client);
-    clientOverrides.put(client.getId(), client);
+    Client previous = clientOverrides.put(client.getId(), client);
+    if (previous != null && !previous.getName().equals(client.getName())) {
+      // Receipts have only the id, so a new name would apply to earlier receipts too.
+      throw new InvalidMessageException(
+          "client %d is named %s and cannot be renamed", client.getId(), previous.getName());
+    }
     if (clientOverrides.size() > MAX_CLIENT_OVERRIDES) {
       throw new InvalidMessageException(
           "more than %d clients differ from the genesis file", MAX_CLIENT_OVERRIDES);

@@ -28,6 +28,7 @@ public enum Purpose {
   OBJECT_VIEWS,
   ORDER_HEAD,
   STANDING,
+  CLIENT_NAMES,
   HISTORY,
   PLACEMENT,
   EVIDENCE,

@@ -19,8 +19,8 @@ import java.util.stream.IntStream;
 /**
  * The optional {@code epochs.json} next to a genesis file. Connections are pinned to host keys, so
  * without it nobody could reach a cluster whose genesis standbys are all replaced. It is also the
- * proof of membership that all receipts share. It is verified from the genesis file, so it can come
- * from anywhere.
+ * proof of membership and of client names that all receipts share. It is verified from the genesis
+ * file, so it can come from anywhere.
  */
 public final class EpochFile {
   public static final String FILE_NAME = "epochs.json";
@@ -42,16 +42,18 @@ public final class EpochFile {
     StoredEpochs stored =
         JsonFiles.readMessage(file, MAX_FILE_BYTES, StoredEpochs.newBuilder()).build();
     try {
-      return cluster.withKnownEpochs(
-          switch (stored.getFormatVersion()) {
-            case 1 -> stored.getEpochsList();
-            case FORMAT_VERSION ->
-                expandDeltas(cluster.getGenesis().getMembership(), stored.getDeltasList());
-            default ->
-                throw new InvalidMessageException(
-                    "format_version is %d, expected 1 or %d",
-                    stored.getFormatVersion(), FORMAT_VERSION);
-          });
+      ClusterIdentity extended =
+          cluster.withKnownEpochs(
+              switch (stored.getFormatVersion()) {
+                case 1 -> stored.getEpochsList();
+                case FORMAT_VERSION ->
+                    expandDeltas(cluster.getGenesis().getMembership(), stored.getDeltasList());
+                default ->
+                    throw new InvalidMessageException(
+                        "format_version is %d, expected 1 or %d",
+                        stored.getFormatVersion(), FORMAT_VERSION);
+              });
+      return stored.hasClientNames() ? extended.withClientNames(stored.getClientNames()) : extended;
     } catch (InvalidMessageException e) {
       throw new InvalidFileException(file, "is damaged or of another cluster: " + e.getMessage());
     }
@@ -80,6 +82,9 @@ public final class EpochFile {
                   .addAllDomains(domains.stream().map(next::getDomains).toList())
                   .addAllHosts(hosts.stream().map(next::getHosts).toList()));
       previous = next;
+    }
+    if (chain.getClientNames().hasCertificate()) {
+      stored.setClientNames(chain.getClientNames());
     }
     return stored.build();
   }

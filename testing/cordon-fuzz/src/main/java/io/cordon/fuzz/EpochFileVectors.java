@@ -1,12 +1,17 @@
 package io.cordon.fuzz;
 
 import io.cordon.protocol.ClusterIdentity;
+import io.cordon.protocol.EnrolledClients;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.files.EpochFile;
 import io.cordon.protocol.files.GenesisFile;
+import io.cordon.protocol.proto.CertifiedNames;
+import io.cordon.protocol.proto.Client;
+import io.cordon.protocol.proto.ClientNames;
 import io.cordon.protocol.proto.CommitCertificate;
 import io.cordon.protocol.proto.EpochChange;
+import io.cordon.protocol.proto.StateSummary;
 import io.cordon.protocol.proto.VerifiableRecord;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -37,7 +42,24 @@ final class EpochFileVectors {
         samples
             .appendEpoch(storedEpochs, next -> next.getDomainsBuilder(0).getExclusionBuilder())
             .getLast());
-    identity = samples.keys.getIdentity().withKnownEpochs(storedEpochs);
+    ClientNames names =
+        ClientNames.newBuilder()
+            .addClients(Client.newBuilder().setId(1_000).setName("enrolled"))
+            .build();
+    identity =
+        samples
+            .keys
+            .getIdentity()
+            .withKnownEpochs(storedEpochs)
+            .withClientNames(
+                CertifiedNames.newBuilder()
+                    .setNames(names)
+                    .setCertificate(
+                        samples.certifySummary(
+                            new Roster(storedEpochs.getLast().getMembership()),
+                            StateSummary.newBuilder()
+                                .setClientNamesDigest(EnrolledClients.hashNames(names))))
+                    .build());
     addValid("version 2 receipt in epoch 0", createVersion2Receipt(List.of()));
     addValid("version 2 receipt in epoch 2", createVersion2Receipt(twoEpochs));
     addValid("version 2 receipt under the certificate that starts its epoch", starting);

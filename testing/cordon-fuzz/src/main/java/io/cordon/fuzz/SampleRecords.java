@@ -241,8 +241,10 @@ final class SampleRecords {
     edit.accept(view);
     ObjectViews views = ObjectViews.newBuilder().addViews(view).build();
     MerkleTree tree =
-        MessageDigests.buildViewsTree(
-            List.of(ObjectViews.getDefaultInstance(), ObjectViews.getDefaultInstance(), views));
+        new MerkleTree(
+            Stream.of(ObjectViews.getDefaultInstance(), ObjectViews.getDefaultInstance(), views)
+                .map(MessageDigests::hashViews)
+                .toList());
     ExecutedBatch output = outputs.get(1);
     Receipt.Builder receipt =
         Receipt.newBuilder()
