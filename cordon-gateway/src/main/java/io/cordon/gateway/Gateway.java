@@ -10,6 +10,8 @@ import io.cordon.protocol.EpochChain;
 import io.cordon.protocol.files.EpochFile;
 import io.cordon.protocol.files.JsonFiles;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -284,7 +286,9 @@ public final class Gateway implements AutoCloseable {
     return switch (outcome) {
       case Outcome.Certified certified -> {
         ObjectNode response = ReceiptJson.formatResponse(codec, request, certified, !minimal);
-        yield createResponse(200, JSON_TYPE, Json.encodeTree(response));
+        ByteBuf body = ByteBufAllocator.DEFAULT.ioBuffer();
+        Json.writeLine(response, new ByteBufOutputStream(body));
+        yield createResponse(200, JSON_TYPE, body);
       }
       case Outcome.Refused refused ->
           createProblem(Problem.classifyRefusal(refused), refused.reason());

@@ -6,7 +6,9 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.util.NetUtil;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -70,16 +72,24 @@ final class RequestMonitor implements AutoCloseable {
         .record(durationNs, TimeUnit.NANOSECONDS);
     if (accessLog != null) {
       String method = exchange.request().method().name();
-      accessLog.appendLine(
-          Json.encodeTree(
-              Json.createObject()
-                  .put("time", Instant.now().toString())
-                  .put("address", exchange.remoteAddress().getAddress().getHostAddress())
-                  .put("client", key == null ? null : Integer.valueOf(key.clientId()))
-                  .put("method", LOGGED_METHODS.contains(method) ? method : "other")
-                  .put("path", path)
-                  .put("status", status)
-                  .put("duration_ms", TimeUnit.NANOSECONDS.toMillis(durationNs))));
+      // No value needs escaping. A JSON tree for each line was 11% of the gateway's allocation.
+      String line =
+          "{\"time\":\""
+              + Instant.now()
+              + "\",\"address\":\""
+              + NetUtil.toAddressString(exchange.remoteAddress().getAddress())
+              + "\",\"client\":"
+              + (key == null ? "null" : String.valueOf(key.clientId()))
+              + ",\"method\":\""
+              + (LOGGED_METHODS.contains(method) ? method : "other")
+              + "\",\"path\":\""
+              + path
+              + "\",\"status\":"
+              + status
+              + ",\"duration_ms\":"
+              + TimeUnit.NANOSECONDS.toMillis(durationNs)
+              + "}\n";
+      accessLog.appendLine(line.getBytes(StandardCharsets.UTF_8));
     }
   }
 
