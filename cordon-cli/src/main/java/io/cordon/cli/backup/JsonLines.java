@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Supplier;
 
 /** Streams a file of one JSON object a line. Blank lines are skipped. */
 public final class JsonLines {
@@ -24,6 +25,11 @@ public final class JsonLines {
     void handleLine(byte[] line, int lineNumber) throws IOException;
   }
 
+  /** Throws {@link IllegalArgumentException} to refuse a parsed line. */
+  interface FieldsHandler {
+    void handleFields(Map<String, Object> fields) throws IOException;
+  }
+
   private JsonLines() {}
 
   /** Reports an {@link IllegalArgumentException} from {@code handler} with the line number. */
@@ -33,7 +39,36 @@ public final class JsonLines {
   }
 
   static Map<String, Object> parseLine(byte[] line) {
-    return Json.convertToMap(Json.parseObject(line));
+    return Json.parseMap(line);
+  }
+
+  /** Parses {@code line} in parallel with others. Errors are reported in the order of the lines. */
+  static void addParseTask(
+      OrderedBatch batch, Path file, byte[] line, int lineNumber, FieldsHandler handler)
+      throws IOException {
+    batch.addTask(
+        line.length,
+        () -> {
+          Supplier<Map<String, Object>> fields = parseAndDeferError(line);
+          return () -> {
+            try {
+              handler.handleFields(fields.get());
+            } catch (IllegalArgumentException e) {
+              throw createLineError(file, lineNumber, e);
+            }
+          };
+        });
+  }
+
+  private static Supplier<Map<String, Object>> parseAndDeferError(byte[] line) {
+    try {
+      Map<String, Object> fields = parseLine(line);
+      return () -> fields;
+    } catch (IllegalArgumentException e) {
+      return () -> {
+        throw e;
+      };
+    }
   }
 
   static void splitLines(Path file, LineHandler handler) throws IOException {
@@ -70,7 +105,7 @@ public final class JsonLines {
     }
   }
 
-  static InvalidFileException createLineError(
+  private static InvalidFileException createLineError(
       Path file, int lineNumber, IllegalArgumentException cause) {
     return new InvalidFileException(
         file,

@@ -15,7 +15,9 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -87,11 +89,18 @@ public final class RecordExporter {
             snapshot.getStatement().getLogTimeMs(),
             retentionMs);
     Set<ByteString> exportedKeyHashes = new HashSet<>();
+    OrderedBatch batch = new OrderedBatch();
     entries.visitEntries(
-        entry ->
-            codec
-                .exportRecord(entry.value(), entries::findValue)
-                .ifPresent(record -> exportRecord(record, object, entries, exportedKeyHashes)));
+        entry -> {
+          try {
+            batch.addTask(
+                entry.value().length,
+                () -> convertRecord(entry, object, entries, exportedKeyHashes));
+          } catch (IOException e) {
+            throw new UncheckedIOException(e.getMessage(), e);
+          }
+        });
+    batch.runTasks();
     entries.visitEntries(
         entry -> {
           if (!exportedKeyHashes.contains(entry.keyHash())) {
@@ -100,29 +109,38 @@ public final class RecordExporter {
         });
   }
 
-  private void exportRecord(
-      Map<String, Object> record,
-      int object,
-      ServiceEntries entries,
-      Set<ByteString> exportedKeyHashes) {
+  /** Only the continuation uses {@code exportedKeyHashes} and the output. */
+  private OrderedBatch.Continuation convertRecord(
+      HashedEntry entry, int object, ServiceEntries entries, Set<ByteString> exportedKeyHashes) {
+    Map<String, Object> record = codec.exportRecord(entry.value(), entries::findValue).orElse(null);
+    if (record == null || record.containsKey(ExportFormat.KIND)) {
+      return () -> {};
+    }
     StoredRecord stored;
     try {
       stored = codec.importRecord(record);
     } catch (IllegalArgumentException _) {
       // The import would refuse the record, so its entries are exported as bytes.
-      return;
+      return () -> {};
     }
     List<HashedEntry> imported = stored.entries().stream().map(HashedEntry::hashEntry).toList();
-    if (!record.containsKey(ExportFormat.KIND)
-        && ObjectRouter.getObjectIndex(stored.routingKey(), backups.cluster().getObjectCount())
-            == object
-        && imported.stream()
-            .allMatch(
-                entry ->
-                    entries.containsEntry(entry) && !exportedKeyHashes.contains(entry.keyHash()))) {
-      imported.forEach(entry -> exportedKeyHashes.add(entry.keyHash()));
-      writeLine("record", (ObjectNode) Json.convertToTree(record));
+    if (ObjectRouter.getObjectIndex(stored.routingKey(), backups.cluster().getObjectCount())
+            != object
+        || !imported.stream().allMatch(entries::containsEntry)) {
+      return () -> {};
     }
+    List<ByteString> keyHashes = imported.stream().map(HashedEntry::keyHash).toList();
+    Map<String, Object> fields = new LinkedHashMap<>();
+    fields.put(ExportFormat.KIND, "record");
+    fields.putAll(record);
+    byte[] line = Json.encodeLine(fields);
+    return () -> {
+      if (Collections.disjoint(exportedKeyHashes, keyHashes)) {
+        exportedKeyHashes.addAll(keyHashes);
+        output.write(line);
+        lineCount++;
+      }
+    };
   }
 
   private void exportEntry(HashedEntry entry, int object) {

@@ -35,6 +35,7 @@ public final class RecordImporter {
   private final long nowMs;
   private final Consumer<String> progress;
   private final Map<Integer, Integer> lineCountsByObject = new HashMap<>();
+  private final OrderedBatch batch = new OrderedBatch();
   private @Nullable LineImporter importer;
 
   /** {@code stagingDirectory} needs space for a copy of {@code file}, and receives the states. */
@@ -64,7 +65,16 @@ public final class RecordImporter {
   private LineImporter partitionLines() throws IOException {
     Map<Integer, DataOutputStream> partitions = new HashMap<>();
     try {
-      JsonLines.splitLines(file, (line, lineNumber) -> partitionLine(line, lineNumber, partitions));
+      JsonLines.splitLines(
+          file,
+          (line, lineNumber) ->
+              JsonLines.addParseTask(
+                  batch,
+                  file,
+                  line,
+                  lineNumber,
+                  fields -> partitionLine(fields, line, lineNumber, partitions)));
+      batch.runTasks();
     } finally {
       for (DataOutputStream partition : partitions.values()) {
         partition.close();
@@ -81,9 +91,13 @@ public final class RecordImporter {
     return importer;
   }
 
-  private void partitionLine(byte[] line, int lineNumber, Map<Integer, DataOutputStream> partitions)
+  private void partitionLine(
+      Map<String, Object> fields,
+      byte[] line,
+      int lineNumber,
+      Map<Integer, DataOutputStream> partitions)
       throws IOException {
-    Map<String, Object> fields = JsonLines.parseLine(line);
+
     if (importer == null) {
       importer =
           fields.containsKey(ExportFormat.KIND) && !fields.containsKey("client")
@@ -118,12 +132,14 @@ public final class RecordImporter {
               new BufferedInputStream(Files.newInputStream(getPartitionFile(object))))) {
         for (int index = 0; index < lineCount; index++) {
           int lineNumber = input.readInt();
-          try {
-            selected.applyLine(JsonLines.parseLine(input.readNBytes(input.readInt())), target);
-          } catch (IllegalArgumentException e) {
-            throw JsonLines.createLineError(file, lineNumber, e);
-          }
+          JsonLines.addParseTask(
+              batch,
+              file,
+              input.readNBytes(input.readInt()),
+              lineNumber,
+              fields -> selected.applyLine(fields, target));
         }
+        batch.runTasks();
       }
       Files.delete(getPartitionFile(object));
     }
