@@ -7,6 +7,7 @@ import io.cordon.cluster.checkpoint.Checkpoints;
 import io.cordon.cluster.checkpoint.LostBatches;
 import io.cordon.cluster.operator.GenesisValidator;
 import io.cordon.cluster.operator.OperatorChanges;
+import io.cordon.cluster.operator.TimeConfirmation;
 import io.cordon.cluster.ordering.OrderQueries;
 import io.cordon.cluster.ordering.Ordering;
 import io.cordon.cluster.ordering.StaleItems;
@@ -29,6 +30,7 @@ import io.cordon.cluster.state.ReplicaIds;
 import io.cordon.cluster.suspicion.Complaints;
 import io.cordon.cluster.suspicion.Epochs;
 import io.cordon.cluster.suspicion.Exclusions;
+import io.cordon.cluster.suspicion.Restarts;
 import io.cordon.cluster.suspicion.Suspicion;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.EnrolledClients;
@@ -90,6 +92,8 @@ public final class ClusterStateMachine {
   private final PlacementReconciler reconciler;
   private final Exclusions exclusions;
   private final OperatorChanges operatorChanges;
+  private final TimeConfirmation timeConfirmation;
+  private final Restarts restarts;
 
   /** Creates the state at commit 0. The genesis must satisfy {@link GenesisValidator}. */
   public ClusterStateMachine(ClusterIdentity cluster) {
@@ -123,6 +127,8 @@ public final class ClusterStateMachine {
     Epochs epochs = new Epochs(state, viewChanges, suspicion);
     exclusions = new Exclusions(state, epochs);
     operatorChanges = new OperatorChanges(state, epochs, viewChanges, lostBatches);
+    timeConfirmation = new TimeConfirmation(state);
+    restarts = new Restarts(state);
   }
 
   /** Continues from the {@link ClusterSnapshot#state} of this host or of a certified commit. */
@@ -147,8 +153,14 @@ public final class ClusterStateMachine {
     operatorChanges.verifyChange(change);
   }
 
-  /** Applies the next commit. A payload that is malformed or over a quota counts as empty. */
+  /** Applies a next commit that starts no timeline. */
   public CommitEffects applyCommit(long index, long logTimeMs, List<DomainBlock> blocks) {
+    return applyCommit(index, logTimeMs, /* startsTimeline= */ false, blocks);
+  }
+
+  /** Applies the next commit. A payload that is malformed or over a quota counts as empty. */
+  public CommitEffects applyCommit(
+      long index, long logTimeMs, boolean startsTimeline, List<DomainBlock> blocks) {
     ProgressRecord.Builder progress = state.progress;
     checkInvariant(
         index == progress.getCommitIndex() + 1 && logTimeMs >= progress.getLogTimeMs(),
@@ -161,11 +173,17 @@ public final class ClusterStateMachine {
     CommitChanges changes = new CommitChanges();
     state.changes = changes;
     progress.setCommitIndex(index);
+    long gapMs = logTimeMs - progress.getLogTimeMs();
     suspicion.advanceTime(logTimeMs, blocks);
+    restarts.recordCommit(gapMs, startsTimeline);
     for (int i = 0; i < blocks.size(); i++) {
       if (state.roster.isActiveDomain(blocks.get(i).domain())) {
         applyBlock(i, blocks.get(i));
       }
+    }
+    if (timeConfirmation.countReports()) {
+      // The unconfirmed log time may have been below the view numbers of a lost history.
+      restarts.renumberViews();
     }
     ordering.orderVotedBatches();
     // The sweep can discard the checkpoint that a refutation started from.
@@ -261,6 +279,11 @@ public final class ClusterStateMachine {
     return state.operators.getConfirmedTimeMs();
   }
 
+  /** Returns the last committed clock report of {@code domain}. */
+  public boolean isClockAhead(int domain) {
+    return domain < state.domains.size() && state.domains.get(domain).getClockAhead();
+  }
+
   public ClusterSnapshot createSnapshot() {
     ByteString encodedState = state.toRecord().toByteString();
     List<ObjectViews> views = state.groups.stream().map(group -> group.getViews()).toList();
@@ -304,6 +327,9 @@ public final class ClusterStateMachine {
     payload
         .getMemoryReportsList()
         .forEach(report -> hostSelector.applyMemoryReport(domain, report));
+    payload
+        .getClockAheadReportsList()
+        .forEach(ahead -> timeConfirmation.applyReport(domain, ahead));
     for (Corroboration corroboration : payload.getCorroborationsList()) {
       if (corroboration.hasWrongRoot()) {
         checkpoints.applyRefutation(domain, corroboration.getWrongRoot());
@@ -364,6 +390,9 @@ public final class ClusterStateMachine {
     suspicion.convictSuspects();
     viewChanges.removeResignedReplicas();
     operatorChanges.applyPendingChange();
+    if (state.changes.update.hasMembership()) {
+      complaints.updateLevels(/* elapsedMs= */ 0);
+    }
   }
 
   private CommitEffects finishCommit(CommitChanges changes) {

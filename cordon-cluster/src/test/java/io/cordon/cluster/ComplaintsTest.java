@@ -61,6 +61,20 @@ class ComplaintsTest {
     assertThat(getLevel()).isEqualTo(ComplaintLevel.NONE);
   }
 
+  @Test
+  void earlierComplaintsDoNotBecomeAMajorityThroughAnExclusion() {
+    driver.addComplaints(accused, 6);
+    driver.runFor(5_000);
+    driver.addCorroborations(List.of(5, 6, 7, 8, 9), /* accusedHost= */ 11);
+    driver.addCorroborations(List.of(5, 6, 7, 8, 9), /* accusedHost= */ 12);
+    driver.runFor(300);
+    assertThat(driver.getPurgatoryHosts()).isEmpty();
+
+    driver.addComplaints(accused, 6);
+    driver.runFor(300);
+    assertThat(driver.getPurgatoryHosts()).containsExactly(accused.getHost());
+  }
+
   private ComplaintLevel getLevel() {
     return Messages.parseTrusted(StateRecord.parser(), driver.machine.createSnapshot().state())
         .getGroups(0)

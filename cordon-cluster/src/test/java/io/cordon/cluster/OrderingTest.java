@@ -29,6 +29,17 @@ class OrderingTest {
   private final Batch batch = driver.createBatch(0, members.getFirst());
 
   @Test
+  void noBatchIsOrderedWhileMoreThanFDomainsReportAClockAhead() {
+    LogDriver log = LogDriver.startGroup(7, 1, 5);
+    for (int domain = 0; domain < 3; domain++) {
+      long height = log.clusterState.getHead(0).getHeight();
+      log.getPayload(domain).addClockAheadReports(true);
+      log.orderBatch(0);
+      assertThat(log.clusterState.getHead(0).getHeight() - height).isEqualTo(domain < 2 ? 1 : 0);
+    }
+  }
+
+  @Test
   void ordersOnceAtExactlyTheQuorumAndChainsTheEntry() {
     OrderHead head = driver.clusterState.getHead(0);
     for (int repeat = 0; repeat < 2; repeat++) {

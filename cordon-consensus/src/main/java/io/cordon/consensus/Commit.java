@@ -9,9 +9,11 @@ import java.util.List;
  *
  * @param index 1 for the first commit; consecutive across epochs
  * @param logTimeMs never less than that of the previous commit
+ * @param startsTimeline whether f + 1 domains have now changed their boot id since the last such
+ *     commit
  * @param blocks the newly committed blocks in order, with or without payload
  */
-public record Commit(long index, long logTimeMs, List<Block> blocks) {
+public record Commit(long index, long logTimeMs, boolean startsTimeline, List<Block> blocks) {
   /**
    * A committed block.
    *

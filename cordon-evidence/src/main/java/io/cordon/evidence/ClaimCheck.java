@@ -6,8 +6,12 @@ import io.cordon.evidence.proto.OfferStatus;
 import io.cordon.protocol.EpochChain;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.MessageDigests;
+import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Corroboration;
 import io.cordon.protocol.proto.Evidence;
+import io.cordon.protocol.proto.SignedHeader;
+import io.cordon.protocol.proto.Standing;
+import java.util.List;
 
 /**
  * The outcome of comparing delivered evidence with its claim.
@@ -18,7 +22,7 @@ import io.cordon.protocol.proto.Evidence;
 record ClaimCheck(OfferStatus status, boolean isHostile, ByteString evidence, long elapsedNs) {
   /** Runs off the event loop. */
   static ClaimCheck checkClaim(
-      EvidenceVerifier verifier, EpochChain chain, ClaimedEvidence delivery) {
+      EvidenceVerifier verifier, EpochChain chain, Standing standing, ClaimedEvidence delivery) {
     Corroboration claim = delivery.getClaim();
     WorkMeter meter = new WorkMeter();
     meter.addBytes(delivery.getEvidence().size());
@@ -30,6 +34,10 @@ record ClaimCheck(OfferStatus status, boolean isHostile, ByteString evidence, lo
       if (evidence.hasWrongExecution()
           && evidence.getWrongExecution().getExpectedHeaderDigest().isEmpty()) {
         throw new InvalidMessageException("evidence has no expected_header_digest");
+      }
+      if (listOrderHeaders(evidence).stream()
+          .anyMatch(signed -> Views.mayPrecedeRollback(standing, signed.getHeader().getView()))) {
+        return createFailure(OfferStatus.OFFER_STATUS_REJECTED, false, meter);
       }
       Verdict verdict = verifier.verifyEvidence(evidence, chain, meter);
       // A correct accuser can be in another epoch, or dispute a header whose state root is right.
@@ -48,6 +56,20 @@ record ClaimCheck(OfferStatus status, boolean isHostile, ByteString evidence, lo
     } catch (UndecidedException e) {
       return createFailure(OfferStatus.OFFER_STATUS_UNDECIDED, false, meter);
     }
+  }
+
+  /**
+   * Returns the headers that are evidence only if the log has not forked since they were signed.
+   */
+  private static List<SignedHeader> listOrderHeaders(Evidence evidence) {
+    return switch (evidence.getKindCase()) {
+      case ORDER_CONTRADICTION -> List.of(evidence.getOrderContradiction().getHeader());
+      case CONFLICTING_HEADERS ->
+          List.of(
+              evidence.getConflictingHeaders().getFirst(),
+              evidence.getConflictingHeaders().getSecond());
+      case TWIN_BLOCKS, WRONG_EXECUTION, KIND_NOT_SET -> List.of();
+    };
   }
 
   private static ClaimCheck createFailure(OfferStatus status, boolean isHostile, WorkMeter meter) {

@@ -11,6 +11,7 @@ import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.Corroboration;
+import io.cordon.protocol.proto.Standing;
 import io.cordon.protocol.runtime.Metrics;
 import java.util.Comparator;
 import java.util.List;
@@ -183,6 +184,7 @@ final class VerificationQueue {
         turn.isVerifying = true;
         ClaimedEvidence delivery = Objects.requireNonNull(turn.delivery);
         EpochChain chain = context.chain().get();
+        Standing standing = context.clusterState().getStanding();
         EvidenceVerifier selected = selectVerifier();
         context
             .getEnvironment()
@@ -195,7 +197,7 @@ final class VerificationQueue {
         context
             .getEnvironment()
             .compute(
-                () -> ClaimCheck.checkClaim(selected, chain, delivery),
+                () -> ClaimCheck.checkClaim(selected, chain, standing, delivery),
                 check -> finishVerification(source, turn, check));
       }
     }

@@ -20,6 +20,7 @@ import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.ResultHeader;
 import io.cordon.protocol.proto.SignedBlockHeader;
 import io.cordon.protocol.proto.SignedHeader;
+import io.cordon.protocol.proto.Standing;
 import io.cordon.protocol.proto.WrongExecution;
 import io.cordon.protocol.proto.WrongRoot;
 import java.util.Collections;
@@ -244,6 +245,7 @@ class EvidenceVerifierTest {
                                 new EvidenceVerifier(
                                     cluster.getIdentity(), CounterService.RESOLVER),
                                 chain,
+                                Standing.getDefaultInstance(),
                                 delivery)
                             .status()))
         .containsExactly(

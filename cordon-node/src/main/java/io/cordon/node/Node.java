@@ -264,6 +264,9 @@ public final class Node implements EventHandler {
     if (feed.getUpdateAgeMs() > MAX_UPDATE_AGE_MS) {
       return "the last commit arrived " + feed.getUpdateAgeMs() + " ms ago";
     }
+    if (clusterState.getStanding().getTimeUnconfirmed()) {
+      return Limits.UNCONFIRMED_TIME_REASON;
+    }
     if (!feed.isHistoryConfirmed()) {
       return "the other domains have not confirmed the stored commits yet";
     }

@@ -26,6 +26,7 @@ import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.CertifiedState;
+import io.cordon.protocol.proto.ClusterUpdate;
 import io.cordon.protocol.proto.CommitCertificate;
 import io.cordon.protocol.proto.Evidence;
 import io.cordon.protocol.proto.HostReport;
@@ -68,6 +69,7 @@ final class Standby implements LogApplication {
   private final HistoryStore history;
   private final HistoryRepair historyRepair;
   private final CertifiedStateCache certifiedStates = new CertifiedStateCache();
+  private final DowntimeDetector downtime;
   private ClusterStateMachine stateMachine;
   private boolean validator;
   private long lastCommitMs;
@@ -84,6 +86,7 @@ final class Standby implements LogApplication {
     this.accuser = accuser;
     stateMachine = new ClusterStateMachine(context.cluster());
     archive = new RecordArchive(context.domain());
+    downtime = new DowntimeDetector(environment);
     payloads = new PayloadQueue();
     feed =
         new FeedPublisher(environment, () -> stateMachine.createFullUpdate(), this::createFeedPage);
@@ -201,11 +204,16 @@ final class Standby implements LogApplication {
 
   @Override
   public boolean hasPayload() {
-    return !payloads.isEmpty();
+    return !payloads.isEmpty() || isClockReportDue();
   }
 
   @Override
   public ByteString takePayload(int maxBytes) {
+    if (isClockReportDue()) {
+      payloads.addPayload(
+          context.host(),
+          Payload.newBuilder().addClockAheadReports(downtime.isClockAhead()).build());
+    }
     return payloads.takePayload(stateMachine);
   }
 
@@ -221,11 +229,14 @@ final class Standby implements LogApplication {
             .map(
                 b -> new DomainBlock(b.domain(), b.round(), b.timestampMs(), b.twin(), b.payload()))
             .toList();
-    CommitEffects effects = stateMachine.applyCommit(commit.index(), commit.logTimeMs(), blocks);
+    CommitEffects effects =
+        stateMachine.applyCommit(
+            commit.index(), commit.logTimeMs(), commit.startsTimeline(), blocks);
     lastCommitMs = environment.getMonotonicTimeMs();
     history.appendRecords(effects.records());
     archive.addRecords(commit, effects.acceptedRecords());
     feed.publishUpdate(effects.update());
+    downtime.compareClock(commit.logTimeMs());
     return new CommitOutcome(effects.checkpoint(), effects.nextMembership());
   }
 
@@ -247,7 +258,9 @@ final class Standby implements LogApplication {
     lastCommitMs = environment.getMonotonicTimeMs();
     ApplicationSnapshot snapshot = createSnapshot();
     history.restartAt(snapshot.summary().getHistoryLength(), snapshot.summary().getHistoryDigest());
-    feed.restartAt(stateMachine.createFullUpdate().getCommitIndex());
+    ClusterUpdate update = stateMachine.createFullUpdate();
+    feed.restartAt(update.getCommitIndex());
+    downtime.compareClock(update.getLogTimeMs());
   }
 
   @Override
@@ -271,6 +284,10 @@ final class Standby implements LogApplication {
   @Override
   public void onEquivocation(SignedBlockHeader first, SignedBlockHeader second) {
     accuser.accept(EvidenceBuilders.buildTwinBlocks(first, second));
+  }
+
+  private boolean isClockReportDue() {
+    return downtime.isClockAhead() != stateMachine.isClockAhead(context.domain());
   }
 
   private FeedPage.Builder createFeedPage() {

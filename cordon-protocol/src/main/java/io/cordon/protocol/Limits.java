@@ -61,6 +61,10 @@ public final class Limits {
   /** Log time follows wall clocks that are further ahead than this only if operators confirm it. */
   public static final long MAX_CLOCK_STEP_MS = 15 * 60_000;
 
+  /** Why requests are refused while log time is unconfirmed. */
+  public static final String UNCONFIRMED_TIME_REASON =
+      "hosts started with clocks over 15 minutes ahead of log time; correct the clocks, or after a downtime apply the operator change 'confirm_time: now'";
+
   /** A wall clock that differs from log time by more than this is reported. */
   public static final long CLOCK_WARNING_OFFSET_MS = 5_000;
 

@@ -3,6 +3,7 @@ package io.cordon.protocol;
 import io.cordon.protocol.proto.Checkpoint;
 import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.Standing;
 import io.cordon.protocol.proto.View;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,15 @@ public final class Views {
 
   public static boolean hasQuorum(View view) {
     return view.getMembersCount() >= getQuorum(view);
+  }
+
+  /**
+   * Returns whether a header of {@code view} can be of a history that a rollback has lost. It then
+   * proves nothing by contradicting this history's order or headers.
+   */
+  public static boolean mayPrecedeRollback(Standing standing, long view) {
+    return standing.getTimeUnconfirmed()
+        || Long.compareUnsigned(view, standing.getRestartView()) < 0;
   }
 
   /** Returns whether {@code host} has a member or a candidate of {@code group}. */

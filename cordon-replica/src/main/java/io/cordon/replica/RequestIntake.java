@@ -104,6 +104,10 @@ final class RequestIntake {
     if (!context.clusterState.isInitialized() || context.feed.isStale()) {
       return new Rejection(RefusalReason.REFUSAL_REASON_UNAVAILABLE, "no recent commit");
     }
+    if (context.clusterState.getStanding().getTimeUnconfirmed()) {
+      return new Rejection(
+          RefusalReason.REFUSAL_REASON_UNAVAILABLE, Limits.UNCONFIRMED_TIME_REASON);
+    }
     if (!Views.hasQuorum(context.clusterState.getGroup(call.getObject()).getView())) {
       return Proposer.NO_QUORUM;
     }

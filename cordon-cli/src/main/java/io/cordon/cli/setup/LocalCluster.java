@@ -4,6 +4,7 @@ import io.cordon.client.ClientOptions;
 import io.cordon.client.CordonClient;
 import io.cordon.manager.ClusterFiles;
 import io.cordon.protocol.ClusterIdentity;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.files.InvalidFileException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -33,7 +34,8 @@ public final class LocalCluster {
 
   /**
    * Starts the managers that are not running, waits until all objects serve, and returns how many
-   * it started. On failure it stops those again. On success they outlive this process.
+   * it started. On failure it stops those again, unless operators must confirm the time. On success
+   * they outlive this process.
    */
   public int startManagers(long timeoutMs) throws IOException, InterruptedException {
     ClusterIdentity cluster = ClusterFiles.readIdentityWithEpochs(directory.getGenesisFile());
@@ -46,12 +48,15 @@ public final class LocalCluster {
           Files.writeString(hostDirectory.resolve(PID_FILE_NAME), process.pid() + "\n");
         }
       }
-      waitUntilServing(cluster, started, timeoutMs);
-      return started.size();
+      if (waitUntilServing(cluster, started, timeoutMs)) {
+        return started.size();
+      }
     } catch (IOException e) {
       stopManagers(started.keySet());
       throw e;
     }
+    throw new IOException(
+        "the managers are running, but refuse requests: " + Limits.UNCONFIRMED_TIME_REASON);
   }
 
   /** Stops every running manager, with SIGKILL after a timeout, and returns how many there were. */
@@ -82,7 +87,8 @@ public final class LocalCluster {
     return runningCount;
   }
 
-  private static void waitUntilServing(
+  /** Returns false if the cluster does not serve because its log time is unconfirmed. */
+  private static boolean waitUntilServing(
       ClusterIdentity cluster, Map<Path, Process> started, long timeoutMs) throws IOException {
     long startNs = System.nanoTime();
     try (CordonClient client =
@@ -95,11 +101,22 @@ public final class LocalCluster {
           checkAlive(started);
           if (getElapsedMs(startNs) >= timeoutMs) {
             throw e;
+          } else if (isTimeUnconfirmed(client)) {
+            return false;
           }
         }
       }
     }
     checkAlive(started);
+    return true;
+  }
+
+  private static boolean isTimeUnconfirmed(CordonClient client) {
+    try {
+      return client.fetchStatus(SERVING_CHECK_MS).getStanding().getTimeUnconfirmed();
+    } catch (IOException _) {
+      return false; // No manager has a certified state yet.
+    }
   }
 
   private static void checkAlive(Map<Path, Process> processes) throws IOException {

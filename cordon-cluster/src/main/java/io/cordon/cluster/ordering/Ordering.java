@@ -246,6 +246,7 @@ public final class Ordering {
 
   private boolean canOrder(GroupState group) {
     return group.hasQuorum()
+        && !state.progress.getTimeUnconfirmed()
         && group.chain.getHeight() - group.checkpoints.getLatestHeight() < MAX_UNCERTIFIED_HEIGHTS
         && hasRoomForCheckpoint(group);
   }

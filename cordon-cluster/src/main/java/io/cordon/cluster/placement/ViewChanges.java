@@ -181,7 +181,7 @@ public final class ViewChanges {
     View.Builder view =
         View.newBuilder()
             .setObject(group.object)
-            .setNumber(previous.getNumber() + 1)
+            .setNumber(Math.max(previous.getNumber() + 1, state.progress.getRestartView()))
             .setReplicaCount(replicaCount)
             .setStartTimeMs(state.getLogTimeMs());
     group.members.forEach(member -> view.addMembers(member.member));

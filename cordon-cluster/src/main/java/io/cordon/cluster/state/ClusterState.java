@@ -184,6 +184,8 @@ public final class ClusterState {
             .setOperators(operators.getPolicy())
             .setProtocolVersion(operators.getProtocolVersion())
             .setService(configs.getCurrent().getService())
+            .setTimeUnconfirmed(progress.getTimeUnconfirmed())
+            .setRestartView(progress.getRestartView())
             .setExclusionAlarm(operators.getExclusionAlarm());
     for (int host = 0; host < hosts.size(); host++) {
       HostRecord.Builder record = hosts.get(host);

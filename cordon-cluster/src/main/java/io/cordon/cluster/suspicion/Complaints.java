@@ -24,7 +24,11 @@ public final class Complaints {
     }
   }
 
-  /** Updates every member's level. The previous call was {@code elapsedMs} of active time ago. */
+  /**
+   * Updates every member's level. The previous call was {@code elapsedMs} of active time ago. In a
+   * commit that has ended the epoch, complaints that the new thresholds would give more effect
+   * lapse.
+   */
   public void updateLevels(long elapsedMs) {
     long periodMs = state.timeouts.complaintPeriodMs;
     boolean periodEnded =
@@ -48,6 +52,13 @@ public final class Complaints {
         domains.or(member.previousComplaints);
         domains.and(activeDomains);
         ComplaintLevel level = computeLevel(domains.cardinality(), heardDomainCount);
+        if (state.changes.update.hasMembership() && !member.complaintLevel.isAtLeast(level)) {
+          // The member may have recovered long ago. Witnesses that still find it late complain
+          // again.
+          member.complaints.clear();
+          member.previousComplaints.clear();
+          level = ComplaintLevel.NONE;
+        }
         state.changes.placementRequired |= level != member.complaintLevel;
         member.complaintLevel = level;
       }

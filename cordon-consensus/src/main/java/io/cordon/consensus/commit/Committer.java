@@ -83,7 +83,9 @@ public final class Committer {
         committedRound = decidedRound;
         schedule.scoreCommit(dag, anchors);
         dag.setGarbageRound(computeGarbageRound(committedRound));
-        return new Commit(++commitIndex, logTimeMs, blocks);
+        commitIndex++;
+        return new Commit(
+            commitIndex, logTimeMs, timelines.getFirstCommitIndex() == commitIndex, blocks);
       }
     }
   }

@@ -9,8 +9,8 @@ import io.cordon.protocol.runtime.Environment;
  *
  * <p>Log time never decreases and deletes expired records, so it must not follow a wall clock that
  * steps. This clock runs on the monotonic clock and slews toward the wall clock. It steps forward
- * only when it starts, by at most {@link Limits#MAX_CLOCK_STEP_MS}; to the committed log time; and
- * to a time that operators have confirmed.
+ * only to the first wall time that is at most {@link Limits#MAX_CLOCK_STEP_MS} ahead; to the
+ * committed log time; and to a time that operators have confirmed.
  */
 final class LogClock {
   /** The clock gains or loses at most 1 ms in this time. */
@@ -22,6 +22,10 @@ final class LogClock {
   private final Environment environment;
   private final Genesis genesis;
   private boolean started;
+
+  /** The wall clock has been plausible since the start, so the downtime has been counted. */
+  private boolean synchronizedOnce;
+
   private long timeMs;
   private long monotonicTimeMs;
 
@@ -36,11 +40,15 @@ final class LogClock {
     long confirmedMs = Math.max(confirmedTimeMs, genesis.getConfirmedTimeMs());
     long wallTimeMs = environment.getWallTimeMs();
     long nowMs = environment.getMonotonicTimeMs();
-    if (started) {
+    boolean hasRecords = minimumMs > 0 || confirmedMs > 0;
+    if (!synchronizedOnce && (!hasRecords || isPlausibleDowntime(wallTimeMs - minimumMs))) {
+      timeMs = wallTimeMs;
+      synchronizedOnce = true;
+    } else if (started) {
       advanceTime(nowMs, wallTimeMs, minimumMs);
     } else {
-      boolean hasRecords = minimumMs > 0 || confirmedMs > 0;
-      timeMs = hasRecords ? computeRestartTimeMs(wallTimeMs, minimumMs) : wallTimeMs;
+      // An unknown downtime must still be a gap in log time, which starts the grace period.
+      timeMs = minimumMs + genesis.getParameters().getSuspicionTimeoutMs();
     }
     if (timeMs < confirmedMs) {
       boolean plausible = wallTimeMs - confirmedMs <= Limits.MAX_CLOCK_STEP_MS;
@@ -59,16 +67,8 @@ final class LogClock {
         : environment.getWallTimeMs();
   }
 
-  /**
-   * Without a plausible wall clock the downtime is unknown. It then counts as one suspicion
-   * timeout, so that a restart of all hosts is still a gap in log time, which starts the grace
-   * period.
-   */
-  private long computeRestartTimeMs(long wallTimeMs, long logTimeMs) {
-    long downtimeMs = wallTimeMs - logTimeMs;
-    return downtimeMs >= -COMMIT_DELAY_MS && downtimeMs <= Limits.MAX_CLOCK_STEP_MS
-        ? wallTimeMs
-        : logTimeMs + genesis.getParameters().getSuspicionTimeoutMs();
+  private static boolean isPlausibleDowntime(long downtimeMs) {
+    return downtimeMs >= -COMMIT_DELAY_MS && downtimeMs <= Limits.MAX_CLOCK_STEP_MS;
   }
 
   private void advanceTime(long nowMs, long wallTimeMs, long logTimeMs) {

@@ -7,6 +7,7 @@ import io.cordon.evidence.EvidenceLimits;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.ResultHeaders;
 import io.cordon.protocol.Roster;
+import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.BlockRecord;
 import io.cordon.protocol.proto.CertifiedState;
 import io.cordon.protocol.proto.HeaderMarker;
@@ -126,17 +127,19 @@ public final class HeaderDisputes {
   private @Nullable Kind classifyHeader(SignedHeader signed) {
     ResultHeader header = signed.getHeader();
     long height = header.getHeight();
+    boolean orderProvable =
+        !Views.mayPrecedeRollback(context.clusterState.getStanding(), header.getView());
     if (ResultHeaders.isStartHeader(header)) {
       return null;
     } else if (height > order.getOrderedHeight()) {
-      return role.isMember() ? Kind.UNORDERED : null;
+      return orderProvable && role.isMember() ? Kind.UNORDERED : null;
     }
     if (height > order.getConfirmedHeight()
         || !(order.findPosition(height) instanceof OrderLog.Position position)) {
       return null;
     } else if (!header.getOrderHash().equals(position.orderHash)
         || header.getView() != position.entry.getView()) {
-      return order.getOrderedHeight() - height < EvidenceLimits.MAX_ORDER_ENTRIES
+      return orderProvable && order.getOrderedHeight() - height < EvidenceLimits.MAX_ORDER_ENTRIES
           ? Kind.WRONG_ORDER
           : null;
     }

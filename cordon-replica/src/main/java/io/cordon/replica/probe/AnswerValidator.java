@@ -4,9 +4,11 @@ import io.cordon.execution.RequestAuthenticator;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.ResultHeaders;
+import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.SignedHeader;
+import io.cordon.protocol.proto.Standing;
 import io.cordon.replica.proto.ProbedBatch;
 import io.cordon.replica.proto.VoteExcuse;
 
@@ -29,7 +31,16 @@ final class AnswerValidator {
         && header.getSignature().getHost() == accused.getHost()
         && header.getSerializedSize() <= Limits.MAX_SIGNED_HEADER_BYTES
         && !header.getHeader().getResultsRoot().isEmpty()
+        && !hasObsoleteView(object, header)
         && resultHeaders.isValidHeader(context.getRoster(), header);
+  }
+
+  /** Such a header is no evidence, and no height that can be demanded has its view. */
+  private boolean hasObsoleteView(int object, SignedHeader header) {
+    Standing standing = context.clusterState().getStanding();
+    long oldestView = context.clusterState().getGroup(object).getCheckpoints(0).getView();
+    return Views.mayPrecedeRollback(standing, header.getHeader().getView())
+        && !Views.mayPrecedeRollback(standing, oldestView);
   }
 
   boolean isValidExcuse(ProbedBatch probed, VoteExcuse excuse) {

@@ -117,6 +117,7 @@ final class BlockFiller extends ForwardingLogApplication {
               .setHost(attack.host().host())
               .setCopyLimit(Integer.MAX_VALUE)
               .build();
+      case CLOCK_REPORTS -> true;
       case CHANGE_FRAGMENTS -> createChangeFragment();
     };
   }

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Wrong wall clocks on any number of hosts, and on the client that shares the clock of host 0. */
 class ClockFaultTest {
@@ -54,12 +55,28 @@ class ClockFaultTest {
 
   @ParameterizedTest
   @MethodSource("listSkews")
-  void aRestartOfAllHostsWithWrongClocksServesAndKeepsEveryRecord(int hostCount, long skewMs) {
+  void aRestartWithWrongClocksKeepsEveryRecordAndRefusesOnlyWhileTheyAreAhead(
+      int hostCount, long skewMs) {
     runUnderLoad(
         () -> {
           setSkew(hostCount, skewMs);
           restartCluster(3_000);
           assertThat(getLogTimeErrorMs()).isBetween(-5_000L, 5_000L);
+          assertThat(isServing()).isEqualTo(skewMs < 0);
+          setSkew(hostCount, 0);
+          simulation.runForMs(2_000);
+          assertThat(isServing()).isTrue();
+          assertThat(getLogTimeErrorMs()).isBetween(-1_000L, 1_000L);
+        });
+  }
+
+  @Test
+  void aRestartWithTheClocksOfFDomainsAheadServes() {
+    runUnderLoad(
+        () -> {
+          setSkew(1, 8 * HOUR_MS);
+          restartCluster(3_000);
+          assertThat(isServing()).isTrue();
         });
   }
 
@@ -73,19 +90,30 @@ class ClockFaultTest {
         });
   }
 
-  @Test
-  void aShortDowntimeCountsAtOnceAndALongOneWhenOperatorsConfirmIt() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void aShortDowntimeCountsAtOnceAndALongOneRefusesUntilOperatorsConfirmIt(int earlyHostCount) {
     runUnderLoad(
         () -> {
           simulation.workload.stopLoad();
           restartCluster(20_000);
           assertThat(getLogTimeErrorMs()).isBetween(-1_000L, 0L);
-          restartCluster(HOUR_MS / 3);
+          List<SimulatedHost> hosts = simulation.cluster.getHosts();
+          hosts.forEach(SimulatedHost::crash);
+          hosts.subList(0, earlyHostCount).forEach(SimulatedHost::restart);
+          simulation.runForMs(HOUR_MS / 3);
+          simulation.workload.startLoad(10);
+          hosts.subList(earlyHostCount, 3).forEach(SimulatedHost::restart);
+          assertThat(isServing()).isFalse();
+          hosts.getLast().restart();
+          assertThat(isServing()).isFalse();
+          assertThat(getStatus().getNotReadyReason()).contains("confirm_time");
           assertThat(getStatus().getClockOffsetMs()).isGreaterThan(Limits.MAX_CLOCK_STEP_MS);
           simulation.faults.sendOperatorChange(
               OperatorAction.newBuilder().setConfirmTimeMs(getWallTimeMs()).build());
           simulation.runForMs(3_000);
           assertThat(getLogTimeErrorMs()).isBetween(-1_000L, 0L);
+          assertThat(isServing()).isTrue();
         });
   }
 
@@ -93,6 +121,12 @@ class ClockFaultTest {
     FailureCaseTest.runUnderLoad(simulation, _ -> fault.run());
     assertThat(simulation.monitor.getLog().getRecords())
         .noneMatch(ManagementRecord::hasPurgatoryChange);
+  }
+
+  private boolean isServing() {
+    int certifiedCount = simulation.workload.getCertifiedCount();
+    simulation.runForMs(8_000);
+    return simulation.workload.getCertifiedCount() > certifiedCount;
   }
 
   private void restartCluster(long downtimeMs) {

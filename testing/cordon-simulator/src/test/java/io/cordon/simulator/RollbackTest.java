@@ -3,7 +3,11 @@ package io.cordon.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
 import io.cordon.client.Outcome;
+import io.cordon.evidence.EvidenceBuilders;
+import io.cordon.evidence.EvidenceVerifier;
+import io.cordon.evidence.proto.RelayMessage;
 import io.cordon.execution.ClassPathServiceResolver;
 import io.cordon.execution.ServiceResolver;
 import io.cordon.fixtures.HostFailureException;
@@ -13,11 +17,18 @@ import io.cordon.fixtures.TestCluster;
 import io.cordon.node.Node;
 import io.cordon.prescriptions.PrescriptionRequest;
 import io.cordon.prescriptions.PrescriptionService;
+import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Roster;
+import io.cordon.protocol.proto.Corroboration;
+import io.cordon.protocol.proto.Evidence;
+import io.cordon.protocol.proto.HeaderSignature;
+import io.cordon.protocol.proto.Receipt;
 import io.cordon.protocol.proto.Request;
+import io.cordon.protocol.proto.SignedHeader;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.HistoryConflictException;
 import io.cordon.replica.host.InitialStateSource;
+import io.cordon.replica.proto.ProbeMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -35,6 +46,7 @@ class RollbackTest {
   private static final int ROLLED_BACK_DOMAINS = 5;
 
   private final Set<Integer> haltedHosts = new TreeSet<>();
+  private final List<Receipt> receipts = new ArrayList<>();
   private SimulatedCluster cluster;
   private int evidenceMessageCount;
   private int requestCount;
@@ -106,6 +118,95 @@ class RollbackTest {
     assertThat(haltedHosts).hasSize(7).noneMatch(roster::isStandby);
   }
 
+  /** Host 6 relays the lost headers to the members, and offers conflicts as evidence. */
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "true, true"})
+  void receiptsOfTheLostHistoryExcludeNobody(boolean lostHistoryRestarts, boolean offersEvidence) {
+    createCluster(1);
+    List<SimulatedHost> hosts = cluster.getHosts();
+    startHosts(hosts, false);
+    sendRequests(3);
+    List<SimulatedHost.DiskImage> images = hosts.stream().map(SimulatedHost::copyDisk).toList();
+    if (lostHistoryRestarts) {
+      hosts.forEach(SimulatedHost::crash);
+      runForMs(3_000);
+      startHosts(hosts, false);
+      runForMs(3_000);
+    }
+    sendRequests(10);
+    List<SignedHeader> lostHeaders = takeSignedHeaders();
+    hosts.forEach(SimulatedHost::crash);
+    hosts.forEach(host -> host.restoreDisk(images.get(host.getIndex())));
+    runForMs(3_000);
+    startHosts(hosts, false);
+    runForMs(3_000);
+    sendRequests(5);
+
+    if (offersEvidence) {
+      offerEvidence(findConflict(lostHeaders, takeSignedHeaders()));
+    } else {
+      broadcastMessage(
+          Channel.PROBE, ProbeMessage.newBuilder().addAllRelayedHeaders(lostHeaders).build());
+    }
+    runForMs(5_000);
+
+    assertThat(
+            cluster
+                .getHost(0)
+                .getHandler(Node.class)
+                .getClusterState()
+                .getRoster()
+                .getActiveDomains())
+        .hasSize(7);
+    assertThat(haltedHosts).isEmpty();
+  }
+
+  private List<SignedHeader> takeSignedHeaders() {
+    List<SignedHeader> headers = new ArrayList<>();
+    for (Receipt receipt : receipts) {
+      for (HeaderSignature signature : receipt.getSignaturesList()) {
+        headers.add(
+            SignedHeader.newBuilder()
+                .setHeader(receipt.getHeader())
+                .setSignature(signature)
+                .build());
+      }
+    }
+    receipts.clear();
+    return headers;
+  }
+
+  private static Evidence findConflict(
+      List<SignedHeader> lostHeaders, List<SignedHeader> newHeaders) {
+    for (SignedHeader lost : lostHeaders) {
+      for (SignedHeader current : newHeaders) {
+        if (lost.getHeader().getHeight() == current.getHeader().getHeight()
+            && lost.getSignature().getReplicaId() == current.getSignature().getReplicaId()) {
+          return EvidenceBuilders.buildConflictingHeaders(lost, current);
+        }
+      }
+    }
+    throw new AssertionError("no replica has signed one height in both histories");
+  }
+
+  private void offerEvidence(Evidence evidence) {
+    Corroboration.Builder claim =
+        EvidenceVerifier.createClaim(evidence, cluster.getTestCluster().getRoster())
+            .setEvidenceDigest(MessageDigests.hashEvidence(evidence));
+    RelayMessage.Builder message = RelayMessage.newBuilder();
+    message.getOfferBuilder().setClaim(claim).setEvidenceBytes(evidence.getSerializedSize());
+    broadcastMessage(Channel.EVIDENCE, message.build());
+    runForMs(50);
+    message.getDeliveryBuilder().setClaim(claim).setEvidence(evidence.toByteString());
+    broadcastMessage(Channel.EVIDENCE, message.build());
+  }
+
+  private void broadcastMessage(Channel channel, MessageLite message) {
+    for (int host = 0; host < 6; host++) {
+      cluster.getHost(6).getEnvironment().getNetwork().send(host, channel, message.toByteString());
+    }
+  }
+
   private void createCluster(int hostsPerDomain) {
     cluster =
         new SimulatedCluster(
@@ -150,8 +251,9 @@ class RollbackTest {
                       .collect(Collectors.joining("\n")))
           .singleElement()
           .isInstanceOf(Outcome.Certified.class);
+      receipts.add(((Outcome.Certified) outcomes.getFirst()).receipt());
     }
-    return ((Outcome.Certified) outcomes.getFirst()).receipt().getHeader().getHeight();
+    return receipts.getLast().getHeader().getHeight();
   }
 
   private void submitRequest(List<Outcome> outcomes) {

@@ -109,7 +109,10 @@ final class ManagementChecker implements ReferenceLog.Listener {
     }
     Invariant.VALID_VIEW.checkCondition(
         view.getMembersCount() <= view.getReplicaCount()
-            && (previous == null || view.getNumber() == previous.getNumber() + 1),
+            && (previous == null
+                || view.getNumber() == previous.getNumber() + 1
+                || (view.getNumber() > previous.getNumber()
+                    && view.getNumber() == view.getStartTimeMs())),
         "view %d of object %d has too many members or does not follow the previous view",
         view.getNumber(),
         view.getObject());

@@ -43,7 +43,8 @@ public final class ReferenceLog {
     clusterState.applyUpdate(stateMachine.createFullUpdate());
     chain = new EpochChain(cluster);
     records.addAll(stateMachine.getInitialRecords());
-    states.add(new State(new Commit(0, 0, List.of()), listViews(), null));
+    states.add(
+        new State(new Commit(0, 0, /* startsTimeline= */ false, List.of()), listViews(), null));
   }
 
   /** Returns the state after the last commit. It is current for every object. */
@@ -150,7 +151,9 @@ public final class ReferenceLog {
             .map(
                 b -> new DomainBlock(b.domain(), b.round(), b.timestampMs(), b.twin(), b.payload()))
             .toList();
-    CommitEffects effects = stateMachine.applyCommit(commit.index(), commit.logTimeMs(), blocks);
+    CommitEffects effects =
+        stateMachine.applyCommit(
+            commit.index(), commit.logTimeMs(), commit.startsTimeline(), blocks);
     clusterState.applyUpdate(effects.update());
     records.addAll(effects.records());
     states.add(
@@ -180,6 +183,7 @@ public final class ReferenceLog {
     return new Commit(
         commit.index(),
         commit.logTimeMs(),
+        commit.startsTimeline(),
         commit.blocks().stream()
             .map(
                 block ->
