@@ -3,11 +3,14 @@ package io.cordon.cli;
 import static io.cordon.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cordon.manager.ServiceCatalog;
+import io.cordon.manager.ServiceJar;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Locale;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,6 +51,7 @@ class ServiceCheckTest {
       StepLimitError         | false | while (name != null) try { while (name != null) {} } catch (Throwable e) {}
       StepLimitError         | false | long[] values = new long[Integer.MAX_VALUE - 8];
       ForbiddenCallException | false | System.exit(3);
+      ForbiddenCallException | false | new java.io.File("rates.csv").exists();
       ForbiddenCallException | false | java.util.function.LongSupplier clock = System::nanoTime;
       MissingClassException  | false | class Missing {} new Missing();
       InternalError          | true  | if (name != null) throw new InternalError(new String(name));
@@ -74,6 +78,32 @@ class ServiceCheckTest {
                     .contains(failureClass + " at example.CounterService.computeStep(")
                     .doesNotContain("secret"))
         .allMatch(failure -> failure.contains("would stop the object") == stopsObject);
+  }
+
+  @Test
+  void aJarInACatalogDependsOnNeitherTheHostsLocaleNorItsMathLibrary() throws IOException {
+    Path jar =
+        CounterJars.buildJar(
+            directory.resolve("a.jar"),
+            "computeStep()",
+            """
+            static long computeStep() {
+              for (double x = 0.1; x < 100; x += 0.1) {
+                if (Math.exp(x) != StrictMath.exp(x)) throw new ArithmeticException();
+              }
+              if (!"id".toUpperCase().equals("ID")) throw new IllegalStateException();
+              return 1;
+            }
+            """);
+    Locale original = Locale.getDefault();
+    try {
+      Locale.setDefault(Locale.of("tr", "TR"));
+      new ServiceCatalog(null).addJar(ServiceJar.readJar(jar));
+      Path requests = CounterJars.EXAMPLE.resolve("requests.jsonl");
+      assertThat(new DeterminismCheck(jar, requests, Map.of()).listFailures()).isEmpty();
+    } finally {
+      Locale.setDefault(original);
+    }
   }
 
   @Test

@@ -11,11 +11,14 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.ZoneOffset;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TimeZone;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -47,7 +50,13 @@ public final class ServiceCatalog implements ServiceResolver {
     this.directory = directory;
   }
 
+  /**
+   * Also fixes the JVM's locale and time zone. JDK methods such as {@code String.format} read them,
+   * so a host with other defaults would sign evidence against its domain.
+   */
   public void addJar(ServiceJar jar) {
+    Locale.setDefault(Locale.US);
+    TimeZone.setDefault(TimeZone.getTimeZone(ZoneOffset.UTC));
     jarsByDigest.putIfAbsent(jar.getDigest(), jar);
   }
 

@@ -28,15 +28,25 @@ import java.lang.constant.MethodTypeDesc;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Inserts the calls of {@link CallMeter} into the classes of one jar. */
+/**
+ * Inserts the calls of {@link CallMeter} into the classes of one jar, and replaces {@link Math}
+ * with {@link StrictMath}.
+ */
 public final class ClassInstrumenter {
   private static final ClassDesc METER = ClassDesc.of(CallMeter.class.getName());
   private static final MethodTypeDesc TAKES_INT =
       MethodTypeDesc.of(ConstantDescs.CD_void, ConstantDescs.CD_int);
   private static final MethodTypeDesc TAKES_STRING =
       MethodTypeDesc.of(ConstantDescs.CD_void, ConstantDescs.CD_String);
+
+  private static final ClassDesc STRICT_MATH = ClassDesc.of(StrictMath.class.getName());
+
+  /** The functions of {@link Math} whose results vary with the processor and the compiler. */
+  private static final Pattern APPROXIMATE_FUNCTIONS =
+      Pattern.compile("a?(sin|cos|tan)h?|atan2|exp(m1)?|log(10|1p)?|cbrt|pow|hypot");
 
   private final ClassFile classFile;
 
@@ -92,8 +102,17 @@ public final class ClassInstrumenter {
         case InvokeDynamicInstruction call -> checkMethodReferences(builder, call);
         default -> {}
       }
-      builder.with(element);
+      if (element instanceof InvokeInstruction call && isPlatformMath(call)) {
+        builder.invokestatic(STRICT_MATH, call.name().stringValue(), call.typeSymbol());
+      } else {
+        builder.with(element);
+      }
     }
+  }
+
+  private static boolean isPlatformMath(InvokeInstruction call) {
+    return call.owner().name().equalsString("java/lang/Math")
+        && APPROXIMATE_FUNCTIONS.matcher(call.name().stringValue()).matches();
   }
 
   private static void countStep(CodeBuilder builder) {

@@ -10,7 +10,10 @@ final class ForbiddenCalls {
           String.join(
               "|",
               "java/lang/System.(exit|currentTimeMillis|nanoTime|getenv)",
-              "java/lang/Runtime.(exit|halt|exec|addShutdownHook)",
+              "java/lang/Runtime.(exit|halt|exec|addShutdownHook|availableProcessors|[a-z]+Memory)",
+              "java/io/(File(InputStream|OutputStream|Reader|Writer)?|RandomAccessFile)[.]",
+              "java/nio/(file/Files[.]|channels/[A-Za-z]+[.]open)",
+              "java/net/(InetAddress.get(Local|ByName|AllByName)|NetworkInterface|[A-Za-z]*Socket[.]|URL.open|http/)",
               "java/lang/Process(Builder|Handle)",
               "java/lang/Thread.(start|sleep|join|interrupt[(]|ofVirtual|ofPlatform)",
               "java/lang/Object.wait",
