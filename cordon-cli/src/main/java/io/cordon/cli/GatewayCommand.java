@@ -119,7 +119,7 @@ final class GatewayCommand implements Callable<Integer> {
               new Thread(
                   () -> {
                     gateway.close();
-                    client.close(); // Audits the last receipts.
+                    client.close();
                   }));
       command
           .commandLine()

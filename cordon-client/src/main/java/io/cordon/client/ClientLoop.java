@@ -112,6 +112,14 @@ final class ClientLoop implements ClientEnvironment, ClientTransport.Listener {
         .whenComplete((_, _) -> calls.remove(callId));
   }
 
+  /** Blocks until no audit is open, so the loop itself must not call it. */
+  void awaitAudits() {
+    CompletableFuture<Boolean> finished = new CompletableFuture<>();
+    if (runOnLoop(() -> core.getAuditor().awaitAudits(() -> finished.complete(true)))) {
+      finished.join();
+    }
+  }
+
   /** Audits the last receipts and ends the pending requests, then closes the connections. */
   void close() {
     signingQueue.close();

@@ -359,6 +359,14 @@ public final class CordonClient implements AutoCloseable {
     }
   }
 
+  /**
+   * Blocks until every receipt is confirmed or revoked, or its audit has expired after 30 s. Call
+   * it after the last outcome and before {@link #close}.
+   */
+  public void awaitAudits() {
+    loops.forEach(ClientLoop::awaitAudits);
+  }
+
   private ByteString createId(long sequence) {
     return UnsafeByteOperations.unsafeWrap(
         ByteBuffer.allocate(RANDOM_ID_PREFIX_BYTES + Long.BYTES)

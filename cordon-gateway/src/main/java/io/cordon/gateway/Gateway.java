@@ -114,10 +114,11 @@ public final class Gateway implements AutoCloseable {
     return server.getAddress();
   }
 
-  /** Stops accepting connections and lets the requests in progress finish. */
+  /** Stops accepting connections and lets the requests and audits in progress finish. */
   @Override
   public void close() {
     server.close();
+    backend.awaitAudits();
     monitor.close();
     revokedReceipts.close();
   }

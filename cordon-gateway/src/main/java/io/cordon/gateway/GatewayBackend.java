@@ -28,8 +28,16 @@ public interface GatewayBackend {
   /** {@code listener} must not block. */
   void setRevocationListener(Consumer<RevokedReceipt> listener);
 
+  /** Blocks until no receipt can still be revoked. */
+  void awaitAudits();
+
   static GatewayBackend createForClient(CordonClient client) {
     return new GatewayBackend() {
+      @Override
+      public void awaitAudits() {
+        client.awaitAudits();
+      }
+
       @Override
       public EpochChain fetchEpochChain(long timeoutMs) throws IOException {
         return client.fetchEpochChain(

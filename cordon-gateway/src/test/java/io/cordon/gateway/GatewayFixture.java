@@ -61,6 +61,7 @@ abstract class GatewayFixture implements GatewayBackend {
       new Callers(Map.of(TOKEN, createKey(0), OTHER_TOKEN, createKey(1)), Map.of());
   final List<Integer> submittingClientIds = new CopyOnWriteArrayList<>();
   Consumer<RevokedReceipt> revocationListener;
+  List<RevokedReceipt> pendingRevocations = List.of();
   volatile CompletableFuture<Boolean> completionGate = CompletableFuture.completedFuture(true);
   Gateway gateway;
 
@@ -131,6 +132,11 @@ abstract class GatewayFixture implements GatewayBackend {
     } catch (InvalidMessageException e) {
       throw new AssertionError(e);
     }
+  }
+
+  @Override
+  public void awaitAudits() {
+    pendingRevocations.forEach(revocationListener);
   }
 
   @Override

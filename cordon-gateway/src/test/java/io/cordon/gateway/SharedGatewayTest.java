@@ -101,6 +101,15 @@ class SharedGatewayTest extends GatewayFixture {
   }
 
   @Test
+  void aReceiptThatIsRevokedWhileTheGatewayStopsIsListedAfterItsRestart() throws Exception {
+    pendingRevocations = List.of(new RevokedReceipt(0, REQUEST_ID, 0, 1));
+    gateway.close();
+    startGateway();
+    assertThat(parseBody(sendGet("/v1/revoked-receipts", TOKEN), 200).path("revoked_receipts"))
+        .hasSize(1);
+  }
+
+  @Test
   void metricsAndTheAccessLogCountRequestsWithoutTheirData() throws Exception {
     sendPost(BODY, "Idempotency-Key", "RX-1");
     sendPost("{RX-1");

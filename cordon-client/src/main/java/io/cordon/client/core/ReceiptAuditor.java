@@ -145,6 +145,15 @@ public final class ReceiptAuditor {
     finishAudits(CLOSING_INTERVAL_MS, callback);
   }
 
+  /** Runs {@code callback} when every receipt is confirmed or revoked, or its audit has expired. */
+  public void awaitAudits(Runnable callback) {
+    if (auditsByDigest.isEmpty()) {
+      callback.run();
+    } else {
+      environment.schedule(CLOSING_INTERVAL_MS, () -> awaitAudits(callback));
+    }
+  }
+
   private void finishAudits(long delayMs, Runnable callback) {
     if (auditsByDigest.isEmpty() || 2 * delayMs > INTERVAL_MS) {
       callback.run();

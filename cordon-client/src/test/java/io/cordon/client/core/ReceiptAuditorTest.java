@@ -88,6 +88,17 @@ class ReceiptAuditorTest {
   }
 
   @Test
+  void waitingForAuditsLastsUntilAContestedReceiptIsRevoked() {
+    hosts.auditBehaviors.put(6, ReceiptAuditorTest::contestHeaders);
+    hosts.runRequest();
+    List<RevokedReceipt> revokedAtEnd = new ArrayList<>();
+    hosts.core.getAuditor().awaitAudits(() -> revokedAtEnd.addAll(revoked));
+    hosts.scheduler.runForMs(5_000);
+    excludeDomains(0, 5);
+    assertThat(revokedAtEnd).hasSize(1);
+  }
+
+  @Test
   void aReceiptForAHeightThatWasCertifiedBeforeTheRequestIsRefused() {
     hosts.authority.setHeadHeight(1);
     assertThat(hosts.runRequest().outcome())
