@@ -313,12 +313,10 @@ public final class ClientCore {
     if (host.isEmpty() && (!overdue || view.getMembersCount() == 0)) {
       return;
     }
-    boolean free =
-        host.isPresent()
-            && (last.progress == Progress.FAILED
-                || (health.isUnresponsive(last.host, last.lastSendMs)
-                    && isMoreReliable(host.getAsInt(), last.host, nowMs)));
-    if (!free && waitedMs < hedging.getRetryDelayMs() && !tryAcquireHedge(pending, last, nowMs)) {
+    boolean free = host.isPresent() && isFreeAttempt(last, host.getAsInt(), nowMs);
+    if (!free
+        && waitedMs < hedging.getRetryDelayMs(last.progress != Progress.WAITING)
+        && !tryAcquireHedge(pending, last, nowMs)) {
       // Requests that waited here would take the budget oldest first, and be served too late.
       if ((hedging.isOverloadSustained(nowMs) || environment.isOverloaded())
           && health.isOverloaded(last.host, nowMs)
@@ -345,13 +343,18 @@ public final class ClientCore {
                 pending.getObject(), last.lastSendMs, hedging.getUnprovenHedgeDelayMs(), nowMs));
   }
 
-  private boolean isMoreReliable(int host, int suspectedHost, long nowMs) {
-    return !health.isSuspected(host)
-        || (health.hasRecentReceipt(host, nowMs) && !health.hasRecentReceipt(suspectedHost, nowMs));
+  private boolean isFreeAttempt(Attempt last, int nextHost, long nowMs) {
+    if (last.progress == Progress.FAILED) {
+      return true;
+    }
+    return last.progress == Progress.SHED && health.isOverloaded(last.host, nowMs)
+        ? !health.isOverloaded(nextHost, nowMs)
+        : health.getSilenceMs(last.host) >= hedging.getMaxSilenceMs();
   }
 
   private void sendRequest(PendingRequest pending, int host, long nowMs) {
     pending.recordSend(host, nowMs, health.getDisconnectCount(host));
+    health.recordRequest(host, nowMs);
     ClientMessage message =
         ClientMessage.newBuilder()
             .setCallId(pending.callId)
@@ -437,6 +440,7 @@ public final class ClientCore {
     for (Attempt overtaken : pending.attempts.subList(0, pending.attempts.indexOf(attempt))) {
       health.recordFailure(overtaken.host, overtaken.firstSendMs, nowMs);
     }
+    pending.attempts.forEach(other -> health.recordUnusedHedge(other.host, attempt.firstSendMs));
     proposers.recordBatchSize(pending.getObject(), receipt.getPath().getLeafCount(), nowMs);
     auditor.addReceipt(state, pending, receipt);
     completeRequest(pending, outcome);

@@ -23,6 +23,7 @@ final class HedgePolicy {
   private static final long DELAY_MARGIN_MS = 25;
   private static final long MAX_DELAY_MS = 2_000;
   private static final long MAX_UNPROVEN_DELAY_MS = 400;
+  private static final long MAX_SILENCE_MS = 1_000;
   private static final long MIN_RETRY_DELAY_MS = 2_000;
   private static final int RETRY_DELAY_FACTOR = 4;
 
@@ -65,9 +66,17 @@ final class HedgePolicy {
     return Math.min(MAX_UNPROVEN_DELAY_MS, getHedgeDelayMs());
   }
 
-  /** Returns the delay after which a request is presumed lost and sent again without budget. */
-  long getRetryDelayMs() {
-    return Math.max(MIN_RETRY_DELAY_MS, RETRY_DELAY_FACTOR * getHedgeDelayMs());
+  /** Returns the silence after which a host's requests go to the next member without budget. */
+  long getMaxSilenceMs() {
+    return Math.min(MAX_SILENCE_MS, getHedgeDelayMs());
+  }
+
+  /**
+   * Returns the delay after which a request is sent again without budget. One that is not {@code
+   * refused} may only be slow.
+   */
+  long getRetryDelayMs(boolean refused) {
+    return Math.max(MIN_RETRY_DELAY_MS, refused ? 0 : RETRY_DELAY_FACTOR * getHedgeDelayMs());
   }
 
   boolean tryAcquireHedge(long nowMs) {

@@ -16,6 +16,7 @@ final class HostHealth {
   private static final int MAX_CONSECUTIVE_SLOW_REPLIES = 8;
   private static final long RECENT_RECEIPT_MS = 4_000;
   private static final long RECENT_OVERLOAD_MS = 3_000;
+  private static final long MAX_PROGRESS_STEP_MS = 50;
   private static final long NEVER = Long.MIN_VALUE / 2;
 
   private static final class Entry {
@@ -26,6 +27,13 @@ final class HostHealth {
     long lastReplyMs = NEVER;
     long lastReceiptMs = NEVER;
     long lastOverloadMs = NEVER;
+
+    /** When the first request since the host's last receipt was sent. */
+    long silentSinceMs = Long.MAX_VALUE;
+
+    /** The same, on the clock of {@link #progressMs}. */
+    long silentSinceProgressMs;
+
     long nextProbeMs;
     long disconnectCount;
 
@@ -35,6 +43,31 @@ final class HostHealth {
   }
 
   private final List<Entry> entries = new ArrayList<>();
+
+  /** A clock that runs only while some host returns receipts, so a stalled log stops it. */
+  private long progressMs;
+
+  private long lastProgressMs;
+  private long latestAnsweredSendMs = NEVER;
+
+  void recordRequest(int host, long nowMs) {
+    Entry entry = getEntry(host);
+    if (nowMs < entry.silentSinceMs) {
+      entry.silentSinceMs = nowMs;
+      entry.silentSinceProgressMs = progressMs;
+    }
+  }
+
+  /**
+   * Records that an earlier attempt, sent at {@code answeredSendMs}, has made a hedge to the host
+   * needless. Its receipt will not be verified, so a silence that began since then shows nothing.
+   */
+  void recordUnusedHedge(int host, long answeredSendMs) {
+    Entry entry = getEntry(host);
+    if (entry.silentSinceMs >= answeredSendMs) {
+      entry.silentSinceMs = Long.MAX_VALUE;
+    }
+  }
 
   /** Records a failed call. Calls that were already in flight at the last failure add nothing. */
   void recordFailure(int host, long sendMs, long nowMs) {
@@ -56,6 +89,10 @@ final class HostHealth {
   void recordSuccess(int host, long sendMs, long nowMs, boolean slow) {
     Entry entry = getEntry(host);
     entry.lastReceiptMs = nowMs;
+    entry.silentSinceMs = Long.MAX_VALUE;
+    progressMs += Math.clamp(nowMs - lastProgressMs, 0, MAX_PROGRESS_STEP_MS);
+    lastProgressMs = nowMs;
+    latestAnsweredSendMs = Math.max(latestAnsweredSendMs, sendMs);
     if (slow) {
       if (++entry.slowReplyCount >= MAX_CONSECUTIVE_SLOW_REPLIES) {
         recordFailure(host, sendMs, nowMs);
@@ -99,10 +136,13 @@ final class HostHealth {
     return getEntry(host).suspected;
   }
 
-  /** Returns true if the host is suspected and has sent no reply since {@code sinceMs}. */
-  boolean isUnresponsive(int host, long sinceMs) {
+  /** Returns for how long other hosts have answered later requests while this one returned none. */
+  long getSilenceMs(int host) {
     Entry entry = getEntry(host);
-    return entry.suspected && entry.lastReplyMs < sinceMs;
+    return latestAnsweredSendMs <= entry.silentSinceMs
+        ? 0
+        : Math.min(
+            latestAnsweredSendMs - entry.silentSinceMs, progressMs - entry.silentSinceProgressMs);
   }
 
   /** Returns true if the host is not suspected and has sent a reply since {@code sinceMs}. */

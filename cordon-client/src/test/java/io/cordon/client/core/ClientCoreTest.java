@@ -116,6 +116,25 @@ class ClientCoreTest {
   }
 
   @Test
+  void silentProposersCostNoBudgetEvenIfEveryHostIsSuspected() {
+    hosts.setAllBehaviors(request -> hosts.createReceiptReply(request, 900));
+    hosts.runLoad(1, 2_000);
+    hosts.completions.clear();
+    IntStream.range(0, 7).forEach(hosts.core::onConnectionFailure);
+    IntStream.range(0, 2)
+        .forEach(
+            host ->
+                hosts.requestBehaviors.put(
+                    host,
+                    _ -> ScriptedHosts.createRefusal(RefusalReason.REFUSAL_REASON_RATE_LIMITED)));
+
+    hosts.runLoad(10, 3_000);
+
+    assertAllCertified();
+    assertThat(hosts.getP99Ms()).isLessThan(3_000);
+  }
+
+  @Test
   void refusalsForOverloadDoNotFanOutToEveryMember() {
     hosts.setAllBehaviors(
         _ -> ScriptedHosts.createRefusal(RefusalReason.REFUSAL_REASON_OVERLOADED));
