@@ -16,6 +16,15 @@ public final class AdmissionWindow {
   static final int MIN_CALLS = 32;
 
   /**
+   * The window starts only above this many calls, and above the receipts of {@link
+   * #TOLERATED_LATENCY_MS}. A shorter backlog, as after a pause or a few slow rounds, clears within
+   * the requests' timeout, and refusals would fail requests that can succeed.
+   */
+  static final int TOLERATED_CALLS = 256;
+
+  private static final long TOLERATED_LATENCY_MS = 4_000;
+
+  /**
    * Calls at this rate need about a sixth of a small core. While no more arrive, all are admitted:
    * other work is then the cause of the shortage, and would take the time that refusals free.
    * Refused calls count too, or a host that completes fewer would queue without bound.
@@ -33,6 +42,9 @@ public final class AdmissionWindow {
 
   /** Receipts, decayed with the time constant {@link #TARGET_LATENCY_MS}. */
   private double receiptCount;
+
+  /** The same, with the time constant {@link #TOLERATED_LATENCY_MS}. */
+  private double toleratedCount;
 
   private long decayedAtMs;
 
@@ -79,6 +91,7 @@ public final class AdmissionWindow {
 
   public void recordReceipt() {
     receiptCount++;
+    toleratedCount++;
   }
 
   /** The lower half of the bucket is a debt, so a short gap between calls admits none. */
@@ -94,9 +107,12 @@ public final class AdmissionWindow {
     long nowMs = environment.getMonotonicTimeMs();
     if (nowMs != decayedAtMs) {
       receiptCount *= StrictMath.exp((decayedAtMs - nowMs) / (double) TARGET_LATENCY_MS);
+      toleratedCount *= StrictMath.exp((decayedAtMs - nowMs) / (double) TOLERATED_LATENCY_MS);
       decayedAtMs = nowMs;
     }
-    if (load.isSaturated()) {
+    if (load.isSaturated()
+        && callCount
+            > (isLimited() ? getCapacity() / 2 : Math.max(TOLERATED_CALLS, toleratedCount))) {
       limitedUntilMs = nowMs + HOLD_MS;
     }
   }

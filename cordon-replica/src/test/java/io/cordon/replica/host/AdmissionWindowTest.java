@@ -20,13 +20,14 @@ class AdmissionWindowTest {
 
   @ParameterizedTest
   @ValueSource(longs = {25, 40})
-  void aBurstIsCutToTheRecentThroughputOnlyIfTasksAreLate(long taskDelayMs) {
+  void aBurstIsCutOnlyIfTasksAreLate(long taskDelayMs) {
     harness.getHost(0).setComputeLatency(Latency.ofMs(taskDelayMs, taskDelayMs));
     harness.runLoad(0, 3_000);
     if (taskDelayMs < LoadMonitor.SATURATED_DELAY_MS) {
       assertThat(countBurstReceipts()).isEqualTo(BURST_SIZE);
     } else {
-      assertThat(countBurstReceipts()).isBetween(10L, 75L);
+      assertThat(countBurstReceipts())
+          .isBetween((long) AdmissionWindow.TOLERATED_CALLS, AdmissionWindow.TOLERATED_CALLS + 75L);
     }
   }
 
@@ -62,13 +63,14 @@ class AdmissionWindowTest {
     harness.runLoad(0, 3_000);
     harness.cluster.getNetwork().addFilter((_, receiver, _, _) -> receiver != 0);
 
-    for (int index = 0; index < 80; index++) {
+    for (int index = 0; index < 1_000; index++) {
       harness.sendIncrement(0);
-      harness.cluster.runForMs(60);
+      harness.cluster.runForMs(3);
     }
 
-    assertThat(harness.getMetric(0, "replica_admission_limited")).isOne();
-    assertThat(harness.getMetric(0, "replica_unanswered_calls")).isGreaterThanOrEqualTo(80);
+    assertThat(harness.getMetric(0, "replica_refusals")).isZero();
+    assertThat(harness.getMetric(0, "replica_unanswered_calls"))
+        .isGreaterThan(3 * AdmissionWindow.TOLERATED_CALLS);
   }
 
   @Test
@@ -95,7 +97,8 @@ class AdmissionWindowTest {
     for (int index = 0; index < 1_500; index++) {
       harness.sendIncrement(0);
       harness.cluster.runForMs(2);
-      assertThat(harness.getMetric(0, "replica_unanswered_calls")).isLessThan(150);
+      assertThat(harness.getMetric(0, "replica_unanswered_calls"))
+          .isLessThanOrEqualTo(AdmissionWindow.TOLERATED_CALLS + 1);
     }
   }
 
