@@ -372,7 +372,9 @@ public final class ClusterStateMachine {
     long elapsedMs = state.getActiveMs() - state.progress.getLastSweepMs();
     state.progress.setLastSweepMs(state.getActiveMs());
     suspicion.discountSlowRounds(elapsedMs);
-    complaints.updateLevels(elapsedMs);
+    complaints.expireComplaints(elapsedMs);
+    complaints.findLateDomains().forEach(purgatory::convictLateDomain);
+    complaints.updateLevels();
     suspicion.sweepHosts();
     purgatory.releaseHosts();
     for (GroupState group : state.groups) {

@@ -10,6 +10,8 @@ import io.cordon.protocol.proto.Cause;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.Member;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -101,15 +103,69 @@ class DisplacementTest {
   }
 
   @Test
-  void substitutesThatWithholdTooAreDisplacedWithoutAnotherTransfer() {
+  void onlyTheTransfersThatAQuorumLacksAreUrgentAndTheOthersFollowInTurn() {
     driver.transferMs = 3_000;
-    driver.getMembers(0).subList(4, 7).forEach(late -> driver.addComplaints(late, MAJORITY));
-    driver.runUntil(() -> driver.getRemovalCauses().size() == 3, 3_500);
-    driver.runFor(4_000);
+    driver.getMembers(0).subList(3, 7).forEach(late -> driver.addComplaints(late, MAJORITY));
 
-    driver.getMembers(0).subList(4, 7).forEach(late -> driver.addComplaints(late, MAJORITY));
+    driver.runFor(500);
+    assertThat(driver.clusterState.getGroup(0).getCandidatesList()).hasSize(2);
+    assertThat(driver.clusterState.getGroup(0).getQuorumAtRisk()).isTrue();
 
-    driver.runUntil(() -> driver.getRemovalCauses().size() > 3, 300);
+    driver.runUntil(() -> driver.getRemovalCauses().size() == 2, 3_000);
+    driver.transferMs = 8_000;
+    driver.runFor(7_000);
+    assertThat(driver.clusterState.getGroup(0).getCandidatesList()).hasSize(1);
+    assertThat(driver.clusterState.getGroup(0).getUrgent()).isFalse();
+    driver.runUntil(() -> driver.getRemovalCauses().size() == 4, 10_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, 1, false", "5, 2, false", "6, 2, true"})
+  void aDomainIsLateIfAMajorityEachComplainsAboutAnyTwoOfItsHosts(
+      int complainantCount, int hostCount, boolean late) {
+    driver = new LogDriver(TestCluster.newBuilder().setDomains(10, 10).setObjects(20, 4));
+    driver.runFor(25_000);
+
+    addDomainComplaints(0, complainantCount, hostCount);
+    driver.runFor(60_000);
+
+    assertThat(driver.getPurgatoryHosts()).hasSize(late ? 10 : 0);
+    assertThat(listMembersByHost(0).isEmpty()).isEqualTo(late);
+    assertThat(driver.records.stream().filter(ManagementRecord::hasViewChange))
+        .allMatch(record -> record.getViewChange().getView().getMembersCount() == 4);
+    driver.runUntil(() -> !listMembersByHost(0).isEmpty(), 200_000);
+  }
+
+  @Test
+  void atMostFDomainsAreLateAtOnce() {
+    driver = new LogDriver(TestCluster.newBuilder().setDomains(10, 10).setObjects(20, 4));
+    driver.runFor(25_000);
+
+    IntStream.range(0, 10).forEach(domain -> addDomainComplaints(domain, 6, 2));
+    driver.runFor(1_000);
+
+    assertThat(driver.getPurgatoryHosts()).hasSize(30);
+  }
+
+  /** Each complainant names other hosts than the previous one, so no member gets a majority. */
+  private void addDomainComplaints(int domain, int complainantCount, int hostCount) {
+    List<Member> members = listMembersByHost(domain);
+    for (int index = 0; index < complainantCount * hostCount; index++) {
+      driver
+          .getPayload(index / hostCount)
+          .addComplaintReplicaIds(members.get(index % members.size()).getReplicaId());
+    }
+  }
+
+  /** Returns one member on each host of {@code domain} that has any. */
+  private List<Member> listMembersByHost(int domain) {
+    Map<Integer, Member> members = new TreeMap<>();
+    IntStream.range(0, 20)
+        .boxed()
+        .flatMap(object -> driver.getMembers(object).stream())
+        .filter(other -> other.getDomain() == domain)
+        .forEach(other -> members.put(other.getHost(), other));
+    return List.copyOf(members.values());
   }
 
   @Test

@@ -25,6 +25,7 @@ public final class LocalClusterState {
   private final OrderHead[] heads;
   private final Map<ByteString, ClientDirectory> directories = new HashMap<>();
   private final Map<Integer, BitSet> placedObjectsByHost = new HashMap<>();
+  private final BitSet lateDomainHosts = new BitSet();
   private ClientDirectory clients;
   private Roster roster;
   private Standing standing = Standing.getDefaultInstance();
@@ -53,6 +54,10 @@ public final class LocalClusterState {
     }
     if (update.hasStanding()) {
       standing = update.getStanding();
+      lateDomainHosts.clear();
+      standing
+          .getPurgatoryList()
+          .forEach(item -> lateDomainHosts.set(item.getHost(), item.getDomainLate()));
     }
     if (update.getFull()) {
       directories.clear();
@@ -95,6 +100,11 @@ public final class LocalClusterState {
 
   public Standing getStanding() {
     return standing;
+  }
+
+  /** Returns whether the log displaces all members on {@code host} without further complaints. */
+  public boolean isInLateDomain(int host) {
+    return lateDomainHosts.get(host);
   }
 
   public Group getGroup(int object) {

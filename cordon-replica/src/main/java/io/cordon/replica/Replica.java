@@ -186,7 +186,7 @@ final class Replica implements ExecutionPipeline.Listener {
               proposer.listStalledBatches(),
               // Fenced peers would get complaints for the headers that they must not sign.
               fence.isSet() ? Map.of() : proposer.listMissingHeaders(),
-              overdueReports.findOverdueMembers(role, context.clusterState.getActiveTimeMs())));
+              overdueReports.findOverdueMembers(role, context.clusterState)));
     }
     headers.compareWaitingHeaders();
     reporter.handleTick();

@@ -123,9 +123,11 @@ class RequestTest {
 
   @Test
   void batchThatExpiresInALogStallIsProposedAgain() {
-    long callId = harness.sendIncrement(0);
+    Request.Builder request = harness.createRequest(0, 0, "").getRequest().toBuilder();
+    request.setDeadlineMs(request.getDeadlineMs() + 5_000);
+    long callId = harness.sendRequest(0, harness.testCluster.signRequest(request.build()));
     harness.log.halted = true;
-    harness.cluster.runForMs(4_000);
+    harness.cluster.runForMs(8_000);
     harness.log.halted = false;
     assertThat(harness.waitForCount(callId)).isEqualTo(1);
     assertThat(harness.getMetric(0, "replica_proposed_batches")).isEqualTo(2);

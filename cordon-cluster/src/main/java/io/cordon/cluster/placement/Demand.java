@@ -11,18 +11,25 @@ import io.cordon.cluster.state.MemberState;
  *
  * @param vacancyCount members that are missing, draining or displaceable; a ready candidate joins
  *     for each
+ * @param urgentCount the vacancies that cannot wait for a background transfer: the missing and
+ *     draining members, or as many as a quorum lacks
  * @param unresponsiveCount other members whose domain is unresponsive
  * @param suspectedCount other members with complaints from f + 1 domains
  * @param quorumMargin the members that are not displaceable, less the quorum
  */
-record Demand(int vacancyCount, int unresponsiveCount, int suspectedCount, int quorumMargin) {
+record Demand(
+    int vacancyCount,
+    int urgentCount,
+    int unresponsiveCount,
+    int suspectedCount,
+    int quorumMargin) {
   static Demand computeDemand(ClusterState state, GroupState group) {
     int vacancyCount = group.placement.getTargetCount() - group.members.size();
     int unresponsiveCount = 0;
     int suspectedCount = 0;
-    int quorumMargin = -group.getQuorum();
+    int displaceableCount = 0;
     for (MemberState member : group.members) {
-      quorumMargin += isDisplaceable(member) ? 0 : 1;
+      displaceableCount += isDisplaceable(member) ? 1 : 0;
       if (isLeaving(state, member)) {
         vacancyCount++;
       } else if (isUnresponsive(state, member.domain)) {
@@ -31,7 +38,9 @@ record Demand(int vacancyCount, int unresponsiveCount, int suspectedCount, int q
         suspectedCount++;
       }
     }
-    return new Demand(vacancyCount, unresponsiveCount, suspectedCount, quorumMargin);
+    int quorumMargin = group.members.size() - displaceableCount - group.getQuorum();
+    int urgentCount = Math.max(vacancyCount - displaceableCount, -quorumMargin);
+    return new Demand(vacancyCount, urgentCount, unresponsiveCount, suspectedCount, quorumMargin);
   }
 
   static boolean isDisplaceable(MemberState member) {
@@ -61,5 +70,12 @@ record Demand(int vacancyCount, int unresponsiveCount, int suspectedCount, int q
 
   boolean lacksQuorum() {
     return quorumMargin < 0;
+  }
+
+  /**
+   * Members that resign together must not stop their object for the attempt of their successors.
+   */
+  boolean waitsFor(GroupState group, int domain) {
+    return !lacksQuorum() || !group.penalties.containsKey(domain);
   }
 }

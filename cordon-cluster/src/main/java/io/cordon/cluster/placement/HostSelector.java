@@ -172,7 +172,7 @@ public final class HostSelector {
    * displace the others. A part of the budget always stays, or hostile domains could prevent all
    * spares.
    */
-  private boolean hasBackgroundSlot() {
+  boolean hasBackgroundSlot() {
     int budget =
         Math.max(
             MIN_BACKGROUND_TRANSFERS, state.roster.getHostCount() / HOSTS_PER_BACKGROUND_TRANSFER);

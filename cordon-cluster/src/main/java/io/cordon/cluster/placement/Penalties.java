@@ -93,7 +93,9 @@ public final class Penalties {
       return group.getRanking();
     }
     List<Integer> ranking = new ArrayList<>(group.getRanking());
-    ranking.sort(Comparator.comparingLong(domain -> getRemainingMs(state, group, domain)));
+    long[] remainingMs = new long[state.domains.size()];
+    ranking.forEach(domain -> remainingMs[domain] = getRemainingMs(state, group, domain));
+    ranking.sort(Comparator.comparingLong(domain -> remainingMs[domain]));
     return ranking;
   }
 

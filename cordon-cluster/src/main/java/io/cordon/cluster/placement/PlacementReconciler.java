@@ -24,9 +24,6 @@ public final class PlacementReconciler {
   /** From then on an attempt covers any number of domains. */
   private static final int MAX_MISSED_ATTEMPTS = 8;
 
-  /** For a group without a quorum, whose candidates may stall too; see journal/reconciler.md. */
-  private static final int RESERVE_CANDIDATES = 3;
-
   private final ClusterState state;
   private final ViewChanges viewChanges;
   private final Purgatory purgatory;
@@ -57,8 +54,10 @@ public final class PlacementReconciler {
     for (GroupState group : state.groups) {
       Demand demand = Demand.computeDemand(state, group);
       advanceAttempt(group, demand);
-      if (demand.vacancyCount() > 0) {
+      if (demand.urgentCount() > 0) {
         planVacancies(group, demand);
+      } else if (demand.vacancyCount() > 0) {
+        planSubstitutes(group, demand);
       } else {
         planFullGroup(group, demand);
       }
@@ -106,10 +105,7 @@ public final class PlacementReconciler {
   private void advanceAttempt(GroupState group, Demand demand) {
     PlacementRecord.Builder placement = group.placement;
     long nowMs = state.getActiveMs();
-    if (demand.lacksQuorum()) {
-      placement.setReserveEndMs(nowMs + state.timeouts.observationMs);
-    }
-    if (demand.vacancyCount() == 0) {
+    if (demand.urgentCount() <= 0) {
       placement.clearAttemptDeadlineMs().clearMissedAttemptCount();
     } else if (nowMs >= placement.getAttemptDeadlineMs()) {
       int missedCount = placement.getMissedAttemptCount() + (group.hasVacancy() ? 1 : 0);
@@ -123,23 +119,23 @@ public final class PlacementReconciler {
   private void planVacancies(GroupState group, Demand demand) {
     int domainsPerVacancy = (2 << group.placement.getMissedAttemptCount()) - 1;
     int quorumWidth = -demand.quorumMargin() * domainsPerVacancy;
-    int reserveWidth = demand.lacksQuorum() ? quorumWidth + RESERVE_CANDIDATES : 0;
-    int width = demand.vacancyCount() * domainsPerVacancy + demand.unresponsiveCount();
+    int width = demand.urgentCount() * domainsPerVacancy + demand.unresponsiveCount();
     List<Integer> skippedDomains = new ArrayList<>();
     int index = 0;
     for (int domain : Penalties.rankDomains(state, group)) {
-      if (index >= Math.max(width, reserveWidth)) {
+      if (index >= width) {
         return;
       }
       if (Demand.hasRemainingMember(state, group, domain)) {
         continue;
       }
       boolean responsive = !Demand.isUnresponsive(state, domain);
+      boolean counted = demand.waitsFor(group, domain);
       if (group.findCandidateInDomain(domain) instanceof CandidateRecord.Builder candidate) {
-        index += responsive && candidate.getState() != State.EXPIRED ? 1 : 0;
+        index += responsive && counted && candidate.getState() != State.EXPIRED ? 1 : 0;
       } else if (responsive
           && requestMember(group, demand, domain, index, /* lastResort= */ false)) {
-        index++;
+        index += counted ? 1 : 0;
       } else {
         skippedDomains.add(domain);
       }
@@ -153,6 +149,28 @@ public final class PlacementReconciler {
       }
     }
     purgatory.releaseEarly(group, hostlessDomains, quorumWidth - index);
+  }
+
+  /**
+   * A group that has a quorum without its displaceable members replaces them one at a time. Wider
+   * attempts would only add to the load that makes their transfers slow.
+   */
+  private void planSubstitutes(GroupState group, Demand demand) {
+    if (group.candidates.stream().anyMatch(other -> other.getState() != State.EXPIRED)
+        || !hostSelector.hasBackgroundSlot()) {
+      return;
+    }
+    for (int domain : Penalties.rankDomains(state, group)) {
+      if (!Demand.hasRemainingMember(state, group, domain)
+          && !Demand.isUnresponsive(state, domain)
+          && group.findCandidateInDomain(domain) == null) {
+        List<Integer> hosts = findHosts(group, domain, /* lastResort= */ false);
+        if (!hosts.isEmpty()) {
+          addRequest(Priority.FIRST_CANDIDATE, demand.quorumMargin(), group, State.AWAITED, hosts);
+          return;
+        }
+      }
+    }
   }
 
   /** Returns false if the domain has no eligible host. */
@@ -177,10 +195,6 @@ public final class PlacementReconciler {
             || group.candidates.stream().anyMatch(hostSelector::isTransferring);
     List<Integer> lowerDomains = ranking.subList(worstRank + 1, ranking.size());
     BitSet spareDomains = planSpares(group, demand, lowerDomains, transferring);
-    // The new members of a group that lacked a quorum may withhold too, so its candidates stay.
-    if (state.getActiveMs() < group.placement.getReserveEndMs()) {
-      return;
-    }
     for (CandidateRecord.Builder candidate : group.candidates) {
       if (spareDomains.get(candidate.getMember().getDomain())
           && Candidates.pinsCheckpoint(candidate)) {
@@ -294,12 +308,11 @@ public final class PlacementReconciler {
   /** Hosts order and pace their downloads by these flags. */
   private void publishUrgency(GroupState group) {
     Demand demand = Demand.computeDemand(state, group);
-    boolean observed = state.getActiveMs() < group.placement.getReserveEndMs();
     boolean urgent =
-        demand.vacancyCount() > 0
-            || ((observed || demand.unresponsiveCount() > 0)
+        demand.urgentCount() > 0
+            || (demand.unresponsiveCount() > 0
                 && group.candidates.stream().anyMatch(other -> !other.getLoaded()));
-    boolean atRisk = urgent && (observed || demand.quorumMargin() < demand.unresponsiveCount());
+    boolean atRisk = urgent && demand.quorumMargin() < demand.unresponsiveCount();
     if (urgent != group.placement.getUrgent() || atRisk != group.placement.getQuorumAtRisk()) {
       group.placement.setUrgent(urgent).setQuorumAtRisk(atRisk);
       state.changes.markGroupChanged(group);

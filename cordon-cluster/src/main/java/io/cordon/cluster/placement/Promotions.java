@@ -29,6 +29,9 @@ final class Promotions {
    * better-ranked ones that are within their attempt could fill all vacancies.
    */
   void promoteCandidates(GroupState group) {
+    if (group.candidates.isEmpty()) {
+      return;
+    }
     List<Integer> ranking = Penalties.rankDomains(state, group);
     List<CandidateRecord.Builder> candidates =
         group.candidates.stream()
@@ -42,7 +45,11 @@ final class Promotions {
       }
       Demand demand = Demand.computeDemand(state, group);
       if (!joins.isReady(group, candidate)) {
-        awaitedCount += isAwaited(group, candidate, demand) ? 1 : 0;
+        awaitedCount +=
+            Candidates.isWithinAttempt(candidate)
+                    && demand.waitsFor(group, candidate.getMember().getDomain())
+                ? 1
+                : 0;
       } else if (mayJoin(group, candidate, demand, awaitedCount)) {
         promoteCandidate(group, candidate, ranking);
       }
@@ -73,16 +80,6 @@ final class Promotions {
       State next = activatedCount++ < vacancyCount ? State.ACTIVATED : State.AWAITED;
       Candidates.transitionTo(next, state, group, spare);
     }
-  }
-
-  /**
-   * Members that resign together must not stop their object for the attempt of their successors.
-   */
-  private static boolean isAwaited(
-      GroupState group, CandidateRecord.Builder candidate, Demand demand) {
-    return Candidates.isWithinAttempt(candidate)
-        && !(demand.lacksQuorum()
-            && group.penalties.containsKey(candidate.getMember().getDomain()));
   }
 
   private boolean mayJoin(

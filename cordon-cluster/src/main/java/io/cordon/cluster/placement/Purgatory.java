@@ -20,6 +20,9 @@ import java.util.stream.IntStream;
 
 /** A host in purgatory has no candidate and gets none. */
 public final class Purgatory {
+  /** A late domain's entry outlasts the paced replacement of all its members. */
+  private static final int LATE_DOMAIN_OFFENCE_COUNT = 3;
+
   private final ClusterState state;
   private final ViewChanges viewChanges;
 
@@ -33,6 +36,19 @@ public final class Purgatory {
     addEntries(hosts, cause);
     if (hosts.stream().anyMatch(host -> state.hostLoads[host] > 0)) {
       viewChanges.removeReplicas(hosts::contains, cause);
+    }
+  }
+
+  /**
+   * Replaces the entries of all hosts of {@code domain} with ones that make their members
+   * displaceable. More than f late domains show an overload, which transfers would increase.
+   */
+  public void convictLateDomain(int domain) {
+    if (!isLate(domain)
+        && state.roster.getActiveDomains().stream().filter(this::isLate).count()
+            < state.roster.getMaxFaulty()) {
+      setEntries(
+          state.roster.getActiveHosts(domain), Cause.CAUSE_COMPLAINTS, /* domainLate= */ true);
     }
   }
 
@@ -68,6 +84,11 @@ public final class Purgatory {
     removeEntries(hosts.stream().limit(maxCount).toList());
   }
 
+  private boolean isLate(int domain) {
+    return state.roster.getActiveHosts(domain).stream()
+        .anyMatch(host -> state.hosts.get(host).getPurgatory().getDomainLate());
+  }
+
   /** A host that is already in purgatory keeps its current entry. */
   private void addEntries(Collection<Integer> hosts, Cause cause) {
     List<Integer> newHosts =
@@ -75,25 +96,31 @@ public final class Purgatory {
             .filter(
                 host -> state.roster.isActiveHost(host) && !state.hosts.get(host).hasPurgatory())
             .toList();
-    if (newHosts.isEmpty()) {
-      return;
+    if (!newHosts.isEmpty()) {
+      setEntries(newHosts, cause, /* domainLate= */ false);
     }
+  }
+
+  private void setEntries(List<Integer> hosts, Cause cause, boolean domainLate) {
     long nowMs = state.getActiveMs();
-    for (int host : newHosts) {
+    for (int host : hosts) {
       HostRecord.Builder record = state.hosts.get(host);
       int offenceCount =
-          state.timeouts.decayOffences(record.getOffenceCount(), nowMs - record.getLastReleaseMs());
+          Math.max(
+              domainLate ? LATE_DOMAIN_OFFENCE_COUNT : 0,
+              state.timeouts.decayOffences(
+                  record.getOffenceCount(), nowMs - record.getLastReleaseMs()));
       record
           .setOffenceCount(offenceCount + 1)
           .setPurgatory(
               PurgatoryEntry.newBuilder()
                   .setHost(host)
+                  .setDomainLate(domainLate)
                   .setStartTimeMs(state.getLogTimeMs())
                   .setEndActiveMs(
                       nowMs + Timeouts.doubleDuration(state.timeouts.purgatoryMs, offenceCount)));
     }
-    recordChange(
-        PurgatoryChange.newBuilder().addAllHosts(newHosts).setEntered(true).setCause(cause));
+    recordChange(PurgatoryChange.newBuilder().addAllHosts(hosts).setEntered(true).setCause(cause));
   }
 
   /**

@@ -5,7 +5,7 @@ public enum ComplaintLevel {
   NONE,
   /** More than f, so at least one correct domain. */
   SUBSTITUTE,
-  /** Also a majority of the domains that are not silent. */
+  /** Also a majority of the domains that are not silent, or the member's domain is late. */
   DISPLACE,
   /** A majority of all domains. */
   PURGATORY;

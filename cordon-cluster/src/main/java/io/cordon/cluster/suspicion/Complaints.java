@@ -4,13 +4,20 @@ import io.cordon.cluster.state.ClusterState;
 import io.cordon.cluster.state.ComplaintLevel;
 import io.cordon.cluster.state.GroupState;
 import io.cordon.cluster.state.MemberState;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 
 /**
  * Counts the domains whose witnesses have found a member late. Active time is divided into periods,
  * and a complaint counts in its own period and the next, so it needs one bit and no deadline.
  */
 public final class Complaints {
+  /** One failed or slow host never makes its domain late. */
+  private static final int MIN_LATE_HOSTS = 2;
+
+  private static final int HOSTS_PER_LATE_HOST = 5;
+
   private final ClusterState state;
 
   public Complaints(ClusterState state) {
@@ -30,9 +37,42 @@ public final class Complaints {
    * lapse.
    */
   public void updateLevels(long elapsedMs) {
+        }
+  /** The previous call was {@code elapsedMs} of active time ago. */
+  public void expireComplaints(long elapsedMs) {
     long periodMs = state.timeouts.complaintPeriodMs;
-    boolean periodEnded =
-        state.getActiveMs() / periodMs != (state.getActiveMs() - elapsedMs) / periodMs;
+    if (state.getActiveMs() / periodMs == (state.getActiveMs() - elapsedMs) / periodMs) {
+      return;
+    }
+    for (GroupState group : state.groups) {
+      for (MemberState member : group.members) {
+        member.previousComplaints.clear();
+        member.previousComplaints.or(member.complaints);
+        member.complaints.clear();
+      }
+    }
+  }
+
+  /**
+   * Returns the <em>late</em> domains: those in which a majority of all domains each complain about
+   * a fifth of the hosts, and at least two. The witnesses need not have probed the same members, so
+   * the more groups a domain blocks, the fewer of their probes must complete.
+   */
+  public List<Integer> findLateDomains() {
+    BitSet[] complainantsByHost = new BitSet[state.hosts.size()];
+    Arrays.setAll(complainantsByHost, _ -> new BitSet());
+    for (GroupState group : state.groups) {
+      for (MemberState member : group.members) {
+        complainantsByHost[member.host].or(member.complaints);
+        complainantsByHost[member.host].or(member.previousComplaints);
+      }
+    }
+    return state.roster.getActiveDomains().stream()
+        .filter(domain -> isLate(state.roster.getActiveHosts(domain), complainantsByHost))
+        .toList();
+  }
+
+  public void updateLevels() {
     BitSet activeDomains = new BitSet();
     int heardDomainCount = 0;
     for (int domain : state.roster.getActiveDomains()) {
@@ -42,11 +82,6 @@ public final class Complaints {
     BitSet domains = new BitSet();
     for (GroupState group : state.groups) {
       for (MemberState member : group.members) {
-        if (periodEnded) {
-          member.previousComplaints.clear();
-          member.previousComplaints.or(member.complaints);
-          member.complaints.clear();
-        }
         domains.clear();
         domains.or(member.complaints);
         domains.or(member.previousComplaints);
@@ -59,17 +94,38 @@ public final class Complaints {
           member.previousComplaints.clear();
           level = ComplaintLevel.NONE;
         }
+        if (!level.isAtLeast(ComplaintLevel.DISPLACE)
+            && state.hosts.get(member.host).getPurgatory().getDomainLate()) {
+          level = ComplaintLevel.DISPLACE;
+        }
         state.changes.placementRequired |= level != member.complaintLevel;
         member.complaintLevel = level;
       }
     }
   }
 
+  private boolean isLate(List<Integer> hosts, BitSet[] complainantsByHost) {
+    int minHostCount = Math.max(MIN_LATE_HOSTS, hosts.size() / HOSTS_PER_LATE_HOST);
+    int complainantCount = 0;
+    for (int complainant : state.roster.getActiveDomains()) {
+      int hostCount = 0;
+      for (int host : hosts) {
+        hostCount += complainantsByHost[host].get(complainant) ? 1 : 0;
+      }
+      complainantCount += hostCount >= minHostCount ? 1 : 0;
+    }
+    return isMajority(complainantCount);
+  }
+
+  private boolean isMajority(int domainCount) {
+    return 2 * domainCount > state.roster.getActiveDomains().size();
+  }
+
   private ComplaintLevel computeLevel(int complaintCount, int heardDomainCount) {
     if (complaintCount <= state.roster.getMaxFaulty()) {
       return ComplaintLevel.NONE;
     }
-    if (2 * complaintCount > state.roster.getActiveDomains().size()) {
+    if (isMajority(complaintCount)) {
       return ComplaintLevel.PURGATORY;
     }
     return 2 * complaintCount > heardDomainCount

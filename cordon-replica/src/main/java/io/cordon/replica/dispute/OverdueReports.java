@@ -1,7 +1,9 @@
 package io.cordon.replica.dispute;
 
+import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Group;
+import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.Parameters;
 import io.cordon.replica.store.ReplicaRole;
 import java.util.ArrayList;
@@ -21,12 +23,13 @@ public final class OverdueReports {
     delayMs = parameters.getSuspicionTimeoutMs() * 3L / 2;
   }
 
-  public List<Long> findOverdueMembers(ReplicaRole role, long activeTimeMs) {
+  public List<Long> findOverdueMembers(ReplicaRole role, LocalClusterState clusterState) {
     if (!role.isMember()) {
       ownHeights.clear();
       return List.of();
     }
     Group group = role.getGroup();
+    long activeTimeMs = clusterState.getActiveTimeMs();
     long ownHeight = Views.getReportedHeight(group, role.getReplicaId());
     if (ownHeights.isEmpty() || ownHeights.lastEntry().getValue() != ownHeight) {
       ownHeights.put(activeTimeMs, ownHeight);
@@ -37,8 +40,10 @@ public final class OverdueReports {
     ownHeights.headMap(due.getKey()).clear();
     List<Long> replicaIds = new ArrayList<>();
     for (int i = 0; i < group.getReportedHeightsCount(); i++) {
-      if (group.getReportedHeights(i) < due.getValue()) {
-        replicaIds.add(group.getView().getMembers(i).getReplicaId());
+      Member member = group.getView().getMembers(i);
+      if (group.getReportedHeights(i) < due.getValue()
+          && !clusterState.isInLateDomain(member.getHost())) {
+        replicaIds.add(member.getReplicaId());
       }
     }
     return replicaIds;

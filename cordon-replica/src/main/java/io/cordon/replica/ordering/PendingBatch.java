@@ -37,6 +37,7 @@ final class PendingBatch {
   /** Element i is the call of request i. */
   final List<ClientCall> calls;
 
+  final long viewNumber;
   final long proposedAtMs;
   @Nullable Outcome outcome;
   @Nullable SignatureCollector collector;
@@ -48,10 +49,16 @@ final class PendingBatch {
   private long waitStartRound;
   private long waitStartActiveMs;
 
-  PendingBatch(Batch batch, StoredBatch stored, List<ClientCall> calls, ReplicaContext context) {
+  PendingBatch(
+      Batch batch,
+      StoredBatch stored,
+      List<ClientCall> calls,
+      long viewNumber,
+      ReplicaContext context) {
     this.batch = batch;
     this.stored = stored;
     this.calls = calls;
+    this.viewNumber = viewNumber;
     proposedAtMs = context.getNowMs();
     restartWait(context);
   }

@@ -64,15 +64,11 @@ public final class Proposer {
   /** Longer than a reservation, so that probes work off the backlog of stalled batches. */
   private static final int ROUNDS_PER_SLOWED_BATCH = 3;
 
-  /** Members that answer witnesses in time let a batch be ordered within this many rounds. */
-  private static final int MAX_RELAYED_ROUNDS = 26;
-
   /** The rounds that a batch costs on top if it executes no new request. */
   private static final int REDUNDANT_BATCH_ROUNDS = 3;
 
   private static final int CONGESTED_ORDER_ROUNDS = 7;
   private static final int SMALL_BATCH_REQUESTS = 32;
-  private static final long RENEWAL_MS = 1_500;
   private static final long MIN_PROBED_LIFETIME_MS = 1_000;
   private static final long MAX_PENDING_MS = 15_000;
 
@@ -188,7 +184,8 @@ public final class Proposer {
         abandonBatch(pending, /* retry= */ false);
       } else if (unordered && pending.stored.expiryMs < context.clusterState.getLogTimeMs()) {
         abandonBatch(pending, /* retry= */ true);
-      } else if (needsNewHeight(pending) || needsLaterExpiry(pending)) {
+      } else if (pending.stalled && pending.viewNumber != getViewNumber()) {
+        // A new member neither votes for an earlier batch unasked, nor signs an earlier height.
         abandonBatch(pending, /* retry= */ true);
       }
     }
@@ -325,9 +322,9 @@ public final class Proposer {
   }
 
   private void proposeBatch(List<ClientCall> batchCalls) {
-    // The margin lets validators whose log time lags accept it. Distinct expiries make the digests
-    // of repeated requests distinct.
-    long lifetimeMs = context.cluster.getParameters().getBatchLifetimeMs() * 3L / 4;
+    // The batch outlasts a probe, so one request to a witness suffices for a complaint. Validators
+    // whose log time lags accept it too. Distinct expiries give repeated requests distinct digests.
+    long lifetimeMs = context.cluster.getParameters().getBatchLifetimeMs() * 3L / 2;
     lastExpiryMs = Math.max(lastExpiryMs + 1, context.clusterState.getLogTimeMs() + lifetimeMs);
     if (Batches.awaitsAllVotes(lastExpiryMs)
         != voteWaits.shouldAwaitAllVotes(batchCalls.size(), context.getNowMs())) {
@@ -349,7 +346,7 @@ public final class Proposer {
     StoredBatch stored = batches.addBatch(MessageDigests.hashBatch(batch), batch);
     stored.authenticated = authentic;
     stored.authenticConfigDigest = authentic ? configDigest : null;
-    PendingBatch pending = new PendingBatch(batch, stored, batchCalls, context);
+    PendingBatch pending = new PendingBatch(batch, stored, batchCalls, getViewNumber(), context);
     pendingBatches.put(stored.digest, pending);
     unorderedBatches.put(stored.digest, pending);
     lastProposalMs = context.getNowMs();
@@ -369,29 +366,8 @@ public final class Proposer {
     return waitsForPeers && execution.isCaughtUp() && pending.countTick(context);
   }
 
-  /**
-   * Returns whether the calls would get their receipts sooner in a new batch. A member that has
-   * joined since signs only later heights.
-   */
-  private boolean needsNewHeight(PendingBatch pending) {
-    if (pending.outcome == null || !pending.stalled) {
-      return false;
-    }
-    long height = pending.outcome.header().getHeight();
-    return role.getGroup().getView().getMembersList().stream()
-        .anyMatch(member -> member.getJoinHeight() >= height);
-  }
-
-  /**
-   * A witness demands a vote only until its batch expires, so a blocked proposer keeps one fresh.
-   */
-  private boolean needsLaterExpiry(PendingBatch pending) {
-    return pending.stalled
-        && pending.outcome == null
-        && pending.stored.expiryMs == lastExpiryMs
-        && !calls.hasWaitingCalls()
-        && pending.countWaitedRounds(context) > MAX_RELAYED_ROUNDS
-        && context.getNowMs() - lastProposalMs > RENEWAL_MS;
+  private long getViewNumber() {
+    return role.getGroup().getView().getNumber();
   }
 
   private void sendReceipts(

@@ -1,7 +1,9 @@
 package io.cordon.replica.probe;
 
 import com.google.protobuf.ByteString;
+import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Batch;
+import io.cordon.protocol.proto.Group;
 import io.cordon.replica.proto.ProbeMessage;
 import io.cordon.replica.proto.ProbeRequest;
 import io.cordon.replica.proto.ProbedBatch;
@@ -11,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongConsumer;
 
 /**
@@ -45,13 +48,16 @@ public final class Asker {
 
   private static final long MIN_GAP_MS = 700;
 
+  /** A report delays no request, and one request starts a probe that lasts until it arrives. */
+  private static final double REPORT_REQUESTS_PER_TICK = 0.5;
+
   private record Reserved(ProbedBatch batch, long renewalRound) {}
 
   private final ProbeContext context;
   private final ProbedCopy copy;
   private final LongConsumer requestCounter;
 
-  /** The batch that was sent least recently comes first. */
+  /** The latest reservation comes first. */
   private final LinkedHashMap<ByteString, Reserved> reservedBatches = new LinkedHashMap<>();
 
   /**
@@ -60,6 +66,7 @@ public final class Asker {
   private final LinkedHashSet<Integer> deliveringDomains = new LinkedHashSet<>();
 
   private long nextFreeRound;
+  private long lastLocalRound;
   private int rotation;
 
   /** Rises with each tick at which something is overdue, and falls with each other one. */
@@ -75,36 +82,72 @@ public final class Asker {
 
   /** Records that the witness on {@code host} has relayed a header or batch. */
   public void recordDelivery(int host) {
-    deliveringDomains.add(context.getRoster().getDomainOf(host));
+    if (host != context.host().host()) {
+      deliveringDomains.add(context.getRoster().getDomainOf(host));
+    }
   }
 
   /** Call it once a tick. */
   public void askWitnesses(Overdue overdue) {
-    if (overdue.batches().isEmpty()
-        && overdue.heightsByReplica().isEmpty()
-        && overdue.unreportedReplicaIds().isEmpty()
-        && copy.getMissingMs() < MIN_GAP_MS) {
+    boolean hasGap = copy.getMissingMs() >= MIN_GAP_MS;
+    boolean stalled = !overdue.batches().isEmpty() || !overdue.heightsByReplica().isEmpty();
+    if (!stalled && !hasGap && overdue.unreportedReplicaIds().isEmpty()) {
       reservedBatches.clear();
       overdueTicks = Math.max(0, overdueTicks - 1);
       if (overdueTicks == 0) {
         rotation = 0;
         requestCredit = 1;
       }
-    } else if (!context.isSaturated()) {
-      // A saturated host is probably the cause of its own waits, and probes would keep it
-      // saturated.
+      return;
+    }
+    // A saturated host is probably the cause of its own waits, and new connections would keep it
+    // saturated.
+    if (!context.isSaturated() && (hasGap || !awaitsSubstitutes())) {
       overdueTicks = Math.min(2 * RAMP_TICKS, overdueTicks + 1);
-      int fullRate =
-          Math.ceilDiv(context.getRoster().getActiveDomains().size(), TICKS_PER_ROTATION);
+      double fullRate =
+          stalled || hasGap
+              ? Math.ceilDiv(context.getRoster().getActiveDomains().size(), TICKS_PER_ROTATION)
+              : REPORT_REQUESTS_PER_TICK;
       requestCredit +=
           Math.min(fullRate, 2.0 * overdueTicks / RAMP_TICKS) / context.getLoadFactor();
-      if (requestCredit >= 1) {
-        sendRequests(overdue);
-      }
+    }
+    Set<Integer> domains = takeDomains(stalled);
+    if (!domains.isEmpty()) {
+      sendRequests(overdue, domains);
     }
   }
 
-  private void sendRequests(Overdue overdue) {
+  /** Returns whether the log already treats the group as one without a quorum, and repairs it. */
+  private boolean awaitsSubstitutes() {
+    Group group = context.clusterState().getGroup(copy.getObject());
+    return group.getCandidatesCount() > 0
+        && group.getView().getMembersList().stream()
+                .filter(member -> !context.clusterState().isInLateDomain(member.getHost()))
+                .count()
+            < Views.getQuorum(group.getView());
+  }
+
+  /** A proposer is its own domain's witness, which relays in every round at no cost to others. */
+  private Set<Integer> takeDomains(boolean stalled) {
+    Set<Integer> selected = new LinkedHashSet<>();
+    if (stalled && lastLocalRound != context.clusterState().getCommitIndex()) {
+      lastLocalRound = context.clusterState().getCommitIndex();
+      selected.add(context.host().domain());
+    }
+    List<Integer> domains = context.getRoster().getActiveDomains();
+    // Accused members may answer only a few witnesses.
+    deliveringDomains.retainAll(domains);
+    if (requestCredit >= 1 && !deliveringDomains.isEmpty()) {
+      selected.add(deliveringDomains.removeFirst());
+    }
+    for (; requestCredit >= 1; requestCredit--) {
+      selected.add(
+          domains.get(Math.floorMod(context.host().domain() + ++rotation, domains.size())));
+    }
+    return selected;
+  }
+
+  private void sendRequests(Overdue overdue, Set<Integer> domains) {
     reserveRounds(overdue.batches());
     ProbeRequest.Builder request =
         ProbeRequest.newBuilder().addAllUnreportedReplicaIds(overdue.unreportedReplicaIds());
@@ -123,25 +166,15 @@ public final class Asker {
     if (reservedBatches.isEmpty() && request.build().getSerializedSize() == 0) {
       return;
     }
-    request.setObject(copy.getObject());
-    List<Integer> domains = context.getRoster().getActiveDomains();
-    for (; requestCredit >= 1; requestCredit--) {
-      sendRequest(
-          domains.get(Math.floorMod(context.host().domain() + rotation++, domains.size())),
-          request);
-    }
-    // Accused members may answer only a few witnesses.
-    deliveringDomains.retainAll(domains);
-    if (!deliveringDomains.isEmpty()) {
-      sendRequest(deliveringDomains.removeFirst(), request);
-    }
+    request.setObject(copy.getObject()).addAllBatches(listLatestBatches());
+    domains.forEach(domain -> sendRequest(domain, request));
   }
 
   private void sendRequest(int domain, ProbeRequest.Builder request) {
     requestCounter.accept(1);
     context.sendMessage(
         WitnessSelection.selectWitness(context.clusterState(), domain, copy.getObject()),
-        ProbeMessage.newBuilder().addRequests(request.clone().addAllBatches(takeBatches())));
+        ProbeMessage.newBuilder().addRequests(request));
   }
 
   /** Batches without a reservation come first, and then those whose reservation is old. */
@@ -177,15 +210,15 @@ public final class Asker {
     }
   }
 
-  private List<ProbedBatch> takeBatches() {
+  private List<ProbedBatch> listLatestBatches() {
     List<ProbedBatch> batches = new ArrayList<>();
     int byteCount = 0;
-    while (batches.size() < Math.min(Probe.MAX_NEW_VOTES, reservedBatches.size())
-        && byteCount < MAX_REQUEST_BYTES) {
-      Map.Entry<ByteString, Reserved> first = reservedBatches.firstEntry();
-      reservedBatches.putLast(first.getKey(), first.getValue());
-      batches.add(first.getValue().batch());
-      byteCount += batches.getLast().getSerializedSize();
+    for (Reserved reserved : reservedBatches.values()) {
+      if (batches.size() == Probe.MAX_NEW_VOTES || byteCount >= MAX_REQUEST_BYTES) {
+        break;
+      }
+      batches.add(reserved.batch());
+      byteCount += reserved.batch().getSerializedSize();
     }
     return batches;
   }

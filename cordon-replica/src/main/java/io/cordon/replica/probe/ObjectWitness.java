@@ -146,7 +146,11 @@ final class ObjectWitness {
         sendDemand(member.getMember(), probe.takeDemand());
         long extensionMs = getExtensionMs(member, status);
         late |= probe.isReportLate(extensionMs) || (blocked && probe.delaysRequests(extensionMs));
-        if (!probe.isEmpty()) {
+        // A complaint about a late domain's member has no effect, so the probe only relays.
+        boolean redundant =
+            context.clusterState().isInLateDomain(member.getMember().getHost())
+                && (probe.isReportLate(0) || probe.delaysRequests(0));
+        if (!probe.isEmpty() && !redundant) {
           probesByReplica.put(replicaId, probe);
         }
       }

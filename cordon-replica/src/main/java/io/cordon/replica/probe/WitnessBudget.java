@@ -31,7 +31,8 @@ final class WitnessBudget {
 
   /** Returns false while the domain of {@code askerHost} is in debt for its demands. */
   boolean hasCredit(int askerHost) {
-    return demands.tryAcquire(context.getRoster(), askerHost, 0, context.getNowMs());
+    return askerHost == context.host().host()
+        || demands.tryAcquire(context.getRoster(), askerHost, 0, context.getNowMs());
   }
 
   boolean tryChargeDemands(int askerHost, Collection<Demand> newDemands) {
@@ -39,7 +40,8 @@ final class WitnessBudget {
         newDemands.stream()
             .mapToInt(demand -> Math.ceilDiv(demand.getSerializedSize(), BYTES_PER_DEMAND))
             .sum();
-    return tryCharge(demands, askerHost, Math.min(demandCount, MAX_DEMANDS_PER_CHARGE));
+    return askerHost == context.host().host()
+        || tryCharge(demands, askerHost, Math.min(demandCount, MAX_DEMANDS_PER_CHARGE));
   }
 
   boolean tryChargeHandover(int recipientHost, int sizeKib) {

@@ -2,6 +2,7 @@ package io.cordon.replica.probe;
 
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Roster;
+import io.cordon.protocol.proto.Member;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -9,8 +10,16 @@ import java.util.List;
 public final class WitnessSelection {
   private WitnessSelection() {}
 
-  /** Returns the witness of {@code object} in the active {@code domain}. */
+  /**
+   * Returns the witness of {@code object} in the active {@code domain}. A member is its domain's
+   * witness, because it has the group's data and connections already.
+   */
   public static int selectWitness(LocalClusterState clusterState, int domain, int object) {
+    for (Member member : clusterState.getGroup(object).getView().getMembersList()) {
+      if (member.getDomain() == domain) {
+        return member.getHost();
+      }
+    }
     List<Integer> hosts = listWitnessHosts(clusterState, domain);
     return hosts.get(object % hosts.size());
   }
