@@ -50,21 +50,41 @@ final class LoadMonitor {
     if (!sampling) {
       sampling = true;
       dueMs = environment.getMonotonicTimeMs() + SAMPLE_INTERVAL_MS;
-      environment.schedule(
-          SAMPLE_INTERVAL_MS, () -> environment.compute(() -> true, _ -> recordSample()));
+      environment.schedule(SAMPLE_INTERVAL_MS, this::startSample);
     }
   }
 
-  private void recordSample() {
+  private void startSample() {
+    environment.compute(() -> true, _ -> finishSample());
+    watchSample(dueMs);
+  }
+
+  /** A pending task counts in each interval, or a worse shortage would be detected later. */
+  private void watchSample(long sampleDueMs) {
+    environment.schedule(
+        MAX_SAMPLE_MS,
+        () -> {
+          if (sampling && dueMs == sampleDueMs) {
+            recordDelay();
+            watchSample(sampleDueMs);
+          }
+        });
+  }
+
+  private void finishSample() {
     sampling = false;
+    recordDelay();
+    if (Math.max(latestDelayMs, averageDelayMs) >= SATURATED_DELAY_MS) {
+      scheduleSample();
+    }
+  }
+
+  private void recordDelay() {
     latestDelayMs =
         Math.max(
             environment.getMonotonicTimeMs() - dueMs,
             environment.getQueueDelayMs(TrafficClass.CLIENTS));
     averageDelayMs += SAMPLE_WEIGHT * (Math.min(MAX_SAMPLE_MS, latestDelayMs) - averageDelayMs);
     environment.getNetwork().setSaturated(averageDelayMs >= SATURATED_DELAY_MS);
-    if (Math.max(latestDelayMs, averageDelayMs) >= SATURATED_DELAY_MS) {
-      scheduleSample();
-    }
   }
 }

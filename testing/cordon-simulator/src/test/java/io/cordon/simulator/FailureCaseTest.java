@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * among them bounded tables, no twin signatures and receipts that respect real time.
  */
 class FailureCaseTest {
-  private static final Parameters PARAMETERS =
+  static final Parameters PARAMETERS =
       Limits.DEFAULT_PARAMETERS.toBuilder().setRoundIntervalMs(100).setPurgatoryMs(4_000).build();
 
   @Test
@@ -247,7 +247,7 @@ class FailureCaseTest {
     return createSimulation(TestCluster.newBuilder().setParameters(parameters).build());
   }
 
-  private static Simulation createSimulation(TestCluster cluster) {
+  static Simulation createSimulation(TestCluster cluster) {
     Scenario scenario =
         new Scenario(1, cluster, 10, List.of(), 0, 0, List.of(), List.of(), /* outage= */ true);
     return new Simulation(scenario, TraceOptions.SILENT);
