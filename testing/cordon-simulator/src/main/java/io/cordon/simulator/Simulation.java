@@ -14,7 +14,6 @@ import io.cordon.fixtures.TestCluster;
 import io.cordon.prescriptions.PrescriptionService;
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Roster;
-import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.CandidateChange;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.Membership;
@@ -215,9 +214,8 @@ public final class Simulation {
                 << PURGATORY_DOUBLINGS);
     waitUntilResolved(
         Invariant.PROGRESS, monitor.getRecoveryChecker()::findProblem, timeoutMs, since);
-    // In an outage, the running hosts can lack the capacity for an object's quorum.
     IntStream.range(0, scenario.cluster().getIdentity().getObjectCount())
-        .filter(object -> !outage || Views.hasQuorum(getClusterState().getGroup(object).getView()))
+        .filter(object -> !outage || monitor.getRecoveryChecker().canFormCorrectQuorum(object))
         .forEach(workload::probeObject);
     waitForReads(since);
     trace.printLine("every object serves after " + since);

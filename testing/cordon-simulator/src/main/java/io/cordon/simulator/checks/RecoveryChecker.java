@@ -7,6 +7,7 @@ import io.cordon.node.Node;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.LocalClusterState;
+import io.cordon.protocol.Quorums;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.View;
@@ -140,6 +141,19 @@ public final class RecoveryChecker {
       }
     }
     return null;
+  }
+
+  /**
+   * Returns whether the correct members and spare domains of {@code object} make a quorum. In an
+   * outage, the running correct hosts can lack the capacity for one.
+   */
+  public boolean canFormCorrectQuorum(int object) {
+    View view = state.getGroup(object).getView();
+    return view.getMembersList().stream()
+                .filter(member -> correctDomain.test(member.getDomain()))
+                .count()
+            + countSpareDomains(view, _ -> true)
+        >= Quorums.getGroupQuorum(view.getReplicaCount());
   }
 
   public List<Integer> computeRanking(int object) {
