@@ -36,6 +36,8 @@ public record Attack(
     PAUSE,
     /** The same for the first two hosts of one domain instead, which are its standbys. */
     PAUSE_STANDBYS,
+    /** One such pause, in a domain whose processors are 2.5 times slower than the others. */
+    PAUSE_SLOW_STANDBYS,
     /** A crash and an immediate restart. */
     RESTART
   }

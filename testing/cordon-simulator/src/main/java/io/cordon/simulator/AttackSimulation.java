@@ -58,6 +58,10 @@ public final class AttackSimulation {
         .cluster
         .getHosts()
         .forEach(host -> host.setCpuSlowdown(attack.conditions().cpuSlowdown()));
+    if (attack.conditions().interruption() == Attack.Interruption.PAUSE_SLOW_STANDBYS) {
+      listSlowHosts()
+          .forEach(host -> host.setCpuSlowdown(attack.conditions().cpuSlowdown() * 5 / 2));
+    }
     simulation.cluster.startAll(simulation::createHandler);
     simulation.waitUntilServing("the start", /* outage= */ false);
     simulation.workload.startLoad(scenario.requestsPerSecond());
@@ -107,7 +111,9 @@ public final class AttackSimulation {
         hosts.stream().mapToLong(host -> host.getEnvironment().getCpuTimeUs()).toArray();
     long startCommitIndex = simulation.getClusterState().getCommitIndex();
     long durationMs = scenario.faultPhaseMs();
-    if (attack.conditions().interruption() != Attack.Interruption.NONE) {
+    if (attack.conditions().interruption() == Attack.Interruption.PAUSE_SLOW_STANDBYS) {
+      listSlowHosts().stream().limit(2).forEach(host -> schedulePause(host, 0));
+    } else if (attack.conditions().interruption() != Attack.Interruption.NONE) {
       scheduleInterruptions(hosts);
     }
     simulation.runForMs(durationMs);
@@ -137,11 +143,24 @@ public final class AttackSimulation {
         if (attack.conditions().interruption() == Attack.Interruption.RESTART) {
           scheduler.scheduleMs(delayMs, host::restart);
         } else {
-          scheduler.scheduleMs(delayMs, host::pause);
-          scheduler.scheduleMs(delayMs + PAUSE_MS, host::resume);
+          schedulePause(host, delayMs);
         }
       }
     }
+  }
+
+  private void schedulePause(SimulatedHost host, long delayMs) {
+    simulation.cluster.getScheduler().scheduleMs(delayMs, host::pause);
+    simulation.cluster.getScheduler().scheduleMs(delayMs + PAUSE_MS, host::resume);
+  }
+
+  /** Returns the hosts of the first correct domain. */
+  private List<SimulatedHost> listSlowHosts() {
+    return simulation.cluster.getHostsOfDomain(
+        IntStream.range(0, attack.domainCount())
+            .filter(domain -> !isHostile(domain))
+            .min()
+            .orElseThrow());
   }
 
   private void checkPurgatory() {
