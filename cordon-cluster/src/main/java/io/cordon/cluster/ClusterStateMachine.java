@@ -393,7 +393,7 @@ public final class ClusterStateMachine {
     viewChanges.removeResignedReplicas();
     operatorChanges.applyPendingChange();
     if (state.changes.update.hasMembership()) {
-      complaints.updateLevels(/* elapsedMs= */ 0);
+      complaints.updateLevels();
     }
   }
 

@@ -11,8 +11,8 @@ import io.cordon.cluster.state.MemberState;
  *
  * @param vacancyCount members that are missing, draining or displaceable; a ready candidate joins
  *     for each
- * @param urgentCount the vacancies that cannot wait for a background transfer: the missing and
- *     draining members, or as many as a quorum lacks
+ * @param urgentCount the vacancies that cannot wait for a background transfer: the missing members,
+ *     or as many as a quorum lacks
  * @param unresponsiveCount other members whose domain is unresponsive
  * @param suspectedCount other members with complaints from f + 1 domains
  * @param quorumMargin the members that are not displaceable, less the quorum
@@ -24,7 +24,8 @@ record Demand(
     int suspectedCount,
     int quorumMargin) {
   static Demand computeDemand(ClusterState state, GroupState group) {
-    int vacancyCount = group.placement.getTargetCount() - group.members.size();
+    int missingCount = group.placement.getTargetCount() - group.members.size();
+    int vacancyCount = missingCount;
     int unresponsiveCount = 0;
     int suspectedCount = 0;
     int displaceableCount = 0;
@@ -39,7 +40,7 @@ record Demand(
       }
     }
     int quorumMargin = group.members.size() - displaceableCount - group.getQuorum();
-    int urgentCount = Math.max(vacancyCount - displaceableCount, -quorumMargin);
+    int urgentCount = Math.max(missingCount, -quorumMargin);
     return new Demand(vacancyCount, urgentCount, unresponsiveCount, suspectedCount, quorumMargin);
   }
 

@@ -25,8 +25,8 @@ public final class HostSelector {
   private static final int MIN_BACKGROUND_TRANSFERS = 16;
   private static final int URGENT_TRANSFER_WEIGHT = 8;
 
-  /** A spare's download is paced, so it keeps its slot for this many attempts. */
-  private static final int SPARE_TRANSFER_ATTEMPTS = 2;
+  /** A background download is paced, so it keeps its slot for this many attempts. */
+  private static final int BACKGROUND_TRANSFER_ATTEMPTS = 2;
 
   private final ClusterState state;
 
@@ -64,8 +64,8 @@ public final class HostSelector {
   }
 
   /** A stalled transfer releases its slot, or a few would block all others. */
-  boolean isTransferring(CandidateRecord.Builder candidate) {
-    int attemptCount = Candidates.pinsCheckpoint(candidate) ? 1 : SPARE_TRANSFER_ATTEMPTS;
+  boolean isTransferring(CandidateRecord.Builder candidate, boolean urgent) {
+    int attemptCount = urgent ? 1 : BACKGROUND_TRANSFER_ATTEMPTS;
     return !candidate.getLoaded()
         && state.getActiveMs() < candidate.getPlacedMs() + attemptCount * state.timeouts.attemptMs;
   }
@@ -73,7 +73,7 @@ public final class HostSelector {
   void recordCandidate(CandidateRecord.Builder candidate, boolean urgent) {
     int host = candidate.getMember().getHost();
     evictableCounts[host] += Candidates.pinsCheckpoint(candidate) ? 0 : 1;
-    if (isTransferring(candidate)) {
+    if (isTransferring(candidate, urgent)) {
       transferCounts[host]++;
       urgentCount += urgent ? 1 : 0;
       backgroundCount += urgent ? 0 : 1;

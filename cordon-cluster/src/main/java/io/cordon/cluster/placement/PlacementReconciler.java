@@ -152,11 +152,15 @@ public final class PlacementReconciler {
   }
 
   /**
-   * A group that has a quorum without its displaceable members replaces them one at a time. Wider
-   * attempts would only add to the load that makes their transfers slow.
+   * A full group with a quorum replaces its leaving members one at a time, within the background
+   * budget. Wider attempts would only add to the load that makes their transfers slow.
    */
   private void planSubstitutes(GroupState group, Demand demand) {
-    if (group.candidates.stream().anyMatch(other -> other.getState() != State.EXPIRED)
+    if (group.candidates.stream()
+            .anyMatch(
+                other ->
+                    Candidates.isWithinAttempt(other)
+                        || hostSelector.isTransferring(other, /* urgent= */ false))
         || !hostSelector.hasBackgroundSlot()) {
       return;
     }
@@ -166,7 +170,8 @@ public final class PlacementReconciler {
           && group.findCandidateInDomain(domain) == null) {
         List<Integer> hosts = findHosts(group, domain, /* lastResort= */ false);
         if (!hosts.isEmpty()) {
-          addRequest(Priority.FIRST_CANDIDATE, demand.quorumMargin(), group, State.AWAITED, hosts);
+          addRequest(
+              getBackgroundPriority(group), demand.quorumMargin(), group, State.AWAITED, hosts);
           return;
         }
       }
@@ -192,7 +197,8 @@ public final class PlacementReconciler {
     int worstRank = ranking.indexOf(Promotions.findWorstMember(group, ranking).domain);
     boolean transferring =
         requestMoves(group, demand, ranking.subList(0, worstRank)) > 0
-            || group.candidates.stream().anyMatch(hostSelector::isTransferring);
+            || group.candidates.stream()
+                .anyMatch(other -> hostSelector.isTransferring(other, /* urgent= */ false));
     List<Integer> lowerDomains = ranking.subList(worstRank + 1, ranking.size());
     BitSet spareDomains = planSpares(group, demand, lowerDomains, transferring);
     for (CandidateRecord.Builder candidate : group.candidates) {

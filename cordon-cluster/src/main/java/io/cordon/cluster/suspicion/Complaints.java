@@ -31,13 +31,6 @@ public final class Complaints {
     }
   }
 
-  /**
-   * Updates every member's level. The previous call was {@code elapsedMs} of active time ago. In a
-   * commit that has ended the epoch, complaints that the new thresholds would give more effect
-   * lapse.
-   */
-  public void updateLevels(long elapsedMs) {
-        }
   /** The previous call was {@code elapsedMs} of active time ago. */
   public void expireComplaints(long elapsedMs) {
     long periodMs = state.timeouts.complaintPeriodMs;
@@ -72,6 +65,10 @@ public final class Complaints {
         .toList();
   }
 
+  /**
+   * In a commit that has ended the epoch, complaints that the new thresholds would give more effect
+   * lapse.
+   */
   public void updateLevels() {
     BitSet activeDomains = new BitSet();
     int heardDomainCount = 0;
