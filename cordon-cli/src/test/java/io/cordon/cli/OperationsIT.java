@@ -186,6 +186,13 @@ class OperationsIT {
     Path change = directory.resolve("recover.json");
     runCommand("service recover --object 0 --genesis %s --output %s", cluster.genesis, change)
         .assertExitCode(0);
+    StringBuilder logs = new StringBuilder();
+    for (int domain = 0; domain < 5; domain++) {
+      logs.append(Files.readString(cluster.root.resolve("hosts/d" + domain + "-0/manager.log")));
+    }
+    assertThat(logs)
+        .containsPattern("is faulted.*OutOfMemoryError.*CounterService")
+        .doesNotContain("oversized");
     cluster
         .submitChange(change, cluster.getOperatorKey(0), cluster.getOperatorKey(1))
         .assertExitCode(0);

@@ -68,6 +68,7 @@ final class ClientLoop implements ClientEnvironment, ClientTransport.Listener {
     signingQueue =
         new SigningQueue(
             transport.getEventLoop(),
+            System::nanoTime,
             workers,
             logTime,
             this::startCoreAndFindNotReadyReason,

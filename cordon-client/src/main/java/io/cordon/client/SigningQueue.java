@@ -14,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,7 @@ final class SigningQueue {
       ClientKey key, Request.Builder request, long expiryNs, Consumer<Outcome> callback) {}
 
   private final ScheduledExecutorService loop;
+  private final LongSupplier clockNs;
   private final List<? extends Executor> workers;
   private final LogTimeEstimator logTime;
   private final Supplier<@Nullable String> notReadyReason;
@@ -63,7 +65,7 @@ final class SigningQueue {
   /** Receipts, decayed with the time constant {@link #WINDOW_DURATION_NS}. */
   private double receiptCount;
 
-  private long decayedAtNs = System.nanoTime();
+  private long decayedAtNs;
 
   /**
    * When the backlog began to exceed half of {@link #MAX_UNREFUSED_BACKLOG}, or null if it does
@@ -76,6 +78,7 @@ final class SigningQueue {
    */
   SigningQueue(
       ScheduledExecutorService loop,
+      LongSupplier clockNs,
       List<? extends Executor> workers,
       LogTimeEstimator logTime,
       Supplier<@Nullable String> notReadyReason,
@@ -83,6 +86,8 @@ final class SigningQueue {
     this.logTime = logTime;
     this.notReadyReason = notReadyReason;
     this.loop = loop;
+    this.clockNs = clockNs;
+    decayedAtNs = clockNs.getAsLong();
     this.workers = workers;
     this.receiver = receiver;
   }
@@ -135,7 +140,7 @@ final class SigningQueue {
     if (submissions.size() <= MAX_UNREFUSED_BACKLOG / 2) {
       backlogStartNs = null;
     } else if (backlogStartNs == null) {
-      backlogStartNs = System.nanoTime();
+      backlogStartNs = clockNs.getAsLong();
     } else if (isOverloaded()) {
       for (int count = submissions.size() - MAX_UNREFUSED_BACKLOG;
           count > 0 && submissions.poll() instanceof Submission oldest;
@@ -147,12 +152,13 @@ final class SigningQueue {
 
   /** Only the loop may call it. */
   boolean isOverloaded() {
-    return backlogStartNs != null && System.nanoTime() - backlogStartNs >= MAX_BACKLOG_DURATION_NS;
+    return backlogStartNs != null
+        && clockNs.getAsLong() - backlogStartNs >= MAX_BACKLOG_DURATION_NS;
   }
 
   /** Each request in flight costs the loop time, so more of them would lower its throughput. */
   private boolean isWindowFull() {
-    long nowNs = System.nanoTime();
+    long nowNs = clockNs.getAsLong();
     receiptCount *= Math.exp((decayedAtNs - nowNs) / WINDOW_DURATION_NS);
     decayedAtNs = nowNs;
     return isOverloaded() && inFlightCount >= Math.max(MIN_WINDOW_REQUESTS, receiptCount);
@@ -176,7 +182,7 @@ final class SigningQueue {
         && !isWindowFull()) {
       List<Submission> group = new ArrayList<>();
       while (group.size() < MAX_TASK_REQUESTS && submissions.poll() instanceof Submission next) {
-        long remainingMs = TimeUnit.NANOSECONDS.toMillis(next.expiryNs() - System.nanoTime());
+        long remainingMs = TimeUnit.NANOSECONDS.toMillis(next.expiryNs() - clockNs.getAsLong());
         next.request().setDeadlineMs(logTime.getLogTimeMs() + remainingMs);
         group.add(next);
       }
@@ -186,7 +192,7 @@ final class SigningQueue {
 
   /** The signature covers the deadline, so a request waits here until log time is known. */
   private void refuseExpiredSubmissions(String reason) {
-    long nowNs = System.nanoTime();
+    long nowNs = clockNs.getAsLong();
     for (Submission submission : submissions) {
       if (nowNs - submission.expiryNs() >= 0 && submissions.remove(submission)) {
         submission

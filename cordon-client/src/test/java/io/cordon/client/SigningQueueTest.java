@@ -3,18 +3,76 @@ package io.cordon.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.client.core.LogTimeEstimator;
+import io.cordon.fixtures.Scheduler;
 import io.cordon.fixtures.TestCluster;
+import io.cordon.protocol.proto.Receipt;
 import io.cordon.protocol.proto.Request;
+import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 
 class SigningQueueTest {
+  private final Scheduler scheduler = new Scheduler();
+
+  /** For 10 s, 40,000 requests/s are offered, 10,000 can be signed and 5,000 can be served. */
+  @Test
+  void underOverloadGoodputStaysNearCapacityAndTheRestIsRefusedEarly() {
+    ClientKey key = new ClientKey(0, TestCluster.newBuilder().build().createClientSigner(0));
+    LongSupplier clockNs = () -> TimeUnit.MICROSECONDS.toNanos(scheduler.getTimeUs());
+    Executor server = createSerialExecutor(/* taskDurationUs= */ 200);
+    SigningQueue queue =
+        new SigningQueue(
+            new VirtualLoop(),
+            clockNs,
+            List.of(createSerialExecutor(/* taskDurationUs= */ 6_400)),
+            new LogTimeEstimator(() -> 0, () -> 0),
+            () -> null,
+            (submission, request) ->
+                server.execute(
+                    () ->
+                        submission
+                            .callback()
+                            .accept(
+                                clockNs.getAsLong() < submission.expiryNs()
+                                    ? new Outcome.Certified(
+                                        request, Receipt.getDefaultInstance(), null)
+                                    : new Outcome.Unknown("timeout", null))));
+    Map<Class<?>, LongSummaryStatistics> latenciesMs = new HashMap<>();
+
+    for (int step = 0; step < 10_000; step++) {
+      long startMs = scheduler.getTimeMs();
+      long expiryNs = clockNs.getAsLong() + TimeUnit.SECONDS.toNanos(5);
+      Consumer<Outcome> callback =
+          outcome ->
+              latenciesMs
+                  .computeIfAbsent(outcome.getClass(), _ -> new LongSummaryStatistics())
+                  .accept(scheduler.getTimeMs() - startMs);
+      for (int index = 0; index < 40; index++) {
+        queue.addSubmission(
+            new SigningQueue.Submission(key, Request.newBuilder(), expiryNs, callback));
+      }
+      scheduler.runForMs(1);
+    }
+
+    assertThat(latenciesMs).doesNotContainKey(Outcome.Unknown.class);
+    assertThat(latenciesMs.get(Outcome.Certified.class).getCount()).isGreaterThan(45_000);
+    assertThat(latenciesMs.get(Outcome.Refused.class).getCount()).isGreaterThan(330_000);
+    assertThat(latenciesMs.get(Outcome.Refused.class).getMax()).isLessThan(1_000);
+  }
+
   @Test
   void backlogThatTheWorkersCannotSignIsRefusedAndDoesNotFillTheirQueues() throws Exception {
     ClientKey key = new ClientKey(0, TestCluster.newBuilder().build().createClientSigner(0));
@@ -24,6 +82,7 @@ class SigningQueueTest {
       SigningQueue queue =
           new SigningQueue(
               loop,
+              System::nanoTime,
               List.<Executor>of(workerTasks::add),
               new LogTimeEstimator(() -> 0, () -> 0),
               () -> null,
@@ -37,6 +96,27 @@ class SigningQueueTest {
 
       assertThat(outcomes.poll(20, TimeUnit.SECONDS)).isInstanceOf(Outcome.Refused.class);
       assertThat(workerTasks).hasSize(SigningQueue.MAX_TASKS_PER_WORKER);
+    }
+  }
+
+  private Executor createSerialExecutor(long taskDurationUs) {
+    AtomicLong idleAtUs = new AtomicLong();
+    return task -> {
+      idleAtUs.set(Math.max(idleAtUs.get(), scheduler.getTimeUs()) + taskDurationUs);
+      scheduler.scheduleUs(idleAtUs.get() - scheduler.getTimeUs(), task);
+    };
+  }
+
+  /** Runs tasks in virtual time, and starts no thread. */
+  private final class VirtualLoop extends ScheduledThreadPoolExecutor {
+    VirtualLoop() {
+      super(0);
+    }
+
+    @Override
+    public ScheduledFuture<?> schedule(Runnable task, long delay, TimeUnit unit) {
+      scheduler.scheduleUs(unit.toMicros(delay), task);
+      return null;
     }
   }
 }

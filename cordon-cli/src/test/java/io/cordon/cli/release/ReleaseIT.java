@@ -274,7 +274,9 @@ class ReleaseIT {
     runProgram(verifier, "rm", "-r", "node_modules");
     waitForText(() -> cluster.readLog("access"), "\"status\":400");
     String metrics = cluster.fetchPage("http://" + address + "/metrics");
-    assertThat(metrics).contains("cordon_gateway_request_duration_seconds_bucket");
+    assertThat(metrics)
+        .contains("cordon_gateway_request_duration_seconds_bucket")
+        .doesNotContain(MARKER);
     lintMetrics(metrics);
   }
 
@@ -316,6 +318,11 @@ class ReleaseIT {
     List<String> pages = new ArrayList<>();
     for (int host = 0; host < 4; host++) {
       pages.add(cluster.fetchPage(cluster.getUrl(host, "/metrics")));
+      for (String path : List.of("/", "/hosts/0", "/objects/0", "/readyz", "/metrics")) {
+        assertThat(cluster.fetchPage(cluster.getUrl(host, path)))
+            .isNotEmpty()
+            .doesNotContain(MARKER, HexFormat.of().formatHex(MARKER.getBytes(UTF_8)));
+      }
     }
     assertThat(String.join("", pages))
         .containsPattern("cordon_request_duration_seconds_count [1-9]");
