@@ -39,9 +39,26 @@ the loading of every state, so only signing, submitting and accusing wait.
 - Clients' audits of receipts brought the lost history's headers back, and two rolled-back domains were excluded. Hosts now do not compare a receipt from before
   their start with the order. The first rule used the receipt's age, which a message delay falsified; see [the review](changed-tests.md#the-wait-in-rollbacktest).
 
+## Receipts of the lost history
+
+A hostile host that kept them could still get their correct signers excluded. A header must show which history it is of, in a field that clients
+check, or liars would name another one. The options were compared on paper.
+
+| option | verdict |
+|---|---|
+| A timeline id in each header | A new receipt format. The lost commits usually belong to a timeline that both histories have. |
+| The log time in each header | A new receipt format, and after a long downtime the new history's log time starts below the lost one's |
+| Renumber the views at every stall | Hostile domains can stall the log at will while one correct domain is down, and would erase evidence with it |
+| Add the timeline's id to the view number | The author of one block chooses the id |
+| At a stall with a new timeline, set the view number to the log time | **Chosen.** Headers already sign the view, and clients check it. |
+
+The price is that a captured group's lie about the order goes unproven if the whole cluster restarts before it is proven. A witness must also reject a header
+of an obsolete view, which would otherwise answer a probe without being either a signature for a receipt or evidence.
+
 ## Open
 
-- A hostile host that kept receipts of the lost history can still use them. Preventing that needs the timeline in every signed header.
+- Evidence that f + 1 domains verify in the few rounds between the restart and the renumbering still counts. So does that of a rollback which leaves no gap
+  of 2 s in log time.
 - A lost history that ends within the few commits before the new timeline begins is seen only by replicas whose stored order differs.
 - One correct host was once convicted for a missed obligation after a power loss of all hosts. The cause was never located, and obligations no longer exist.
   `FailureCaseTest` now restarts all hosts up to 15 s apart, but the run on real machines was not repeated.

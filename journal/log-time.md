@@ -24,6 +24,18 @@ A restart after 8 hours with right clocks and a restart after 3 s with clocks 8 
 must be handled wrongly. Log time that is behind can be corrected, and a deleted record cannot, so the cluster assumes wrong clocks and
 operators sign `confirm_time`. The limit of 15 minutes is a judgement, not a measurement: it should cover a reboot of all machines.
 
+The first version served meanwhile, and so approved prescriptions that had expired during the downtime. The options were:
+
+| option | verdict |
+|---|---|
+| Give the service an upper bound on the time | A prescription registered meanwhile would expire early, and a refill would be allowed early |
+| Each host refuses if its own clock is ahead | One wrong clock makes a member late, and a hostile proposer ignores the rule |
+| Refuse whenever most clocks are ahead | One wrong time server stops a running cluster, whose monotonic clocks show the step |
+| The log orders nothing while f + 1 domains report a lag that no observed step explains | Chosen. Q running domains include f + 1 correct ones. |
+
+A draft trusted log time for good once the wall clock had agreed with it. Hosts that restart at once and then wait hours for a quorum would never have
+reported, so the detector keeps the agreed offset to the monotonic clock.
+
 A restart of all hosts must remain a gap in log time, because the gap starts the grace period. Without a plausible wall clock, a validator
 therefore starts one suspicion timeout after the last commit.
 

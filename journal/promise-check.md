@@ -122,6 +122,6 @@ Each run has 12 objects and 12,400 requests in 62 s. Other work shared the 32 co
 - In 50103, 279 requests failed in the flood's first 9 s, and others for 7 s after service had resumed. The median latency was 0.7 s before any fault. With
   [guaranteed admission](host-scheduler.md), 50105 failed none before all hosts were killed, but its load was lower too.
 - In 50204 a correct host entered purgatory on complaints 20 s after its restart, 0.2 s after another domain's exclusion. Probably two complaints from the
-  restart had not lapsed, and became a majority of three domains. This was not confirmed.
+  restart had not lapsed, and became a majority of three domains. The entry is in the new epoch's first commit, and `ComplaintsTest` later reproduced that sequence. Such complaints now lapse.
 
 The list under [Not checked](#not-checked) applies again.

@@ -84,6 +84,15 @@ def add_interruption(scenario: Scenario) -> Scenario:
 SCENARIOS = {
     "pauses": PAUSES,
     "pauses-300-objects": replace(PAUSES, objects=300, fault_file="pauses.jsonl"),
+    "pauses-under-attack": Scenario(
+        domains=7,
+        hosts_per_domain=1,
+        objects=8,
+        replicas=6,
+        rate=200,
+        seconds=45,
+        conditions=[c.check_all_decided, c.check_no_failed_request],
+    ),
     "pinned-domain": PINNED_DOMAIN,
     "pinned-domain-interrupted": add_interruption(PINNED_DOMAIN),
     "six-domains": SIX_DOMAINS,
