@@ -71,6 +71,18 @@ class ProbeTest {
     assertNoComplaint(0, 4);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1})
+  void aHeaderOfAViewBeforeARestartAnswersOnlyWhileThatViewIsListed(long oldestListedView) {
+    IntStream.range(4, 7).forEach(host -> harness.blockChannel(host, Channel.REPLICA));
+    harness.log.restartView = 1;
+    harness.group.oldestListedView = oldestListedView;
+
+    sendLoad(6_000);
+
+    assertThat(countComplainers(6) > 0).isEqualTo(oldestListedView == 1);
+  }
+
   @Test
   void repeatedPausesThatBlockTheGroupCauseNoComplaint() {
     for (int i = 0; i < 4; i++) {

@@ -35,6 +35,7 @@ final class ScriptedGroup {
   final Set<CheckpointReport> reports = new LinkedHashSet<>();
   final Map<Long, Integer> hostsByReplica = new HashMap<>();
   final Set<Long> disputedHeights = new TreeSet<>();
+  long oldestListedView;
   int listedCheckpointCount = 3;
   boolean acceptsJoins = true;
 
@@ -186,6 +187,7 @@ final class ScriptedGroup {
             .setHeadHeight(entries.size())
             .setLastCheckpointHeight(getLastCheckpointHeight())
             .setSettledHeight(getSettledHeight())
+            .setOldestListedView(oldestListedView)
             .setOldestListedHeight(
                 Math.min(getSettledHeight(), createGroup().getCheckpoints(0).getHeight()));
     for (Member member : view.getMembersList()) {

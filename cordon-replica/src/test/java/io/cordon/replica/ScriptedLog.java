@@ -46,6 +46,7 @@ public final class ScriptedLog {
 
   public long roundIntervalMs = 20;
   boolean halted;
+  long restartView;
 
   /** Partial updates name no group, as those of an idle object do not. */
   boolean omitsGroups;
@@ -156,6 +157,9 @@ public final class ScriptedLog {
             .setCommitIndex(round)
             .setLogTimeMs(logTimeMs)
             .setActiveTimeMs(logTimeMs);
+    if (restartView != 0) {
+      update.getStandingBuilder().setRestartView(restartView);
+    }
     ClusterUpdate.Builder full = update.clone().setFull(true);
     full.addConfigs(identity.getInitialConfig());
     if (changedConfig != null) {

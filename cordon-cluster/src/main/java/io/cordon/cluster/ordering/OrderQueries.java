@@ -48,6 +48,7 @@ public final class OrderQueries {
             .setHeadHeight(group.chain.getHeight())
             .setLastCheckpointHeight(group.chain.lastCheckpointHeight)
             .setSettledHeight(group.checkpoints.getSettled().getHeight())
+            .setOldestListedView(group.getListedCheckpoints().getFirst().getView())
             .setOldestListedHeight(group.getOldestListedHeight());
     for (MemberState member : group.members) {
       long graceEndMs = Math.max(member.graceEndMs, state.hosts.get(member.host).getGraceEndMs());

@@ -25,20 +25,19 @@ final class AnswerValidator {
   }
 
   /** A witness cannot check the result. A wrong one is evidence once the asker has it. */
-  boolean isValidHeader(int object, Member accused, SignedHeader header) {
+  boolean isValidHeader(int object, Member accused, SignedHeader header, long oldestView) {
     return header.getHeader().getObject() == object
         && header.getSignature().getReplicaId() == accused.getReplicaId()
         && header.getSignature().getHost() == accused.getHost()
         && header.getSerializedSize() <= Limits.MAX_SIGNED_HEADER_BYTES
         && !header.getHeader().getResultsRoot().isEmpty()
-        && !hasObsoleteView(object, header)
+        && !hasObsoleteView(header, oldestView)
         && resultHeaders.isValidHeader(context.getRoster(), header);
   }
 
   /** Such a header is no evidence, and no height that can be demanded has its view. */
-  private boolean hasObsoleteView(int object, SignedHeader header) {
+  private boolean hasObsoleteView(SignedHeader header, long oldestView) {
     Standing standing = context.clusterState().getStanding();
-    long oldestView = context.clusterState().getGroup(object).getCheckpoints(0).getView();
     return Views.mayPrecedeRollback(standing, header.getHeader().getView())
         && !Views.mayPrecedeRollback(standing, oldestView);
   }

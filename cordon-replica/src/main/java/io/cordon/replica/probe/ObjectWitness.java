@@ -40,6 +40,8 @@ final class ObjectWitness {
   private final Map<Long, Probe> probesByReplica = new TreeMap<>();
   private final Map<Long, Handover> handoversByReplica = new TreeMap<>();
 
+  private long oldestListedView;
+
   ObjectWitness(
       int object,
       ProbeContext context,
@@ -74,7 +76,7 @@ final class ObjectWitness {
     for (SignedHeader header : answer.getHeadersList()) {
       Set<Integer> askerHosts = probe.getAskerHosts(header.getHeader().getHeight());
       if (!askerHosts.isEmpty()) {
-        if (!validator.isValidHeader(object, accused, header)) {
+        if (!validator.isValidHeader(object, accused, header, oldestListedView)) {
           return;
         }
         probe.removeHeader(header.getHeader().getHeight());
@@ -115,6 +117,7 @@ final class ObjectWitness {
 
   /** Sends the demands that are due, and returns the members that are late. */
   List<MemberStatus> applyStatus(ObjectStatus status) {
+    oldestListedView = status.getOldestListedView();
     handoversByReplica.keySet().removeIf(id -> context.findReplica(object, id) == null);
     handoversByReplica.forEach((id, handover) -> advanceHandover(id, handover, status));
     // This precedes the requests, so that none can continue an item whose tally was evicted.
