@@ -11,6 +11,7 @@ import io.cordon.protocol.proto.Member;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -55,6 +56,12 @@ class GoldenReplayTest {
     runCommits(30);
     driver.logTimeMs += 10_000;
     runCommits(400);
+    driver.runFor(5_000);
+    for (boolean clockAhead : List.of(true, false)) {
+      List.of(0, 1, 2, 4)
+          .forEach(domain -> driver.getPayload(domain).addClockAheadReports(clockAhead));
+      runCommits(5);
+    }
 
     assertThat(driver.getRemovalCauses())
         .contains(

@@ -186,6 +186,7 @@ class OperatorChangesTest {
 
   @Test
   void onlyTheNextProtocolVersionIsActivatedAndABuildWithoutItStops() {
+    driver.checksRestore = false; // Restoring a snapshot has a check of its own.
     int version = Limits.MAX_PROTOCOL_VERSION + 1;
     for (int other : List.of(version - 1, version + 1)) {
       assertThat(applyChange(OperatorAction.newBuilder().setSetProtocolVersion(other)))

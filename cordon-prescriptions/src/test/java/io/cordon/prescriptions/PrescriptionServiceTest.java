@@ -194,6 +194,15 @@ class PrescriptionServiceTest {
   }
 
   @Test
+  void aRaisedRetentionAppliesToAnExistingRecord() {
+    context.settings.put(PrescriptionService.RETENTION_SETTING, "500");
+    registerPrescription(3, 0, 1000);
+    context.settings.put(PrescriptionService.RETENTION_SETTING, "5000");
+    context.logTimeMs += 5999;
+    assertStatus(new Get(ID), Status.FOUND);
+  }
+
+  @Test
   void aReversalReturnsTheFillOnce() {
     registerPrescription(1, 0, 1000);
     assertStatus(createClaim("a"), Status.APPROVED);
