@@ -47,12 +47,7 @@ final class GenerateCommand implements Callable<Integer> {
       description = "Raise the rate from 0 during this part of --seconds. Default: 0.")
   double rampSeconds;
 
-  @Option(
-      names = "--output",
-      required = true,
-      paramLabel = "DIR",
-      description = "Output directory.")
-  Path outputDirectory;
+  @Mixin DirectoryOptions outputDirectory;
 
   @Mixin OutputOptions output;
 
@@ -65,7 +60,7 @@ final class GenerateCommand implements Callable<Integer> {
             : new TraceGenerator(
                 new TraceGenerator.Settings(rate, seconds, pharmacyCount, prescriptionCount, seed));
     generator.setRampSeconds(rampSeconds);
-    Path file = Files.createDirectories(outputDirectory).resolve("trace.jsonl");
+    Path file = Files.createDirectories(outputDirectory.path).resolve("trace.jsonl");
     output.printWrittenFile(file, generator.writeTrace(file));
     return 0;
   }

@@ -47,12 +47,7 @@ final class GenerateFaultsCommand implements Callable<Integer> {
   @Option(names = "--seed", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
   long seed = 1;
 
-  @Option(
-      names = "--output",
-      required = true,
-      paramLabel = "DIR",
-      description = "Output directory.")
-  Path outputDirectory;
+  @Mixin DirectoryOptions outputDirectory;
 
   @Mixin OutputOptions output;
 
@@ -68,7 +63,7 @@ final class GenerateFaultsCommand implements Callable<Integer> {
                 recoveryMs,
                 !omitPartitions,
                 seed));
-    Path file = Files.createDirectories(outputDirectory).resolve("faults.jsonl");
+    Path file = Files.createDirectories(outputDirectory.path).resolve("faults.jsonl");
     output.printWrittenFile(file, generator.writeFaults(file));
     return 0;
   }

@@ -4,7 +4,6 @@ import io.cordon.testkit.files.InputException;
 import io.cordon.testkit.generate.Population;
 import io.cordon.testkit.preload.Preload;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -31,12 +30,7 @@ final class GeneratePreloadCommand implements Callable<Integer> {
   @Option(names = "--seed", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
   long seed = 1;
 
-  @Option(
-      names = "--output",
-      required = true,
-      paramLabel = "DIR",
-      description = "Output directory.")
-  Path outputDirectory;
+  @Mixin DirectoryOptions outputDirectory;
 
   @Mixin OutputOptions output;
 
@@ -44,8 +38,8 @@ final class GeneratePreloadCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     InputException.requireAtLeast("--objects", objectCount, 1);
     Population population = new Population(prescriptionCount, pharmacyCount, seed, true);
-    Preload.generatePreload(population, objectCount, outputDirectory);
-    output.printProgress("wrote " + outputDirectory.resolve(Preload.FILE_NAME));
+    Preload.generatePreload(population, objectCount, outputDirectory.path);
+    output.printProgress("wrote " + outputDirectory.path.resolve(Preload.FILE_NAME));
     return 0;
   }
 }

@@ -72,12 +72,7 @@ final class InitHostsCommand implements Callable<Integer> {
       description = "Override a genesis parameter, such as round_interval_ms=25.")
   Map<String, Integer> parameters = new LinkedHashMap<>();
 
-  @Option(
-      names = "--output",
-      required = true,
-      paramLabel = "DIR",
-      description = "Output directory.")
-  Path outputDirectory;
+  @Mixin DirectoryOptions outputDirectory;
 
   @Mixin OutputOptions output;
 
@@ -105,7 +100,7 @@ final class InitHostsCommand implements Callable<Integer> {
           .setParameters(
               Scenario.overrideParameters(
                   Limits.createDefaultParameters(spec.getObjectCount()), parameters));
-      ClusterDirectory directory = ClusterInitializer.initializeCluster(spec, outputDirectory);
+      ClusterDirectory directory = ClusterInitializer.initializeCluster(spec, outputDirectory.path);
       output.printProgress(
           "wrote " + endpoints.size() + " hosts to " + directory.getHostsDirectory());
     } catch (IllegalArgumentException e) {

@@ -49,12 +49,7 @@ final class LoadCommand implements Callable<Integer> {
       description = "Requests to send.")
   Path traceFile;
 
-  @Option(
-      names = "--output",
-      required = true,
-      paramLabel = "DIR",
-      description = "Output directory.")
-  Path outputDirectory;
+  @Mixin DirectoryOptions outputDirectory;
 
   @Option(
       names = "--shard",
@@ -107,7 +102,7 @@ final class LoadCommand implements Callable<Integer> {
     Genesis genesis = cluster.readGenesis();
     List<TraceRequest> trace = TraceRequest.readTrace(traceFile);
     ClusterDirectory directory = cluster.getDirectory();
-    Path historyFile = Files.createDirectories(outputDirectory).resolve("history.jsonl");
+    Path historyFile = Files.createDirectories(outputDirectory.path).resolve("history.jsonl");
     Report.Run run;
     try (CordonClient client = CordonClient.connect(genesis)) {
       RequestSender sender = RequestSender.createSender(client, directory, trace);
@@ -118,7 +113,7 @@ final class LoadCommand implements Callable<Integer> {
         run = runPhases(load, fixedStart);
       }
     }
-    Files.writeString(outputDirectory.resolve(RUN_FILE_NAME), Json.formatIndented(run) + "\n");
+    Files.writeString(outputDirectory.path.resolve(RUN_FILE_NAME), Json.formatIndented(run) + "\n");
     ReportBuilder builder =
         new ReportBuilder(
             HistoryEntry.readHistories(List.of(historyFile)), genesis.getObjectsCount());

@@ -99,12 +99,7 @@ final class ReportCommand implements Callable<Integer> {
   @Option(names = "--search-budget", paramLabel = "STEPS", description = "As for check.")
   long searchBudget = HistoryChecker.DEFAULT_SEARCH_BUDGET;
 
-  @Option(
-      names = "--output",
-      required = true,
-      paramLabel = "DIR",
-      description = "Output directory.")
-  Path outputDirectory;
+  @Mixin DirectoryOptions outputDirectory;
 
   @Mixin OutputOptions output;
 
@@ -155,7 +150,7 @@ final class ReportCommand implements Callable<Integer> {
                   endNs / HistoryClock.NANOS_PER_MILLI));
     }
     Report report = builder.buildReport();
-    report.writeReport(Files.createDirectories(outputDirectory));
+    report.writeReport(Files.createDirectories(outputDirectory.path));
     return output.printReport(report);
   }
 

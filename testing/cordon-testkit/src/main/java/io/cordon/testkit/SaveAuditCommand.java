@@ -2,11 +2,9 @@ package io.cordon.testkit;
 
 import io.cordon.testkit.distributed.SavedAudit;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 
 @Command(
     name = "save-audit",
@@ -15,19 +13,14 @@ import picocli.CommandLine.Option;
 final class SaveAuditCommand implements Callable<Integer> {
   @Mixin ClusterOptions cluster;
 
-  @Option(
-      names = "--output",
-      required = true,
-      paramLabel = "DIR",
-      description = "Output directory.")
-  Path outputDirectory;
+  @Mixin DirectoryOptions outputDirectory;
 
   @Mixin OutputOptions output;
 
   @Override
   public Integer call() throws IOException {
     SavedAudit audit =
-        SavedAudit.saveAudit(cluster.readGenesis(), cluster.getDirectory(), outputDirectory);
+        SavedAudit.saveAudit(cluster.readGenesis(), cluster.getDirectory(), outputDirectory.path);
     int findingCount = audit.findings().violations().size() + audit.findings().undecided().size();
     output.printProgress(
         "%d hosts answered; %d findings".formatted(audit.answeringHosts().size(), findingCount));
