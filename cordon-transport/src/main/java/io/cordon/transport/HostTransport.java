@@ -16,6 +16,7 @@ import io.cordon.protocol.runtime.HostScheduler;
 import io.cordon.protocol.runtime.Metrics;
 import io.cordon.protocol.runtime.Network;
 import io.cordon.protocol.runtime.TrafficClass;
+import io.cordon.protocol.runtime.Workload;
 import io.netty.channel.socket.SocketChannel;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -145,8 +146,8 @@ public final class HostTransport implements Network {
   }
 
   @Override
-  public void setSaturated(boolean saturated) {
-    scheduler.setSaturated(saturated);
+  public void setSaturated(Workload workload, boolean saturated) {
+    scheduler.setSaturated(workload, saturated);
   }
 
   @Override

@@ -133,31 +133,43 @@ public final class LocalLog implements BlockIntake.Listener {
       boolean steady =
           source.kind() != BlockSource.Kind.REQUESTED
               && chain.getRoster().getEpoch() == current.getEpoch();
-      long delayMs = steady ? listener.getCommitDelayMs() : 0;
-      if (delayMs == 0) {
-        advanceLog();
-      } else {
+      if (steady) {
         // The quorum round is never delayed: answers to cold starts must cover every own block.
         updateProgress();
-        scheduleCommits(delayMs);
+        scheduleCommits();
+      } else {
+        advanceLog();
       }
     }
   }
 
-  /** The commits are a function of the DAG, so a delay changes none of them. */
-  private void scheduleCommits(long delayMs) {
-    if (!commitsScheduled) {
-      commitsScheduled = true;
-      context
-          .environment()
-          .schedule(
-              delayMs,
-              () -> {
-                commitsScheduled = false;
-                advanceLog();
-                listener.onDelayedCommits();
-              });
+  /**
+   * The commits are a function of the DAG, so a delay changes none of them. They run as an event of
+   * their own, or the host's scheduler would charge them to the domain whose block decided them.
+   */
+  private void scheduleCommits() {
+    if (commitsScheduled) {
+      return;
     }
+    commitsScheduled = true;
+    Runnable task =
+        () -> {
+          commitsScheduled = false;
+          advanceLog();
+          listener.onDelayedCommits();
+        };
+    // The blocks that are ready now can make the own block due, which then goes first.
+    context
+        .environment()
+        .defer(
+            () -> {
+              long delayMs = listener.getCommitDelayMs();
+              if (delayMs == 0) {
+                task.run();
+              } else {
+                context.environment().schedule(delayMs, task);
+              }
+            });
   }
 
   private void offerBlock(Block block, BlockSource source) throws InvalidMessageException {

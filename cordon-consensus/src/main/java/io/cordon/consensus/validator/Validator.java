@@ -26,6 +26,7 @@ import io.cordon.protocol.proto.Parameters;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.Environment;
 import io.cordon.protocol.runtime.HostContext;
+import io.cordon.protocol.runtime.Workload;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -108,6 +109,7 @@ public final class Validator {
 
   public void stopValidator() {
     stopped = true;
+    environment.getNetwork().setSaturated(Workload.VALIDATOR, false);
   }
 
   public void onTick() {
@@ -125,6 +127,12 @@ public final class Validator {
           log.getChain().getRoster().getActiveDomains().size(),
           application.isEventLoopShared());
       peers.setRequestedIntervalMs(interval.getRequestedMs());
+      // A host that has replicas needs evidence from others, and has a load signal of its own.
+      environment
+          .getNetwork()
+          .setSaturated(
+              Workload.VALIDATOR,
+              interval.isLimitedByProcessor() && !application.isEventLoopShared());
     }
     interval.selectInterval(
         peers.listRequestedIntervalsMs(), log.getChain().getRoster().getMaxFaulty());

@@ -5,8 +5,10 @@ import io.cordon.protocol.TokenBucket;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -76,6 +78,7 @@ public final class HostScheduler {
 
   private final Level excessLevel;
   private final TokenBucket excessAllowance;
+  private final Set<Workload> saturatedWorkloads = EnumSet.noneOf(Workload.class);
   private int domainCount;
   private int rateDivisor = 1;
   private long addedCostUs;
@@ -104,9 +107,17 @@ public final class HostScheduler {
     domainCount = newDomainCount;
   }
 
-  /** While set, the excess and the classes from UNSOLICITED down have lower rates. Bursts stay. */
-  public void setSaturated(boolean saturated) {
-    rateDivisor = saturated ? SATURATED_RATE_DIVISOR : 1;
+  /**
+   * While any workload is saturated, the excess and the classes from UNSOLICITED down have lower
+   * rates. Bursts stay.
+   */
+  public void setSaturated(Workload workload, boolean saturated) {
+    if (saturated) {
+      saturatedWorkloads.add(workload);
+    } else {
+      saturatedWorkloads.remove(workload);
+    }
+    rateDivisor = saturatedWorkloads.isEmpty() ? 1 : SATURATED_RATE_DIVISOR;
     excessAllowance.setRate(EXCESS_PERCENT * US_PER_SECOND_PER_PERCENT / rateDivisor);
   }
 

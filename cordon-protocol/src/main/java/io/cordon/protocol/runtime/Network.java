@@ -15,7 +15,7 @@ public interface Network {
   void send(int host, Channel channel, ByteString message);
 
   /** See {@link HostScheduler#setSaturated}. */
-  default void setSaturated(boolean saturated) {}
+  default void setSaturated(Workload workload, boolean saturated) {}
 
   /** Connects to {@code host} if it is not connected, so that a later message need not wait. */
   default void prepareConnection(int host) {}

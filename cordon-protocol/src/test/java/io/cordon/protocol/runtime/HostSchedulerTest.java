@@ -78,7 +78,7 @@ final class HostSchedulerTest {
 
   @Test
   void floodGetsAQuarterOfItsShareOnASaturatedHost() {
-    scheduler.setSaturated(true);
+    scheduler.setSaturated(Workload.REPLICAS, true);
     startFlood(13);
     long startUs = loop.cpuTimeUs;
 

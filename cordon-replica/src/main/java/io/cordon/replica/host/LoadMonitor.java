@@ -2,6 +2,7 @@ package io.cordon.replica.host;
 
 import io.cordon.protocol.runtime.Environment;
 import io.cordon.protocol.runtime.TrafficClass;
+import io.cordon.protocol.runtime.Workload;
 
 /**
  * The load signal for admission and transfers: how long work waits for this host's processor. A
@@ -85,6 +86,6 @@ final class LoadMonitor {
             environment.getMonotonicTimeMs() - dueMs,
             environment.getQueueDelayMs(TrafficClass.CLIENTS));
     averageDelayMs += SAMPLE_WEIGHT * (Math.min(MAX_SAMPLE_MS, latestDelayMs) - averageDelayMs);
-    environment.getNetwork().setSaturated(averageDelayMs >= SATURATED_DELAY_MS);
+    environment.getNetwork().setSaturated(Workload.REPLICAS, averageDelayMs >= SATURATED_DELAY_MS);
   }
 }

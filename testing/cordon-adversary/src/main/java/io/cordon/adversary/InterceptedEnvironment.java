@@ -7,6 +7,7 @@ import io.cordon.protocol.proto.Membership;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.Environment;
 import io.cordon.protocol.runtime.Network;
+import io.cordon.protocol.runtime.Workload;
 
 /** An environment whose outgoing peer messages go to {@code sink}. */
 final class InterceptedEnvironment extends ForwardingEnvironment implements Network {
@@ -23,8 +24,8 @@ final class InterceptedEnvironment extends ForwardingEnvironment implements Netw
   }
 
   @Override
-  public void setSaturated(boolean saturated) {
-    super.getNetwork().setSaturated(saturated);
+  public void setSaturated(Workload workload, boolean saturated) {
+    super.getNetwork().setSaturated(workload, saturated);
   }
 
   @Override
