@@ -7,6 +7,8 @@ import io.cordon.protocol.runtime.Storage;
 import io.cordon.protocol.runtime.TrafficClass;
 import io.cordon.storage.DataDirectory;
 import io.cordon.transport.HostTransport;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.security.SecureRandom;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
@@ -25,6 +27,7 @@ final class SystemEnvironment implements Environment {
   private final DataDirectory.Stores stores;
   private final Metrics metrics;
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+  private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
   private final long originNs = System.nanoTime();
 
   SystemEnvironment(
@@ -53,6 +56,11 @@ final class SystemEnvironment implements Environment {
   @Override
   public long getBusyTimeMs() {
     return ThreadBusyTime.readBusyTimeMs();
+  }
+
+  @Override
+  public long getCpuTimeUs() {
+    return TimeUnit.NANOSECONDS.toMicros(threads.getCurrentThreadCpuTime());
   }
 
   @Override

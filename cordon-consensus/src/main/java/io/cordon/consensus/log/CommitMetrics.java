@@ -11,12 +11,17 @@ final class CommitMetrics {
   /** An indirect decision needs the certificates of an anchor three rounds later. */
   private static final int INDIRECT_LAG_ROUNDS = 5;
 
+  private static final int COST_SAMPLE_COUNT = 64;
+
   private final HostContext context;
   private final LogClock clock;
   private final LongConsumer lateCommitCounter;
   private final LongConsumer ownBlockCounter;
   private final LongConsumer ownLatencyCounter;
   private final LongConsumer divergenceCounter;
+  private final LongConsumer costCounter;
+  private int costSampleCount;
+  private double meanCostUs;
 
   CommitMetrics(HostContext context, LogClock clock) {
     this.clock = clock;
@@ -25,6 +30,8 @@ final class CommitMetrics {
     lateCommitCounter =
         metrics.registerCounter(
             "consensus_late_commits", "Commits that were applied five or more rounds late");
+    costCounter =
+        metrics.registerCounter("consensus_commit_cost_us", "CPU time of applying commits");
     ownBlockCounter =
         metrics.registerCounter("consensus_own_blocks", "Committed blocks of this domain");
     ownLatencyCounter =
@@ -38,6 +45,21 @@ final class CommitMetrics {
 
   LongConsumer getDivergenceCounter() {
     return divergenceCounter;
+  }
+
+  /** Returns the moving average of a commit's CPU time, or 0 until it has enough samples. */
+  int getMeanCostUs() {
+    return costSampleCount < COST_SAMPLE_COUNT ? 0 : (int) meanCostUs;
+  }
+
+  /** Runs {@code task}, which applies one commit, and records its CPU time. */
+  void measureCost(Runnable task) {
+    long startUs = context.environment().getCpuTimeUs();
+    task.run();
+    long costUs = context.environment().getCpuTimeUs() - startUs;
+    costCounter.accept(costUs);
+    costSampleCount = Math.min(costSampleCount + 1, COST_SAMPLE_COUNT);
+    meanCostUs += (costUs - meanCostUs) / costSampleCount;
   }
 
   void recordCommit(Commit commit, Committer committer) {

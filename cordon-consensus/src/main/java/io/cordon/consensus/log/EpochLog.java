@@ -57,7 +57,7 @@ public final class EpochLog {
         if (commit == null) {
           break;
         }
-        applyCommit(commit, application);
+        metrics.measureCost(() -> applyCommit(commit, application));
         metrics.recordCommit(commit, committer);
       }
       if (committer.getCommitIndex() == startIndex) {

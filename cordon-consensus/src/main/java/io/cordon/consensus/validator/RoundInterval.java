@@ -82,6 +82,11 @@ public final class RoundInterval {
     intervalMs = Math.max(parameters.getRoundIntervalMs(), neededMs);
   }
 
+  /** Returns whether this validator requests longer rounds than the configured ones. */
+  public boolean isLimitedByProcessor() {
+    return requestedMs > parameters.getRoundIntervalMs();
+  }
+
   public int getRequestedMs() {
     return (int) Math.round(requestedMs);
   }

@@ -28,6 +28,11 @@ public interface Environment {
     return 0;
   }
 
+  /** Returns the CPU time that the event loop has used, or 0 if the host cannot tell. */
+  default long getCpuTimeUs() {
+    return 0;
+  }
+
   /** See {@link HostScheduler#getQueueDelayMs}. */
   default long getQueueDelayMs(TrafficClass trafficClass) {
     return 0;
