@@ -74,7 +74,6 @@ final class Failover {
   private final Acceptor acceptor;
   private final LongConsumer takeoverCounter;
   private final LagMonitor lagMonitor = new LagMonitor();
-  private final SpeedMonitor speedMonitor = new SpeedMonitor();
   private List<Integer> standbys = List.of();
   private @Nullable Election election;
   private @Nullable Validator validator;
@@ -257,12 +256,6 @@ final class Failover {
   void onResignation(int host, Resignation resignation) {
     if (host == ballotHost && resignation.getBallot() == acceptor.getPromisedBallot()) {
       expireElectionTimeout();
-      if (resignation.hasSuccessorHost()) {
-        ticksUntilElection =
-            resignation.getSuccessorHost() == context.host()
-                ? 0
-                : ticksUntilElection + TICKS_PER_RANK;
-      }
     }
   }
 
@@ -291,9 +284,7 @@ final class Failover {
   private void sendDurableState() {
     ConsensusMessage.Builder message = ConsensusMessage.newBuilder();
     if (replicateSequence > 0) {
-      int costUs = draining || application.isEventLoopShared() ? 0 : log.getCommitCostUs();
-      message.setAcknowledgement(
-          acceptor.createAcknowledgement(replicateSequence).toBuilder().setCommitCostUs(costUs));
+      message.setAcknowledgement(acceptor.createAcknowledgement(replicateSequence));
     } else {
       Promise promise = acceptor.createPromise(acceptor.getPromisedBallot());
       if (promise == null) {
@@ -374,7 +365,6 @@ final class Failover {
     failedElectionCount = 0;
     validatorHost = context.host();
     takeoverCounter.accept(1);
-    speedMonitor.resetComparison(log.getProgress().getCommitIndex());
     peers.setValidatorBallot(result.ballot());
     Replicator replicator = new Replicator(context, peers, acceptor, standbys, result);
     validator = new Validator(context, application, log, peers, replicator, result);
@@ -384,37 +374,13 @@ final class Failover {
 
   private void checkValidator(Validator current) {
     if (findResignationReason(current) instanceof String reason) {
-      announceResignation(reason, Resignation.newBuilder());
-    } else if (selectFasterSuccessor(current) instanceof Integer host) {
-      announceResignation(
-          "host " + host + " is faster", Resignation.newBuilder().setSuccessorHost(host));
+      resignRole(reason);
+      expireElectionTimeout();
+      Resignation resignation =
+          Resignation.newBuilder().setBallot(acceptor.getPromisedBallot()).build();
+      peers.sendToOwnStandbys(
+          Channel.FAILOVER, ConsensusMessage.newBuilder().setResignation(resignation));
     }
-  }
-
-  private void announceResignation(String reason, Resignation.Builder resignation) {
-    resignRole(reason);
-    expireElectionTimeout();
-    resignation.setBallot(acceptor.getPromisedBallot());
-    peers.sendToOwnStandbys(
-        Channel.FAILOVER, ConsensusMessage.newBuilder().setResignation(resignation));
-  }
-
-  private @Nullable Integer selectFasterSuccessor(Validator current) {
-    long commitIndex = log.getProgress().getCommitIndex();
-    Replicator.FollowerCost fastest = current.replicator.findFastestFollower(VALIDATOR_ALIVE_TICKS);
-    if (fastest == null || !current.getInterval().isLimitedByProcessor()) {
-      speedMonitor.resetComparison(commitIndex);
-      return null;
-    }
-    speedMonitor.recordCosts(commitIndex, log.getCommitCostUs(), fastest.commitCostUs());
-    return current.replicator.canFollowersTakeOver()
-            && speedMonitor.tryStartHandover(
-                commitIndex,
-                context.domain(),
-                log.getChain().getRoster().getDomainCount(),
-                environment.getMonotonicTimeMs())
-        ? fastest.host()
-        : null;
   }
 
   private @Nullable String findResignationReason(Validator current) {

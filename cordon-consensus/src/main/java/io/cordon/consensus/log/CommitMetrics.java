@@ -11,8 +11,6 @@ final class CommitMetrics {
   /** An indirect decision needs the certificates of an anchor three rounds later. */
   private static final int INDIRECT_LAG_ROUNDS = 5;
 
-  private static final int COST_SAMPLE_COUNT = 64;
-
   private final HostContext context;
   private final LogClock clock;
   private final LongConsumer lateCommitCounter;
@@ -20,8 +18,6 @@ final class CommitMetrics {
   private final LongConsumer ownLatencyCounter;
   private final LongConsumer divergenceCounter;
   private final LongConsumer costCounter;
-  private int costSampleCount;
-  private double meanCostUs;
 
   CommitMetrics(HostContext context, LogClock clock) {
     this.clock = clock;
@@ -47,19 +43,12 @@ final class CommitMetrics {
     return divergenceCounter;
   }
 
-  /** Returns the moving average of a commit's CPU time, or 0 until it has enough samples. */
-  int getMeanCostUs() {
-    return costSampleCount < COST_SAMPLE_COUNT ? 0 : (int) meanCostUs;
-  }
-
   /** Runs {@code task}, which applies one commit, and records its CPU time. */
   void measureCost(Runnable task) {
     long startUs = context.environment().getCpuTimeUs();
     task.run();
     long costUs = context.environment().getCpuTimeUs() - startUs;
     costCounter.accept(costUs);
-    costSampleCount = Math.min(costSampleCount + 1, COST_SAMPLE_COUNT);
-    meanCostUs += (costUs - meanCostUs) / costSampleCount;
   }
 
   void recordCommit(Commit commit, Committer committer) {

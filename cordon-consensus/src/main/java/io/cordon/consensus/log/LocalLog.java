@@ -470,11 +470,6 @@ public final class LocalLog implements BlockIntake.Listener {
     return epoch == current.getEpoch() - 1 ? previousDag : null;
   }
 
-  /** Returns the mean CPU time of a recent commit, or 0 if it is not known. */
-  public int getCommitCostUs() {
-    return metrics.getMeanCostUs();
-  }
-
   public void flushBlocks() {
     store.flushBlocks();
   }

@@ -229,25 +229,6 @@ public final class Replicator {
     return countFollowers(eligible) - (eligible.test(local) ? 1 : 0) >= majority;
   }
 
-  /** A follower and its mean CPU time for a commit. */
-  public record FollowerCost(int host, int commitCostUs) {}
-
-  /** Returns the fastest recovered follower that answered within {@code tickCount} with a cost. */
-  public @Nullable FollowerCost findFastestFollower(int tickCount) {
-    FollowerCost fastest = null;
-    for (Map.Entry<Integer, Follower> entry : followers.entrySet()) {
-      Follower follower = entry.getValue();
-      int costUs = follower.latest.getCommitCostUs();
-      if (follower.silentTickCount <= tickCount
-          && follower.latest.getRecovered()
-          && costUs > 0
-          && (fastest == null || costUs < fastest.commitCostUs())) {
-        fastest = new FollowerCost(entry.getKey(), costUs);
-      }
-    }
-    return fastest;
-  }
-
   public boolean isProposalOutstanding() {
     return !chosen;
   }
