@@ -1,14 +1,17 @@
 package io.cordon.node.records;
 
+import com.google.protobuf.ByteString;
 import io.cordon.cluster.ClusterStateMachine;
 import io.cordon.cluster.state.AcceptedRecord;
 import io.cordon.cluster.state.ReplicaIds;
 import io.cordon.consensus.Commit;
 import io.cordon.evidence.BlockRecords;
 import io.cordon.protocol.Limits;
+import io.cordon.protocol.Messages;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.BlockRecord;
 import io.cordon.protocol.proto.RecordQuery;
+import io.cordon.protocol.proto.SignedBlockHeader;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -22,12 +25,24 @@ import java.util.stream.Stream;
 public final class RecordArchive {
   static final int MAX_REPLY_RECORDS = 8;
 
+  /** The report or join stays encoded, because the collector copies thousands of them a second. */
   private static final class Entry {
-    final BlockRecord record;
+    private final byte[] statement;
+    private final SignedBlockHeader blockHeader;
+    private final ByteString blockContent;
     long expiryMs = Long.MAX_VALUE;
 
-    Entry(BlockRecord record) {
-      this.record = record;
+    Entry(BlockRecord statement, Commit.Block block) {
+      this.statement = statement.toByteArray();
+      this.blockHeader = block.signedHeader();
+      this.blockContent = block.content();
+    }
+
+    BlockRecord decodeRecord() {
+      return Messages.parseTrusted(BlockRecord.parser(), ByteString.copyFrom(statement)).toBuilder()
+          .setBlock(blockHeader)
+          .setContent(blockContent)
+          .build();
     }
   }
 
@@ -44,15 +59,12 @@ public final class RecordArchive {
 
   public void addRecords(Commit commit, List<AcceptedRecord> records) {
     for (AcceptedRecord accepted : records) {
-      Commit.Block block = commit.blocks().get(accepted.blockIndex());
-      BlockRecord record =
-          accepted.record().toBuilder()
-              .setBlock(block.signedHeader())
-              .setContent(block.content())
-              .build();
+      BlockRecord record = accepted.record();
       entries
           .computeIfAbsent(BlockRecords.getReplicaId(record), _ -> new TreeMap<>())
-          .put(BlockRecords.getStatedCheckpoint(record).getHeight(), new Entry(record));
+          .put(
+              BlockRecords.getStatedCheckpoint(record).getHeight(),
+              new Entry(record, commit.blocks().get(accepted.blockIndex())));
     }
   }
 
@@ -82,12 +94,12 @@ public final class RecordArchive {
     if (query.getReplicaId() != 0) {
       var lower =
           entries.getOrDefault(query.getReplicaId(), new TreeMap<>()).lowerEntry(query.getHeight());
-      return lower == null ? List.of() : List.of(lower.getValue().record);
+      return lower == null ? List.of() : List.of(lower.getValue().decodeRecord());
     }
     return entries.tailMap(ReplicaIds.createReplicaId(query.getObject(), 0)).entrySet().stream()
         .takeWhile(replica -> ReplicaIds.getObject(replica.getKey()) == query.getObject())
         .flatMap(replica -> Stream.ofNullable(replica.getValue().get(query.getHeight())))
-        .map(entry -> entry.record)
+        .map(Entry::decodeRecord)
         .filter(record -> BlockRecords.matchesQuery(record, query))
         .sorted(Comparator.comparing(record -> !roster.isActiveHost(record.getBlock().getHost())))
         .limit(MAX_REPLY_RECORDS)
