@@ -3,6 +3,7 @@ package io.cordon.manager;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
+import java.lang.ref.Reference;
 import java.time.Duration;
 
 /**
@@ -29,6 +30,12 @@ final class CollectionTrigger {
   /** In a small heap, the smallest old generation that is collected is this fraction of it. */
   private static final int MIN_OLD_HEAP_DIVISOR = 3;
 
+  /** More collector threads fault pages in parallel, and such a machine may run many managers. */
+  private static final int MAX_PROCESSORS_TO_TOUCH = 2;
+
+  /** With its header, such an array fills whole regions. */
+  private static final int TOUCHED_ARRAY_BYTES = (8 << 20) - 64;
+
   private static final String OLD_POOL_NAME = "G1 Old Gen";
 
   enum Action {
@@ -49,7 +56,23 @@ final class CollectionTrigger {
 
   /** Has no effect with another collector, or if an explicit collection would stop all threads. */
   static void startThread() {
-    Thread.ofPlatform().name("cordon-collection").daemon().start(CollectionTrigger::watchHeap);
+    if (Boolean.parseBoolean(getVm().getVMOption("ExplicitGCInvokesConcurrent").getValue())) {
+      ManagementFactory.getMemoryPoolMXBeans().stream()
+          .filter(pool -> pool.getName().equals(OLD_POOL_NAME))
+          .findFirst()
+          .ifPresent(
+              pool -> {
+                CollectionTrigger trigger = new CollectionTrigger(Runtime.getRuntime().maxMemory());
+                if (Runtime.getRuntime().availableProcessors() <= MAX_PROCESSORS_TO_TOUCH) {
+                  touchPages(trigger.minOldBytes);
+                  System.gc();
+                }
+                Thread.ofPlatform()
+                    .name("cordon-collection")
+                    .daemon()
+                    .start(() -> trigger.watchPool(pool));
+              });
+    }
   }
 
   /** Returns what is due. Call it once a second. */
@@ -70,21 +93,21 @@ final class CollectionTrigger {
     return Action.RELEASE;
   }
 
-  private static void watchHeap() {
-    if (Boolean.parseBoolean(getVm().getVMOption("ExplicitGCInvokesConcurrent").getValue())) {
-      ManagementFactory.getMemoryPoolMXBeans().stream()
-          .filter(pool -> pool.getName().equals(OLD_POOL_NAME))
-          .findFirst()
-          .ifPresent(CollectionTrigger::watchPool);
-    }
+  /**
+   * Makes the pages resident that the old generation fills before its first cycle. Otherwise every
+   * young collection faults them in while all threads stop, which triples its pause on a virtual
+   * machine. G1 allocates humongous arrays, like old regions, from the start of the heap.
+   */
+  private static void touchPages(long byteCount) {
+    byte[][] arrays = new byte[(int) (byteCount / TOUCHED_ARRAY_BYTES)][TOUCHED_ARRAY_BYTES];
+    Reference.reachabilityFence(arrays);
   }
 
-  private static void watchPool(MemoryPoolMXBean pool) {
-    CollectionTrigger trigger = new CollectionTrigger(Runtime.getRuntime().maxMemory());
+  private void watchPool(MemoryPoolMXBean pool) {
     try {
       while (true) {
         Thread.sleep(Duration.ofSeconds(1));
-        switch (trigger.recordUsage(pool.getUsage().getUsed())) {
+        switch (recordUsage(pool.getUsage().getUsed())) {
           case NONE -> {}
           case COLLECT -> System.gc();
           case RELEASE -> releaseMemory();
