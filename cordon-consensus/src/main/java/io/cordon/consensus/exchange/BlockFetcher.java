@@ -68,6 +68,8 @@ public final class BlockFetcher {
       new DomainLimiter(REQUESTS_PER_SECOND, REQUESTS_PER_SECOND);
   private boolean scheduled;
   private long scannedVersion;
+  private long roundRequestQuorumRound;
+  private long roundRequestTimeoutMs = Long.MIN_VALUE;
   private long nextQueryMs = Long.MIN_VALUE;
 
   public BlockFetcher(Environment environment, LocalLog log, Peers peers) {
@@ -109,15 +111,26 @@ public final class BlockFetcher {
     }
   }
 
-  /** Requests the block that {@code host} announced, if it is missing. It keeps no state. */
+  /**
+   * Requests the block that {@code host} announced, if it is missing. It keeps no state. All
+   * domains announce to a new validator at once, so each is asked for no ancestor of another
+   * author.
+   */
   public void onAnnouncement(int host, Progress progress, BlockKey key) {
     EpochLog current = log.getCurrent();
     if (progress.getEpoch() == current.getEpoch()
         && key.round() > current.dag.getGarbageRound()
         && isRequestable(current, key)
         && current.dag.findVertex(key) == null
-        && !peers.isBehindByRounds(LAG_ROUNDS)) {
-      sendRequest(host, List.of(key.toReference()));
+        && !peers.isBehindByRounds(LAG_ROUNDS)
+        && tryAcquireRequest(host)) {
+      FetchRequest.Builder request = createRequest(List.of(key.toReference()));
+      for (int domain = 0; domain < request.getLatestRoundsCount(); domain++) {
+        if (domain != key.domain()) {
+          request.setLatestRounds(domain, key.round());
+        }
+      }
+      sendAcquiredRequest(host, request);
     }
   }
 
@@ -179,9 +192,29 @@ public final class BlockFetcher {
     queryHolders(requestable, nowMs);
     int compactCount = lagging ? 1 : MAX_REFERENCES;
     for (CompactBlocks.Entry entry :
-        current.compactBlocks.pollRequests(compactCount, nowMs, this::tryAcquireRequest)) {
-      sendAcquiredRequest(entry.source.host(), List.of(entry.block.getKey().toReference()));
+        current.compactBlocks.pollRequests(compactCount, nowMs, this::tryAcquireCompactRequest)) {
+      sendAcquiredRequest(
+          entry.source.host(), createRequest(List.of(entry.block.getKey().toReference())));
     }
+  }
+
+  /**
+   * The reply for a block whose parents' round lacks a quorum is about a whole round, and the same
+   * from every source. So one such request is outstanding at a time.
+   */
+  private boolean tryAcquireCompactRequest(CompactBlocks.Entry entry) {
+    long quorumRound = log.getCurrent().dag.getQuorumRound();
+    if (entry.block.getRound() <= quorumRound + 1) {
+      return tryAcquireRequest(entry.source.host());
+    }
+    long nowMs = environment.getMonotonicTimeMs();
+    boolean outstanding = quorumRound == roundRequestQuorumRound && nowMs < roundRequestTimeoutMs;
+    if (outstanding || !tryAcquireRequest(entry.source.host())) {
+      return false;
+    }
+    roundRequestQuorumRound = quorumRound;
+    roundRequestTimeoutMs = nowMs + MIN_RETRY_MS;
+    return true;
   }
 
   private void queryHolders(List<SuspendedBlocks.MissingBlock> requestable, long nowMs) {
@@ -257,7 +290,7 @@ public final class BlockFetcher {
   /** A request above the rate is dropped, and repeated like a lost one. */
   private void sendRequest(int host, List<BlockReference> references) {
     if (tryAcquireRequest(host)) {
-      sendAcquiredRequest(host, references);
+      sendAcquiredRequest(host, createRequest(references));
     }
   }
 
@@ -266,11 +299,15 @@ public final class BlockFetcher {
         log.getChain().getRoster(), host, 1, environment.getMonotonicTimeMs());
   }
 
-  private void sendAcquiredRequest(int host, List<BlockReference> references) {
+  private FetchRequest.Builder createRequest(List<BlockReference> references) {
     Dag dag = log.getCurrent().dag;
-    FetchRequest.Builder request =
-        FetchRequest.newBuilder().setEpoch(dag.getRoster().getEpoch()).addAllReferences(references);
-    request.addAllLatestRounds(dag.listLatestRounds());
+    return FetchRequest.newBuilder()
+        .setEpoch(dag.getRoster().getEpoch())
+        .addAllReferences(references)
+        .addAllLatestRounds(dag.listLatestRounds());
+  }
+
+  private void sendAcquiredRequest(int host, FetchRequest.Builder request) {
     requestCounter.accept(1);
     peers.sendMessage(
         host, Channel.CONSENSUS, ConsensusMessage.newBuilder().setFetchRequest(request));

@@ -17,7 +17,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -138,9 +138,9 @@ public final class CompactBlocks {
    * has the missing ancestors, so few of the blocks that wait for one slot are requested. Sources
    * take turns, so those that never reply delay the others by one turn at most.
    *
-   * @param tryAcquireRequest the rate limit for a host; a block that it refuses stays unrequested
+   * @param tryAcquireRequest the rate limit; a block that it refuses stays unrequested
    */
-  public List<Entry> pollRequests(int count, long nowMs, IntPredicate tryAcquireRequest) {
+  public List<Entry> pollRequests(int count, long nowMs, Predicate<Entry> tryAcquireRequest) {
     List<Entry> requests = new ArrayList<>();
     Map<@Nullable Slot, Integer> requestCounts = new HashMap<>();
     for (SourceQueue queue : List.copyOf(queues.values())) {
@@ -152,7 +152,7 @@ public final class CompactBlocks {
           && findRequestable(queue) instanceof Entry entry
           && (entry.awaitedSlot == null
               || requestCounts.getOrDefault(entry.awaitedSlot, 0) < MAX_REQUESTS_PER_SLOT)
-          && tryAcquireRequest.test(entry.source.host())) {
+          && tryAcquireRequest.test(entry)) {
         requestCounts.merge(entry.awaitedSlot, 1, Integer::sum);
         entry.requested = true;
         unrequestedCount--;

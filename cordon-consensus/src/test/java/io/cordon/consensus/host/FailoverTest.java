@@ -4,13 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.cordon.consensus.ConsensusStatus;
+import io.cordon.consensus.dag.Block;
+import io.cordon.consensus.dag.BlockKey;
 import io.cordon.consensus.proto.ConsensusMessage;
 import io.cordon.consensus.proto.Replicate;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.fixtures.SimulatedNetwork;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.runtime.Channel;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,6 +24,35 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The standbys of domain 0, while exactly Q domains are alive so that the log depends on them. */
 final class FailoverTest {
+  /**
+   * Every other validator knows that the successor has missed rounds, and could send all of them.
+   */
+  @Test
+  void successorReceivesEachMissedBlockOnlyAFewTimes() {
+    LogCluster cluster = new LogCluster(22, 3, 11).startCluster();
+    cluster.runForMs(1_500);
+    int predecessor = cluster.findValidator(0);
+    Map<BlockKey, Integer> copyCounts = new HashMap<>();
+    cluster.network.addFilter(
+        (_, receiver, _, bytes) -> {
+          if (receiver < 3 && receiver != predecessor) {
+            Messages.parseTrusted(ConsensusMessage.parser(), bytes)
+                .getBlocks()
+                .getBlocksList()
+                .forEach(
+                    block ->
+                        copyCounts.merge(Block.decodeTrusted(block).getKey(), 1, Integer::sum));
+          }
+          return receiver != predecessor;
+        });
+    cluster.runForMs(20);
+
+    cluster.getMachine(predecessor).crash();
+    cluster.waitForDomains(List.of(0), 500);
+
+    assertThat(Collections.max(copyCounts.values())).isLessThanOrEqualTo(3);
+  }
+
   private static final List<Integer> LIVE_DOMAINS = List.of(0, 1, 2);
 
   private static LogCluster startAtQuorum(int standbyCount, long seed) {
