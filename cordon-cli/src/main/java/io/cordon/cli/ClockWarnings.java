@@ -41,9 +41,7 @@ final class ClockWarnings {
                   .map(host -> roster.getHost(host).getName())
                   .collect(Collectors.joining(" "));
       String advice =
-          majority && medianMs > 0
-              ? "; if they are right, records expire late until operators sign confirm_time"
-              : "";
+          majority && medianMs > 0 ? "; if they are right, operators must sign confirm_time" : "";
       warnings.add("the clocks of " + names + " are " + describeOffset(medianMs) + advice);
     }
     if (isExcessive(localOffsetMs)) {

@@ -9,6 +9,7 @@ import io.cordon.client.Refusals;
 import io.cordon.client.VerifiedState;
 import io.cordon.gateway.Json;
 import io.cordon.protocol.ClusterIdentity;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.crypto.Digests;
@@ -83,7 +84,7 @@ final class StatusReport {
       for (int object = 0; object < cluster.getObjectCount(); object++) {
         if (selectedObject == null || selectedObject == object) {
           groups.add(describeGroup(state, object));
-          if (logRunning) {
+          if (logRunning && !standing.getTimeUnconfirmed()) {
             explainUnavailability(state.getView(object), roster, statuses).ifPresent(problems::add);
           }
         }
@@ -91,6 +92,8 @@ final class StatusReport {
     }
     if (!logRunning) {
       problems.addFirst(explainStall());
+    } else if (standing.getTimeUnconfirmed()) {
+      problems.addFirst(Limits.UNCONFIRMED_TIME_REASON);
     }
     report.put("serving", problems.isEmpty()).set("problems", Json.convertToTree(problems));
     addDomains(report.putArray("domains"));

@@ -119,6 +119,8 @@ class GatewayTest extends GatewayFixture {
 
   @Test
   void onLoopbackATokenIsRequiredAndSelectsTheKey() throws IOException {
+    assertThat(sendRaw(gateway.getAddress(), "POST /v1/requests HTTP/1.0\r\n\r\n"))
+        .startsWith("HTTP/1.1 401");
     assertThat(sendRawPost("localhost", "", BODY)).startsWith("HTTP/1.1 401");
     assertThat(sendRawPost("LOCALHOST:8080", OTHER_TOKEN, BODY)).startsWith("HTTP/1.1 200");
     assertThat(sendRawPost("proxy.test", TOKEN, BODY)).startsWith("HTTP/1.1 200");

@@ -16,8 +16,8 @@ import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.EOFException;
-import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -39,7 +39,8 @@ public final class StateFile {
     Path directory =
         DurableFiles.createDirectories(requireNonNull(file.toAbsolutePath().getParent()));
     Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
-    try (FileOutputStream stream = new FileOutputStream(temporaryFile.toFile())) {
+    Files.deleteIfExists(temporaryFile);
+    try (OutputStream stream = DurableFiles.createPrivateFile(temporaryFile)) {
       DataOutputStream output = new DataOutputStream(new BufferedOutputStream(stream));
       output.write(MAGIC);
       output.writeInt(FORMAT_VERSION);
@@ -49,8 +50,8 @@ public final class StateFile {
         chunk.writeTo(output);
       }
       output.flush();
-      stream.getFD().sync();
     }
+    DurableFiles.syncPath(temporaryFile);
     Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     DurableFiles.syncPath(directory);
   }
