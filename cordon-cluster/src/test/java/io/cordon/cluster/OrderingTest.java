@@ -13,8 +13,10 @@ import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.GroupUpdate;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.ObjectQuery;
 import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.OrderHead;
+import io.cordon.protocol.proto.OrderQuery;
 import io.cordon.protocol.proto.StateSummary;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -37,6 +39,29 @@ class OrderingTest {
       log.orderBatch(0);
       assertThat(log.clusterState.getHead(0).getHeight() - height).isEqualTo(domain < 2 ? 1 : 0);
     }
+  }
+
+  @Test
+  void aLateVoteCountsOnlyIfItNamesTheOrderedSize() {
+    // A missing report keeps the height unsettled.
+
+    driver.stallingDomains.add(members.getFirst().getDomain());
+    for (Member voter : members.subList(0, 5)) {
+      driver
+          .getPayload(voter.getDomain())
+          .addVotes(LogDriver.createVote(batch, voter).toBuilder().setBatchKib(2));
+    }
+    driver.runFor(500);
+    long height = driver.entries.getLast().getHeight();
+    driver.addVotes(batch, members.subList(5, 7));
+    driver.applyCommit();
+
+    OrderQuery query =
+        OrderQuery.newBuilder().addObjects(ObjectQuery.newBuilder().addHeights(height)).build();
+    assertThat(
+            Long.bitCount(
+                driver.machine.answerQuery(0, query).getObjects(0).getHeights(0).getVoterMask()))
+        .isEqualTo(5);
   }
 
   @Test

@@ -72,15 +72,15 @@ class ProbeTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {0, 1})
-  void aHeaderOfAViewBeforeARestartAnswersOnlyWhileThatViewIsListed(long oldestListedView) {
+  @ValueSource(longs = {Long.MAX_VALUE, 1})
+  void aHeaderOfAViewBeforeARestartAnswersOnlyForAHeightBeforeIt(long renumberedHeight) {
     IntStream.range(4, 7).forEach(host -> harness.blockChannel(host, Channel.REPLICA));
     harness.log.restartView = 1;
-    harness.group.oldestListedView = oldestListedView;
+    harness.group.renumberedHeight = renumberedHeight;
 
     sendLoad(6_000);
 
-    assertThat(countComplainers(6) > 0).isEqualTo(oldestListedView == 1);
+    assertThat(countComplainers(6) > 0).isEqualTo(renumberedHeight == 1);
   }
 
   @Test

@@ -35,7 +35,7 @@ final class ScriptedGroup {
   final Set<CheckpointReport> reports = new LinkedHashSet<>();
   final Map<Long, Integer> hostsByReplica = new HashMap<>();
   final Set<Long> disputedHeights = new TreeSet<>();
-  long oldestListedView;
+  long renumberedHeight;
   int listedCheckpointCount = 3;
   boolean acceptsJoins = true;
 
@@ -187,7 +187,7 @@ final class ScriptedGroup {
             .setHeadHeight(entries.size())
             .setLastCheckpointHeight(getLastCheckpointHeight())
             .setSettledHeight(getSettledHeight())
-            .setOldestListedView(oldestListedView)
+            .setRenumberedHeight(renumberedHeight)
             .setOldestListedHeight(
                 Math.min(getSettledHeight(), createGroup().getCheckpoints(0).getHeight()));
     for (Member member : view.getMembersList()) {

@@ -1,5 +1,6 @@
 package io.cordon.cluster.ordering;
 
+import io.cordon.cluster.proto.CertifiedCheckpoint;
 import io.cordon.cluster.state.ClusterState;
 import io.cordon.cluster.state.GroupState;
 import io.cordon.cluster.state.MemberState;
@@ -48,7 +49,7 @@ public final class OrderQueries {
             .setHeadHeight(group.chain.getHeight())
             .setLastCheckpointHeight(group.chain.lastCheckpointHeight)
             .setSettledHeight(group.checkpoints.getSettled().getHeight())
-            .setOldestListedView(group.getListedCheckpoints().getFirst().getView())
+            .setRenumberedHeight(findRenumberedHeight(state, group))
             .setOldestListedHeight(group.getOldestListedHeight());
     for (MemberState member : group.members) {
       long graceEndMs = Math.max(member.graceEndMs, state.hosts.get(member.host).getGraceEndMs());
@@ -61,6 +62,15 @@ public final class OrderQueries {
               .setComplained(member.complaints.get(domain)));
     }
     return status;
+  }
+
+  private static long findRenumberedHeight(ClusterState state, GroupState group) {
+    for (CertifiedCheckpoint.Builder certified : group.checkpoints.certified.values()) {
+      if (certified.getCheckpoint().getView() >= state.progress.getRestartView()) {
+        return certified.getCheckpoint().getHeight();
+      }
+    }
+    return Long.MAX_VALUE;
   }
 
   private static void addTally(GroupState group, Vote vote, ObjectStatus.Builder status) {

@@ -135,7 +135,7 @@ public final class Ordering {
       for (MemberState member : group.members) {
         accountableMask |= member.isAccountable(height) ? member.voterMask : 0;
       }
-      group.chain.addVoters(height, voters.voterMask() & accountableMask);
+      group.chain.addVoters(height, key.batchKib(), voters.voterMask() & accountableMask);
       return;
     }
     long commitIndex = state.progress.getCommitIndex();

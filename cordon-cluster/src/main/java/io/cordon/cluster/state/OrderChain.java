@@ -170,9 +170,15 @@ public final class OrderChain {
             .noneMatch(row -> rows.getField(row, ABANDONED_HEIGHT) == batch.height);
   }
 
-  /** Adds late voters to {@code batchHeight}, which is retained. */
-  public void addVoters(long batchHeight, long voterMask) {
-    rows.setBits((int) (batchHeight - getFirstHeight()), VOTER_MASK, voterMask);
+  /**
+   * Adds late voters to the retained {@code batchHeight} if it has {@code batchKib}. Witnesses
+   * compute from the ordered sizes how much a voter must serve at once.
+   */
+  public void addVoters(long batchHeight, int batchKib, long voterMask) {
+    int row = (int) (batchHeight - getFirstHeight());
+    if (rows.getField(row, BATCH_KIB) == batchKib) {
+      rows.setBits(row, VOTER_MASK, voterMask);
+    }
   }
 
   public void removeVoter(long voterMask) {

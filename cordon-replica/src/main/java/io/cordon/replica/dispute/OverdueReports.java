@@ -20,7 +20,7 @@ public final class OverdueReports {
   private final long delayMs;
 
   public OverdueReports(Parameters parameters) {
-    delayMs = parameters.getSuspicionTimeoutMs() * 3L / 2;
+    delayMs = parameters.getSuspicionTimeoutMs() * 5L / 4;
   }
 
   public List<Long> findOverdueMembers(ReplicaRole role, LocalClusterState clusterState) {

@@ -25,21 +25,22 @@ final class AnswerValidator {
   }
 
   /** A witness cannot check the result. A wrong one is evidence once the asker has it. */
-  boolean isValidHeader(int object, Member accused, SignedHeader header, long oldestView) {
+  boolean isValidHeader(int object, Member accused, SignedHeader header, long renumberedHeight) {
     return header.getHeader().getObject() == object
         && header.getSignature().getReplicaId() == accused.getReplicaId()
         && header.getSignature().getHost() == accused.getHost()
         && header.getSerializedSize() <= Limits.MAX_SIGNED_HEADER_BYTES
         && !header.getHeader().getResultsRoot().isEmpty()
-        && !hasObsoleteView(header, oldestView)
+        && !hasObsoleteView(header, renumberedHeight)
         && resultHeaders.isValidHeader(context.getRoster(), header);
   }
 
-  /** Such a header is no evidence, and no height that can be demanded has its view. */
-  private boolean hasObsoleteView(SignedHeader header, long oldestView) {
+  /** Such a header is no evidence, and no height from {@code renumberedHeight} on has its view. */
+  private boolean hasObsoleteView(SignedHeader header, long renumberedHeight) {
     Standing standing = context.clusterState().getStanding();
-    return Views.mayPrecedeRollback(standing, header.getHeader().getView())
-        && !Views.mayPrecedeRollback(standing, oldestView);
+    return header.getHeader().getHeight() >= renumberedHeight
+        && !standing.getTimeUnconfirmed()
+        && Views.mayPrecedeRollback(standing, header.getHeader().getView());
   }
 
   boolean isValidExcuse(ProbedBatch probed, VoteExcuse excuse) {

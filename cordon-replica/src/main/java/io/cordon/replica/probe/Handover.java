@@ -142,10 +142,10 @@ final class Handover {
     return needed ? clock.getGapAllowanceMs() : clock.getBacklogAllowanceMs();
   }
 
-  boolean isVoterLate(MemberStatus voter) {
+  boolean isVoterLate(MemberStatus voter, long extensionMs) {
     return demandTimesByVoter.get(voter.getMember().getReplicaId())
             instanceof ProbeClock.Instant start
-        && clock.isMessageLate(start)
+        && clock.isMessageLate(start.addTime(extensionMs))
         && !listVotedHeights(voter).isEmpty();
   }
 
@@ -187,7 +187,9 @@ final class Handover {
   private boolean isWithheld(OrderedHeight item, ObjectStatus status) {
     return status.getMembersList().stream()
         .allMatch(
-            member -> (item.getVoterMask() & member.getVoterMask()) == 0 || isVoterLate(member));
+            member ->
+                (item.getVoterMask() & member.getVoterMask()) == 0
+                    || isVoterLate(member, /* extensionMs= */ 0));
   }
 
   private List<Long> listVotedHeights(MemberStatus voter) {

@@ -40,7 +40,7 @@ final class ObjectWitness {
   private final Map<Long, Probe> probesByReplica = new TreeMap<>();
   private final Map<Long, Handover> handoversByReplica = new TreeMap<>();
 
-  private long oldestListedView;
+  private long renumberedHeight;
 
   ObjectWitness(
       int object,
@@ -76,7 +76,7 @@ final class ObjectWitness {
     for (SignedHeader header : answer.getHeadersList()) {
       Set<Integer> askerHosts = probe.getAskerHosts(header.getHeader().getHeight());
       if (!askerHosts.isEmpty()) {
-        if (!validator.isValidHeader(object, accused, header, oldestListedView)) {
+        if (!validator.isValidHeader(object, accused, header, renumberedHeight)) {
           return;
         }
         probe.removeHeader(header.getHeader().getHeight());
@@ -117,7 +117,7 @@ final class ObjectWitness {
 
   /** Sends the demands that are due, and returns the members that are late. */
   List<MemberStatus> applyStatus(ObjectStatus status) {
-    oldestListedView = status.getOldestListedView();
+    renumberedHeight = status.getRenumberedHeight();
     handoversByReplica.keySet().removeIf(id -> context.findReplica(object, id) == null);
     handoversByReplica.forEach((id, handover) -> advanceHandover(id, handover, status));
     // This precedes the requests, so that none can continue an item whose tally was evicted.
@@ -130,13 +130,7 @@ final class ObjectWitness {
     queriedRequests.clear();
 
     // Late votes and headers harm nobody while q others answer, and a replacement only adds load.
-    long delayingCount =
-        status.getMembersList().stream()
-            .filter(
-                member ->
-                    probesByReplica.get(member.getMember().getReplicaId()) instanceof Probe probe
-                        && probe.delaysRequests(0))
-            .count();
+    long delayingCount = status.getMembersList().stream().filter(this::delaysRequests).count();
     boolean blocked = status.getMembersCount() - delayingCount < status.getQuorum();
     List<MemberStatus> lateMembers = new ArrayList<>();
     Map<Long, Probe> probes = new TreeMap<>(probesByReplica);
@@ -144,7 +138,8 @@ final class ObjectWitness {
     for (MemberStatus member : status.getMembersList()) {
       long replicaId = member.getMember().getReplicaId();
       boolean late =
-          handoversByReplica.values().stream().anyMatch(item -> item.isVoterLate(member));
+          handoversByReplica.values().stream()
+              .anyMatch(item -> item.isVoterLate(member, clock.getCrashAllowanceMs()));
       if (probes.get(replicaId) instanceof Probe probe) {
         sendDemand(member.getMember(), probe.takeDemand());
         long extensionMs = getExtensionMs(member, status);
@@ -162,6 +157,14 @@ final class ObjectWitness {
       }
     }
     return lateMembers;
+  }
+
+  /** A late domain's member has no lasting probe, and must not shield other late members. */
+  private boolean delaysRequests(MemberStatus status) {
+    Member member = status.getMember();
+    return context.clusterState().isInLateDomain(member.getHost())
+        || (probesByReplica.get(member.getReplicaId()) instanceof Probe probe
+            && probe.delaysRequests(0));
   }
 
   private void applyRequest(int askerHost, ProbeRequest request, ObjectStatus status) {

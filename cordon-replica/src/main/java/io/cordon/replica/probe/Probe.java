@@ -149,7 +149,9 @@ final class Probe {
 
   /** {@code extensionMs} counts twice, because a report also passes the log. */
   boolean isReportLate(long extensionMs) {
-    return reportStart != null && clock.isRecordLate(reportStart.addTime(2 * extensionMs));
+    return reportStart != null
+        && clock.isRecordLate(
+            reportStart.addTime(Math.max(2 * extensionMs, clock.getCrashAllowanceMs())));
   }
 
   boolean isEmpty() {

@@ -58,6 +58,14 @@ final class ProbeClock {
     return 2 * allowanceMs;
   }
 
+  /**
+   * Returns the further allowance for a report or a batch. Any one member can have those demanded,
+   * so a crashed host must be reported down before they fill its bucket.
+   */
+  long getCrashAllowanceMs() {
+    return 2 * allowanceMs;
+  }
+
   /** Returns the time in which witnesses hand over the largest backlog that the log allows. */
   long getBacklogAllowanceMs() {
     return 24 * allowanceMs;

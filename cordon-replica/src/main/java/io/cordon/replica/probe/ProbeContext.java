@@ -15,6 +15,7 @@ import io.cordon.replica.proto.Reservation;
 import io.cordon.replica.proto.SignedGap;
 import io.cordon.replica.proto.SignedReservation;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
@@ -79,8 +80,11 @@ public record ProbeContext(
         .build();
   }
 
+  /** A repeated height would count once at the witness, and each time in a voter's answer. */
   boolean isValidGap(int object, SignedGap signed) {
-    return signed.getGap().getHeightsCount() <= ProbedCopy.MAX_GAP_HEIGHTS
+    List<Long> heights = signed.getGap().getHeightsList();
+    return heights.size() <= ProbedCopy.MAX_GAP_HEIGHTS
+        && Set.copyOf(heights).size() == heights.size()
         && isSignedBy(
             findReplica(object, signed.getGap().getReplicaId()),
             Purpose.PROBE_GAP,

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 public final class Behaviors {
   /** A simulated run of these behaviors costs about ten times as much as any other. */
   public static final Set<String> COSTLY_NAMES =
-      Set.of("fill-probes", "large-batches", "outrun-members");
+      Set.of("fill-probes", "large-batches", "outrun-members", "repeat-heights");
 
   private record Definition(Function<AttackContext, Behavior> factory, List<String> actions) {}
 
@@ -67,6 +67,7 @@ public final class Behaviors {
                       new FillProbesBehavior(attack)),
               "answers_delayed",
               "probe_requests"),
+          defineBehavior("repeat-heights", RepeatHeightsBehavior::new, "gaps_feigned"),
           defineBehavior("large-batches", LargeBatchesBehavior::new, "batches_proposed"),
           defineBehavior(
               "starve-members",

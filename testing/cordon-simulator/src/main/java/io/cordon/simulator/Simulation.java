@@ -66,10 +66,12 @@ public final class Simulation {
   private final Set<Integer> objectsWithSpare = new HashSet<>();
   private final List<Function<HostContext, Behavior>> behaviorFactories = new ArrayList<>();
   private boolean healed;
+  InitialStateSource initialStates;
   long floodIntervalMs = DEFAULT_FLOOD_INTERVAL_MS;
 
   public Simulation(Scenario scenario, TraceOptions traceOptions) {
     this.scenario = scenario;
+    initialStates = PreloadedState.createSource(scenario.cluster().getGenesis());
     cluster = new SimulatedCluster(scenario.cluster(), scenario.seed());
     cluster.getNetwork().enableHostSchedulers();
     random = cluster.createRandom();
@@ -181,7 +183,6 @@ public final class Simulation {
   }
 
   EventHandler createHandler(HostContext context) {
-    InitialStateSource initialStates = PreloadedState.createSource(scenario.cluster().getGenesis());
     if (!coalition.containsHost(context.host())) {
       return monitor.createNode(
           faultyServices.wrapContext(context),
