@@ -56,6 +56,7 @@ class GoldenReplayTest {
     runCommits(30);
     driver.logTimeMs += 10_000;
     runCommits(400);
+    runCommits(OBJECT_COUNT); // Leaves each object a height above its checkpoint while it is idle.
     driver.runFor(5_000);
     for (boolean clockAhead : List.of(true, false)) {
       List.of(0, 1, 2, 4)
