@@ -10,11 +10,12 @@ import java.util.Arrays;
  * <p>Each validator requests the interval at which its event loop would be busy for {@link
  * #TARGET_BUSY_PERCENT} of the time, and all use the (f + 1)-th longest request, which hostile
  * domains cannot move outside the range of the correct ones. For a validator that is close to
- * saturation they add up to a half, which is also the most that hostile domains can add. See
- * journal/round-pacing.md.
+ * saturation they extend it, to at most 4/3 of the median request. That limit does not follow the
+ * (f + 1)-th request: hostile domains can make it that of the slowest validator, and longer rounds
+ * raise every request, because some work is not per round. See journal/round-pacing.md.
  */
 public final class RoundInterval {
-  static final int TARGET_BUSY_PERCENT = 60;
+  static final int TARGET_BUSY_PERCENT = 70;
   static final int SAMPLE_INTERVAL_MS = 250;
 
   /**
@@ -27,7 +28,7 @@ public final class RoundInterval {
   private static final int MIN_ROUNDS_PER_SUSPICION_TIMEOUT = 16;
 
   /** The interval grows if the slowest validator would be busier than this. */
-  static final int MAX_BUSY_PERCENT = 85;
+  static final int MAX_BUSY_PERCENT = 90;
 
   /** A sample closes this share of the gap to the request, so a request falls more slowly. */
   private static final double INCREASE_WEIGHT = 0.3;
@@ -78,7 +79,8 @@ public final class RoundInterval {
     Arrays.sort(sorted);
     long baseMs = sorted[sorted.length - 1 - maxFaulty];
     long slowestMs = sorted[sorted.length - 1] * TARGET_BUSY_PERCENT / MAX_BUSY_PERCENT;
-    long neededMs = Math.clamp(slowestMs, baseMs, baseMs * 3 / 2);
+    long medianMs = sorted[(sorted.length - 1) / 2];
+    long neededMs = Math.max(baseMs, Math.min(slowestMs, medianMs * 4 / 3));
     intervalMs = Math.max(parameters.getRoundIntervalMs(), neededMs);
   }
 

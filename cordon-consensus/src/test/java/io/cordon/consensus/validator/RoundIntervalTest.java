@@ -18,10 +18,10 @@ class RoundIntervalTest {
 
   @Test
   void requestConvergesOnTheTargetShareAndFallsAgainWithTheCost() {
-    addSamples(40, 5, 18);
-    assertThat(interval.getRequestedMs()).isEqualTo(1800 / RoundInterval.TARGET_BUSY_PERCENT);
-    addSamples(80, 5, 6);
-    assertThat(interval.getRequestedMs()).isEqualTo(600 / RoundInterval.TARGET_BUSY_PERCENT);
+    addSamples(40, 5, 21);
+    assertThat(interval.getRequestedMs()).isEqualTo(2100 / RoundInterval.TARGET_BUSY_PERCENT);
+    addSamples(80, 5, 7);
+    assertThat(interval.getRequestedMs()).isEqualTo(700 / RoundInterval.TARGET_BUSY_PERCENT);
   }
 
   @Test
@@ -35,16 +35,16 @@ class RoundIntervalTest {
 
   @ParameterizedTest
   @CsvSource({
-    "1, 40, 30",
-    "1, 4000000000, 45",
-    "13, 4000000000, 45",
+    "1, 38, 30",
+    "1, 4000000000, 40",
+    "13, 4000000000, 40",
     "14, 90, 90",
     "14, 190, 190",
     "13, 0, 30",
     "26, 0, 30",
     "27, 0, 20"
   })
-  void thirteenOfFortyDomainsCanAddAtMostAHalf(int count, long requestMs, long expectedMs) {
+  void thirteenOfFortyDomainsCanAddAtMostAThird(int count, long requestMs, long expectedMs) {
     long[] requestsMs = new long[40];
     Arrays.fill(requestsMs, 30);
     Arrays.fill(requestsMs, 0, count, requestMs);
@@ -65,7 +65,7 @@ class RoundIntervalTest {
 
   @Test
   void dedicatedValidatorRequestsUpToASixteenthOfTheSuspicionTimeout() {
-    addSamples(40, 1, 114);
+    addSamples(40, 1, 133);
     assertThat(interval.getRequestedMs()).isEqualTo(190);
     addSamples(40, 1, 250);
     assertThat(interval.getRequestedMs()).isEqualTo(250);
@@ -87,6 +87,30 @@ class RoundIntervalTest {
     cluster.getMachine(4).setBusyPercent(0);
     cluster.runForMs(5_000);
     assertThat(cluster.countCommits(1_000)).isBetween(48L, 51L);
+  }
+
+  @Test
+  void hostileRequestsLessThanDoubleTheIntervalOfUnequalValidators() {
+    assertThat(computeStableIntervalMs(13)).isLessThan(2 * computeStableIntervalMs(0));
+  }
+
+  /** The median validator needs 18 ms a round, and a quarter of its time whatever the interval. */
+  private static long computeStableIntervalMs(int hostileCount) {
+    RoundInterval selector =
+        new RoundInterval(Limits.DEFAULT_PARAMETERS, new RoundInterval.Sample(0, 0, 0));
+    long[] requestsMs = new long[40];
+    for (int step = 0; step < 200; step++) {
+      double busyMs = 18 + selector.getIntervalMs() / 4.0;
+      Arrays.setAll(
+          requestsMs,
+          domain ->
+              Math.min(
+                  250,
+                  (long) (busyMs * (70 + 5 * (domain % 13)) / RoundInterval.TARGET_BUSY_PERCENT)));
+      Arrays.fill(requestsMs, 0, hostileCount, Integer.MAX_VALUE);
+      selector.selectInterval(requestsMs, 13);
+    }
+    return selector.getIntervalMs();
   }
 
   private void addSamples(int sampleCount, int roundsPerSample, int busyMsPerRound) {
