@@ -86,8 +86,13 @@ public final class Proposer {
   private long lastExpiryMs;
   private boolean proposalScheduled;
 
-  /** The last batch took {@link #CONGESTED_ORDER_ROUNDS} to be ordered, where five are normal. */
+  /**
+   * For {@link #CONGESTED_ORDER_ROUNDS}, every batch has taken that many to be ordered, where five
+   * are normal. One late commit delays the batches of fewer rounds.
+   */
   private boolean congested;
+
+  private long timelyOrderCommitIndex;
 
   /** Whether a batch was stalled at the last tick. */
   private boolean stalled;
@@ -138,7 +143,11 @@ public final class Proposer {
 
   public void recordOrdered(OrderEntry entry) {
     if (unorderedBatches.remove(entry.getBatchDigest()) instanceof PendingBatch pending) {
-      congested = pending.countWaitedRounds(context) >= CONGESTED_ORDER_ROUNDS;
+      long commitIndex = context.clusterState.getCommitIndex();
+      if (pending.countWaitedRounds(context) < CONGESTED_ORDER_ROUNDS) {
+        timelyOrderCommitIndex = commitIndex;
+      }
+      congested = commitIndex - timelyOrderCommitIndex > CONGESTED_ORDER_ROUNDS;
       scheduleProposal();
     }
   }
