@@ -128,7 +128,7 @@ def run_manager(
     address = read_http_addresses(arguments.cluster)[arguments.name]
     command = build_manager_command(arguments, directory, faults)
     is_profiled = arguments.name in arguments.profile
-    java_options = [os.getenv("CORDON_JAVA_OPTIONS", ""), PROFILE_OPTION if is_profiled else ""]
+    java_options = [os.getenv("CORDON_JAVA_OPTIONS", ""), arguments.java_options, PROFILE_OPTION if is_profiled else ""]
     client.wait_for_release(Barrier.PRELOADED)
     stop_event = threading.Event()
     with (

@@ -88,6 +88,7 @@ def parse_arguments() -> argparse.Namespace:
     add = subparser.add_argument
     add("--name", type=parse_name, required=True, help="host name, such as d00-h00")
     add("--faults", type=parse_path, help="fault schedule, with at_ms from the start of the load")
+    add("--java-options", default="", help="further JVM options of the manager only")
     add("--profile", nargs="*", default=[], help="hosts that record a JFR profile")
 
     subparser = subparsers.add_parser("load", parents=parents, help="send a share of the load")

@@ -35,6 +35,19 @@ def read_machine_cpu_ms() -> dict[str, int]:
     return {name: int(ticks[index]) * TICK_MS for index, name in enumerate(MACHINE_CPU_FIELDS)}
 
 
+def read_kernel_counters() -> dict[str, int]:
+    """Returns the machine's context switches and TCP segments."""
+    lines = Path("/proc/net/snmp").read_text().splitlines()
+    names, values = (line.split() for line in lines if line.startswith("Tcp:"))
+    fields = Path("/proc/stat").read_text().split()
+    return {
+        "context_switches": int(fields[fields.index("ctxt") + 1]),
+        "received_segments": int(values[names.index("InSegs")]),
+        "sent_segments": int(values[names.index("OutSegs")]),
+        "retransmitted_segments": int(values[names.index("RetransSegs")]),
+    }
+
+
 def read_thread_cpu_ms(process_id: int) -> Counter[str]:
     """Sums the live threads whose names differ only in digits."""
     cpu_ms: Counter[str] = Counter()
@@ -62,6 +75,7 @@ def record_samples(
                     "host": host,
                     "metrics": metrics,
                     "machine_cpu_ms": read_machine_cpu_ms(),
+                    "kernel": read_kernel_counters(),
                     "thread_cpu_ms": read_thread_cpu_ms(process_id),
                 }
                 print(json.dumps(sample, separators=(",", ":")), file=output)
