@@ -5,6 +5,7 @@ package io.cordon.storage;
  *
  * @param name the store's directory, and its part of metric and thread names
  * @param prewrite whether new segments are filled with zeros, so that a sync changes no metadata
+ * @param evictPages whether durable groups leave the page cache, for data that is rarely read
  * @param compactionStepBytes how much compaction can queue ahead of a caller's write
  * @param maxReserveBytes the largest size of the {@link SpaceReserve}, or 0 for none
  */
@@ -13,6 +14,7 @@ record LogOptions(
     int minSegmentBytes,
     int maxSegmentBytes,
     boolean prewrite,
+    boolean evictPages,
     int compactionStepBytes,
     long maxUnsyncedBytes,
     int maxReserveBytes) {
@@ -20,7 +22,7 @@ record LogOptions(
 
   /** Prewriting would double the bytes written by a store that grows in bursts. */
   static final LogOptions SNAPSHOTS =
-      new LogOptions("snapshots", 1 << 20, 16 << 20, false, 16 << 20, 64 << 20, 32 << 20);
+      new LogOptions("snapshots", 1 << 20, 16 << 20, false, true, 16 << 20, 64 << 20, 32 << 20);
 
   private static final int LIVE_BYTES_PER_SEGMENT_BYTE = 16;
 
@@ -37,6 +39,7 @@ record LogOptions(
         segmentBytes,
         segmentBytes,
         prewrite,
+        /* evictPages= */ false,
         compactionStepBytes,
         maxUnsyncedBytes,
         maxReserveBytes);

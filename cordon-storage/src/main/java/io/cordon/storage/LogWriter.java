@@ -99,6 +99,9 @@ final class LogWriter {
     chain.getActiveSegment().writeSeal();
     queue.completeGroup(records.size(), bodyBytes);
     listener.onGroupDurable(header.getGroupBytes());
+    if (options.evictPages()) {
+      PageCache.evictPages(segment.getPath(), segment.getEndOffset());
+    }
     return true;
   }
 

@@ -8,7 +8,7 @@
  *   <li>Recovery and free space: {@code LogRecovery}, {@code Compactor}, {@code SpaceReserve},
  *       {@code LogOptions}, {@code DamagedStoreException}
  *   <li>Files: {@code SegmentChain}, {@code SegmentFiles}, {@code Segment}, {@code DiskFile},
- *       {@code ChannelFile}
+ *       {@code ChannelFile}, {@code PageCache}
  *   <li>Encoding: {@code GroupHeader}, {@code LogRecord}, {@code ValueSource}, {@code Checksums}
  * </ul>
  */
