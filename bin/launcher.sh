@@ -2,6 +2,9 @@
 # Starts a JVM. Shared by the scripts of a checkout and the launcher of the release archive.
 
 readonly REQUIRED_JAVA_VERSION=25
+# The same when a cache is recorded, created and used. Without the module, a flight recording
+# would disable the cache. Cached adapters are machine code for the training machine's processor.
+readonly AOT_OPTIONS=(--add-modules=jdk.jfr -XX:+UnlockDiagnosticVMOptions -XX:-AOTAdapterCaching)
 
 # Succeeds if directory $1 is a supported Java installation that has the program $2.
 is_supported_java() {
@@ -49,6 +52,34 @@ select_jvm_options() {
     backup | export | restore | verify) JVM_OPTIONS=(-XX:+UseG1GC) ;;
     *) JVM_OPTIONS=(-XX:+UseSerialGC -XX:TieredStopAtLevel=1) ;;
   esac
+}
+
+# Prints the jars of directory $1 in a fixed order, which an ahead-of-time cache depends on.
+get_class_path() {
+  local LC_ALL=C IFS=: jars
+  jars=("$1"/*.jar)
+  echo "${jars[*]}"
+}
+
+# Prints the path of the ahead-of-time cache for this JDK and the jars and options in directory $1.
+# The name has their checksum, so that no upgrade runs classes from an earlier cache.
+get_aot_cache_path() {
+  local LC_ALL=C checksum
+  checksum=$(cat "$JAVA_HOME/release" "$1/jvm.options" "$1"/*.jar | cksum)
+  echo "$1/manager-${checksum// /-}.aot"
+}
+
+# Adds the manager's ahead-of-time cache in directory $1 to JVM_OPTIONS, if it has one that applies.
+select_aot_cache() {
+  local cache_files=("$1"/manager-*.aot) cache_file
+  [[ -e ${cache_files[0]} ]] || return 0
+  cache_file=$(get_aot_cache_path "$1")
+  if [[ -r $cache_file ]]; then
+    JVM_OPTIONS+=("${AOT_OPTIONS[@]}" "-XX:AOTCache=$cache_file" -XX:+AOTCompileEagerly
+      "-Dcordon.trained.classes=$cache_file.classes")
+  else
+    echo "warning: ${cache_files[0]} is for another JDK or other jars, and is not used" >&2
+  fi
 }
 
 # Replaces the shell with a JVM that has JVM_OPTIONS and class path $1. Main class $2 gets the rest.

@@ -128,7 +128,11 @@ def run_manager(
     address = read_http_addresses(arguments.cluster)[arguments.name]
     command = build_manager_command(arguments, directory, faults)
     is_profiled = arguments.name in arguments.profile
-    java_options = [os.getenv("CORDON_JAVA_OPTIONS", ""), arguments.java_options, PROFILE_OPTION if is_profiled else ""]
+    java_options = [
+        os.getenv("CORDON_JAVA_OPTIONS", ""),
+        arguments.java_options,
+        PROFILE_OPTION if is_profiled else "",
+    ]
     client.wait_for_release(Barrier.PRELOADED)
     stop_event = threading.Event()
     with (
@@ -154,7 +158,7 @@ def run_manager(
                 apply_faults, process, directory, faults, start_ms, stop_event
             )
             client.wait_for_release(Barrier.FINISHED)
-            if is_profiled:
+            if is_profiled or "-XX:AOTMode=record" in arguments.java_options:
                 # The JVM writes the recording when it exits.
                 process.terminate()
                 with contextlib.suppress(subprocess.TimeoutExpired):

@@ -76,6 +76,7 @@ public final class Manager implements AutoCloseable {
       throws IOException {
     LogConfigurator.enableManagerLogging();
     BackgroundPriority.lowerPriority();
+    TrainedClasses.initializeClasses();
     CollectionTrigger.startThread();
     try (Manager manager = new Manager(directory)) {
       Thread.setDefaultUncaughtExceptionHandler((_, cause) -> manager.loop.reportCrash(cause));

@@ -92,7 +92,9 @@ class DistributedRunIT {
         {"at_ms":2500,"action":"pause","targets":["d02"],"duration_ms":200}
         {"at_ms":3000,"action":"compromise","targets":["d02"],"behavior":"false-accuse"}
         """);
-    waitForSuccess(startProcess(System.getProperty("cordon.root") + "/bin/package-testkit", "kit"));
+    waitForSuccess(
+        startProcess(
+            System.getProperty("cordon.root") + "/bin/package-testkit", "--no-aot-cache", "kit"));
     assertThat(
             runCommand(
                 "generate-preload --prescriptions 5000 --objects 2 --pharmacies 10 --output DIR/preload"))
