@@ -3,8 +3,8 @@ package io.cordon.manager;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
-import java.lang.ref.Reference;
 import java.time.Duration;
+import java.util.function.LongSupplier;
 
 /**
  * Starts G1's concurrent collection of the old generation, so that resident memory follows the live
@@ -33,8 +33,8 @@ final class CollectionTrigger {
   /** More collector threads fault pages in parallel, and such a machine may run many managers. */
   private static final int MAX_PROCESSORS_TO_TOUCH = 2;
 
-  /** With its header, such an array fills whole regions. */
-  private static final int TOUCHED_ARRAY_BYTES = (8 << 20) - 64;
+  /** Downloads are live data, unless they are cancelled. So only this much of them is no growth. */
+  static final long MAX_TRANSFERRED_BYTES = 256L << 20;
 
   private static final String OLD_POOL_NAME = "G1 Old Gen";
 
@@ -46,16 +46,19 @@ final class CollectionTrigger {
   }
 
   private final long minOldBytes;
+  private final HeapReserve reserve;
+  private long transferredBytes;
   private long lowestOldBytes = Long.MAX_VALUE;
   private long peakOldBytes;
   private int elapsedSeconds;
 
   CollectionTrigger(long heapBytes) {
     minOldBytes = Math.min(MIN_OLD_BYTES, heapBytes / MIN_OLD_HEAP_DIVISOR);
+    reserve = new HeapReserve(heapBytes);
   }
 
   /** Has no effect with another collector, or if an explicit collection would stop all threads. */
-  static void startThread() {
+  static void startThread(LongSupplier transferCounter) {
     if (Boolean.parseBoolean(getVm().getVMOption("ExplicitGCInvokesConcurrent").getValue())) {
       ManagementFactory.getMemoryPoolMXBeans().stream()
           .filter(pool -> pool.getName().equals(OLD_POOL_NAME))
@@ -64,57 +67,76 @@ final class CollectionTrigger {
               pool -> {
                 CollectionTrigger trigger = new CollectionTrigger(Runtime.getRuntime().maxMemory());
                 if (Runtime.getRuntime().availableProcessors() <= MAX_PROCESSORS_TO_TOUCH) {
-                  touchPages(trigger.minOldBytes);
+                  // Otherwise each young collection before the first cycle faults pages in, which
+                  // triples its pause on a virtual machine.
+                  HeapReserve.touchPages(trigger.minOldBytes, Duration.ZERO);
                   System.gc();
                 }
                 Thread.ofPlatform()
                     .name("cordon-collection")
                     .daemon()
-                    .start(() -> trigger.watchPool(pool));
+                    .start(() -> trigger.watchPool(pool, transferCounter));
               });
     }
+  }
+
+  /** Records downloaded chunks. In the heap, a state is an eighth larger than its chunks. */
+  void recordTransfer(long byteCount) {
+    transferredBytes = Math.min(MAX_TRANSFERRED_BYTES, transferredBytes + byteCount * 9 / 8);
   }
 
   /** Returns what is due. Call it once a second. */
   Action recordUsage(long oldBytes) {
     lowestOldBytes = Math.min(lowestOldBytes, oldBytes);
     peakOldBytes = Math.max(peakOldBytes, oldBytes);
-    boolean grown = oldBytes >= lowestOldBytes + MAX_GROWTH_BYTES;
+    boolean grown = oldBytes >= lowestOldBytes + transferredBytes + MAX_GROWTH_BYTES;
     if (++elapsedSeconds < (grown ? MIN_INTERVAL_SECONDS : MAX_INTERVAL_SECONDS)
         || oldBytes < minOldBytes) {
       return Action.NONE;
     }
     elapsedSeconds = 0;
+    transferredBytes = 0;
     lowestOldBytes = oldBytes;
-    if (peakOldBytes - oldBytes < MIN_RELEASE_BYTES) {
+    if (peakOldBytes - reserve.getTargetBytes(oldBytes) < MIN_RELEASE_BYTES) {
       return Action.COLLECT;
     }
     peakOldBytes = oldBytes;
     return Action.RELEASE;
   }
 
-  /**
-   * Makes the pages resident that the old generation fills before its first cycle. Otherwise every
-   * young collection faults them in while all threads stop, which triples its pause on a virtual
-   * machine. G1 allocates humongous arrays, like old regions, from the start of the heap.
-   */
-  private static void touchPages(long byteCount) {
-    byte[][] arrays = new byte[(int) (byteCount / TOUCHED_ARRAY_BYTES)][TOUCHED_ARRAY_BYTES];
-    Reference.reachabilityFence(arrays);
-  }
-
-  private void watchPool(MemoryPoolMXBean pool) {
+  private void watchPool(MemoryPoolMXBean pool, LongSupplier transferCounter) {
+    long lastTransferredBytes = 0;
     try {
       while (true) {
         Thread.sleep(Duration.ofSeconds(1));
+        long totalTransferredBytes = transferCounter.getAsLong();
+        recordTransfer(totalTransferredBytes - lastTransferredBytes);
+        lastTransferredBytes = totalTransferredBytes;
         switch (recordUsage(pool.getUsage().getUsed())) {
-          case NONE -> {}
+          case NONE -> maintainReserve(pool);
           case COLLECT -> System.gc();
-          case RELEASE -> releaseMemory();
+          case RELEASE -> {
+            releaseMemory();
+            reserve.recordRelease();
+          }
         }
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+    }
+  }
+
+  private void maintainReserve(MemoryPoolMXBean pool) throws InterruptedException {
+    long oldBytes = pool.getUsage().getUsed();
+    long touchedBytes = oldBytes < minOldBytes ? 0 : reserve.recordUsage(oldBytes);
+    if (touchedBytes == 0) {
+      return;
+    }
+    HeapReserve.touchPages(touchedBytes, HeapReserve.TOUCH_INTERVAL);
+    // Until a young collection frees the arrays, they would count as growth.
+    long usedBytes = pool.getUsage().getUsed();
+    while (pool.getUsage().getUsed() >= usedBytes && ++elapsedSeconds < MAX_INTERVAL_SECONDS) {
+      Thread.sleep(Duration.ofSeconds(1));
     }
   }
 

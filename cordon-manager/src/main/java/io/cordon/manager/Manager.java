@@ -77,8 +77,8 @@ public final class Manager implements AutoCloseable {
     LogConfigurator.enableManagerLogging();
     BackgroundPriority.lowerPriority();
     TrainedClasses.initializeClasses();
-    CollectionTrigger.startThread();
     try (Manager manager = new Manager(directory)) {
+      CollectionTrigger.startThread(() -> manager.metrics.getCount("replica_transferred_bytes"));
       Thread.setDefaultUncaughtExceptionHandler((_, cause) -> manager.loop.reportCrash(cause));
       // Unlike a shutdown hook, a handler lets the process exit with status 0.
       for (String name : List.of("TERM", "INT")) {

@@ -13,7 +13,7 @@ class CollectionTriggerTest {
   private static final long MIB = 1 << 20;
   private static final long LIVE_BYTES = 1_000 * MIB;
 
-  private CollectionTrigger trigger = new CollectionTrigger(3_000 * MIB);
+  private CollectionTrigger trigger = new CollectionTrigger(2_000 * MIB);
 
   @Test
   void growthCountsFromTheLowestUsageSinceTheLastCollection() {
@@ -55,6 +55,37 @@ class CollectionTriggerTest {
     assertThat(trigger.recordUsage(dueBytes)).isEqualTo(action);
     holdUsage(LIVE_BYTES, 30);
     assertThat(trigger.recordUsage(dueBytes)).isEqualTo(Action.COLLECT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"96, 108", "1000, 256"})
+  void aBoundedAmountOfDownloadedStateIsNoGrowth(long transferredMib, long expectedMib) {
+    holdUsage(LIVE_BYTES, 20);
+    trigger.recordTransfer(transferredMib * MIB);
+    long dueBytes = LIVE_BYTES + expectedMib * MIB + MAX_GROWTH_BYTES;
+    holdUsage(dueBytes - 1, 1);
+    assertThat(trigger.recordUsage(dueBytes)).isEqualTo(Action.COLLECT);
+  }
+
+  @Test
+  void aPeakWithinTheReserveIsNotReleased() {
+    trigger = new CollectionTrigger(3_000 * MIB);
+    holdUsage(LIVE_BYTES + 200 * MIB, 1);
+    holdUsage(LIVE_BYTES, 30);
+    assertThat(trigger.recordUsage(LIVE_BYTES + MAX_GROWTH_BYTES)).isEqualTo(Action.COLLECT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2000, 0", "3000, 230", "30000, 256"})
+  void theReserveIsTouchedOnceUsageIsStableAndAgainAfterARelease(long heapMib, long expectedMib) {
+    HeapReserve reserve = new HeapReserve(heapMib * MIB);
+    for (int i = 0; i < HeapReserve.STABLE_SECONDS; i++) {
+      assertThat(reserve.recordUsage(LIVE_BYTES)).isZero();
+    }
+    assertThat(reserve.recordUsage(LIVE_BYTES)).isEqualTo(expectedMib * MIB);
+    assertThat(reserve.recordUsage(LIVE_BYTES)).isZero();
+    reserve.recordRelease();
+    assertThat(reserve.recordUsage(LIVE_BYTES)).isEqualTo(expectedMib * MIB);
   }
 
   private void holdUsage(long oldBytes, int seconds) {
