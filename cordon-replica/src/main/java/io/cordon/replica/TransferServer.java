@@ -68,6 +68,7 @@ final class TransferServer {
           && replica.checkpoints.pinState(
                   host, request.getHeight(), request.getStateRoot(), context.getNowMs())
               instanceof ObjectState state
+          && !request.getPinOnly()
           && quotas.tryAdmitChunk(requester, isUrgent(replica.role, requester), state)) {
         int index = request.getIndex() % state.getChunkCount();
         context.exportQueue.addJob(
@@ -77,7 +78,9 @@ final class TransferServer {
         return;
       }
     }
-    sendReply(host, reply);
+    if (!request.getPinOnly()) {
+      sendReply(host, reply);
+    }
   }
 
   /** Passes the chunk to {@code callback}, or returns false if no local copy has that state. */

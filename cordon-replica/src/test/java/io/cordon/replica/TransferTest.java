@@ -110,6 +110,25 @@ class TransferTest {
   }
 
   @Test
+  void aDownloadThatASaturatedHostPacesKeepsItsCheckpointDespiteSilentSources() {
+    harness.runLoad(0, 1_500);
+    harness.group.listedCheckpointCount = 1;
+    harness.group.movesReplica = true;
+    harness.getHost(CANDIDATE).setComputeLatency(Latency.ofMs(250, 250));
+    harness.blockChannel(0, Channel.TRANSFER);
+    harness.blockChannel(1, Channel.TRANSFER);
+    harness.group.addCandidate(CANDIDATE);
+    harness.runLoad(0, 8_000);
+    assertThat(harness.log.resignedIds).isEmpty();
+    assertThat(harness.getMetric(CANDIDATE, "replica_transferred_bytes"))
+        .isLessThan(INITIAL_STATE.getByteCount());
+    harness.getHost(CANDIDATE).setComputeLatency(Latency.ofMs(1, 1));
+    harness.waitForJoin(CANDIDATE, 5_000);
+    assertThat(harness.getMetric(CANDIDATE, "replica_transferred_bytes"))
+        .isLessThan(INITIAL_STATE.getByteCount() * 5 / 4);
+  }
+
+  @Test
   void candidateAsksToJoinOnlyAfterItsStateIsDurableAndItHasCaughtUp() {
     harness.runLoad(0, 1_500);
     harness.getHost(CANDIDATE).getSnapshotStorage().setSyncLatency(Latency.ofMs(700, 700));

@@ -1,28 +1,38 @@
 package io.cordon.replica.host;
 
 import io.cordon.replica.store.ReplicaRole;
-import java.util.Arrays;
 
 /** Makes the host's downloads yield to its requests, and to more urgent or older downloads. */
 public final class TransferPacer {
-  static final long OVERLOAD_DELAY_MS = 200;
-
-  // With 512 KiB chunks, one chunk a tick is 10 MB/s.
-  private static final int BUSY_URGENT_CHUNKS_PER_TICK = 8;
-  private static final int OVERLOAD_URGENT_CHUNKS_PER_TICK = 2;
-  private static final int IDLE_BACKGROUND_CHUNKS_PER_TICK = 2;
-  private static final int TICKS_PER_YIELDED_CHUNK = 4;
-  private static final int SATURATED_TICKS_PER_YIELDED_CHUNK = 16;
+  /** The saturation for a delay of about 1 ms, which is the clock's resolution. */
+  private static final double MIN_SATURATION = 0.03;
 
   /** A download that has received nothing for longer, as under a stall, delays no other. */
   private static final int PRECEDENCE_TICKS = 4;
 
   /** Why a state is downloaded, the most urgent reason first. */
   public enum Priority {
-    QUORUM,
-    VACANCY,
+    QUORUM(2, 6, Integer.MAX_VALUE),
+    VACANCY(2, 6, Integer.MAX_VALUE),
     /** A spare, or a move to a better-ranked domain. */
-    BACKGROUND;
+    BACKGROUND(1 / 16.0, 0.5, 2);
+
+    // In chunks a tick. With 512 KiB chunks, one a tick is 10 MB/s.
+    private final double minRate;
+    private final double halfSaturatedRate;
+    private final double maxRate;
+
+    Priority(double minRate, double halfSaturatedRate, double maxRate) {
+      this.minRate = minRate;
+      this.halfSaturatedRate = halfSaturatedRate;
+      this.maxRate = maxRate;
+    }
+
+    /** The rate reaches its minimum before the host is saturated and limits its requests. */
+    private double computeRate(double saturation) {
+      double rate = halfSaturatedRate * (1 - saturation) / Math.max(MIN_SATURATION, saturation);
+      return Math.clamp(rate, minRate, maxRate);
+    }
 
     public static Priority getPriority(ReplicaRole role) {
       if (role.getGroup().getQuorumAtRisk()) {
@@ -34,7 +44,8 @@ public final class TransferPacer {
 
   private final LoadMonitor load;
 
-  private final int[] chunkCounts = new int[Priority.values().length];
+  private final double[] chunkCredits = new double[Priority.values().length];
+  private final long[] refillTicks = new long[Priority.values().length];
   private long tickCount = 1;
   private long downloadCount;
 
@@ -42,7 +53,6 @@ public final class TransferPacer {
   private long leadingRank;
 
   private long lastLeadingTick;
-  private long nextYieldedChunkTick;
 
   TransferPacer(LoadMonitor load) {
     this.load = load;
@@ -50,7 +60,6 @@ public final class TransferPacer {
 
   public void handleTick() {
     tickCount++;
-    Arrays.fill(chunkCounts, 0);
   }
 
   /**
@@ -72,19 +81,15 @@ public final class TransferPacer {
 
   /** Returns whether a download may request another chunk in this tick. */
   public boolean hasCapacity(Priority priority, long download) {
-    // A download that yields still advances, so that its sources keep the checkpoint.
-    return isYielding(priority, download)
-        ? tickCount >= nextYieldedChunkTick
-        : chunkCounts[priority.ordinal()] < getChunkLimit(priority);
+    if (isOutranked(priority, download)) {
+      return false;
+    }
+    refillCredit(priority);
+    return chunkCredits[priority.ordinal()] >= 1;
   }
 
-  public void recordRequest(Priority priority, long download) {
-    chunkCounts[priority.ordinal()]++;
-    if (isYielding(priority, download)) {
-      nextYieldedChunkTick =
-          tickCount
-              + (load.isSaturated() ? SATURATED_TICKS_PER_YIELDED_CHUNK : TICKS_PER_YIELDED_CHUNK);
-    }
+  public void recordRequest(Priority priority) {
+    chunkCredits[priority.ordinal()] = Math.max(0, chunkCredits[priority.ordinal()] - 1);
   }
 
   public void recordChunk(Priority priority, long download) {
@@ -98,12 +103,6 @@ public final class TransferPacer {
     lastLeadingTick = 0;
   }
 
-  private boolean isYielding(Priority priority, long download) {
-    return isOutranked(priority, download)
-        || (priority == Priority.BACKGROUND
-            && (load.isSaturated() || load.getDelayMs() >= OVERLOAD_DELAY_MS));
-  }
-
   /** Downloads that shared the host equally would all finish as late as the last one does. */
   private boolean isOutranked(Priority priority, long download) {
     return tickCount <= lastLeadingTick && computeRank(priority, download) > leadingRank;
@@ -113,13 +112,15 @@ public final class TransferPacer {
     return ((long) priority.ordinal() << (Integer.SIZE + Short.SIZE)) + download;
   }
 
-  private int getChunkLimit(Priority priority) {
-    boolean background = priority == Priority.BACKGROUND;
-    if (load.getDelayMs() >= OVERLOAD_DELAY_MS) {
-      return OVERLOAD_URGENT_CHUNKS_PER_TICK;
-    } else if (load.getDelayMs() >= LoadMonitor.SATURATED_DELAY_MS) {
-      return background ? 1 : BUSY_URGENT_CHUNKS_PER_TICK;
+  private void refillCredit(Priority priority) {
+    int index = priority.ordinal();
+    if (refillTicks[index] < tickCount) {
+      // The average reacts too late to a download's first chunks.
+      double latestSaturation = (double) load.getDelayMs() / LoadMonitor.SATURATED_DELAY_MS;
+      double rate = priority.computeRate(Math.max(load.getSaturation(), latestSaturation));
+      double credit = chunkCredits[index] + rate * (tickCount - refillTicks[index]);
+      chunkCredits[index] = Math.min(credit, Math.ceil(rate) + 0.5);
+      refillTicks[index] = tickCount;
     }
-    return background ? IDLE_BACKGROUND_CHUNKS_PER_TICK : Integer.MAX_VALUE;
   }
 }

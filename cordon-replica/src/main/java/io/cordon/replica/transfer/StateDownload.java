@@ -13,7 +13,7 @@ import io.cordon.replica.proto.ChunkRequest;
 import io.cordon.replica.proto.TransferMessage;
 import io.cordon.replica.store.ReplicaRole;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -44,6 +44,9 @@ final class StateDownload {
   private static final int PROGRESS_PERIOD_TICKS = (int) (2_000 / ReplicaContext.TICK_MS);
   private static final int MIN_CHUNKS_PER_PERIOD = 4;
 
+  /** A source keeps the checkpoint for 5 s after a request, so this allows for a 2 s pause. */
+  private static final long PIN_INTERVAL_MS = 2_000;
+
   private static final class Source {
     final int host;
     final Map<Integer, Long> requestTimesMs = new HashMap<>();
@@ -52,6 +55,8 @@ final class StateDownload {
     int refusalCount;
     long latencyMs;
     long retryAtMs = NEVER_MS;
+    long requestedAtMs = NEVER_MS;
+    long pinnedAtMs = NEVER_MS;
     boolean corrupt;
 
     Source(int host) {
@@ -74,6 +79,11 @@ final class StateDownload {
   private boolean chunkCountKnown;
   private int periodTicks;
   private int periodChunkCount;
+  private int periodRequestCount;
+
+  /** Whether the pacer has refused a request since {@link #periodTicks} was 0. */
+  private boolean paced;
+
   private boolean slow;
   private boolean stopped;
 
@@ -135,19 +145,20 @@ final class StateDownload {
 
   void handleTick() {
     if (++periodTicks == PROGRESS_PERIOD_TICKS) {
-      slow = periodChunkCount < MIN_CHUNKS_PER_PERIOD;
-      periodTicks = 0;
-      periodChunkCount = 0;
+      assessProgress();
     }
     long nowMs = context.getNowMs();
-    // Sources take turns at a paced download, so that each keeps the checkpoint.
-    List<Source> rotatedSources = new ArrayList<>(sources.values());
-    Collections.rotate(rotatedSources, -periodChunkCount);
-    for (Source source : rotatedSources) {
+    // Sources take turns at a paced download, so that a silent one cannot take every request.
+    List<Source> orderedSources = new ArrayList<>(sources.values());
+    orderedSources.sort(Comparator.comparingLong(source -> source.requestedAtMs));
+    for (Source source : orderedSources) {
       if (source.requestTimesMs.values().removeIf(time -> nowMs - time > REQUEST_TIMEOUT_MS)) {
         source.window = 1;
       }
       requestChunks(source);
+      if (!stopped && !source.corrupt && nowMs - source.pinnedAtMs >= PIN_INTERVAL_MS) {
+        sendRequest(source, ChunkRequest.newBuilder().setPinOnly(true));
+      }
     }
   }
 
@@ -163,6 +174,17 @@ final class StateDownload {
 
   void stopDownload() {
     stopped = true;
+  }
+
+  /** A period in which this host paced its requests lasts until every source has had its turns. */
+  private void assessProgress() {
+    if (!paced || periodRequestCount >= 2 * MIN_CHUNKS_PER_PERIOD * sources.size()) {
+      slow = periodChunkCount < MIN_CHUNKS_PER_PERIOD;
+      periodChunkCount = 0;
+      periodRequestCount = 0;
+    }
+    periodTicks = 0;
+    paced = false;
   }
 
   private void acceptChunk(Source source, ByteString bytes, Optional<StateChunk> verified) {
@@ -218,24 +240,31 @@ final class StateDownload {
         && !source.corrupt
         && nowMs >= source.retryAtMs
         && source.requestTimesMs.size() + source.verifyingCount < source.window
-        && (!chunkCountKnown || context.transferPacer.hasCapacity(priority, getPrecedence()))
         && context.environment.getSnapshotStorage().isWritable()) {
+      if (chunkCountKnown && !context.transferPacer.hasCapacity(priority, getPrecedence())) {
+        paced = true;
+        return;
+      }
       int index = chunkCountKnown ? selectChunk(source, nowMs) : selectFirstChunk(source);
       if (index < 0) {
         return;
       }
       source.requestTimesMs.put(index, nowMs);
-      context.transferPacer.recordRequest(priority, getPrecedence());
-      context.outbox.sendTransfer(
-          source.host,
-          TransferMessage.newBuilder()
-              .addChunkRequests(
-                  ChunkRequest.newBuilder()
-                      .setObject(role.getObject())
-                      .setHeight(checkpoint.getHeight())
-                      .setStateRoot(checkpoint.getStateRoot())
-                      .setIndex(index)));
+      source.requestedAtMs = nowMs;
+      periodRequestCount++;
+      context.transferPacer.recordRequest(priority);
+      sendRequest(source, ChunkRequest.newBuilder().setIndex(index));
     }
+  }
+
+  private void sendRequest(Source source, ChunkRequest.Builder request) {
+    source.pinnedAtMs = context.getNowMs();
+    request
+        .setObject(role.getObject())
+        .setHeight(checkpoint.getHeight())
+        .setStateRoot(checkpoint.getStateRoot());
+    context.outbox.sendTransfer(
+        source.host, TransferMessage.newBuilder().addChunkRequests(request));
   }
 
   /** Each source is first asked for a different chunk, which it reduces modulo the count. */
