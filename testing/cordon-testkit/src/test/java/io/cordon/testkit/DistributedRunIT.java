@@ -94,7 +94,7 @@ class DistributedRunIT {
         """);
     waitForSuccess(
         startProcess(
-            System.getProperty("cordon.root") + "/bin/package-testkit", "--no-aot-cache", "kit"));
+            System.getProperty("cordon.root") + "/bin/package-testkit", "--no-aot-cache kit"));
     assertThat(
             runCommand(
                 "generate-preload --prescriptions 5000 --objects 2 --pharmacies 10 --output DIR/preload"))
