@@ -8,15 +8,18 @@ import io.cordon.adversary.CompromisedNode;
 import io.cordon.consensus.Commit;
 import io.cordon.execution.ClassPathServiceResolver;
 import io.cordon.execution.ServiceResolver;
+import io.cordon.fixtures.Scheduler;
 import io.cordon.fixtures.SimulatedCluster;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.prescriptions.PrescriptionService;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.CandidateChange;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.Membership;
+import io.cordon.protocol.proto.OperatorAction;
 import io.cordon.protocol.runtime.EventHandler;
 import io.cordon.protocol.runtime.HostContext;
 import io.cordon.replica.host.InitialStateSource;
@@ -255,8 +258,24 @@ public final class Simulation {
       cluster.runForMs(Math.min(POLL_INTERVAL_MS, durationMs - elapsedMs));
       trace.printStatusIfDue(getClusterState());
       if (healed) {
+        confirmTimeAfterWrongStart();
         monitor.getRecoveryChecker().checkReplacementDeadlines();
       }
+    }
+  }
+
+  /**
+   * A log that began while most clocks were far behind cannot tell their correction from a fault,
+   * so operators confirm the time. They do so in no other case.
+   */
+  private void confirmTimeAfterWrongStart() {
+    if (getClusterState().getStanding().getTimeUnconfirmed()
+        && listCommits().getFirst().logTimeMs()
+            < Scheduler.START_WALL_TIME_MS - Limits.MAX_CLOCK_STEP_MS) {
+      faults.sendOperatorChange(
+          OperatorAction.newBuilder()
+              .setConfirmTimeMs(cluster.getScheduler().getWallTimeMs())
+              .build());
     }
   }
 
