@@ -268,7 +268,7 @@ SCENARIOS = {
         rate=50,
         seconds=36,
         options=ONE_CPU_OPTIONS + " --parameter round_interval_ms=50",
-        burst=Burst(rate=6_000, start_ms=8_000, end_ms=28_000),
+        burst=Burst(rate=10_000, start_ms=8_000, end_ms=28_000),
         conditions=[
             *UNHARMED,
             partial(c.check_shedding, start_ms=8_000, end_ms=28_000),

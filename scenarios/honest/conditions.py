@@ -202,10 +202,14 @@ def check_resident_memory(result: RunResult, limit_mib: int) -> Verdict:
 
 
 def check_shedding(result: RunResult, start_ms: int, end_ms: int) -> Verdict:
-    """The burst must be at least three times what is certified, and no second may lack receipts."""
+    """The burst must be at least three times what is certified.
+
+    In each of its seconds a receipt must arrive, and a request must be sent that gets one.
+    """
     requests = result.list_requests(start_ms, end_ms)
     certified = [request for request in requests if request.is_certified()]
-    busy_seconds = {request.end_ms // 1000 for request in certified}
+    busy_seconds = {request.end_ms // 1000 for request in result.requests if request.is_certified()}
+    busy_seconds &= {request.send_ms // 1000 for request in certified}
     idle_count = len(set(range(start_ms // 1000, end_ms // 1000)) - busy_seconds)
     failed = [request for request in requests if not request.is_certified()]
     shed_count = sum("OVERLOADED" in request.reason.upper() for request in failed)
