@@ -44,6 +44,7 @@ def initialize_cluster(arguments: argparse.Namespace) -> int:
         hosts_per_domain=arguments.hosts_per_domain,
         replicas=arguments.replicas,
         parameter=arguments.parameter,
+        pin_domain=arguments.pin_domain,
         preload=arguments.preload,
         output=arguments.cluster,
     )
@@ -82,6 +83,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--replicas", default="7", help="group size; default: %(default)s")
     add("--preload", type=parse_path, required=True, help="output of generate-preload")
     add("--parameter", action="append", default=[], help="genesis parameter, as NAME=VALUE")
+    add("--pin-domain", action="append", default=[], help="gets a replica of every object")
 
     subparser = subparsers.add_parser("host", parents=parents, help="run one manager")
     subparser.set_defaults(run_subcommand=run_host)

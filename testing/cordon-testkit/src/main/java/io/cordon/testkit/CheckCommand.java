@@ -12,6 +12,7 @@ import io.cordon.testkit.files.Fault;
 import io.cordon.testkit.files.FaultFile;
 import io.cordon.testkit.files.InputException;
 import io.cordon.testkit.load.HistoryClock;
+import io.cordon.testkit.preload.Preload;
 import io.cordon.testkit.report.AppliedFault;
 import io.cordon.testkit.report.ClusterAudit;
 import io.cordon.testkit.report.ManagementHistory;
@@ -70,6 +71,9 @@ final class CheckCommand implements Callable<Integer> {
   @Option(names = "--output", paramLabel = "DIR", description = "Write report.json here.")
   @Nullable Path outputDirectory;
 
+  @Option(names = "--preload", paramLabel = "DIR", description = "The output of generate-preload.")
+  @Nullable Path preloadDirectory;
+
   @Mixin OutputOptions output;
 
   @Override
@@ -91,6 +95,9 @@ final class CheckCommand implements Callable<Integer> {
     ReportBuilder builder = new ReportBuilder(entries, genesis.getObjectsCount());
     HistoryChecker checker =
         new HistoryChecker(genesis, HistoryClock.addMillis(0, allowanceMs), searchBudget);
+    if (preloadDirectory != null) {
+      checker.setPreload(Preload.readPreload(preloadDirectory, genesis).population());
+    }
     if (audit) {
       auditCluster(genesis, builder, checker, requireNonNull(outputDirectory));
     }
