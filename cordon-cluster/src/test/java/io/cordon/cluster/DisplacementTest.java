@@ -9,6 +9,7 @@ import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Cause;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.Payload;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -16,6 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What complaints do to members, candidates and hosts. With 22 domains f is 7. */
 class DisplacementTest {
@@ -134,6 +136,32 @@ class DisplacementTest {
     assertThat(driver.records.stream().filter(ManagementRecord::hasViewChange))
         .allMatch(record -> record.getViewChange().getView().getMembersCount() == 4);
     driver.runUntil(() -> !listMembersByHost(0).isEmpty(), 200_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void domainsThatKeepRestartingTheirCandidatesDoNotStallASubstitute(boolean drains)
+      throws InvalidMessageException {
+    driver =
+        LogDriver.startGroup(
+            13, 10, 7, Limits.DEFAULT_PARAMETERS.toBuilder().setSpareCount(0).build());
+    driver.stallingDomains.addAll(driver.getRanking(0).subList(7, 9));
+    driver.transferMs = 1_000;
+    driver.addComplaints(driver.getMembers(0).getFirst(), 13);
+
+    for (int restart = 0; restart < 3; restart++) {
+      driver.runFor(4_000);
+      for (Member candidate : driver.clusterState.getGroup(0).getCandidatesList()) {
+        Payload.Builder payload = driver.getPayload(candidate.getDomain());
+        if (drains) {
+          payload.addDrainRequestsBuilder().setHost(candidate.getHost()).setDraining(true);
+        } else {
+          payload.addHostReportsBuilder().setHost(candidate.getHost()).setDown(true);
+        }
+      }
+    }
+
+    assertThat(driver.getRemovalCauses()).containsExactly(Cause.CAUSE_COMPLAINTS);
   }
 
   @Test

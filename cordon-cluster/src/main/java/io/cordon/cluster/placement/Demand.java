@@ -75,8 +75,12 @@ record Demand(
 
   /**
    * Members that resign together must not stop their object for the attempt of their successors.
+   * Substitutes have no common deadline, so a domain must not renew its wait with another host.
    */
   boolean waitsFor(GroupState group, int domain) {
+    if (vacancyCount > 0 && urgentCount <= 0) {
+      return !group.placement.getTriedDomainsList().contains(domain);
+    }
     return !lacksQuorum() || !group.penalties.containsKey(domain);
   }
 }

@@ -60,6 +60,7 @@ public final class PlacementReconciler {
         planSubstitutes(group, demand);
       } else {
         planFullGroup(group, demand);
+        group.placement.clearTriedDomains();
       }
     }
     queue.placeCandidates();
@@ -157,6 +158,7 @@ public final class PlacementReconciler {
    */
   private void planSubstitutes(GroupState group, Demand demand) {
     if (group.candidates.stream()
+            .filter(other -> demand.waitsFor(group, other.getMember().getDomain()))
             .anyMatch(
                 other ->
                     Candidates.isWithinAttempt(other)

@@ -121,6 +121,7 @@ public final class ViewChanges {
       group.candidates.removeIf(other -> other.getMember().equals(candidate.getMember()));
       state.hostLoads[candidate.getMember().getHost()]--;
       recordCandidate(group, candidate.getMember(), true);
+      markTried(group, candidate.getMember().getDomain());
     }
   }
 
@@ -149,7 +150,14 @@ public final class ViewChanges {
                 .setCopyId(candidate.getCopyId())
                 .setReportedHeight(candidate.getJoin().getCheckpointHeight())
                 .build()));
+    markTried(group, member.getDomain());
     state.changes.markViewChanged(group);
+  }
+
+  private static void markTried(GroupState group, int domain) {
+    if (!group.placement.getTriedDomainsList().contains(domain)) {
+      group.placement.addTriedDomains(domain);
+    }
   }
 
   void publishViews() {

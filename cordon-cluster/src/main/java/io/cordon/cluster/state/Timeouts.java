@@ -19,6 +19,12 @@ public final class Timeouts {
   /** A gap in log time that counts as a log stall: 2 s. */
   public final long stallMs;
 
+  /**
+   * The stall after which hosts and members get a grace period too: 3 s. Hostile domains can stall
+   * the log for as long as one correct validator pauses.
+   */
+  public final long longStallMs;
+
   /** Interval between checks of all deadlines: 100 ms. */
   public final long sweepMs;
 
@@ -60,6 +66,7 @@ public final class Timeouts {
     graceMs = parameters.getGracePeriodMs();
     maxIncrementMs = suspicionMs / 8;
     stallMs = suspicionMs / 2;
+    longStallMs = suspicionMs * 3 / 4;
     sweepMs = suspicionMs / 40;
     maxLagMs = suspicionMs / 4;
     maxRoundMs = Limits.getMaxCountedRoundMs(parameters);

@@ -40,10 +40,12 @@ public final class Suspicion {
     for (DomainBlock block : blocks) {
       progress.setHighestRound(Math.max(progress.getHighestRound(), block.round()));
     }
+    long graceEndMs = state.getActiveMs() + timeouts.graceMs;
     if (gapMs >= timeouts.stallMs) {
-      long graceEndMs = state.getActiveMs() + timeouts.graceMs;
       progress.setFirstResumedRound(progress.getHighestRound() + PRE_STALL_ROUNDS + 1);
       state.domains.forEach(domain -> domain.setGraceEndMs(graceEndMs));
+    }
+    if (gapMs >= timeouts.longStallMs) {
       state.hosts.forEach(host -> host.setGraceEndMs(graceEndMs));
       for (GroupState group : state.groups) {
         for (MemberState member : group.members) {

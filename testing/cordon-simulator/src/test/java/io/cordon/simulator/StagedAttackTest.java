@@ -135,6 +135,31 @@ class StagedAttackTest {
     assertThat(listSanctionedHosts(simulation)).containsExactlyInAnyOrder(0, 1, 2);
   }
 
+  /** The hostile domains withhold their blocks during the pause, so the log stops for as long. */
+  @Test
+  void aPauseOfOneCorrectValidatorGivesWithholdingMembersNoGracePeriod() {
+    Simulation simulation =
+        createSimulation(createCluster(1, 1, THREE_HOSTILE_MEMBERS, ObjectState.EMPTY));
+    simulation.addBehavior(
+        _ ->
+            dropMessages(
+                channel ->
+                    (stage >= 1 && channel == Channel.SUBMISSION)
+                        || (stage == 1 && channel == Channel.CONSENSUS)));
+
+    runStages(
+        simulation,
+        () -> {
+          stage = 1;
+          simulation.runForMs(300);
+          pauseHosts(simulation, List.of(simulation.cluster.getHost(12)), 2_200);
+          stage = 2;
+          waitUntil(simulation, () -> listSanctionedHosts(simulation).size() >= 3, 7_000);
+        });
+
+    assertThat(listSanctionedHosts(simulation)).containsExactlyInAnyOrder(0, 1, 2);
+  }
+
   private static SimulatedHost findMemberHost(Simulation simulation, int domain) {
     return listMembers(simulation, 0).stream()
         .filter(member -> member.getDomain() == domain)
