@@ -16,8 +16,8 @@ import java.util.function.LongSupplier;
 final class SubmissionBuffer {
   static final int MAX_BUFFERED_BYTES = 32 << 10;
 
-  /** Covers the way of the forecast and of the submission, and a block that is a little early. */
-  static final int MARGIN_MS = 7;
+  private static final int MIN_MARGIN_MS = 7;
+  private static final int MAX_MARGIN_MS = 15;
 
   private static final int PAUSE_ROUNDS = 3;
   private static final long NO_TIMER = Long.MAX_VALUE;
@@ -49,10 +49,18 @@ final class SubmissionBuffer {
   void setBlockTimes(long blockDelayMs, long blockIntervalMs) {
     long nowMs = environment.getMonotonicTimeMs();
     roundMs = Math.max(0, blockIntervalMs);
-    deadlineMs = nowMs + Math.max(0, Math.min(blockDelayMs, roundMs) - MARGIN_MS);
+    deadlineMs = nowMs + Math.max(0, Math.min(blockDelayMs, roundMs) - computeMarginMs(roundMs));
     if (bufferedBytes > 0) {
       scheduleSend(getSendDelayMs());
     }
+  }
+
+  /**
+   * Covers the round trip of the forecast and the submission. Rounds are long where machines are
+   * slow, and there one such round trip in ten takes 15 ms. See journal/round-cost.md.
+   */
+  static long computeMarginMs(long roundMs) {
+    return Math.clamp(roundMs / 4, MIN_MARGIN_MS, MAX_MARGIN_MS);
   }
 
   /** Returns the time until the next regular submission. */

@@ -40,7 +40,7 @@ class SubmissionBufferTest {
     buffer.addPayload(createVotes(1));
     buffer.setBlockTimes(30, 40);
     buffer.addPayload(createVotes(2));
-    cluster.runForMs(30 - SubmissionBuffer.MARGIN_MS - 1);
+    cluster.runForMs(30 - SubmissionBuffer.computeMarginMs(40) - 1);
     buffer.addPayload(createVotes(3));
     assertThat(sent).hasSize(1);
     cluster.runForMs(2);
