@@ -193,6 +193,14 @@ Three machines were lost in the 11 minutes, each while its manager started, for 
 build its state files, because the stored format had changed since the roots were computed, and that went unnoticed for two minutes. So all trials ran on prescriptions
 stored as at 6d30442, without their ids, and on a version 1 genesis file. The last series used a patched coordinator that skips a host after 20 s of silence. It lost three more machines. The script still lacks that option.
 
+## The cost of a round
+
+[round-cost.md](round-cost.md) has the results. Both trials read back 1,000 prescriptions, and had diagnostic patches. The second one's history was not checked.
+
+| use | machines | minutes | core-hours |
+|---|---|---|---|
+| Start; relays and intervals; a trace of every round | 120 of one core, 40 of two, and 16 cores for the load and the coordinator | 11 | 39 |
+
 ## Total
 
 All runs together used about 2,280 core-hours.

@@ -1,0 +1,82 @@
+# What limits a round
+
+## Problem
+
+On 400 one-core machines a request took 300 ms, at rounds of 70 ms. Every attack lengthened rounds to 120 to 200 ms, although the
+median validator's machine stayed about 65% busy.
+
+The recorded metrics fit a simple model: a round costs a validator's machine about 27 ms, and about 22% of the core is used whatever the
+interval is (timers, sweeps, snapshots, compilers). Pacing keeps the sum constant. So an attack that adds 20 points of the second kind, as
+`false-accuse` did, halves the rate of rounds. Floods also double the first kind, with full blocks and a proposal of each hostile member.
+
+## Method
+
+*The cluster* had 40 domains, each with three standbys on one-core machines and all its replicas on one two-core machine: 300
+objects, 12,000 requests/s, no attack. It ran 664c151 with the saturation signal, the handover described below and a diagnostic patch that changed the
+mode every 8 s. Each mode ran twice in one trial; both values are given. A second trial, with fixed intervals of 42 and 55 ms, traced every round. The
+machines differ in speed by a factor of two, and equal phases by 60 ms and more.
+
+## Relays
+
+The prototypes had no defence against hostile relays, and were not committed. A relay forwarded when it had its authors' blocks, or after 25 ms.
+
+| dissemination, fixed interval | validator's messages/s | rounds/s | anchors | block to commit, ms | median request, ms |
+|---|---|---|---|---|---|
+| Direct, 55 ms | 1,500; 1,560 | 17; 18 | 25; 28 | 159; 149 | 310; 289 |
+| Direct, 45 ms (one phase) | 1,750 | 20 | 25 | 146 | 287 |
+| Direct, 35 ms | 1,740; 2,160 | 20; 25 | 27; 17 | 152; 138 | 303; 267 |
+| One rotating relay, 45 ms | 310; 330 | 14; 14 | 17; 17 | 293; 288 | 640; 506 |
+| Four rotating relays, 45 ms (one phase) | 435 | 20 | 19 | 179 | 296 |
+| The same, 32 ms (one phase) | 470 | 23 | 14 | 163 | 247 |
+| Grid of 8 by 5, 45 ms | 700; 670 | 19; 20 | 32; 31 | 150; 137 | 318; 260 |
+| The same, 32 ms | 810; 830 | 21; 23 | 20; 17 | 180; 168 | 342; 346 |
+| Followers send, 40 ms | 1,020; 1,130 | 20; 23 | 18; 16 | 198; 155 | 399; 255 |
+
+Four relays or a grid free 10 to 15 points of the core, but no form shortened requests by more than the noise. A second hop adds a second machine's pauses to
+every block. One relay cannot send 39 bundles of 100 KB within a round. **Direct exchange stays.**
+
+## The trace
+
+| ms | median | p90 | p99 |
+|---|---|---|---|
+| From a proposal to its followers' acknowledgement | 7 | 15 | 41 |
+| From a proposal to Q blocks of its round | 16 | 23 | 41 |
+| Applying a commit | 5 | 11 | 36 |
+| A standby's young collection, about one a second | 23 | 36 | 57 |
+| From a block to its commit | 130 | 168 | 297 |
+| From a batch to its order entry | 209 | 282 | 434 |
+| From a batch to its receipts | 229 | 314 | 494 |
+
+So a round's messages need 16 ms, and the rest of the interval absorbs pauses. That also locates the demotions that
+[validator-cost.md](validator-cost.md) left open: 34 of the first 45 followed a collection of 22 ms or more on that validator.
+
+## Changes
+
+| change | reason | its own measurement |
+|---|---|---|
+| Tallies and recent heights are rows of one array, and a snapshot encodes them directly | Under `flood`, ordering took 5.4% of a standby's core and snapshots up to 5.1% | None by itself |
+| A small host touches the old generation's first 512 MiB at its start | Standbys promoted 3 to 5 MB/s into new pages for three minutes | A scratch program on one core of the development machine: pauses of 7.5 and 8.3 ms without, 5.2 and 5.8 ms with |
+| Archived reports stay encoded | Twelve objects each, 2,100 a second | None by itself |
+| A validator that requests longer rounds counts as saturated | Pacing kept its loop from waiting, so floods had their whole share: about 11% of the core outside the JVM | None by itself |
+| Commits are events of their own | The scheduler charged them to the domain whose block decided them, against an allowance of 25 ms/s | None by itself |
+| An announcement fetches only its author's blocks, and one request for a whole round is outstanding | A new validator received 7.6 MB/s, lagged, and handed over to a standby that did the same | `FailoverTest`, 22 domains: at most 8 copies of a block before, and at most 3 now |
+| The slowest validator extends the interval to 4/3 of the median request, and the targets are 70 and 90% | Hostile requests made the base that of the slowest correct validator, added a half, and the load that is not per round fed back | The model in `RoundIntervalTest`: 60 ms without and 304 ms with hostile requests before; now less than a factor of two |
+| Votes leave a quarter of a round before the block, within 7 and 15 ms | 7 ms was the median round trip, and validators held a quarter to a third of a round's records on average | None by itself |
+| Small batches are merged only after seven slow rounds | Proposers sent 55 to 100 batches a second in most phases, and 130 without that rule | None by itself |
+
+## Tried without gain
+
+| option | result |
+|---|---|
+| The validator hands over to a standby whose commits cost a fifth less (`17fcb261`) | A machine's speed persists (correlation 0.9 between trials), but the slowest validator stayed about 1.5 times as busy as the median. Each handover cost its domain 1.3 s of blocks or more, and three started a chain of further ones. |
+| Transparent huge pages, on half of the standbys | Young pauses of 28 ms against 23 |
+
+## Considered and not built
+
+- **Followers answer witnesses' queries.** That would free about 4% of a validator's core under `false-accuse`. But a follower is up to a round behind, and a witness would charge that to the accused.
+- **Rounds in bursts of three,** with one idle gap. It gains only if a round can be shorter than half the mean interval.
+
+## Wrong guesses
+
+- That messages limit the rate of rounds. With a quarter of them, rounds were no shorter.
+- That shorter rounds alone shorten requests. From 55 to 35 ms, demotions and late commits took back most of the gain.
