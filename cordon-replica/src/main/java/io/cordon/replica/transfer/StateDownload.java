@@ -28,7 +28,8 @@ import java.util.function.Consumer;
  *
  * <p>A source gets its next request when it answers, so fast sources supply most chunks. An idle
  * source repeats the oldest open request of another, so one that stalls or sends slowly delays the
- * end by one hedge delay. A source that sends an invalid chunk is not asked again.
+ * end by one hedge delay. A source that sends an invalid chunk, or another than the requested one,
+ * is not asked again.
  */
 final class StateDownload {
   private static final int MAX_WINDOW = 4;
@@ -58,6 +59,9 @@ final class StateDownload {
     long requestedAtMs = NEVER_MS;
     long pinnedAtMs = NEVER_MS;
     boolean corrupt;
+
+    /** Whether its last request was refused or timed out. Others do not wait for its next one. */
+    boolean failing;
 
     Source(int host) {
       this.host = host;
@@ -121,6 +125,7 @@ final class StateDownload {
     Long requestedAtMs = source.requestTimesMs.remove(requestedIndex);
     if (reply.getChunk().isEmpty()) {
       source.window = 1;
+      source.failing = true;
       source.refusalCount = Math.min(source.refusalCount + 1, 25);
       source.retryAtMs = context.getNowMs() + REFUSAL_BACKOFF_MS * source.refusalCount;
       if (requestedAtMs != null && missingChunks.containsKey(requestedIndex)) {
@@ -128,10 +133,15 @@ final class StateDownload {
       }
       return;
     }
+    int index = reply.getIndex();
+    if (chunkCountKnown && index != requestedIndex % assembler.getChunkCount()) {
+      rejectSource(source);
+      return;
+    }
     if (requestedAtMs != null) {
       source.latencyMs = context.getNowMs() - requestedAtMs;
+      source.failing = false;
     }
-    int index = reply.getIndex();
     if (!assembler.hasChunk(index) && source.verifyingCount < 2 * MAX_WINDOW) {
       source.verifyingCount++;
       ByteString bytes = reply.getChunk();
@@ -154,6 +164,7 @@ final class StateDownload {
     for (Source source : orderedSources) {
       if (source.requestTimesMs.values().removeIf(time -> nowMs - time > REQUEST_TIMEOUT_MS)) {
         source.window = 1;
+        source.failing = true;
       }
       requestChunks(source);
       if (!stopped && !source.corrupt && nowMs - source.pinnedAtMs >= PIN_INTERVAL_MS) {
@@ -193,8 +204,7 @@ final class StateDownload {
       return;
     }
     if (verified.isEmpty()) {
-      source.corrupt = true;
-      context.metrics.rejectedItems.accept(1);
+      rejectSource(source);
       return;
     }
     StateChunk chunk = verified.get();
@@ -217,6 +227,11 @@ final class StateDownload {
     } else {
       requestChunks(source);
     }
+  }
+
+  private void rejectSource(Source source) {
+    source.corrupt = true;
+    context.metrics.rejectedItems.accept(1);
   }
 
   /** The first requests were for the lowest indexes, so those come last. */
@@ -281,7 +296,9 @@ final class StateDownload {
         return -1;
       }
       if (!source.requestTimesMs.containsKey(index)) {
-        missingChunks.putLast(index, nowMs);
+        if (!source.failing) {
+          missingChunks.putLast(index, nowMs);
+        }
         return index;
       }
     }
