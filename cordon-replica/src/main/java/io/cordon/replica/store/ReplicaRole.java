@@ -12,6 +12,7 @@ import io.cordon.protocol.runtime.StorageKey;
 import io.cordon.protocol.runtime.Table;
 import io.cordon.replica.proto.ReplicaRecord;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -31,6 +32,7 @@ public final class ReplicaRole {
   private final Storage storage;
   private final long partition;
   private final TreeMap<Long, View> recentViews = new TreeMap<>();
+  private final BitSet recentPeers = new BitSet();
   private ReplicaRecord record;
   private Group group = Group.getDefaultInstance();
   private boolean member;
@@ -55,6 +57,10 @@ public final class ReplicaRole {
     if (recentViews.size() > MAX_RECENT_VIEWS) {
       recentViews.pollFirstEntry();
     }
+    recentPeers.clear();
+    recentViews.values().forEach(recent -> addRecentPeers(recent.getMembersList()));
+    addRecentPeers(group.getCandidatesList());
+    addRecentPeers(group.getFormerMembersList());
     Member self = Views.findByReplicaId(view.getMembersList(), getReplicaId());
     member = self != null && record.getMaySign() && !hasJoinedWithOtherCopy();
     // The origin was listed when the copy was created, and only voiding lowers the latest one.
@@ -205,13 +211,11 @@ public final class ReplicaRole {
 
   /** Returns whether {@code host} has a candidate or had a member recently. */
   public boolean isRecentPeer(int host) {
-    for (View view : recentViews.descendingMap().values()) {
-      if (Views.findByHost(view.getMembersList(), host) != null) {
-        return true;
-      }
-    }
-    return Views.findByHost(group.getCandidatesList(), host) != null
-        || Views.findByHost(group.getFormerMembersList(), host) != null;
+    return host >= 0 && recentPeers.get(host);
+  }
+
+  private void addRecentPeers(List<Member> replicas) {
+    replicas.forEach(replica -> recentPeers.set(replica.getHost()));
   }
 
   /** Returns the other hosts that should have the object's data, members first. */
