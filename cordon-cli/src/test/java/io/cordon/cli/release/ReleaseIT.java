@@ -112,6 +112,31 @@ class ReleaseIT {
   }
 
   @Test
+  void theLauncherUsesAnAotCacheOnlyWithTheJarsThatItWasCreatedFor() throws Exception {
+    runProgram(installation, "cp", "-a", "bin", "lib", directory);
+    runProgram(
+        directory,
+        "bash",
+        "-ec",
+        """
+        source lib/launcher.sh
+        require_jdk java
+        CORDON_JAVA_OPTIONS="${AOT_OPTIONS[*]} -Xmx512m -XX:AOTCacheOutput=$(get_aot_cache_path lib)" \
+          bin/cordon manager --help
+        """);
+    Object[] command = {
+      "env", "CORDON_JAVA_OPTIONS=-Xmx512m -Xlog:class+load", "bin/cordon", "manager", "--help"
+    };
+    String cachedClass = "io.cordon.cli.CordonCommand source: shared objects file";
+    assertThat(runProgram(directory, command)).contains(cachedClass);
+
+    runProgram(directory, "bash", "-ec", "cp lib/cordon-api-*.jar lib/z.jar");
+    assertThat(runProgram(directory, command))
+        .contains("is for another JDK or other jars")
+        .doesNotContain(cachedClass);
+  }
+
+  @Test
   void systemdAcceptsTheUnitAndRatesItsExposureAtMostTwo() throws Exception {
     Path analyzer = findProgram("systemd-analyze");
     Path unit =

@@ -1,0 +1,48 @@
+# Compiling fault handling before the first fault
+
+## Problem
+
+On 400 one-core machines, 87% of a flood's failed requests were in its first 10 s. In the first 4 s an ordinary host's event loop went from
+13 to 30% of the core, and the first compiler (C1) from 0.4 to 10%. The optimizing compiler (C2) then took 9 to 12% until the end.
+
+C2 does run at nice 10: the machine's nice time equals its time plus concurrent marking. But that still gives it a tenth of a saturated core, and
+steal time rises with all use, from 2% to 10 to 13%. C1 runs at normal priority.
+
+## Method
+
+Ten managers on one 32-core virtual machine, each pinned to a core, with 10 objects and 670 requests/s. Three start `flood` 40 s into the load.
+The seven correct ones are validators too, and differ in their options. Other work kept the load average between 65 and 170, so the figures are thread CPU
+times, in percent of a core. Each row is the mean of one to three hosts in one run. Hosts with equal options differ by up to a quarter, so compare within a run.
+
+| run | options | before: process | first 8 s: loop / C1 / C2 | next 17 s: loop / C2 |
+|---|---|---|---|---|
+| 1 | No cache | 28 | 33 / 6.4 / 24 | 25 / 16 |
+| | C1 only, native SHA-256 | 23 | 33 / 3.9 / 0 | 33 / 0 |
+| | C2 thresholds ten times higher | 29 | 43 / 6.6 / 20 | 37 / 15 |
+| 2 | No cache | 28 | 32 / 6.7 / 30 | 28 / 16 |
+| | Cache, trained on this benchmark | 27 | 30 / 3.6 / 37 | 28 / 10 |
+| | And `AOTCompileEagerly` | 24 | 26 / 1.1 / 30 | 25 / 5 |
+| | Cache and C1 only | 25 | 35 / 3.1 / 0 | 35 / 0 |
+| 3 | No cache | 32 | 32 / 6.9 / 26 | 28 / 16 |
+| | Cache of `bin/train-aot-cache`, eager | 27 | 28 / 4.1 / 40 | 26 / 12 |
+| | **And `TrainedClasses`** | 23 | 27 / 0.6 / 28 | 28 / 13 |
+| 4 | The same | 27 | 26 / 0.5 / 28 | 26 / 11 |
+| | C2 after 16,384 calls, not 2,048 | 29 | 28 / 0.4 / 17 | 28 / 11 |
+| | After 65,536 calls | 28 | 31 / 0.3 / 10 | 30 / 5 |
+| | `SkipTier2IfPossible` | 22 | 28 / 0.3 / 18 | 26 / 7 |
+
+In run 3, the event loop's timers were late by 23 ms a second in those 8 s without the cache, and by 8 with it. C1 compiled 82 methods in the
+10 s around the flood's start, against about 1,080 in an earlier run without a cache.
+
+## What failed
+
+- **The first cache did nothing.** It was recorded with a flight recording, which adds the module `jdk.jfr`, and created without. The JVM then omits
+  the linked classes and the profiles. All three steps now add that module.
+- **Eager compilation waits for class initialization,** which for fault handling is the fault. Hence `TrainedClasses`.
+- **`SkipTier2IfPossible` is best once it has finished,** but methods stay interpreted while they wait for C2. With 700 MB of state, a manager was ready after 13 to 19 s, against 8.5 s
+  with the chosen options and 9.6 s without a cache, and one was convicted.
+- **C1 alone uses the least CPU in a flood's first seconds,** but its event loop needs a third more for ever.
+
+## Limits
+
+The training cluster has one host in each domain, so failover and a remote feed are compiled on first use, as before.
