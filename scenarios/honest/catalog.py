@@ -91,7 +91,11 @@ SCENARIOS = {
         replicas=6,
         rate=200,
         seconds=45,
-        conditions=[c.check_all_decided, c.check_no_failed_request],
+        conditions=[
+            c.check_all_decided,
+            c.check_no_overload_failure,
+            partial(c.check_service_from, start_ms=19_000),
+        ],
     ),
     "pinned-domain": PINNED_DOMAIN,
     "pinned-domain-interrupted": add_interruption(PINNED_DOMAIN),

@@ -55,6 +55,11 @@ def check_no_failed_request(result: RunResult) -> Verdict:
     return failed_count == 0, f"failed requests: {failed_count}"
 
 
+def check_no_overload_failure(result: RunResult) -> Verdict:
+    failed_count = sum("OVERLOADED" in request.reason for request in result.requests)
+    return failed_count == 0, f"requests that failed for overload: {failed_count}"
+
+
 def check_service_from(result: RunResult, start_ms: int, end_ms: float = float("inf")) -> Verdict:
     requests = result.list_requests(start_ms, end_ms)
     failed_count = sum(not request.is_certified() for request in requests)
