@@ -40,7 +40,7 @@ case's steps were run against that build too, and showed the fault.
 
 - The version test passed without the check at each commit, because its driver also restores snapshots, which have their own check.
 - The golden replay had no idle object, so a changed rule for those left its digest unchanged.
-- The gateway's token test sent a wrong token, but never none.
+- The gateway's token test sent an empty token, but never omitted the header.
 - No test raised the prescription service's retention, or read the log of a failed service.
 
 `pauses-under-attack` first required that no request fails. At 65df8dd9, 59 of 9,000 timed out in the attack's first 3 s, all in groups whose quorum needs
@@ -55,6 +55,7 @@ failed no request even with CPU costs multiplied by four. It took 30 s or more a
 | A service that differs on few hosts gets those excluded | They sign the same bytes as a liar would, so sparing them spares liars. The locale, time zone and `Math` are now fixed, and files and sockets refused. Mutable fields, identity hashes and system properties cannot be refused without refusing most libraries. |
 | A claim of 0.1.0 can be repeated with another quantity, up to `quantity_per_fill` | The quantity was never stored. Refusing every repeat would deny correct retries, and change the answers across the upgrade. |
 | A crash of a gateway ends its audits | Members keep a height for 15 s, which a crash can outlast even if every receipt were synced to disk first. It matters only for a captured group. |
+| A correct host that is down or late for longer than the timeouts enters purgatory | It looks like a hostile one, and no result is wrong. In 16 simulated power losses, with starts up to 15 s apart and CPU costs multiplied by up to 8, no host was sanctioned. Real machines were not tried again. |
 | A captured group can sign a wrong receipt | It holds every key behind the receipt. Only a quorum above f prevents it. |
 | A rollback of more than f domains loses writes | Nothing distinguishes it from a power loss |
 | Evidence shows request data to every domain | An exclusion needs f + 1 domains to execute the request again. The accused already has that data. |
