@@ -1,5 +1,6 @@
 package io.cordon.gateway;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cordon.api.EncodedRequest;
 import io.cordon.api.ServiceCodec;
@@ -278,12 +279,13 @@ public final class Gateway implements AutoCloseable {
       return completeWithProblem(Problem.INVALID_REQUEST, String.valueOf(e.getMessage()));
     }
     boolean minimal = headers.getAll("Prefer").stream().anyMatch(MINIMAL_PREFERENCE.asPredicate());
+    JsonNode echo = Json.compactTree(request);
     return backend
         .submitRequest(key, encoded, options)
-        .thenApplyAsync(outcome -> formatOutcome(request, outcome, minimal), exchange.loop());
+        .thenApplyAsync(outcome -> formatOutcome(echo, outcome, minimal), exchange.loop());
   }
 
-  private FullHttpResponse formatOutcome(ObjectNode request, Outcome outcome, boolean minimal) {
+  private FullHttpResponse formatOutcome(JsonNode request, Outcome outcome, boolean minimal) {
     return switch (outcome) {
       case Outcome.Certified certified -> {
         ObjectNode response = ReceiptJson.formatResponse(codec, request, certified, !minimal);

@@ -14,6 +14,7 @@ import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
@@ -55,7 +56,8 @@ final class HttpServer implements AutoCloseable {
   /**
    * One received request.
    *
-   * @param request its decoder result may be a failure
+   * @param request its decoder result may be a failure; its headers are cleared when the handler
+   *     returns
    * @param body truncated if it exceeds {@link #MAX_BODY_BYTES}
    * @param loop the event loop of the connection
    * @param certificate the caller has proven possession of its private key
@@ -126,6 +128,7 @@ final class HttpServer implements AutoCloseable {
             .group(acceptLoop, loops)
             .channel(NioServerSocketChannel.class)
             .handler(new ConnectionLimiter())
+            .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
             .childOption(
                 ChannelOption.RECVBUF_ALLOCATOR, new FixedRecvByteBufAllocator(READ_BUFFER_BYTES))
             .childHandler(
@@ -175,15 +178,18 @@ final class HttpServer implements AutoCloseable {
     if (tls != null) {
       channel.pipeline().addLast(new SslHandler(tls.get()));
     }
+    RequestReader reader = new RequestReader();
     channel
         .pipeline()
         .addLast(
             new InputCounter(),
+            new PipeliningDetector(reader),
             new HttpServerCodec(),
+            new PipeliningDetector(reader),
             new FlowControlHandler(),
             new HttpServerKeepAliveHandler(),
             new HttpServerExpectContinueHandler(),
-            new RequestReader());
+            reader);
     channel.closeFuture().addListener(_ -> removeConnection(channel));
   }
 
@@ -254,10 +260,34 @@ final class HttpServer implements AutoCloseable {
     }
   }
 
+  /**
+   * Suspends reading if input arrives during a request. Doing so for every request would cost two
+   * system calls each.
+   */
+  private static final class PipeliningDetector extends ChannelInboundHandlerAdapter {
+    private final RequestReader reader;
+
+    PipeliningDetector(RequestReader reader) {
+      this.reader = reader;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      if (reader.requestInProgress) {
+        reader.pipelining = true;
+        context.channel().config().setAutoRead(false);
+      }
+      context.fireChannelRead(message);
+    }
+  }
+
   /** Reads one request at a time, so pipelined requests are answered in order. */
   private final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     private ByteArrayOutputStream body = new ByteArrayOutputStream();
     private @Nullable HttpRequest request;
+    private boolean requestInProgress;
+    private boolean pipelining;
+    private boolean inputClosed;
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
@@ -284,6 +314,61 @@ final class HttpServer implements AutoCloseable {
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
       context.close();
     }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+      inputClosed |= event instanceof ChannelInputShutdownEvent;
+      closeIfFinished(context.channel());
+    }
+
+    private void closeIfFinished(Channel channel) {
+      if (inputClosed && !requestInProgress) {
+        channel.close();
+      }
+    }
+
+    private void dispatchRequest(Channel channel, HttpRequest head, byte[] content) {
+      if (closing || !clearIdle(channel) || activeRequests.register() < 0) {
+        channel.close();
+        return;
+      }
+      requestInProgress = true;
+      channel.config().setAutoRead(!pipelining);
+      boolean keepAlive = HttpUtil.isKeepAlive(head);
+      Exchange exchange =
+          new Exchange(
+              head,
+              content,
+              (InetSocketAddress) channel.remoteAddress(),
+              findCertificate(channel),
+              System.nanoTime(),
+              channel.eventLoop());
+      handler
+          .handleRequest(exchange)
+          .thenAcceptAsync(
+              response -> writeResponse(channel, head, keepAlive, response), channel.eventLoop());
+      // The collector copies whatever a request retains while it waits for its receipt.
+      head.headers().clear();
+    }
+
+    private void writeResponse(
+        Channel channel, HttpRequest head, boolean keepAlive, FullHttpResponse response) {
+      markIdle(channel);
+      HttpUtil.setContentLength(response, response.content().readableBytes());
+      HttpUtil.setKeepAlive(response.headers(), head.protocolVersion(), keepAlive);
+      if (closing || head.decoderResult().isFailure()) {
+        HttpUtil.setKeepAlive(response, false);
+      }
+      channel
+          .writeAndFlush(response)
+          .addListener(
+              _ -> {
+                activeRequests.arriveAndDeregister();
+                requestInProgress = false;
+                channel.config().setAutoRead(true); // This dispatches a pipelined request.
+                closeIfFinished(channel);
+              });
+    }
   }
 
   private static @Nullable X509Certificate findCertificate(Channel channel) {
@@ -295,42 +380,5 @@ final class HttpServer implements AutoCloseable {
     } catch (SSLPeerUnverifiedException e) {
       return null;
     }
-  }
-
-  private void dispatchRequest(Channel channel, HttpRequest request, byte[] body) {
-    if (closing || !clearIdle(channel) || activeRequests.register() < 0) {
-      channel.close();
-      return;
-    }
-    channel.config().setAutoRead(false);
-    Exchange exchange =
-        new Exchange(
-            request,
-            body,
-            (InetSocketAddress) channel.remoteAddress(),
-            findCertificate(channel),
-            System.nanoTime(),
-            channel.eventLoop());
-    handler
-        .handleRequest(exchange)
-        .thenAcceptAsync(
-            response -> writeResponse(channel, request, response), channel.eventLoop());
-  }
-
-  private void writeResponse(Channel channel, HttpRequest request, FullHttpResponse response) {
-    markIdle(channel);
-    HttpUtil.setContentLength(response, response.content().readableBytes());
-    HttpUtil.setKeepAlive(
-        response.headers(), request.protocolVersion(), HttpUtil.isKeepAlive(request));
-    if (closing || request.decoderResult().isFailure()) {
-      HttpUtil.setKeepAlive(response, false);
-    }
-    channel
-        .writeAndFlush(response)
-        .addListener(
-            _ -> {
-              activeRequests.arriveAndDeregister();
-              channel.config().setAutoRead(true);
-            });
   }
 }

@@ -15,6 +15,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -103,6 +104,14 @@ public final class Json {
 
   public static byte[] encodeTree(JsonNode tree) {
     return encodeLine(tree);
+  }
+
+  /** Returns a much smaller node with the same encoding. It can only be written. */
+  static JsonNode compactTree(JsonNode tree) {
+    byte[] line = encodeLine(tree);
+    return MAPPER
+        .getNodeFactory()
+        .rawValueNode(new RawValue(new String(line, 0, line.length - 1, StandardCharsets.UTF_8)));
   }
 
   /** Encodes a tree, or maps, lists and scalars, with a final line feed. */

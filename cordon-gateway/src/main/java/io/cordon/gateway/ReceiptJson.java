@@ -23,7 +23,7 @@ public final class ReceiptJson {
 
   /** Omits the record, the bulk of the response, unless {@code withRecord}. */
   public static ObjectNode formatResponse(
-      ServiceCodec codec, ObjectNode request, Outcome.Certified outcome, boolean withRecord) {
+      ServiceCodec codec, JsonNode request, Outcome.Certified outcome, boolean withRecord) {
     return formatResponse(
         codec, request, outcome.toRecord(), outcome.state().getRoster(), withRecord);
   }
@@ -82,7 +82,7 @@ public final class ReceiptJson {
 
   private static ObjectNode formatResponse(
       ServiceCodec codec,
-      ObjectNode request,
+      JsonNode request,
       VerifiableRecord record,
       Roster roster,
       boolean withRecord) {

@@ -1,5 +1,6 @@
 package io.cordon.gateway;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -147,6 +148,31 @@ class GatewayTest extends GatewayFixture {
                 gateway.getAddress(),
                 "GET /a HTTP/1.1\r\n\r\nPUT /livez HTTP/1.1\r\n\r\nGET /livez HTTP/1.0\r\n\r\n"))
         .containsSubsequence("HTTP/1.1 404", "HTTP/1.1 405", "HTTP/1.1 200");
+  }
+
+  @Test
+  void aHalfClosedConnectionGetsEveryResponseAndOneRequestRunsAtATime() throws Exception {
+    String request =
+        "POST /v1/requests HTTP/1.1\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s"
+            .formatted(TOKEN, BODY.length(), BODY);
+    for (int requestCount : List.of(0, 1, 40)) {
+      submissions.clear();
+      completionGate = new CompletableFuture<>();
+      try (Socket socket =
+          new Socket(gateway.getAddress().getAddress(), gateway.getAddress().getPort())) {
+        socket.setSoTimeout(30_000);
+        socket.getOutputStream().write(request.repeat(requestCount).getBytes(UTF_8));
+        socket.shutdownOutput();
+        do {
+          parseBody(sendGet("/livez"), 200);
+        } while (requestCount > 0 && submissions.isEmpty());
+        assertThat(submissions).hasSize(Math.min(1, requestCount));
+        completionGate.complete(true);
+        String responses = new String(socket.getInputStream().readAllBytes(), UTF_8);
+        assertThat(responses.lines().filter(line -> line.contains("NOT_FOUND")))
+            .hasSize(requestCount);
+      }
+    }
   }
 
   @Test

@@ -16,7 +16,9 @@ class JsonTest {
     new SplittableRandom(1).nextBytes(record);
     String text = ("é" + Character.toString(0x20BB7)).repeat(5_000);
 
-    byte[] line = Json.encodeTree(Json.createObject().put("text", text).put("record", record));
+    ObjectNode tree = Json.createObject().put("text", text).put("record", record);
+    byte[] line = Json.encodeTree(tree);
+    assertThat(Json.encodeTree(Json.compactTree(tree))).isEqualTo(line);
 
     assertThat(new String(line, UTF_8))
         .isEqualTo(
@@ -29,6 +31,7 @@ class JsonTest {
     String high = String.valueOf(Character.MIN_HIGH_SURROGATE);
     for (String text : List.of(high, high + "x", high + high, "x" + Character.MIN_LOW_SURROGATE)) {
       ObjectNode tree = Json.createObject().put("text", text);
+      assertThat(Json.encodeTree(Json.compactTree(tree))).isEqualTo(Json.encodeTree(tree));
       assertThat(Json.parseObject(Json.encodeTree(tree)).path("text").asText()).isEqualTo(text);
     }
   }
