@@ -57,7 +57,10 @@ public final class RoundInterval {
   void addSample(Sample sample, int domainCount, boolean loopShared) {
     long roundCount = sample.round() - previous.round();
     if (roundCount > 0) {
-      double busyMsPerRound = (double) (sample.busyTimeMs() - previous.busyTimeMs()) / roundCount;
+      // A validator that catches up passes many rounds at once, at no lower cost for the next ones.
+      double pacedRoundCount =
+          Math.min(roundCount, (double) (sample.timeMs() - previous.timeMs()) / intervalMs);
+      double busyMsPerRound = (sample.busyTimeMs() - previous.busyTimeMs()) / pacedRoundCount;
       int limitMs =
           loopShared
               ? Math.min(MAX_MS_PER_DOMAIN * domainCount, parameters.getIdleRoundIntervalMs())

@@ -25,6 +25,13 @@ class RoundIntervalTest {
   }
 
   @Test
+  void saturatedValidatorThatCatchesUpRequestsLongerRounds() {
+    addSamples(40, 50, 5);
+
+    assertThat((long) interval.getRequestedMs()).isGreaterThan(interval.getIntervalMs());
+  }
+
+  @Test
   void stalledLogAndNewEpochLeaveTheRequest() {
     addSamples(40, 5, 18);
     int expectedMs = interval.getRequestedMs();
