@@ -134,7 +134,7 @@ public final class RecordChecker {
       }
       ReceiptJson.checkResponse(codec, signedPart, record, roster);
     }
-    return report.setAll(ReceiptJson.formatResult(codec, record.getReceipt().getReceipt(), roster));
+    return ReceiptJson.addResult(report, codec, record.getReceipt().getReceipt(), roster);
   }
 
   /** Returns the lines of text for a report of {@link #verifyFile}. */

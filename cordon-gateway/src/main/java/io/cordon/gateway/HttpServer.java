@@ -27,15 +27,12 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.flow.FlowControlHandler;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.AttributeKey;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.cert.X509Certificate;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.SequencedMap;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Phaser;
@@ -78,23 +75,20 @@ final class HttpServer implements AutoCloseable {
 
   static final int MAX_BODY_BYTES = 64 << 10;
 
-  /** From the last response, or the accept, until the next request is complete. */
-  private static final int IDLE_TIMEOUT_SECONDS = 60;
-
   private static final int FLUSH_TIMEOUT_SECONDS = 1;
-  private static final int MAX_LOOPS = 8;
+  private static final int MAX_LOOPS = 16;
 
   /** Exceeds the default limit of a request's timeout. */
   private static final int CLOSE_TIMEOUT_SECONDS = 30;
 
-  /** Of all incomplete requests together. Beyond it, the connection of the oldest one is closed. */
-  static final int MAX_INCOMPLETE_BYTES = 8 << 20;
+  private static final AttributeKey<ConnectionTable.Connection> CONNECTION =
+      AttributeKey.valueOf("connection");
 
   /** Bounds the pipelined input that is decoded while a request is in progress. */
   private static final int READ_BUFFER_BYTES = 2048;
 
   private final Handler handler;
-  private final int maxConnections;
+  private final ConnectionTable connections;
 
   private final EventLoopGroup loops =
       new MultiThreadIoEventLoopGroup(
@@ -108,11 +102,8 @@ final class HttpServer implements AutoCloseable {
   /** Its parties are the open server and each request whose response is not yet written. */
   private final Phaser activeRequests = new Phaser(1);
 
-  private final Set<Channel> connections = new HashSet<>();
-  private final SequencedMap<Channel, Long> idleStartNs = new LinkedHashMap<>();
-  private final SequencedMap<Channel, Integer> incompleteBytesByChannel = new LinkedHashMap<>();
   private final Channel listener;
-  private int incompleteByteCount;
+
   private volatile boolean closing;
 
   HttpServer(
@@ -122,7 +113,7 @@ final class HttpServer implements AutoCloseable {
       Handler handler)
       throws IOException {
     this.handler = handler;
-    this.maxConnections = maxConnections;
+    connections = new ConnectionTable(maxConnections);
     ChannelFuture binding =
         new ServerBootstrap()
             .group(acceptLoop, loops)
@@ -145,7 +136,7 @@ final class HttpServer implements AutoCloseable {
       throw new IOException(binding.cause().getMessage(), binding.cause());
     }
     listener = binding.channel();
-    loops.scheduleWithFixedDelay(this::closeIdleConnections, 1, 1, TimeUnit.SECONDS);
+    acceptLoop.scheduleWithFixedDelay(connections::closeIdleConnections, 1, 1, TimeUnit.SECONDS);
   }
 
   InetSocketAddress getAddress() {
@@ -178,11 +169,12 @@ final class HttpServer implements AutoCloseable {
     if (tls != null) {
       channel.pipeline().addLast(new SslHandler(tls.get()));
     }
-    RequestReader reader = new RequestReader();
+    ConnectionTable.Connection connection = channel.attr(CONNECTION).get();
+    RequestReader reader = new RequestReader(connection);
     channel
         .pipeline()
         .addLast(
-            new InputCounter(),
+            new InputCounter(reader),
             new PipeliningDetector(reader),
             new HttpServerCodec(),
             new PipeliningDetector(reader),
@@ -190,73 +182,36 @@ final class HttpServer implements AutoCloseable {
             new HttpServerKeepAliveHandler(),
             new HttpServerExpectContinueHandler(),
             reader);
-    channel.closeFuture().addListener(_ -> removeConnection(channel));
+    channel.closeFuture().addListener(_ -> connections.removeConnection(connection));
   }
 
   /** Runs on the listener's loop, so connections become idle in the order of their accepts. */
   private final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-      synchronized (HttpServer.this) {
-        connections.add((Channel) message);
-        markIdle((Channel) message);
-        // This assigns the event loop, without which the connection cannot be closed.
-        context.fireChannelRead(message);
-        if (connections.size() > maxConnections) {
-          closeConnection(idleStartNs.sequencedKeySet().getFirst());
-        }
-      }
+      Channel channel = (Channel) message;
+      ConnectionTable.Connection connection = connections.addConnection(channel);
+      channel.attr(CONNECTION).set(connection);
+      // This assigns the event loop, without which the connection cannot be closed.
+      context.fireChannelRead(message);
+      connections.enforceConnectionLimit(connection);
     }
   }
 
-  private void closeConnection(Channel channel) {
-    removeConnection(channel);
-    channel.close();
-  }
+  private static final class InputCounter extends ChannelInboundHandlerAdapter {
+    private final RequestReader reader;
 
-  private synchronized void removeConnection(Channel channel) {
-    connections.remove(channel);
-    clearIdle(channel);
-  }
-
-  private synchronized void markIdle(Channel channel) {
-    if (connections.contains(channel)) {
-      idleStartNs.put(channel, System.nanoTime());
+    InputCounter(RequestReader reader) {
+      this.reader = reader;
     }
-  }
 
-  /** Returns false if the connection is being closed. */
-  private synchronized boolean clearIdle(Channel channel) {
-    if (incompleteBytesByChannel.remove(channel) instanceof Integer byteCount) {
-      incompleteByteCount -= byteCount;
-    }
-    return idleStartNs.remove(channel) != null;
-  }
-
-  private synchronized void closeIdleConnections() {
-    while (!idleStartNs.isEmpty()
-        && System.nanoTime() - idleStartNs.firstEntry().getValue()
-            > TimeUnit.SECONDS.toNanos(IDLE_TIMEOUT_SECONDS)) {
-      closeConnection(idleStartNs.sequencedKeySet().getFirst());
-    }
-  }
-
-  private synchronized void countInput(Channel channel, int byteCount) {
-    if (!idleStartNs.containsKey(channel)) {
-      return;
-    }
-    incompleteBytesByChannel.merge(channel, byteCount, Integer::sum);
-    incompleteByteCount += byteCount;
-    while (incompleteByteCount > MAX_INCOMPLETE_BYTES) {
-      closeConnection(incompleteBytesByChannel.sequencedKeySet().getFirst());
-    }
-  }
-
-  private final class InputCounter extends ChannelInboundHandlerAdapter {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-      countInput(context.channel(), ((ByteBuf) message).readableBytes());
+      int byteCount = ((ByteBuf) message).readableBytes();
       context.fireChannelRead(message);
+      if (!reader.requestInProgress) {
+        reader.connection.addIncompleteBytes(byteCount);
+      }
     }
   }
 
@@ -283,11 +238,16 @@ final class HttpServer implements AutoCloseable {
 
   /** Reads one request at a time, so pipelined requests are answered in order. */
   private final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
+    private final ConnectionTable.Connection connection;
     private ByteArrayOutputStream body = new ByteArrayOutputStream();
     private @Nullable HttpRequest request;
     private boolean requestInProgress;
     private boolean pipelining;
     private boolean inputClosed;
+
+    RequestReader(ConnectionTable.Connection connection) {
+      this.connection = connection;
+    }
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
@@ -328,7 +288,7 @@ final class HttpServer implements AutoCloseable {
     }
 
     private void dispatchRequest(Channel channel, HttpRequest head, byte[] content) {
-      if (closing || !clearIdle(channel) || activeRequests.register() < 0) {
+      if (closing || !connection.markBusy() || activeRequests.register() < 0) {
         channel.close();
         return;
       }
@@ -353,7 +313,7 @@ final class HttpServer implements AutoCloseable {
 
     private void writeResponse(
         Channel channel, HttpRequest head, boolean keepAlive, FullHttpResponse response) {
-      markIdle(channel);
+      connection.markIdle();
       HttpUtil.setContentLength(response, response.content().readableBytes());
       HttpUtil.setKeepAlive(response.headers(), head.protocolVersion(), keepAlive);
       if (closing || head.decoderResult().isFailure()) {

@@ -63,10 +63,11 @@ public final class ReceiptJson {
     }
   }
 
-  /** Returns the result and its position, without the request or the record. */
-  public static ObjectNode formatResult(ServiceCodec codec, Receipt receipt, Roster roster) {
+  /** Adds the result and its position to {@code json}, and returns it. */
+  public static ObjectNode addResult(
+      ObjectNode json, ServiceCodec codec, Receipt receipt, Roster roster) {
     Result result = receipt.getResult();
-    ObjectNode json = Json.createObject();
+
     json.set("result", Json.convertToTree(codec.decodeResult(result.getPayload().toByteArray())));
     ArrayNode signers =
         json.putObject("receipt")
@@ -87,7 +88,7 @@ public final class ReceiptJson {
       Roster roster,
       boolean withRecord) {
     ObjectNode response = Json.createObject().set("request", request);
-    response.setAll(formatResult(codec, record.getReceipt().getReceipt(), roster));
+    addResult(response, codec, record.getReceipt().getReceipt(), roster);
     ObjectNode receipt = response.withObjectProperty("receipt");
     if (ReceiptRecords.usesEpochFile(record)) {
       receipt

@@ -318,7 +318,7 @@ class GatewayTest extends GatewayFixture {
             .getBytes(StandardCharsets.UTF_8);
     try {
       for (int index = 0;
-          index < 2 * HttpServer.MAX_INCOMPLETE_BYTES / incomplete.length;
+          index < 2 * ConnectionTable.MAX_INCOMPLETE_BYTES / incomplete.length;
           index++) {
         sockets.add(new Socket(gateway.getAddress().getAddress(), gateway.getAddress().getPort()));
         sockets

@@ -11,11 +11,9 @@ import io.cordon.gateway.Callers;
 import io.cordon.prescriptions.PrescriptionRequest;
 import io.cordon.prescriptions.PrescriptionResult;
 import io.cordon.prescriptions.Status;
-import java.io.BufferedReader;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
-import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -41,6 +39,7 @@ import picocli.CommandLine.Spec;
         "Register prescriptions in a closed loop, alternately through the Java client and a gateway.")
 final class GatewayBenchmarkCommand implements Callable<Integer> {
   private static final int TIMEOUT_MS = 10_000;
+  private static final int MAX_RESPONSE_BYTES = 16 << 10;
   private static final String BODY =
       """
       {"op":"register","prescription_id":"%s","patient_id":"P","drug_code":"D",\
@@ -123,12 +122,12 @@ final class GatewayBenchmarkCommand implements Callable<Integer> {
   /** Keeps one connection, as a pharmacy does. The gateway's response body is one line. */
   private final class HttpSender implements Sender {
     private final Socket socket;
-    private final BufferedReader input;
+    private final byte[] buffer = new byte[MAX_RESPONSE_BYTES];
     private final List<String> tokens;
 
     HttpSender(int port, List<String> tokens) throws IOException {
       socket = new Socket(InetAddress.getLoopbackAddress(), port);
-      input = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+
       this.tokens = tokens;
       socket.setSoTimeout(2 * TIMEOUT_MS);
     }
@@ -146,12 +145,16 @@ final class GatewayBenchmarkCommand implements Callable<Integer> {
               "",
               body);
       socket.getOutputStream().write(request.getBytes(UTF_8));
-      while (input.readLine() instanceof String line) {
-        if (line.startsWith("{")) {
-          return line.contains("\"REGISTERED\"") && line.contains(prescriptionId);
+      int length = 0;
+      while (length < 2 || buffer[length - 2] != '}' || buffer[length - 1] != '\n') {
+        int count = socket.getInputStream().read(buffer, length, buffer.length - length);
+        if (count <= 0) {
+          throw new EOFException("the response is incomplete after " + length + " bytes");
         }
+        length += count;
       }
-      throw new EOFException("the gateway closed the connection");
+      String response = new String(buffer, 0, length, UTF_8);
+      return response.contains("\"REGISTERED\"") && response.contains(prescriptionId);
     }
 
     @Override
