@@ -61,6 +61,35 @@ class ReplacementTest {
         .isEqualTo(24_000);
   }
 
+  /** Each of the 243 correct hosts that are no validator must hold 8.6 members. */
+  @Test
+  void thirteenDomainsThatResignAndStallCannotExhaustTheCapacityOfTheOthers() {
+    LogDriver driver =
+        new LogDriver(
+            TestCluster.newBuilder().setDomains(40, 10).setObjects(300, 7).setCapacity(9));
+    driver.checksRestore = false;
+    driver.runFor(3_000);
+    driver.transferMs = 10_000;
+    IntStream.range(0, 13).forEach(driver.stallingDomains::add);
+    List<Integer> objects = IntStream.range(0, 300).boxed().toList();
+    for (int object : objects) {
+      driver.getMembers(object).stream()
+          .filter(member -> driver.stallingDomains.contains(member.getDomain()))
+          .forEach(
+              member ->
+                  driver
+                      .getPayload(member.getDomain())
+                      .addResignedReplicaIds(member.getReplicaId()));
+      if (object % 30 == 29) {
+        driver.applyCommit();
+      }
+    }
+    assertThat(driver.getRemovalCauses()).hasSizeGreaterThan(13 * 52);
+
+    driver.runUntil(
+        () -> objects.stream().allMatch(object -> driver.getMembers(object).size() == 7), 29_000);
+  }
+
   @Test
   void aStarvedBetterRankedCandidateDisplacesTheOneThatOvertookIt() throws InvalidMessageException {
     LogDriver driver = LogDriver.startGroup(13, 1, 7);

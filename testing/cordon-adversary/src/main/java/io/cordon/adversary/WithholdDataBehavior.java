@@ -45,7 +45,8 @@ final class WithholdDataBehavior implements Behavior {
     } else if (channel == Channel.TRANSFER) {
       next.acceptMessage(host, channel, removeReplies(attack, message));
     } else if (channel == Channel.CONSENSUS
-        && host % 3 != 0
+        && attack.getView().getRoster().isKnownHost(host)
+        && attack.getView().getRoster().getDomainOf(host) % 3 != 0
         && Frames.parseConsensusMessage(message).hasBlocks()) {
       attack.countAction("blocks_withheld", 1);
     } else {
