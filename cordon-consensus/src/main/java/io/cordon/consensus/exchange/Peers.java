@@ -46,6 +46,7 @@ public final class Peers {
   private final LocalLog log;
   private final Map<Integer, Peer> peersByHost = new TreeMap<>();
   private final @Nullable Peer[] validators = new Peer[Limits.MAX_DOMAINS];
+  private final IndexSet startedDomains = new IndexSet();
   private long validatorBallot;
   private int requestedIntervalMs;
   private int preparedIndex;
@@ -60,6 +61,20 @@ public final class Peers {
 
   public void onTick() {
     tickCount++;
+  }
+
+  /** Records that this process has accepted a block of {@code domain}. */
+  public void recordBlock(int domain) {
+    startedDomains.add(domain);
+  }
+
+  /**
+   * Returns whether a domain has had no block yet, for two grace periods from this host's start.
+   */
+  public boolean isAnyDomainStarting() {
+    return tickCount * TICK_MS < 2L * context.cluster().getParameters().getGracePeriodMs()
+        && !log.getChain().getRoster().getActiveDomains().stream()
+            .allMatch(startedDomains::contains);
   }
 
   /** Sets the ballot that marks outgoing messages as a validator's, or 0. */

@@ -267,6 +267,7 @@ public final class ConsensusLog {
     @Override
     public void onBlockAccepted(Block block, BlockSource source) {
       blockTimesMs[block.getDomain()] = environment.getMonotonicTimeMs();
+      peers.recordBlock(block.getDomain());
       Validator validator = failover.getValidator();
       if (validator != null) {
         validator.replicator.addBlock(block);

@@ -30,6 +30,8 @@ public final class RoundInterval {
   /** The interval grows if the slowest validator would be busier than this. */
   static final int MAX_BUSY_PERCENT = 90;
 
+  private static final int STARTING_FACTOR = 3;
+
   /** A sample closes this share of the gap to the request, so a request falls more slowly. */
   private static final double INCREASE_WEIGHT = 0.3;
 
@@ -85,6 +87,18 @@ public final class RoundInterval {
     long medianMs = sorted[(sorted.length - 1) / 2];
     long neededMs = Math.max(baseMs, Math.min(slowestMs, medianMs * 4 / 3));
     intervalMs = Math.max(parameters.getRoundIntervalMs(), neededMs);
+  }
+
+  /**
+   * Follows {@link #selectInterval} while a domain has yet to catch up with the start of the log.
+   * Its cold process does that little faster than the others produce rounds.
+   */
+  void extendForStartingDomain() {
+    long extendedMs =
+        Math.min(
+            STARTING_FACTOR * (long) requestedMs,
+            parameters.getSuspicionTimeoutMs() / MIN_ROUNDS_PER_SUSPICION_TIMEOUT);
+    intervalMs = Math.max(intervalMs, extendedMs);
   }
 
   /** Returns whether this validator requests longer rounds than the configured ones. */

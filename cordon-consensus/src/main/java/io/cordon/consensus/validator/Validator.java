@@ -136,6 +136,9 @@ public final class Validator {
     }
     interval.selectInterval(
         peers.listRequestedIntervalsMs(), log.getChain().getRoster().getMaxFaulty());
+    if (peers.isAnyDomainStarting()) {
+      interval.extendForStartingDomain();
+    }
     long roundMs =
         Math.max(pacer.getIntervalMs(log.getCurrent().committer, false), pacer.getMedianDelayMs());
     if (nowMs - broadcastTimeMs

@@ -82,7 +82,7 @@ public final class LogCluster {
     return this;
   }
 
-  void startHost(int host) {
+  public void startHost(int host) {
     simulation.getHost(host).start(context -> new TestHost(context, this));
   }
 

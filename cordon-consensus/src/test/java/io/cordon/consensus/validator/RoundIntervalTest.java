@@ -97,6 +97,21 @@ class RoundIntervalTest {
   }
 
   @Test
+  void busyValidatorsSlowDownUntilTheLastDomainHasStarted() {
+    LogCluster cluster = new LogCluster(13, 1, 1);
+    for (int host = 0; host < 12; host++) {
+      cluster.getMachine(host).setBusyPercent(100);
+      cluster.startHost(host);
+    }
+    cluster.runForMs(4_000);
+    assertThat(cluster.countCommits(1_000)).isBetween(8L, 10L);
+
+    cluster.startHost(12);
+    cluster.runForMs(2_000);
+    assertThat(cluster.countCommits(1_000)).isBetween(24L, 27L);
+  }
+
+  @Test
   void hostileRequestsLessThanDoubleTheIntervalOfUnequalValidators() {
     assertThat(computeStableIntervalMs(13)).isLessThan(2 * computeStableIntervalMs(0));
   }
