@@ -32,10 +32,39 @@ class SuspicionTest {
   }
 
   @Test
-  void staleBlocksAreNoBetterThanSilence() {
-    driver.roundLags.put(domain, 45L);
-    driver.runFor(4_000);
+  void blocksThatLagByTwoTimeoutsAreNoBetterThanSilence() {
+    driver.runFor(10_000);
+    driver.roundLags.put(domain, 85L);
+
+    driver.runFor(7_900);
+    assertThat(driver.getRemovalCauses()).isEmpty();
+
+    driver.applyCommit();
     assertThat(driver.getRemovalCauses()).containsExactly(Cause.CAUSE_DOMAIN_SILENT);
+  }
+
+  @Test
+  void aLaggingDomainIsConvictedOneTimeoutAfterItsLastBlock() {
+    driver.roundLags.put(domain, 45L);
+    driver.runFor(1_000);
+    driver.silentDomains.add(domain);
+
+    driver.runFor(3_900);
+    assertThat(driver.getRemovalCauses()).isEmpty();
+
+    driver.applyCommit();
+    assertThat(driver.getRemovalCauses()).containsExactly(Cause.CAUSE_DOMAIN_SILENT);
+  }
+
+  @Test
+  void aDomainThatCatchesUpWithinTwoTimeoutsIsNotConvicted() {
+    driver.roundLags.put(domain, 45L);
+    driver.runFor(7_000);
+    driver.roundLags.clear();
+
+    driver.runFor(10_000);
+
+    assertThat(driver.getRemovalCauses()).isEmpty();
   }
 
   @Test

@@ -72,6 +72,7 @@ public final class Suspicion {
     if (nowMs - heardMs <= timeouts.maxLagMs && isAfterStall(block)) {
       domain.setSilent(false).setGraceEndMs(shortenGrace(domain.getGraceEndMs()));
     }
+    domain.setLastBlockMs(nowMs);
     if (block.twin()) {
       state.changes.twinDomains.add(block.domain());
     }
@@ -171,7 +172,7 @@ public final class Suspicion {
             .setActiveMs(state.getActiveMs()));
     while (progress.getRoundSamplesCount() > 1
         && progress.getRoundSamples(1).getActiveMs()
-            <= state.getActiveMs() - timeouts.suspicionMs) {
+            <= state.getActiveMs() - 2 * timeouts.suspicionMs) {
       progress.removeRoundSamples(0);
     }
     for (int host = 0; host < state.hosts.size(); host++) {
@@ -187,9 +188,7 @@ public final class Suspicion {
     long nowMs = state.getActiveMs();
     for (int domain : state.roster.getActiveDomains()) {
       DomainRecord.Builder record = state.domains.get(domain);
-      if (!record.getSilent()
-          && nowMs
-              >= Math.max(record.getLastHeardMs() + timeouts.suspicionMs, record.getGraceEndMs())) {
+      if (!record.getSilent() && nowMs >= computeSilenceDeadlineMs(record)) {
         record.setSilent(true);
         convictSilentHosts(state.roster.getActiveHosts(domain), Cause.CAUSE_DOMAIN_SILENT);
       }
@@ -215,6 +214,18 @@ public final class Suspicion {
     long graceEndMs = state.getActiveMs() + timeouts.suspicionMs / 2;
     state.domains.forEach(
         domain -> domain.setGraceEndMs(Math.max(domain.getGraceEndMs(), graceEndMs)));
+  }
+
+  /**
+   * A domain whose late blocks still arrive may be catching up, and may lag by a second timeout.
+   */
+  private long computeSilenceDeadlineMs(DomainRecord.Builder domain) {
+    long aliveMs =
+        Math.clamp(
+            domain.getLastBlockMs(),
+            domain.getLastHeardMs(),
+            domain.getLastHeardMs() + timeouts.suspicionMs);
+    return Math.max(aliveMs + timeouts.suspicionMs, domain.getGraceEndMs());
   }
 
   private void convictSilentHosts(List<Integer> hosts, Cause cause) {
