@@ -41,6 +41,7 @@ class MassReplacementTest {
 
   private final Map<Long, Long> downloadTimesMs = new HashMap<>();
   private final Map<Member, Long> complaintTimesMs = new HashMap<>();
+  private long transferMs = TRANSFER_MS;
   private LogDriver driver;
   private int hostileCount;
   private Attack attack = Attack.SILENT;
@@ -88,6 +89,38 @@ class MassReplacementTest {
     assertThat(recoveryMs).isBetween(TRANSFER_MS, 10_000L);
   }
 
+  @Test
+  void slowTransfersReplaceThirteenResigningDomainsWithinThirtySecondsAndFewAreWasted() {
+    transferMs = 6_000;
+    startCluster(TestCluster.newBuilder().setCapacity(16));
+    attack = Attack.STALL;
+    hostileCount = 13;
+    driver.records.clear();
+
+    long recoveryMs =
+        measureLastFailureMs(
+            () -> {
+              IntStream.range(0, hostileCount).forEach(this::resignMembers);
+              return IntStream.range(0, OBJECT_COUNT)
+                  .allMatch(object -> countCorrectMembers(object) == 7);
+            },
+            /* durationMs= */ 35_000);
+
+    assertThat(recoveryMs).isBetween(transferMs, 30_000L);
+    assertThat(driver.records)
+        .filteredOn(record -> record.getCandidateChange().getCancelled())
+        .hasSizeLessThan(1_000);
+  }
+
+  private void resignMembers(int domain) {
+    IntStream.range(0, OBJECT_COUNT)
+        .boxed()
+        .flatMap(object -> driver.getMembers(object).stream())
+        .filter(member -> member.getDomain() == domain)
+        .limit(driver.machine.getQuota(PayloadSection.RESIGNATIONS))
+        .forEach(member -> driver.getPayload(domain).addResignedReplicaIds(member.getReplicaId()));
+  }
+
   private void startCluster(TestCluster.Builder builder) {
     driver =
         new LogDriver(
@@ -98,7 +131,7 @@ class MassReplacementTest {
                 .customizeGenesis(HostSelectionTest::keepThreeStandbys));
     driver.checksRestore = false;
     driver.runFor(6_000);
-    streamCandidates().forEach(spare -> downloadTimesMs.put(spare.getReplicaId(), TRANSFER_MS));
+    streamCandidates().forEach(spare -> downloadTimesMs.put(spare.getReplicaId(), transferMs));
     driver.joinFilter = this::sendsJoin;
   }
 
@@ -116,7 +149,7 @@ class MassReplacementTest {
 
   private boolean sendsJoin(Member candidate) {
     if (!isHostile(candidate)) {
-      return downloadTimesMs.getOrDefault(candidate.getReplicaId(), 0L) >= TRANSFER_MS;
+      return downloadTimesMs.getOrDefault(candidate.getReplicaId(), 0L) >= transferMs;
     }
     return attack == Attack.JOIN
         || (attack == Attack.STALL_OR_JOIN

@@ -28,6 +28,9 @@ public final class HostSelector {
   /** A background download is paced, so it keeps its slot for this many attempts. */
   private static final int BACKGROUND_TRANSFER_ATTEMPTS = 2;
 
+  /** A host downloads in turn, so its last urgent transfer waits for the others. */
+  private static final int URGENT_TRANSFER_ATTEMPTS = MAX_TRANSFERS_PER_HOST;
+
   private final ClusterState state;
 
   // Recomputed for each plan.
@@ -65,7 +68,7 @@ public final class HostSelector {
 
   /** A stalled transfer releases its slot, or a few would block all others. */
   boolean isTransferring(CandidateRecord.Builder candidate, boolean urgent) {
-    int attemptCount = urgent ? 1 : BACKGROUND_TRANSFER_ATTEMPTS;
+    int attemptCount = urgent ? URGENT_TRANSFER_ATTEMPTS : BACKGROUND_TRANSFER_ATTEMPTS;
     return !candidate.getLoaded()
         && state.getActiveMs() < candidate.getPlacedMs() + attemptCount * state.timeouts.attemptMs;
   }
@@ -141,6 +144,12 @@ public final class HostSelector {
                 .thenComparingInt(host -> transferCounts[host])
                 .thenComparingInt(host -> state.hostLoads[host]))
         .orElse(NO_HOST);
+  }
+
+  /** Returns an idle host, unless more than a third of {@code hosts} have a transfer. */
+  int selectAlternativeHost(List<Integer> hosts) {
+    long busyCount = hosts.stream().filter(host -> transferCounts[host] > 0).count();
+    return 3 * busyCount > hosts.size() ? NO_HOST : selectUrgentHost(hosts, 1);
   }
 
   /**

@@ -22,6 +22,12 @@ public final class Penalties {
   /** The first offence is free, so that a lost disk or host is replaced within its domain. */
   static final int INELIGIBLE_OFFENCE_COUNT = 2;
 
+  /**
+   * A domain whose members leave this many hosts in a series is ineligible for every object that it
+   * has no member of. Otherwise each group would spend an attempt to find that it stalls.
+   */
+  private static final int UNRELIABLE_HOST_COUNT = 3;
+
   private Penalties() {}
 
   static void recordRemoval(ClusterState state, GroupState group, MemberState member, Cause cause) {
@@ -29,6 +35,7 @@ public final class Penalties {
       addOffences(state, group, member.domain, INELIGIBLE_OFFENCE_COUNT);
     } else if (cause == Cause.CAUSE_RESIGNED || cause == Cause.CAUSE_HOST_SILENT) {
       addOffences(state, group, member.domain, 1);
+      recordOffendingHost(state, member.host);
     }
   }
 
@@ -46,6 +53,7 @@ public final class Penalties {
       record.setDrainRefillMs(refillMs);
       return;
     }
+    recordOffendingHost(state, host);
     for (GroupState group : state.groups) {
       if (group.members.stream().anyMatch(member -> member.host == host)
           || group.candidates.stream().anyMatch(other -> other.getMember().getHost() == host)) {
@@ -89,7 +97,8 @@ public final class Penalties {
   /** Returns the eligible domains by rank, followed by the others by their remaining time. */
   static List<Integer> rankDomains(ClusterState state, GroupState group) {
     if (group.penalties.keySet().stream().noneMatch(domain -> isIneligible(state, group, domain))
-        && group.members.stream().noneMatch(Demand::isDisplaceable)) {
+        && group.members.stream().noneMatch(Demand::isDisplaceable)
+        && state.getActiveMs() >= state.progress.getUnreliableEndMs()) {
       return group.getRanking();
     }
     List<Integer> ranking = new ArrayList<>(group.getRanking());
@@ -99,14 +108,33 @@ public final class Penalties {
     return ranking;
   }
 
+  private static void recordOffendingHost(ClusterState state, int host) {
+    DomainRecord.Builder record = state.domains.get(state.roster.getDomainOf(host));
+    if (state.getActiveMs() >= record.getOffenceSeriesEndMs()) {
+      record.clearOffendingHosts();
+    }
+    record.setOffenceSeriesEndMs(state.getActiveMs() + state.timeouts.purgatoryMs);
+    if (!record.getOffendingHostsList().contains(host)) {
+      record.addOffendingHosts(host);
+    }
+    if (record.getOffendingHostsCount() >= UNRELIABLE_HOST_COUNT) {
+      state.progress.setUnreliableEndMs(record.getOffenceSeriesEndMs());
+    }
+  }
+
   private static long getRemainingMs(ClusterState state, GroupState group, int domain) {
-    if (group.findMemberInDomain(domain) instanceof MemberState member
-        && Demand.isDisplaceable(member)) {
+    MemberState member = group.findMemberInDomain(domain);
+    if (member != null && Demand.isDisplaceable(member)) {
       return Long.MAX_VALUE;
     }
-    return group.penalties.get(domain) instanceof DomainPenalty penalty
-        ? Math.max(0, getEndMs(state, penalty) - state.getActiveMs())
-        : 0;
+    long endMs =
+        group.penalties.get(domain) instanceof DomainPenalty penalty ? getEndMs(state, penalty) : 0;
+    DomainRecord.Builder record = state.domains.get(domain);
+    if (record.getOffendingHostsCount() >= UNRELIABLE_HOST_COUNT
+        && (member == null || Demand.isLeaving(state, member))) {
+      endMs = Math.max(endMs, record.getOffenceSeriesEndMs());
+    }
+    return Math.max(0, endMs - state.getActiveMs());
   }
 
   private static long getEndMs(ClusterState state, DomainPenalty penalty) {

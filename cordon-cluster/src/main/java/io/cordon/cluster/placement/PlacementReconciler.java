@@ -185,8 +185,13 @@ public final class PlacementReconciler {
       GroupState group, Demand demand, int domain, int index, boolean lastResort) {
     List<Integer> hosts = findHosts(group, domain, lastResort);
     if (!hosts.isEmpty()) {
-      Priority priority = demand.lacksQuorum() ? Priority.QUORUM : Priority.VACANCY;
       int quorumMargin = demand.quorumMargin() + index;
+      Priority priority = Priority.ALTERNATIVE;
+      if (quorumMargin < 0) {
+        priority = Priority.QUORUM;
+      } else if (index < demand.urgentCount() + demand.unresponsiveCount()) {
+        priority = Priority.VACANCY;
+      }
       queue.addRequest(
           new Request(priority, quorumMargin, group, State.AWAITED, hosts, lastResort));
     }

@@ -23,6 +23,11 @@ final class TransferQueue {
     VACANCY,
     /** A spare for a member whose domain is unresponsive. */
     EARLY_SPARE,
+    /**
+     * A further domain of a wider attempt. It needs a mostly idle domain, because after a mass
+     * conviction most attempts are missed for load.
+     */
+    ALTERNATIVE,
     /** A move or spare of a group that has no candidate. */
     FIRST_CANDIDATE,
     /** Any other move or spare. */
@@ -78,7 +83,7 @@ final class TransferQueue {
       CandidateRecord.Builder candidate = viewChanges.addCandidate(request.group(), host);
       Candidates.transitionTo(request.initialState(), state, request.group(), candidate);
       hostSelector.recordCandidate(
-          candidate, /* urgent= */ request.priority().compareTo(Priority.EARLY_SPARE) <= 0);
+          candidate, /* urgent= */ request.priority().compareTo(Priority.ALTERNATIVE) <= 0);
     }
   }
 
@@ -102,6 +107,7 @@ final class TransferQueue {
       case QUORUM -> hostSelector.selectUrgentHost(hosts, Integer.MAX_VALUE);
       case VACANCY, EARLY_SPARE ->
           hostSelector.selectUrgentHost(hosts, HostSelector.MAX_TRANSFERS_PER_HOST);
+      case ALTERNATIVE -> hostSelector.selectAlternativeHost(hosts);
       case FIRST_CANDIDATE, FURTHER_CANDIDATE ->
           hostSelector.selectBackgroundHost(request.group(), hosts);
     };
