@@ -313,9 +313,12 @@ public final class ClientCore {
     if (host.isEmpty() && (!overdue || view.getMembersCount() == 0)) {
       return;
     }
+    boolean presumedLost =
+        last.progress != Progress.WAITING
+            || health.getOvertakenMs(last.lastSendMs) >= hedging.getMaxSilenceMs();
     boolean free = host.isPresent() && isFreeAttempt(last, host.getAsInt(), nowMs);
     if (!free
-        && waitedMs < hedging.getRetryDelayMs(last.progress != Progress.WAITING)
+        && waitedMs < hedging.getRetryDelayMs(presumedLost)
         && !tryAcquireHedge(pending, last, nowMs)) {
       // Requests that waited here would take the budget oldest first, and be served too late.
       if ((hedging.isOverloadSustained(nowMs) || environment.isOverloaded())

@@ -72,11 +72,11 @@ final class HedgePolicy {
   }
 
   /**
-   * Returns the delay after which a request is sent again without budget. One that is not {@code
-   * refused} may only be slow.
+   * Returns the delay after which a request is sent again without budget. It is shorter for one
+   * that is {@code presumedLost} than for one that may only be slow.
    */
-  long getRetryDelayMs(boolean refused) {
-    return Math.max(MIN_RETRY_DELAY_MS, refused ? 0 : RETRY_DELAY_FACTOR * getHedgeDelayMs());
+  long getRetryDelayMs(boolean presumedLost) {
+    return Math.max(MIN_RETRY_DELAY_MS, presumedLost ? 0 : RETRY_DELAY_FACTOR * getHedgeDelayMs());
   }
 
   boolean tryAcquireHedge(long nowMs) {

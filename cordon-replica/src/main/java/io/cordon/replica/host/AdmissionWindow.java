@@ -2,6 +2,7 @@ package io.cordon.replica.host;
 
 import io.cordon.protocol.TokenBucket;
 import io.cordon.protocol.runtime.Environment;
+import java.util.function.LongSupplier;
 
 /**
  * Limits the unanswered calls of a host that is short of processor time to those that it has
@@ -14,6 +15,9 @@ import io.cordon.protocol.runtime.Environment;
 public final class AdmissionWindow {
   static final long TARGET_LATENCY_MS = 1_500;
   static final int MIN_CALLS = 32;
+
+  /** A call waits about six rounds, which refusals do not shorten. */
+  private static final int MIN_TARGET_ROUNDS = 12;
 
   /**
    * The window starts only above this many calls, and above the receipts of {@link
@@ -36,6 +40,7 @@ public final class AdmissionWindow {
 
   private final Environment environment;
   private final LoadMonitor load;
+  private final LongSupplier roundMs;
   private final TokenBucket guaranteedCalls;
   private int callCount;
   private long limitedUntilMs = Long.MIN_VALUE;
@@ -48,7 +53,9 @@ public final class AdmissionWindow {
 
   private long decayedAtMs;
 
-  AdmissionWindow(Environment environment, LoadMonitor load) {
+  /** {@code roundMs} is the length of a round, or 0 if the host's own requests can slow the log. */
+  AdmissionWindow(Environment environment, LoadMonitor load, LongSupplier roundMs) {
+    this.roundMs = roundMs;
     this.load = load;
     guaranteedCalls =
         new TokenBucket(
@@ -106,7 +113,10 @@ public final class AdmissionWindow {
   private void updateWindow() {
     long nowMs = environment.getMonotonicTimeMs();
     if (nowMs != decayedAtMs) {
-      receiptCount *= StrictMath.exp((decayedAtMs - nowMs) / (double) TARGET_LATENCY_MS);
+      long targetMs =
+          Math.clamp(
+              MIN_TARGET_ROUNDS * roundMs.getAsLong(), TARGET_LATENCY_MS, TOLERATED_LATENCY_MS);
+      receiptCount *= StrictMath.exp((decayedAtMs - nowMs) / (double) targetMs);
       toleratedCount *= StrictMath.exp((decayedAtMs - nowMs) / (double) TOLERATED_LATENCY_MS);
       decayedAtMs = nowMs;
     }

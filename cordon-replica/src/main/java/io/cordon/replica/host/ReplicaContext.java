@@ -99,7 +99,7 @@ public final class ReplicaContext {
         .registerGauge(
             "load_delay_milliseconds", "How long work waits for the processor", load::getDelayMs);
     probes = new ProbeContext(host, clusterState, outbox::sendProbe, load::getSaturation);
-    admissionWindow = new AdmissionWindow(environment, load);
+    admissionWindow = new AdmissionWindow(environment, load, this::getIndependentRoundMs);
     environment
         .getMetrics()
         .registerGauge(
@@ -163,5 +163,9 @@ public final class ReplicaContext {
         .registerGauge(
             "replica_queued_" + name + "_jobs", "Jobs that wait for a thread", queue::getSize);
     return queue;
+  }
+
+  private long getIndependentRoundMs() {
+    return clusterState.getRoster().isStandby(localHost) ? 0 : feed.getRoundIntervalMs();
   }
 }
