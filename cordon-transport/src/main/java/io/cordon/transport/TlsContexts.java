@@ -2,6 +2,8 @@ package io.cordon.transport;
 
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.OpenSsl;
+import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
+import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -42,6 +44,10 @@ final class TlsContexts {
       return builder
           .sslProvider(SslProvider.OPENSSL)
           .protocols("TLSv1.3")
+          // A certificate is mostly keys and signatures, so compression only costs time.
+          .option(
+              OpenSslContextOption.CERTIFICATE_COMPRESSION_ALGORITHMS,
+              OpenSslCertificateCompressionConfig.newBuilder().build())
           .trustManager(new SingleCertificateTrustManager())
           .build();
     } catch (SSLException e) {
