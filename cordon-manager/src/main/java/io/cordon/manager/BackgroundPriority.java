@@ -42,6 +42,7 @@ public final class BackgroundPriority {
         String name = readThreadName(thread);
         if (name.startsWith("C2 Compiler")
             || name.startsWith("G1 Conc#")
+            || name.startsWith(CollectionTrigger.THREAD_NAME)
             || name.startsWith(WarmUpThread.NAME)) {
           setNiceValue(Integer.parseInt(thread.getFileName().toString()));
         }

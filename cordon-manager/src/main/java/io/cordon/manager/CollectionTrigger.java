@@ -13,6 +13,9 @@ import java.util.function.LongSupplier;
  * journal/jvm-options.md.
  */
 final class CollectionTrigger {
+  /** The kernel keeps 15 characters, and {@link BackgroundPriority} matches them. */
+  static final String THREAD_NAME = "cordon-heap";
+
   static final long MAX_GROWTH_BYTES = 40L << 20;
 
   /** The least distance from the peak at the start of a cycle. Released pages fault again later. */
@@ -29,9 +32,6 @@ final class CollectionTrigger {
 
   /** In a small heap, the smallest old generation that is collected is this fraction of it. */
   private static final int MIN_OLD_HEAP_DIVISOR = 3;
-
-  /** More collector threads fault pages in parallel, and such a machine may run many managers. */
-  private static final int MAX_PROCESSORS_TO_TOUCH = 2;
 
   /** Downloads are live data, unless they are cancelled. So only this much of them is no growth. */
   static final long MAX_TRANSFERRED_BYTES = 256L << 20;
@@ -52,31 +52,26 @@ final class CollectionTrigger {
   private long peakOldBytes;
   private int elapsedSeconds;
 
-  CollectionTrigger(long heapBytes) {
+  CollectionTrigger(long heapBytes, int processorCount) {
     minOldBytes = Math.min(MIN_OLD_BYTES, heapBytes / MIN_OLD_HEAP_DIVISOR);
-    reserve = new HeapReserve(heapBytes);
+    reserve = new HeapReserve(heapBytes, minOldBytes, processorCount);
   }
 
   /** Has no effect with another collector, or if an explicit collection would stop all threads. */
   static void startThread(LongSupplier transferCounter) {
     if (Boolean.parseBoolean(getVm().getVMOption("ExplicitGCInvokesConcurrent").getValue())) {
+      Runtime runtime = Runtime.getRuntime();
+      CollectionTrigger trigger =
+          new CollectionTrigger(runtime.maxMemory(), runtime.availableProcessors());
       ManagementFactory.getMemoryPoolMXBeans().stream()
           .filter(pool -> pool.getName().equals(OLD_POOL_NAME))
           .findFirst()
           .ifPresent(
-              pool -> {
-                CollectionTrigger trigger = new CollectionTrigger(Runtime.getRuntime().maxMemory());
-                if (Runtime.getRuntime().availableProcessors() <= MAX_PROCESSORS_TO_TOUCH) {
-                  // Otherwise each young collection before the first cycle faults pages in, which
-                  // triples its pause on a virtual machine.
-                  HeapReserve.touchPages(trigger.minOldBytes, Duration.ZERO);
-                  System.gc();
-                }
-                Thread.ofPlatform()
-                    .name("cordon-collection")
-                    .daemon()
-                    .start(() -> trigger.watchPool(pool, transferCounter));
-              });
+              pool ->
+                  Thread.ofPlatform()
+                      .name(THREAD_NAME)
+                      .daemon()
+                      .start(() -> trigger.watchPool(pool, transferCounter)));
     }
   }
 
@@ -105,6 +100,7 @@ final class CollectionTrigger {
   }
 
   private void watchPool(MemoryPoolMXBean pool, LongSupplier transferCounter) {
+    BackgroundPriority.lowerPriority();
     long lastTransferredBytes = 0;
     try {
       while (true) {
@@ -127,12 +123,11 @@ final class CollectionTrigger {
   }
 
   private void maintainReserve(MemoryPoolMXBean pool) throws InterruptedException {
-    long oldBytes = pool.getUsage().getUsed();
-    long touchedBytes = oldBytes < minOldBytes ? 0 : reserve.recordUsage(oldBytes);
-    if (touchedBytes == 0) {
+    long targetBytes = reserve.recordUsage(pool.getUsage().getUsed());
+    if (targetBytes == 0) {
       return;
     }
-    HeapReserve.touchPages(touchedBytes, HeapReserve.TOUCH_INTERVAL);
+    HeapReserve.touchPages(pool, targetBytes);
     // Until a young collection frees the arrays, they would count as growth.
     long usedBytes = pool.getUsage().getUsed();
     while (pool.getUsage().getUsed() >= usedBytes && ++elapsedSeconds < MAX_INTERVAL_SECONDS) {

@@ -1,15 +1,15 @@
 package io.cordon.manager;
 
+import java.lang.management.MemoryPoolMXBean;
 import java.lang.ref.Reference;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.locks.LockSupport;
 
 /**
- * Keeps the heap's pages for the next state transfers resident. On a virtual machine the first
- * touch of a page costs about 4 ms for each MB, and the collector would pay that in its pauses. See
- * journal/transfer-cost.md.
+ * Keeps the heap's pages for its next growth, such as a state transfer, resident. On a virtual
+ * machine the first touch of a page costs 4 to 25 ms for each MB, and the collector would pay that
+ * in its pauses. See journal/transfer-cost.md.
  */
 final class HeapReserve {
   static final long MAX_RESERVE_BYTES = Long.getLong("cordon.heap.reserve.mib", 256) << 20;
@@ -26,20 +26,32 @@ final class HeapReserve {
   /** G1 gives an array of this size the lowest free region, where the old generation grows next. */
   private static final int ARRAY_BYTES = (2 << 20) - 64;
 
-  static final Duration TOUCH_INTERVAL = Duration.ofMillis(40);
+  /** The thread sleeps this many times as long as it has touched pages. */
+  private static final int SLEEP_FACTOR = 3;
 
+  /** A longer time for one array is a pause of the process. */
+  private static final long MAX_TOUCH_NS = 100_000_000;
+
+  /** More collector threads fault pages in parallel, and such a machine may run many managers. */
+  private static final int MAX_PROCESSOR_COUNT = 2;
+
+  private final long minOldBytes;
   private final long maxResidentBytes;
   private long residentBytes;
   private long lastOldBytes;
   private int stableSeconds;
 
-  HeapReserve(long heapBytes) {
-    maxResidentBytes = heapBytes / 100 * MAX_HEAP_PERCENT;
+  /** An old generation below {@code minOldBytes} is not collected, and so grows to that size. */
+  HeapReserve(long heapBytes, long minOldBytes, int processorCount) {
+    this.minOldBytes = minOldBytes;
+    maxResidentBytes =
+        processorCount > MAX_PROCESSOR_COUNT ? 0 : heapBytes / 100 * MAX_HEAP_PERCENT;
   }
 
   /** Returns the size of the old generation together with its reserve. */
   long getTargetBytes(long oldBytes) {
-    return Math.max(oldBytes, Math.min(oldBytes + MAX_RESERVE_BYTES, maxResidentBytes));
+    long targetBytes = oldBytes < minOldBytes ? minOldBytes : oldBytes + MAX_RESERVE_BYTES;
+    return Math.max(oldBytes, Math.min(targetBytes, maxResidentBytes));
   }
 
   /** Returns the argument for {@link #touchPages}, or 0. Call it once a second. */
@@ -52,7 +64,7 @@ final class HeapReserve {
       return 0;
     }
     residentBytes = targetBytes;
-    return targetBytes - oldBytes;
+    return targetBytes;
   }
 
   /** Records that the heap's free pages were returned to the operating system. */
@@ -60,12 +72,16 @@ final class HeapReserve {
     residentBytes = 0;
   }
 
-  /** Allocates {@code byteCount} bytes, which the next young collection frees. */
-  static void touchPages(long byteCount, Duration regionInterval) {
+  /**
+   * Fills {@code oldPool} to {@code targetBytes} with arrays that the next young collection frees.
+   */
+  static void touchPages(MemoryPoolMXBean oldPool, long targetBytes) throws InterruptedException {
     List<byte[]> arrays = new ArrayList<>();
-    while ((long) arrays.size() * ARRAY_BYTES < byteCount) {
+    while (oldPool.getUsage().getUsed() < targetBytes) {
+      long startNs = System.nanoTime();
       arrays.add(new byte[ARRAY_BYTES]);
-      LockSupport.parkNanos(regionInterval.toNanos());
+      Thread.sleep(
+          Duration.ofNanos(SLEEP_FACTOR * Math.min(MAX_TOUCH_NS, System.nanoTime() - startNs)));
     }
     Reference.reachabilityFence(arrays);
   }

@@ -76,7 +76,6 @@ public final class Manager implements AutoCloseable {
       throws IOException {
     LogConfigurator.enableManagerLogging();
     BackgroundPriority.lowerPriority();
-    TrainedClasses.initializeClasses();
     try (Manager manager = new Manager(directory)) {
       CollectionTrigger.startThread(() -> manager.metrics.getCount("replica_transferred_bytes"));
       Thread.setDefaultUncaughtExceptionHandler((_, cause) -> manager.loop.reportCrash(cause));

@@ -3,6 +3,7 @@ package io.cordon.manager;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,10 +18,12 @@ final class TrainedClasses {
   /** Names a file with one class name a line. The launcher sets it together with the cache. */
   static final String FILE_PROPERTY = "cordon.trained.classes";
 
+  /** The JVM scans its whole compiler queue for each method, so the queue has to stay short. */
+  private static final Duration CLASS_INTERVAL = Duration.ofMillis(8);
+
   private TrainedClasses() {}
 
-  /** Call it before other threads start: concurrent initialization of a cycle can deadlock. */
-  static void initializeClasses() {
+  static void initializeClasses() throws InterruptedException {
     String file = System.getProperty(FILE_PROPERTY);
     if (file == null) {
       return;
@@ -28,6 +31,7 @@ final class TrainedClasses {
     try {
       for (String className : Files.readAllLines(Path.of(file))) {
         Class.forName(className);
+        Thread.sleep(CLASS_INTERVAL);
       }
       LOG.atInfo().addKeyValue("file", file).log("trained classes initialized");
     } catch (IOException | ClassNotFoundException e) {

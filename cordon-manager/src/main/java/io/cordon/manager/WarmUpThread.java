@@ -6,7 +6,7 @@ import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Warms up a standby's fault handling at low priority, after the busiest part of its start. */
+/** Warms up a host's fault handling at low priority, after the busiest part of its start. */
 final class WarmUpThread {
   /** The kernel keeps 15 characters, and {@link BackgroundPriority} matches them. */
   static final String NAME = "cordon-warm-up";
@@ -21,16 +21,20 @@ final class WarmUpThread {
   private WarmUpThread() {}
 
   static void startThread(ClusterIdentity cluster, int host) {
-    if (ENABLED && cluster.getKnownChain().getRoster().isStandby(host)) {
-      Thread.ofPlatform().name(NAME).daemon().start(() -> warmUp(cluster));
+    if (ENABLED) {
+      boolean standby = cluster.getKnownChain().getRoster().isStandby(host);
+      Thread.ofPlatform().name(NAME).daemon().start(() -> warmUp(cluster, standby));
     }
   }
 
-  private static void warmUp(ClusterIdentity cluster) {
+  private static void warmUp(ClusterIdentity cluster, boolean standby) {
     try {
       Thread.sleep(DELAY);
       BackgroundPriority.lowerPriority();
-      FaultWarmUp.simulateFaults(cluster.getGenesis());
+      TrainedClasses.initializeClasses();
+      if (standby) {
+        FaultWarmUp.simulateFaults(cluster.getGenesis());
+      }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     } catch (RuntimeException e) {
