@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cordon.cluster.ordering.PackedVotes;
+import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.PayloadLimits;
 import io.cordon.protocol.PayloadSection;
@@ -29,6 +30,27 @@ class PayloadQueueTest {
   void everyFieldOfABlockHasAQuota() {
     // The votes have two fields, and whole operator changes are not read from a block.
     assertThat(Payload.getDescriptor().getFields()).hasSize(PayloadSection.values().length + 2);
+  }
+
+  @Test
+  void aDomainThatEveryObjectPinsCanReportAllItsReplicasInNineRounds() {
+    TestCluster cluster =
+        TestCluster.newBuilder()
+            .setDomains(40, 1)
+            .setObjects(300, 7)
+            .setCapacity(300)
+            .customizeGenesis(
+                genesis ->
+                    genesis.getObjectsBuilderList().forEach(object -> object.addPinnedDomains(0)))
+            .build();
+
+    int quota =
+        cluster
+            .getIdentity()
+            .getPayloadLimits()
+            .getQuota(PayloadSection.CHECKPOINT_REPORTS, cluster.getRoster());
+
+    assertThat(9 * quota).isGreaterThanOrEqualTo(300);
   }
 
   @Test

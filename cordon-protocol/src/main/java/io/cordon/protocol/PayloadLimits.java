@@ -5,6 +5,8 @@ import io.cordon.protocol.proto.Genesis;
 import io.cordon.protocol.proto.ObjectSpec;
 import io.cordon.protocol.proto.Payload;
 import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
  * The records that a block may carry. The quotas follow from the genesis and the number of domains,
@@ -30,9 +32,19 @@ public final class PayloadLimits {
   private final long replicaCount;
   private final long meanGroupSize;
 
+  /** The most objects that pin one domain, which can be far above a domain's even share. */
+  private final long maxPinnedCount;
+
   public PayloadLimits(Genesis genesis) {
     replicaCount = genesis.getObjectsList().stream().mapToLong(ObjectSpec::getReplicaCount).sum();
     meanGroupSize = replicaCount / Math.max(1, genesis.getObjectsCount());
+    maxPinnedCount =
+        genesis.getObjectsList().stream()
+            .flatMap(object -> object.getPinnedDomainsList().stream())
+            .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()))
+            .values()
+            .stream()
+            .reduce(0L, Math::max);
     configuredVoteQuota =
         genesis.getParameters().getBlockPayloadBytes() / PayloadSection.VOTES.getMaxRecordBytes();
   }
@@ -42,7 +54,8 @@ public final class PayloadLimits {
    * every proposer in every second round, which is the highest rate that probes can demand.
    */
   public int getQuota(PayloadSection section, Roster roster) {
-    long domainReplicaCount = replicaCount / roster.getActiveDomains().size();
+    long domainReplicaCount =
+        Math.max(maxPinnedCount, replicaCount / roster.getActiveDomains().size());
     return switch (section) {
       case VOTES ->
           Math.clamp(
