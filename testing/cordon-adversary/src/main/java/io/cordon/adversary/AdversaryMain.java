@@ -1,6 +1,7 @@
 package io.cordon.adversary;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.cordon.manager.BackgroundPriority;
 import io.cordon.manager.HostDirectory;
 import io.cordon.manager.Manager;
 import io.cordon.protocol.files.KeyFile;
@@ -64,6 +65,11 @@ public final class AdversaryMain implements Callable<Integer> {
   long floodIntervalMs = 10;
 
   @Option(
+      names = "--dial-rate",
+      description = "Further hosts that a flood addresses a second. Default: ${DEFAULT-VALUE}.")
+  int dialRate = 20;
+
+  @Option(
       names = "--attack-on-stdin",
       description = "Acts as a correct manager until a line arrives on stdin.")
   boolean attackOnStdin;
@@ -80,11 +86,16 @@ public final class AdversaryMain implements Callable<Integer> {
   boolean help;
 
   public static void main(String[] arguments) {
+    BackgroundPriority.lowerPriority();
     System.exit(new CommandLine(new AdversaryMain()).execute(arguments));
   }
 
   @Override
   public Integer call() {
+    if (dialRate < 1) {
+      throw new ParameterException(
+          spec.commandLine(), "--dial-rate must be positive, got " + dialRate);
+    }
     try {
       behaviorNames.forEach(Behaviors::checkName);
     } catch (IllegalArgumentException e) {
@@ -127,18 +138,20 @@ public final class AdversaryMain implements Callable<Integer> {
               TimeUnit.MILLISECONDS);
       Manager.runManager(
           directory,
-          (context, services) ->
-              new CompromisedNode(
-                  context,
-                  services,
-                  directory.getInitialStates(),
-                  Behaviors.createBehaviors(
-                      behaviorNames,
-                      context,
-                      coalition,
-                      counters,
-                      floodIntervalMs,
-                      () -> started && System.currentTimeMillis() >= attackAtMs)));
+          (context, services) -> {
+            DialLimiter limiter = new DialLimiter(context, dialRate);
+            return new CompromisedNode(
+                limiter.createNodeContext(),
+                services,
+                directory.getInitialStates(),
+                Behaviors.createBehaviors(
+                    behaviorNames,
+                    limiter.createBehaviorContext(),
+                    coalition,
+                    counters,
+                    floodIntervalMs,
+                    () -> started && System.currentTimeMillis() >= attackAtMs));
+          });
     }
     writeReport(directory);
   }

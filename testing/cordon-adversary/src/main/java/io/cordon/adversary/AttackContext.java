@@ -21,7 +21,6 @@ import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.HostContext;
 import io.cordon.replica.probe.WitnessSelection;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -120,10 +119,13 @@ record AttackContext(
 
   List<Integer> listCorrectHosts() {
     Roster roster = getView().getRoster();
-    return IntStream.range(0, roster.getHostCount())
-        .filter(other -> roster.isActiveHost(other) && isCorrectHost(other))
-        .boxed()
-        .toList();
+    return observations.correctHosts.getValue(
+        getView().getCommitIndex(),
+        () ->
+            IntStream.range(0, roster.getHostCount())
+                .filter(other -> roster.isActiveHost(other) && isCorrectHost(other))
+                .boxed()
+                .toList());
   }
 
   List<Member> listCorrectMembers(int object) {
@@ -154,7 +156,9 @@ record AttackContext(
   }
 
   List<Member> listOwnMembers() {
-    return listOwnReplicas(group -> group.getView().getMembersList());
+    return observations.ownMembers.getValue(
+        getView().getCommitIndex(),
+        () -> listOwnReplicas(group -> group.getView().getMembersList()));
   }
 
   List<Member> listOwnCandidates() {
@@ -163,9 +167,12 @@ record AttackContext(
 
   /** Returns at most {@code count} consecutive elements, from a random index on and wrapping. */
   <T> List<T> drawElements(List<T> elements, int count) {
-    List<T> rotated = new ArrayList<>(elements);
-    Collections.rotate(rotated, getRandom().nextInt(Math.max(1, elements.size())));
-    return rotated.subList(0, Math.min(count, rotated.size()));
+    int offset = getRandom().nextInt(Math.max(1, elements.size()));
+    List<T> selected = new ArrayList<>();
+    for (int i = 0; i < Math.min(count, elements.size()); i++) {
+      selected.add(elements.get(Math.floorMod(i - offset, elements.size())));
+    }
+    return selected;
   }
 
   ByteString drawBytes(int byteCount) {

@@ -123,7 +123,11 @@ public final class Behaviors {
           defineBehavior("stall", StallBehavior::new, "joins_withheld", "anchors_delayed"),
           defineBehavior(
               "valid-flood",
-              attack -> chainBehaviors(new ValidFloodBehavior(attack), createFalseProbes(attack)),
+              attack ->
+                  chainBehaviors(
+                      new ValidFloodBehavior(attack),
+                      new FloodVoteQueue(),
+                      createFalseProbes(attack)),
               "probe_requests",
               "batches_proposed",
               "complaints",
@@ -135,6 +139,7 @@ public final class Behaviors {
               attack ->
                   chainBehaviors(
                       new FloodBehavior(attack),
+                      new FloodVoteQueue(),
                       new FalseWitnessBehavior(attack),
                       createAccusations(attack)),
               "probe_requests",

@@ -34,13 +34,7 @@ public final class CompromisedNode implements EventHandler {
       outbound = (host, channel, message) -> behavior.sendToPeer(host, channel, message, next);
       wrappedServices = behavior.wrapServices(wrappedServices);
     }
-    HostContext interceptedContext =
-        new HostContext(
-            context.cluster(),
-            context.host(),
-            context.domain(),
-            context.signer(),
-            new InterceptedEnvironment(context.environment(), outbound));
+    HostContext interceptedContext = InterceptedEnvironment.wrapContext(context, outbound);
     node = new Node(interceptedContext, wrappedServices, initialStates, this::wrapApplication);
     PeerMessageSink chain = node::onPeerMessage;
     for (Behavior behavior : behaviors.reversed()) {

@@ -6,6 +6,7 @@ import io.cordon.fixtures.ForwardingEnvironment;
 import io.cordon.protocol.proto.Membership;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.Environment;
+import io.cordon.protocol.runtime.HostContext;
 import io.cordon.protocol.runtime.Network;
 import io.cordon.protocol.runtime.Workload;
 
@@ -16,6 +17,15 @@ final class InterceptedEnvironment extends ForwardingEnvironment implements Netw
   InterceptedEnvironment(Environment delegate, PeerMessageSink sink) {
     super(delegate);
     this.sink = sink;
+  }
+
+  static HostContext wrapContext(HostContext context, PeerMessageSink sink) {
+    return new HostContext(
+        context.cluster(),
+        context.host(),
+        context.domain(),
+        context.signer(),
+        new InterceptedEnvironment(context.environment(), sink));
   }
 
   @Override

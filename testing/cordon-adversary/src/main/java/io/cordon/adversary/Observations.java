@@ -20,6 +20,7 @@ import io.cordon.protocol.proto.CheckpointReport;
 import io.cordon.protocol.proto.ClusterUpdate;
 import io.cordon.protocol.proto.CommitCertificate;
 import io.cordon.protocol.proto.GroupUpdate;
+import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.proto.PayloadExcerpt;
@@ -32,12 +33,29 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The recent material that a compromised host has seen, from which behaviors build attacks. */
 final class Observations implements Behavior {
   private static final int MAX_ITEMS = 64;
 
+  /** A value that is computed once for each commit, because every burst of a flood needs it. */
+  static final class CommitCache<T> {
+    private long cachedIndex;
+    private @Nullable T value;
+
+    T getValue(long commitIndex, Supplier<T> supplier) {
+      if (value == null || cachedIndex != commitIndex) {
+        cachedIndex = commitIndex;
+        value = supplier.get();
+      }
+      return value;
+    }
+  }
+
+  final CommitCache<List<Integer>> correctHosts = new CommitCache<>();
+  final CommitCache<List<Member>> ownMembers = new CommitCache<>();
   private final Coalition coalition;
   private final ArrayDeque<SignedHeader> correctHeaders = new ArrayDeque<>();
   private final ArrayDeque<BlockRecord> correctReports = new ArrayDeque<>();
