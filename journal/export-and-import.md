@@ -24,3 +24,14 @@ The first pass has 22% of the samples in a profile. For 1.5 million lines, singl
 
 The rest of that profile is flat: 30% in the service, 10% in parsing times and 10% in trie updates. Importing objects in parallel was not tried; it
 would multiply the memory. [The manual](../docs/backup.md#time-and-memory) has the times.
+
+**Speed.** Parsing each line into a tree and converting that to a map was 45% of an import's samples, and the reverse 32% of an export's. Both now use maps directly.
+Lines are also converted in parallel, in batches of at most 1,024 lines or about 1 MiB, and applied in order. With 1 million prescriptions and three processors, in three
+alternating runs on an otherwise idle machine:
+
+| seconds | 8c0c9d1 | 50dcf10 |
+|---|---|---|
+| `export` | 12.5, 14.1, 13.6 | 8.8, 8.5, 9.6 |
+| Its import | 19.6, 20.9, 20.1 | 15.9, 14.9, 15.1 |
+
+CPU time fell by a tenth for the import and not at all for the export, so most of the gain is parallelism. On a saturated machine the import gained nothing.
