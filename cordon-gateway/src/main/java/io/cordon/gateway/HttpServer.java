@@ -76,7 +76,7 @@ final class HttpServer implements AutoCloseable {
   static final int MAX_BODY_BYTES = 64 << 10;
 
   private static final int FLUSH_TIMEOUT_SECONDS = 1;
-  private static final int MAX_LOOPS = 16;
+  private static final int MAX_LOOPS = 8;
 
   /** Exceeds the default limit of a request's timeout. */
   private static final int CLOSE_TIMEOUT_SECONDS = 30;

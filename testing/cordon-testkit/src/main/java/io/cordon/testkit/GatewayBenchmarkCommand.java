@@ -19,8 +19,11 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.SequencedMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
@@ -108,12 +111,17 @@ final class GatewayBenchmarkCommand implements Callable<Integer> {
                 && PrescriptionResult.decode(certified.getPayload()).getStatus()
                     == Status.REGISTERED;
           };
+      SequencedMap<String, Callable<Sender>> connectors = new LinkedHashMap<>();
+      connectors.put("client", () -> clientSender);
+      for (int port : ports) {
+        connectors.put("gateway " + port, () -> new HttpSender(port, tokens));
+      }
       for (int callerCount : callerCounts) {
-        measureSender("client", callerCount, keys.size(), () -> clientSender);
-        for (int port : ports) {
-          measureSender(
-              "gateway " + port, callerCount, keys.size(), () -> new HttpSender(port, tokens));
+        for (Map.Entry<String, Callable<Sender>> connector : connectors.entrySet()) {
+          measureSender(connector.getKey(), callerCount, keys.size(), connector.getValue());
         }
+        // The cluster slows as its state grows, so a fixed order would favor the first sender.
+        connectors = connectors.reversed();
       }
     }
     return 0;
