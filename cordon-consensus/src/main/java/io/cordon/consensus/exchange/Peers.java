@@ -68,13 +68,15 @@ public final class Peers {
     startedDomains.add(domain);
   }
 
-  /**
-   * Returns whether a domain has had no block yet, for two grace periods from this host's start.
-   */
-  public boolean isAnyDomainStarting() {
-    return tickCount * TICK_MS < 2L * context.cluster().getParameters().getGracePeriodMs()
-        && !log.getChain().getRoster().getActiveDomains().stream()
-            .allMatch(startedDomains::contains);
+  /** Returns whether this process has run for less than two grace periods. */
+  public boolean isWarmingUp() {
+    return tickCount * TICK_MS < 2L * context.cluster().getParameters().getGracePeriodMs();
+  }
+
+  /** Returns whether this process has accepted a block of every active domain. */
+  public boolean haveAllDomainsStarted() {
+    return log.getChain().getRoster().getActiveDomains().stream()
+        .allMatch(startedDomains::contains);
   }
 
   /** Sets the ballot that marks outgoing messages as a validator's, or 0. */

@@ -30,7 +30,7 @@ public final class RoundInterval {
   /** The interval grows if the slowest validator would be busier than this. */
   static final int MAX_BUSY_PERCENT = 90;
 
-  private static final int STARTING_FACTOR = 3;
+  private static final int WARM_UP_FACTOR = 3;
 
   /** A sample closes this share of the gap to the request, so a request falls more slowly. */
   private static final double INCREASE_WEIGHT = 0.3;
@@ -44,6 +44,7 @@ public final class RoundInterval {
   private Sample previous;
   private double requestedMs;
   private long intervalMs;
+  private long longestRequestMs;
 
   RoundInterval(Parameters parameters, Sample first) {
     this.parameters = parameters;
@@ -83,22 +84,25 @@ public final class RoundInterval {
     long[] sorted = requestsMs.clone();
     Arrays.sort(sorted);
     long baseMs = sorted[sorted.length - 1 - maxFaulty];
-    long slowestMs = sorted[sorted.length - 1] * TARGET_BUSY_PERCENT / MAX_BUSY_PERCENT;
+    longestRequestMs = sorted[sorted.length - 1];
+    long slowestMs = longestRequestMs * TARGET_BUSY_PERCENT / MAX_BUSY_PERCENT;
     long medianMs = sorted[(sorted.length - 1) / 2];
     long neededMs = Math.max(baseMs, Math.min(slowestMs, medianMs * 4 / 3));
     intervalMs = Math.max(parameters.getRoundIntervalMs(), neededMs);
   }
 
   /**
-   * Follows {@link #selectInterval} while a domain has yet to catch up with the start of the log.
-   * Its cold process does that little faster than the others produce rounds.
+   * Follows {@link #selectInterval} after a start, when validators compile at different speeds and
+   * late ones must catch up. The slowest then gets its whole request, and one that has had no block
+   * gets the limit: {@link #WARM_UP_FACTOR} times the own request.
    */
-  void extendForStartingDomain() {
-    long extendedMs =
+  void extendForWarmUp(boolean allDomainsStarted) {
+    long limitMs =
         Math.min(
-            STARTING_FACTOR * (long) requestedMs,
+            WARM_UP_FACTOR * (long) getRequestedMs(),
             parameters.getSuspicionTimeoutMs() / MIN_ROUNDS_PER_SUSPICION_TIMEOUT);
-    intervalMs = Math.max(intervalMs, extendedMs);
+    intervalMs =
+        Math.max(intervalMs, allDomainsStarted ? Math.min(longestRequestMs, limitMs) : limitMs);
   }
 
   /** Returns whether this validator requests longer rounds than the configured ones. */

@@ -136,8 +136,8 @@ public final class Validator {
     }
     interval.selectInterval(
         peers.listRequestedIntervalsMs(), log.getChain().getRoster().getMaxFaulty());
-    if (peers.isAnyDomainStarting()) {
-      interval.extendForStartingDomain();
+    if (peers.isWarmingUp()) {
+      interval.extendForWarmUp(peers.haveAllDomainsStarted());
     }
     long roundMs =
         Math.max(pacer.getIntervalMs(log.getCurrent().committer, false), pacer.getMedianDelayMs());

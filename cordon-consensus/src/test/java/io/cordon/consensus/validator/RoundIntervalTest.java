@@ -111,6 +111,20 @@ class RoundIntervalTest {
     assertThat(cluster.countCommits(1_000)).isBetween(24L, 27L);
   }
 
+  @ParameterizedTest
+  @CsvSource({"60, 60", "170, 170", "4000000000, 180"})
+  void slowestValidatorGetsUpToThreeTimesTheOwnRequestAfterAStart(long requestMs, long expectedMs) {
+    addSamples(200, 5, 42);
+    long[] requestsMs = new long[40];
+    Arrays.fill(requestsMs, 60);
+    requestsMs[0] = requestMs;
+
+    interval.selectInterval(requestsMs, 13);
+    interval.extendForWarmUp(/* allDomainsStarted= */ true);
+
+    assertThat(interval.getIntervalMs()).isEqualTo(expectedMs);
+  }
+
   @Test
   void hostileRequestsLessThanDoubleTheIntervalOfUnequalValidators() {
     assertThat(computeStableIntervalMs(13)).isLessThan(2 * computeStableIntervalMs(0));
