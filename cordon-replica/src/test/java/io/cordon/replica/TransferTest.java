@@ -172,6 +172,18 @@ class TransferTest {
   }
 
   @Test
+  void aCancelledSpareIsServedUntilALaterCheckpointLetsItBeDeleted() {
+    harness.group.spareReplicaId = harness.group.addCandidate(CANDIDATE);
+    harness.group.acceptsJoins = false;
+    harness.cluster.runForMs(3_000);
+    assertThat(harness.getStatus(CANDIDATE).getStateBytes()).isPositive();
+    harness.group.removeReplica(harness.group.spareReplicaId);
+    harness.cluster.runForMs(500);
+    harness.runLoad(0, 5_000);
+    assertThat(harness.getReplicas(CANDIDATE).getStatuses()).isEmpty();
+  }
+
+  @Test
   void retiredCopiesAreBoundedInNumberOnceLaterCheckpointsCoverThem() {
     int objectCount = RetirementPolicy.MIN_RETIRED_COPIES + 2;
     harness =

@@ -7,8 +7,11 @@ public final class TransferPacer {
   /** The saturation for a delay of about 1 ms, which is the clock's resolution. */
   private static final double MIN_SATURATION = 0.03;
 
-  /** A download that has received nothing for longer, as under a stall, delays no other. */
-  private static final int PRECEDENCE_TICKS = 4;
+  /** Each chunk extends a download's precedence by this much, so a trickle delays no other. */
+  private static final int PRECEDENCE_TICKS_PER_CHUNK = 4;
+
+  /** Saturated hosts exchange chunks in bursts, with gaps of up to this length. */
+  private static final int MAX_PRECEDENCE_TICKS = 20;
 
   /** Why a state is downloaded, the most urgent reason first. */
   public enum Priority {
@@ -64,13 +67,18 @@ public final class TransferPacer {
 
   /**
    * Returns the {@code download} argument of the other methods, whose lower values have precedence
-   * within a priority. Each group's best-ranked candidate comes first, and then the older download.
+   * within a priority. An {@code advanced} download comes first, then each group's best-ranked
+   * candidate, and then the older download.
    */
-  public static long computePrecedence(ReplicaRole role, long downloadNumber) {
+  public static long computePrecedence(ReplicaRole role, long downloadNumber, boolean advanced) {
+    if (advanced) {
+      return downloadNumber;
+    }
     long index =
-        role.getGroup().getCandidatesList().stream()
-            .takeWhile(candidate -> candidate.getReplicaId() != role.getReplicaId())
-            .count();
+        1
+            + role.getGroup().getCandidatesList().stream()
+                .takeWhile(candidate -> candidate.getReplicaId() != role.getReplicaId())
+                .count();
     return (index << Integer.SIZE) + downloadNumber;
   }
 
@@ -95,7 +103,10 @@ public final class TransferPacer {
   public void recordChunk(Priority priority, long download) {
     if (!isOutranked(priority, download)) {
       leadingRank = computeRank(priority, download);
-      lastLeadingTick = tickCount + PRECEDENCE_TICKS;
+      lastLeadingTick =
+          Math.min(
+              Math.max(tickCount, lastLeadingTick) + PRECEDENCE_TICKS_PER_CHUNK,
+              tickCount + MAX_PRECEDENCE_TICKS);
     }
   }
 
@@ -104,7 +115,7 @@ public final class TransferPacer {
   }
 
   /** Downloads that shared the host equally would all finish as late as the last one does. */
-  private boolean isOutranked(Priority priority, long download) {
+  public boolean isOutranked(Priority priority, long download) {
     return tickCount <= lastLeadingTick && computeRank(priority, download) > leadingRank;
   }
 

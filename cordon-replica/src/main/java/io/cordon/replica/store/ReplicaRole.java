@@ -33,6 +33,13 @@ public final class ReplicaRole {
   private final long partition;
   private final TreeMap<Long, View> recentViews = new TreeMap<>();
   private final BitSet recentPeers = new BitSet();
+
+  /**
+   * The latest checkpoint's height when each host last had a candidate. A cancelled candidate needs
+   * the batches up to a later checkpoint before it may delete its copy.
+   */
+  private final Map<Integer, Long> candidateHeightsByHost = new TreeMap<>();
+
   private ReplicaRecord record;
   private Group group = Group.getDefaultInstance();
   private boolean member;
@@ -51,16 +58,14 @@ public final class ReplicaRole {
   }
 
   public void updateGroup(Group newGroup) {
+    List<Member> previousCandidates = group.getCandidatesList();
     group = newGroup;
     View view = group.getView();
     recentViews.put(view.getNumber(), view);
     if (recentViews.size() > MAX_RECENT_VIEWS) {
       recentViews.pollFirstEntry();
     }
-    recentPeers.clear();
-    recentViews.values().forEach(recent -> addRecentPeers(recent.getMembersList()));
-    addRecentPeers(group.getCandidatesList());
-    addRecentPeers(group.getFormerMembersList());
+    updateRecentPeers(previousCandidates);
     Member self = Views.findByReplicaId(view.getMembersList(), getReplicaId());
     member = self != null && record.getMaySign() && !hasJoinedWithOtherCopy();
     // The origin was listed when the copy was created, and only voiding lowers the latest one.
@@ -209,9 +214,24 @@ public final class ReplicaRole {
     return null;
   }
 
-  /** Returns whether {@code host} has a candidate or had a member recently. */
+  /** Returns whether {@code host} has or recently had a member or a candidate. */
   public boolean isRecentPeer(int host) {
     return host >= 0 && recentPeers.get(host);
+  }
+
+  private void updateRecentPeers(List<Member> previousCandidates) {
+    if (hasGroup()) {
+      long latestHeight = getLatestCheckpoint().getHeight();
+      previousCandidates.forEach(
+          other -> candidateHeightsByHost.put(other.getHost(), latestHeight));
+      long oldestHeight = group.getCheckpoints(0).getHeight();
+      candidateHeightsByHost.values().removeIf(height -> height < oldestHeight);
+    }
+    recentPeers.clear();
+    candidateHeightsByHost.keySet().forEach(recentPeers::set);
+    recentViews.values().forEach(recent -> addRecentPeers(recent.getMembersList()));
+    addRecentPeers(group.getCandidatesList());
+    addRecentPeers(group.getFormerMembersList());
   }
 
   private void addRecentPeers(List<Member> replicas) {

@@ -60,7 +60,10 @@ final class StateDownload {
     long pinnedAtMs = NEVER_MS;
     boolean corrupt;
 
-    /** Whether its last request was refused or timed out. Others do not wait for its next one. */
+    /**
+     * Whether its last request was refused or timed out. It then cannot reserve one of the last
+     * chunks.
+     */
     boolean failing;
 
     Source(int host) {
@@ -256,7 +259,7 @@ final class StateDownload {
         && nowMs >= source.retryAtMs
         && source.requestTimesMs.size() + source.verifyingCount < source.window
         && context.environment.getSnapshotStorage().isWritable()) {
-      if (chunkCountKnown && !context.transferPacer.hasCapacity(priority, getPrecedence())) {
+      if (!hasCapacity(priority)) {
         paced = true;
         return;
       }
@@ -270,6 +273,16 @@ final class StateDownload {
       context.transferPacer.recordRequest(priority);
       sendRequest(source, ChunkRequest.newBuilder().setIndex(index));
     }
+  }
+
+  /** Until the size is known, a download that is behind another asks one source at a time. */
+  private boolean hasCapacity(Priority priority) {
+    if (chunkCountKnown) {
+      return context.transferPacer.hasCapacity(priority, getPrecedence());
+    }
+    return !context.transferPacer.isOutranked(priority, getPrecedence())
+        || sources.values().stream()
+            .allMatch(source -> source.requestTimesMs.isEmpty() && source.verifyingCount == 0);
   }
 
   private void sendRequest(Source source, ChunkRequest.Builder request) {
@@ -296,7 +309,7 @@ final class StateDownload {
         return -1;
       }
       if (!source.requestTimesMs.containsKey(index)) {
-        if (!source.failing) {
+        if (!source.failing || missingChunks.size() > 2 * TOTAL_WINDOW) {
           missingChunks.putLast(index, nowMs);
         }
         return index;
@@ -306,6 +319,8 @@ final class StateDownload {
   }
 
   private long getPrecedence() {
-    return TransferPacer.computePrecedence(role, downloadNumber);
+    // Downloads that preempt each other are often cancelled unfinished.
+    boolean advanced = chunkCountKnown && 4 * missingChunks.size() < 3 * assembler.getChunkCount();
+    return TransferPacer.computePrecedence(role, downloadNumber, advanced);
   }
 }
