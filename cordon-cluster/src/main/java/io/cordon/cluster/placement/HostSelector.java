@@ -128,7 +128,7 @@ public final class HostSelector {
     if (hosts.size() > 1) {
       hosts.remove(state.roster.getStandbys(domain).getFirst());
       // A wait for a transfer slot is better than a transfer that silences the domain's validator.
-      if (!isDedicatedStandby(hosts.getFirst())) {
+      if (!hosts.stream().allMatch(this::isDedicatedStandby)) {
         hosts.removeIf(this::isDedicatedStandby);
       }
     }
