@@ -34,8 +34,27 @@ times, in percent of a core. Each row is the mean of one to three hosts in one r
 In run 3, the event loop's timers were late by 23 ms a second in those 8 s without the cache, and by 8 with it. C1 compiled 82 methods in the
 10 s around the flood's start, against about 1,080 in an earlier run without a cache.
 
+## On 400 machines
+
+One `flood` trial at 36b9fddf, with options that differed by host index, so 27 correct hosts or more for each row. The indexes also differ in load, and
+hosts without the cache had the most. Figures are for seconds 4 to 10 of the flood.
+
+| options | machine busy | loop / C1 / C2 | timers late, ms a second |
+|---|---|---|---|
+| No cache | 97 | 26 / 6.1 / 8 | 94 |
+| **Cache** | 91 to 97 | 22 / 1.5 / 18 | 32 to 63 |
+| Cache, C2 after 65,536 calls | 86 | 27 / 1.6 / 7 | 49 to 52 |
+
+So the cache does not remove C2's work: the JVM optimizes a trained method only after 2,048 calls. Delaying that frees idle time and costs the
+event loop as much as it gains in latency.
+
 ## What failed
 
+- **Initializing all trained classes at the start was a serious regression.** It queued thousands of methods, and C1's time for each grew with the queue. On 400
+  machines C1 used a median of 6 s and at most 24 s, against 4 and 5 s without the cache, and correct domains were convicted in all three cold starts (which also
+  touched 512 MiB first). The local benchmark hid this behind its idle period. The classes are now initialized 8 ms apart, from 10 s on. On a pinned manager, C1's time in
+  the first 9 s fell from 5.1 to 2.4 s; it is 1.1 s without a cache.
+- **Recording every method that ran four times** cut a handshake from 3.4 to 2.8 ms, but took 15 s of C1 before that pacing. It was not tried again.
 - **The first cache did nothing.** It was recorded with a flight recording, which adds the module `jdk.jfr`, and created without. The JVM then omits
   the linked classes and the profiles. All three steps now add that module.
 - **Eager compilation waits for class initialization,** which for fault handling is the fault. Hence `TrainedClasses`.

@@ -79,3 +79,19 @@ capacity is not known.
 | A bounded signing queue | 10,857 | 37% |
 | And a window of 1.5 s of receipts while that queue overflows | 58,196 | 1.9%, but no receipt for 4 s of the load |
 | And no wait for retry budget meanwhile | 71,144 | None |
+
+## Where a flood's time goes
+
+Ordinary hosts at f8956b5 were 48% busy before a flood, and 82% in its seconds 20 to 40, although unsolicited traffic and the excess were charged under 5%.
+
+| part | further percent of the core |
+|---|---|
+| Other processes and interrupts, for 300 more received and 100 more sent messages a second | About 13 |
+| Steal time, which rises with all use | 8 |
+| Event loop; probes, which have their own allowance, were charged 9% | 6 |
+| Compilers | 5 |
+| Collector | 2 |
+
+Receive buffers are not the cause: 1.2 MB/s arrived, which is under 1%. A new connection costs about 10 ms, half of it in the event loop, so the first 300 are 3 s of
+the core. Certificate compression was 0.3% of the core in those seconds, and is off. Forcing delayed acknowledgements was not built: by the machines' segment counts, most
+already travel with data.

@@ -51,5 +51,42 @@ these changes but without early spares. No gain is visible at that level.
 | Compression | Prescriptions are mostly hashes and random ids. LZ4 gave 1.37x for 2 ms per MB, and zstd 1.5x for 4 ms. That is about what the tunnel would save. |
 | Transparent huge pages | No clear difference in two runs with half of the hosts each; 15 to 50 MiB more resident memory |
 | Pages that stay inside the received chunk, or off the heap | Not built. Either avoids the collector's copy, but not the first touch. Writes would leave holes in the chunks, and freeing native pages needs a reference object for each of 700,000. |
-| Touching room for one more state in advance | Not built. It costs 115 MiB of a resident budget that has no room left. |
+| Touching room for one more state in advance | Built later, for hosts whose resident budget has room; see below. |
 | Parsing a reply without a copy | Not built. It saves about 10 ms, and a padded frame would stay in memory for a small chunk. |
+
+## The receiver on 400 machines
+
+When 13 domains went silent, hosts were saturated at 10 MB/s. A regression over the ordinary hosts' 2 s samples of three trials at f8956b5 gave about
+25 ms for each MB at the receiver, and 6 at a source. So sending stored chunks, which was the plan, could gain little: encoding was too small to show.
+
+| receiver's part | ms a MB | floor |
+|---|---|---|
+| Tunnel, interrupts and their steal time | 7 | 7 |
+| Event loop: sockets, TLS, copies | 4 | About 1 |
+| Verification | 1.3 | 0.9, for SHA-256 |
+| Young collections, mostly the first touch of pages | 4 | About 1 |
+| Concurrent marking, which each download started | 2 to 3 | 0 |
+| Snapshot writer, mostly the first touch of the page cache | 4.7 | 0.6 |
+| Steal time that goes with the disk and fresh pages | 2 | |
+
+The floor is thus about 1 s for 100 MB, or 2 s beside a host's requests.
+
+| change | measure | before | after |
+|---|---|---|---|
+| Durable snapshot records leave the page cache (`PageCache`) | Snapshot writer, ms a MB | 3.6 | 1.4 |
+| Resident heap for the next transfers (`HeapReserve`); downloads start no marking | Collector pauses, ms a MB | 6.7 | 1.8 |
+
+Each figure is the difference between samples with more than 8 MB/s and with no download, in one `silent` trial at f8956b5 and one at 36b9fddf, on different
+machines. The two changes of the second row were not separated, and the later trial also started fewer transfers. Under `mixed`, which exhausts the reserve, pauses took 3.7 ms a MB.
+
+**The costs.** An ordinary host is resident with about 1,420 MiB from the start, where the mean was 1,230. A restart reads its snapshots from the disk; that was not timed.
+Touching the first 512 MiB before the start took 4 to 15 s, so a background thread does it.
+
+## Pacing
+
+- A download that its own host had slowed below two chunks a second counted as abandoned by its sources, and began again. Waiting downloads now renew their pins without
+  data, and only a period in which all sources were asked counts.
+- The three rate steps gave an urgent download 80 MB/s until the host was 200 ms late, which these machines never reach. The rate now falls continuously. Its
+  floor stays at 20 MB/s for P4, so on a host that a flood has saturated, a transfer still competes with requests.
+- Under `mixed`, correct hosts deleted 2,587 unfinished downloads. A download lost its precedence after 200 ms without a chunk, and to any better-ranked candidate. It now
+  keeps it through gaps of 1 s, and within its priority once it is a quarter complete. The gain was not measured by itself.
