@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 public final class Behaviors {
   /** A simulated run of these behaviors costs about ten times as much as any other. */
   public static final Set<String> COSTLY_NAMES =
-      Set.of("fill-probes", "large-batches", "outrun-members", "repeat-heights");
+      Set.of("fill-probes", "large-batches", "outrun-members", "repeat-heights", "flood-gaps");
 
   private record Definition(Function<AttackContext, Behavior> factory, List<String> actions) {}
 
@@ -67,7 +67,19 @@ public final class Behaviors {
                       new FillProbesBehavior(attack)),
               "answers_delayed",
               "probe_requests"),
-          defineBehavior("repeat-heights", RepeatHeightsBehavior::new, "gaps_feigned"),
+          defineBehavior(
+              "repeat-heights",
+              attack -> new LargeGapsBehavior(attack, LargeGapsBehavior.FILLING_REPEAT_COUNT),
+              "gaps_feigned"),
+          defineBehavior(
+              "flood-gaps",
+              attack ->
+                  chainBehaviors(
+                      new LargeGapsBehavior(attack, /* repeatCount= */ 1),
+                      createFalseProbes(attack),
+                      new FalseComplaintsBehavior(attack)),
+              "gaps_feigned",
+              "probe_requests"),
           defineBehavior("large-batches", LargeBatchesBehavior::new, "batches_proposed"),
           defineBehavior(
               "starve-members",

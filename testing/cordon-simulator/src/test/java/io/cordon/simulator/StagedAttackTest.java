@@ -46,7 +46,7 @@ class StagedAttackTest {
         createSimulation(
             createCluster(1, 1, List.of(0, 4, 5, 6, 7, 8, 9), ObjectState.EMPTY), "repeat-heights");
 
-    runStages(simulation, () -> simulation.runForMs(5_000));
+    runStages(simulation, () -> simulation.runForMs(10_000));
 
     assertThat(simulation.counts).containsKey("repeat-heights.gaps_feigned");
     assertThat(listSanctionedHosts(simulation)).isEmpty();
@@ -59,6 +59,10 @@ class StagedAttackTest {
             createCluster(4, 1, THREE_HOSTILE_MEMBERS, ObjectState.EMPTY),
             "false-accuse",
             "starve-members");
+    simulation.addBehavior(
+        host ->
+            dropMessages(
+                channel -> stage == 1 && host.domain() < 2 && channel == Channel.SUBMISSION));
 
     runStages(
         simulation,
@@ -67,7 +71,10 @@ class StagedAttackTest {
           crashed.crash();
           simulation.runForMs(5_000);
 
+          stage = 1;
+          simulation.runForMs(300);
           pauseHosts(simulation, List.of(findMemberHost(simulation, 4)), 2_000);
+          stage = 2;
           simulation.runForMs(1_000);
           assertThat(listSanctionedHosts(simulation)).containsExactly(crashed.getIndex());
         });

@@ -15,26 +15,30 @@ import io.cordon.replica.proto.Gap;
 import io.cordon.replica.proto.ProbeMessage;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 
 /**
- * Tries to get correct voters blamed for a gap. One member of each group has batches ordered
- * without its vote, and names each of their heights in a gap so often that it alone fills an
- * answer. It delays its reports, so that those heights stay unsettled.
+ * Tries to get correct voters blamed for gaps. Each member has large batches ordered without its
+ * vote, and names their heights to every witness. It delays its reports, so that those heights stay
+ * unsettled, and its answers, so that witnesses ask all voters.
  */
-final class RepeatHeightsBehavior implements Behavior {
+final class LargeGapsBehavior implements Behavior {
   private static final long INTERVAL_MS = 300;
-  private static final int BATCH_KIB = 40;
-  private static final int HEIGHT_COUNT = ProbedCopy.MAX_GAP_KIB / BATCH_KIB;
-  private static final int REPEAT_COUNT = HEIGHT_COUNT + 1;
+  private static final long ANSWER_DELAY_MS = 250;
+  private static final int HEIGHT_COUNT = 6;
+  private static final int MAX_BATCH_KIB = ProbedCopy.MAX_GAP_KIB / HEIGHT_COUNT;
+
+  /** A height that a gap names this often alone fills a voter's answer. */
+  static final int FILLING_REPEAT_COUNT = HEIGHT_COUNT + 1;
 
   private final AttackContext attack;
+  private final int repeatCount;
   private final Map<Integer, TreeSet<Long>> heightsByObject = new HashMap<>();
 
-  RepeatHeightsBehavior(AttackContext attack) {
+  LargeGapsBehavior(AttackContext attack, int repeatCount) {
     this.attack = attack;
+    this.repeatCount = repeatCount;
   }
 
   @Override
@@ -48,7 +52,7 @@ final class RepeatHeightsBehavior implements Behavior {
       Messages.parseTrusted(FeedMessage.parser(), message).getPage().getUpdatesList().stream()
           .flatMap(update -> update.getGroupsList().stream())
           .flatMap(group -> group.getEntriesList().stream())
-          .filter(entry -> entry.getBatchKib() == BATCH_KIB)
+          .filter(entry -> entry.getBatchKib() == getBatchKib(entry.getObject()))
           .forEach(this::recordEntry);
     }
     next.acceptMessage(host, channel, message);
@@ -56,6 +60,13 @@ final class RepeatHeightsBehavior implements Behavior {
 
   @Override
   public void sendToPeer(int host, Channel channel, ByteString message, PeerMessageSink next) {
+    if (channel == Channel.PROBE) {
+      attack
+          .host()
+          .environment()
+          .schedule(ANSWER_DELAY_MS, () -> next.acceptMessage(host, channel, message));
+      return;
+    }
     if (channel != Channel.SUBMISSION) {
       next.acceptMessage(host, channel, message);
       return;
@@ -63,7 +74,8 @@ final class RepeatHeightsBehavior implements Behavior {
     Payload original = Frames.parsePayload(message);
     Payload.Builder remainder = original.toBuilder().clearVotes().clearCheckpointReports();
     original.getVotesList().stream()
-        .filter(vote -> vote.getBatchKib() != BATCH_KIB || !isAsker(vote.getReplicaId()))
+        .filter(
+            vote -> vote.getBatchKib() != getBatchKib(ReplicaIds.getObject(vote.getReplicaId())))
         .forEach(remainder::addVotes);
     next.acceptMessage(host, channel, remainder.build().toByteString());
     if (original.getCheckpointReportsCount() > 0) {
@@ -78,9 +90,13 @@ final class RepeatHeightsBehavior implements Behavior {
     }
   }
 
-  private boolean isAsker(long replicaId) {
-    List<Member> hostile = attack.listHostileMembers(ReplicaIds.getObject(replicaId));
-    return !hostile.isEmpty() && hostile.getFirst().getReplicaId() == replicaId;
+  /** Each colluder recognizes its own batches by their size. */
+  private int getBatchKib(int object) {
+    return MAX_BATCH_KIB
+        - attack.listHostileMembers(object).stream()
+            .map(Member::getHost)
+            .toList()
+            .indexOf(attack.host().host());
   }
 
   private void recordEntry(OrderEntry entry) {
@@ -93,16 +109,13 @@ final class RepeatHeightsBehavior implements Behavior {
   }
 
   private void frameVoters(Member self) {
-    if (!isAsker(self.getReplicaId())) {
-      return;
-    }
-    new HostileProposer(attack).proposeBatch(self, BATCH_KIB << 10, _ -> true);
     int object = ReplicaIds.getObject(self.getReplicaId());
+    new HostileProposer(attack).proposeBatch(self, getBatchKib(object) << 10, _ -> true);
     if (!(heightsByObject.get(object) instanceof TreeSet<Long> heights)) {
       return;
     }
     Gap.Builder gap = Gap.newBuilder().setReplicaId(self.getReplicaId());
-    heights.forEach(height -> gap.addAllHeights(Collections.nCopies(REPEAT_COUNT, height)));
+    heights.forEach(height -> gap.addAllHeights(Collections.nCopies(repeatCount, height)));
     ProbeMessage.Builder message = ProbeMessage.newBuilder();
     message
         .addRequestsBuilder()
