@@ -347,7 +347,12 @@ public final class ClientCore {
   }
 
   private boolean isFreeAttempt(Attempt last, int nextHost, long nowMs) {
-    if (last.progress == Progress.FAILED) {
+    // A request that tests a suspected host must not depend on a budget that slow groups use up.
+    if (last.progress == Progress.FAILED
+        || (last.progress == Progress.WAITING
+            && health.isSuspected(last.host)
+            && !health.hasRecentReceipt(last.host, nowMs)
+            && health.hasRecentReceipt(nextHost, nowMs))) {
       return true;
     }
     return last.progress == Progress.SHED && health.isOverloaded(last.host, nowMs)

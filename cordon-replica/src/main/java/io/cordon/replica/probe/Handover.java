@@ -1,6 +1,7 @@
 package io.cordon.replica.probe;
 
 import com.google.protobuf.ByteString;
+import io.cordon.protocol.TokenBucket;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.MemberStatus;
 import io.cordon.protocol.proto.ObjectStatus;
@@ -25,8 +26,16 @@ import java.util.function.Predicate;
  * serves this witness either. That cannot happen in a group with a correct voter.
  */
 final class Handover {
-  /** One voter is asked first, and all of them after this. */
-  private static final long FIRST_VOTER_MS = 200;
+  /** One voter is asked first, and after each such interval as many more as have been asked. */
+  private static final long WIDENING_INTERVAL_MS = 200;
+
+  /**
+   * Twice what the log orders for each witness while a member lags. Every witness adds this to the
+   * voters' load.
+   */
+  private static final int KIB_PER_SECOND = 256;
+
+  private static final int BURST_KIB = 2 * ProbedCopy.MAX_GAP_KIB;
 
   /** For a member that has reported every checkpoint, and so is not visibly behind. */
   private static final int MAX_CURRENT_MEMBER_HEIGHTS = 8;
@@ -41,6 +50,7 @@ final class Handover {
   }
 
   private final ProbeClock clock;
+  private final TokenBucket allowanceKib;
   private final Predicate<SignedGap> signatureCheck;
   private final Set<Long> missingHeights = new TreeSet<>();
   private final Map<ByteString, OrderedHeight> missingBatches = new LinkedHashMap<>();
@@ -55,6 +65,7 @@ final class Handover {
   Handover(ProbeClock clock, Predicate<SignedGap> signatureCheck) {
     this.signatureCheck = signatureCheck;
     this.clock = clock;
+    allowanceKib = new TokenBucket(KIB_PER_SECOND, BURST_KIB, clock.getNow().timeMs());
   }
 
   /** Takes a gap from the replica's host. Its signature is checked only before voters get it. */
@@ -156,22 +167,32 @@ final class Handover {
     if (totalKib > ProbedCopy.MAX_GAP_KIB) {
       discardGap();
     }
-    if (missingBatches.isEmpty() || getNowMs() < nextDemandMs || !budget.test(totalKib)) {
+    boolean first = demandTimesByVoter.isEmpty();
+    if (missingBatches.isEmpty()
+        || getNowMs() < nextDemandMs
+        || (first && !allowanceKib.hasTokens(totalKib, getNowMs()))
+        || !budget.test(totalKib)) {
       return;
     }
-    boolean first = demandTimesByVoter.isEmpty();
     if (first && !signatureCheck.test(gap)) {
       discardGap();
       return;
     }
-    nextDemandMs = getNowMs() + (first ? FIRST_VOTER_MS : REPEAT_INTERVAL_MS);
-    for (MemberStatus voter : members) {
-      List<Long> heights = listVotedHeights(voter);
-      if (!heights.isEmpty() && (!first || demandTimesByVoter.isEmpty())) {
-        demandTimesByVoter.putIfAbsent(voter.getMember().getReplicaId(), clock.getNow());
-        sender.accept(
-            voter.getMember(), Demand.newBuilder().setGap(gap).addAllBatchHeights(heights).build());
-      }
+    allowanceKib.chargeTokens(first ? totalKib : 0);
+    List<MemberStatus> voters =
+        members.stream().filter(member -> !listVotedHeights(member).isEmpty()).toList();
+    List<MemberStatus> newVoters =
+        voters.stream()
+            .filter(voter -> !demandTimesByVoter.containsKey(voter.getMember().getReplicaId()))
+            .toList();
+    int newCount = Math.min(newVoters.size(), Math.max(1, demandTimesByVoter.size()));
+    nextDemandMs =
+        getNowMs() + (newCount < newVoters.size() ? WIDENING_INTERVAL_MS : REPEAT_INTERVAL_MS);
+    for (MemberStatus voter : newCount == 0 ? voters : newVoters.subList(0, newCount)) {
+      demandTimesByVoter.putIfAbsent(voter.getMember().getReplicaId(), clock.getNow());
+      sender.accept(
+          voter.getMember(),
+          Demand.newBuilder().setGap(gap).addAllBatchHeights(listVotedHeights(voter)).build());
     }
   }
 

@@ -209,7 +209,7 @@ final class ObjectWitness {
     handover.applyStatus(status, replicaId);
     if (context.findReplica(object, replicaId) instanceof Member recipient) {
       List<MemberStatus> members = new ArrayList<>(status.getMembersList());
-      Collections.rotate(members, context.host().domain());
+      Collections.shuffle(members, context.host().environment().getRandom());
       handover.demandBatches(
           members,
           sizeKib -> budget.tryChargeHandover(recipient.getHost(), sizeKib),
