@@ -210,13 +210,14 @@ final class Replica implements ExecutionPipeline.Listener {
   public void handleExecuted(OrderEntry entry, ExecutedBatch executed) {
     checkpoints.recordExecuted(entry, executed.state());
     proposer.recordExecuted(entry, executed);
-    if (executed.results().stream()
-            .noneMatch(
-                result ->
-                    result.getHeight() == entry.getHeight()
-                        && result.getStatus() == ResultStatus.RESULT_STATUS_EXECUTED)
-        && batches.findBatch(entry.getBatchDigest()) instanceof StoredBatch stored) {
-      proposer.chargeRedundantBatch(stored);
+    if (batches.findBatch(entry.getBatchDigest()) instanceof StoredBatch stored) {
+      boolean redundant =
+          executed.results().stream()
+              .noneMatch(
+                  result ->
+                      result.getHeight() == entry.getHeight()
+                          && result.getStatus() == ResultStatus.RESULT_STATUS_EXECUTED);
+      proposer.chargeBatch(stored, redundant);
     }
   }
 

@@ -64,9 +64,6 @@ public final class Proposer {
   /** Longer than a reservation, so that probes work off the backlog of stalled batches. */
   private static final int ROUNDS_PER_SLOWED_BATCH = 3;
 
-  /** The rounds that a batch costs on top if it executes no new request. */
-  private static final int REDUNDANT_BATCH_ROUNDS = 3;
-
   private static final int CONGESTED_ORDER_ROUNDS = 7;
   private static final int SMALL_BATCH_REQUESTS = 32;
   private static final long MIN_PROBED_LIFETIME_MS = 1_000;
@@ -78,6 +75,7 @@ public final class Proposer {
   private final ExecutionPipeline execution;
   private final Voter voter;
   private final VoteWaitPolicy voteWaits;
+  private final RedundancyCharges redundancy = new RedundancyCharges();
   private final CallQueue calls = new CallQueue();
   private final Map<ByteString, PendingBatch> pendingBatches = new LinkedHashMap<>();
   private final Map<ByteString, PendingBatch> unorderedBatches = new LinkedHashMap<>();
@@ -240,10 +238,15 @@ public final class Proposer {
   /**
    * Slows the proposer of a batch that only repeated requests, as replays and useless hedges do.
    */
-  public void chargeRedundantBatch(StoredBatch stored) {
-    voter.chargeProposer(stored, REDUNDANT_BATCH_ROUNDS);
+  public void chargeBatch(StoredBatch stored, boolean redundant) {
+    if (!redundant) {
+      redundancy.recordUsefulBatch(stored.sizeKib);
+      return;
+    }
+    int roundCount = redundancy.chargeBatch(stored.sizeKib);
+    voter.chargeProposer(stored, roundCount);
     if (stored.proposerReplicaId == role.getReplicaId()) {
-      proposalTokens.takeTokens(REDUNDANT_BATCH_ROUNDS, context.clusterState.getCommitIndex());
+      proposalTokens.takeTokens(roundCount, context.clusterState.getCommitIndex());
     }
   }
 

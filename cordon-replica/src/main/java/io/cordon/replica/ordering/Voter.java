@@ -143,6 +143,8 @@ public final class Voter {
         && batch.getRequestsCount() > 0
         && Batches.isWithinLimits(batch)
         && hasValidExpiry(batch)
+        // Only redundant batches cause a debt, and a batch without a vote is not worth storing.
+        && getTokens(proposer.getDomain()).getTokenCount(context.clusterState.getCommitIndex()) >= 0
         && batches.getUnorderedCount(proposer.getReplicaId()) < MAX_UNORDERED_PER_PROPOSER;
   }
 
