@@ -14,6 +14,7 @@ import io.cordon.replica.ordering.Voter;
 import io.cordon.replica.proto.ReplicaMessage;
 import java.util.Collections;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class VotingTest {
@@ -61,6 +62,29 @@ class VotingTest {
     assertThat(countStoredBatches()).isEqualTo(Voter.MAX_UNORDERED_PER_PROPOSER);
     harness.cluster.runForMs(500);
     assertThat(harness.getHost(1).getLogStorage().listKeys(Table.REPLICA_BATCHES)).isEmpty();
+  }
+
+  @Test
+  void proposalsAreNotStoredWhileReplaysKeepTheirProposerInDebt() {
+    Batch.Builder replay = createBatch();
+    harness.waitForReceipt(harness.sendRequest(0, replay.getRequests(0)));
+    replay.addAllRequests(Collections.nCopies(400, replay.getRequests(0)));
+    for (int i = 0; i < 6; i++) {
+      ReplicaMessage message =
+          ReplicaMessage.newBuilder()
+              .addBatches(replay.setExpiryMs(replay.getExpiryMs() + 2))
+              .build();
+      IntStream.range(1, 7).forEach(host -> harness.sendMessage(0, host, Channel.REPLICA, message));
+    }
+    harness.waitUntil(() -> harness.getStatus(1).getExecutedHeight() == 7, 500);
+    int storedCount = countStoredBatches();
+
+    sendBatch(0, createBatch());
+    harness.cluster.runForMs(100);
+    assertThat(countStoredBatches()).isEqualTo(storedCount);
+
+    harness.cluster.runForMs(2_000);
+    assertThat(harness.incrementCounter(0)).isEqualTo(2);
   }
 
   @Test

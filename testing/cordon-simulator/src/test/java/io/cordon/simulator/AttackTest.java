@@ -64,6 +64,20 @@ class AttackTest {
   }
 
   @Test
+  void aPauseOfTwoStandbysOnSlowMachinesSanctionsNobody() {
+    Attack.Conditions conditions =
+        new Attack.Conditions(
+            10,
+            8_000,
+            8,
+            Simulation.DEFAULT_FLOOD_INTERVAL_MS,
+            Attack.Interruption.PAUSE_SLOW_STANDBYS);
+    runAttacks(
+        Stream.of(
+            new Attack(Attack.NO_BEHAVIOR, 13, 3, 7, List.of(1, 3, 4), false, 1, conditions)));
+  }
+
+  @Test
   void fourHostileMembersOfSevenFailNoRequestAfterFifteenSeconds() {
     runAttacks(
         Stream.of("withhold-replies", "stall")
