@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /** A local cluster that a test operates through the commands only. */
 final class OperatedCluster implements AutoCloseable {
@@ -113,13 +114,35 @@ final class OperatedCluster implements AutoCloseable {
   }
 
   void waitUntilActive(String name) throws InterruptedException {
-    waitUntil(
-        name + " is active and ready",
-        () -> {
-          JsonNode host = fetchHost(name);
-          return host.path("state").asText().equals("active")
-              && host.at("/reported/not_ready_reason").asText("unreachable").isEmpty();
-        });
+    try {
+      waitUntil(
+          name + " is active and ready",
+          () -> {
+            JsonNode host = fetchHost(name);
+            return host.path("state").asText().equals("active")
+                && host.at("/reported/not_ready_reason").asText("unreachable").isEmpty();
+          });
+    } catch (AssertionError e) {
+      throw new AssertionError(fetchStatus().path("hosts") + "\n" + readLoggedProblems(), e);
+    }
+  }
+
+  /** The logs are deleted with the test's directory, so a failure must quote them. */
+  private String readLoggedProblems() {
+    StringBuilder text = new StringBuilder();
+    try (Stream<Path> files = Files.walk(root.resolve("hosts"), 2)) {
+      for (Path log : files.filter(file -> file.endsWith("manager.log")).toList()) {
+        List<String> lines =
+            Files.readAllLines(log).stream().filter(line -> !line.contains("\"INFO\"")).toList();
+        text.append(log)
+            .append(": ")
+            .append(lines.subList(Math.max(0, lines.size() - 5), lines.size()))
+            .append('\n');
+      }
+    } catch (IOException e) {
+      text.append(e);
+    }
+    return text.toString();
   }
 
   CordonClient connectClient() throws IOException {
