@@ -201,6 +201,14 @@ stored as at 6d30442, without their ids, and on a version 1 genesis file. The la
 |---|---|---|---|
 | Start; relays and intervals; a trace of every round | 120 of one core, 40 of two, and 16 cores for the load and the coordinator | 11 | 39 |
 
+## Seeds, scenarios and the attack matrix
+
+[seeds-and-matrix.md](seeds-and-matrix.md) has the results.
+
+| use | machines | minutes | core-hours |
+|---|---|---|---|
+| 3,000 seeds, the small scenarios, seven attacks on six machines, and seven on one saturated machine each | 8 of eight cores | 14 | 15 |
+
 ## Total
 
 All runs together used about 2,280 core-hours.

@@ -61,8 +61,8 @@ With the two objects exchanged it delays its answers instead, and passed. Beside
 | 1748, 2779, 3498, 4888, 5453 | The checker required readiness of a group that had no capacity for a quorum | The checker is corrected |
 | 2420 | The checker required a stored batch for the queued vote of a removed replica | The checker is corrected |
 | 1031, 3924, 4952 | A member that lacked settled heights voted on a witness's demand (traced in 1031) | Fixed by 9507f34 |
-| 2337, 3577, 3993 | The same above the settled height (traced in 2337). Without that vote, captors could frame a member that they starve. | **Open** |
-| 4278 | `rotate-hosts` with `starve-and-probe` blocked a group of 3 for over 30 s, through 19 views and with no displacement by complaints. Probably the seed's short `purgatory_ms` refills free drains as fast as they are used; that was not confirmed. | **Open** |
+| 2337, 3577, 3993 | The same above the settled height (traced in 2337). Without that vote, captors could frame a member that they starve. | [Fixed](seeds-and-matrix.md#failed-seeds) |
+| 4278 | `rotate-hosts` with `starve-and-probe` blocked a group of 3 for over 30 s, through 19 views and with no displacement by complaints. Probably the seed's short `purgatory_ms` refills free drains as fast as they are used; that was not confirmed. | [Fixed](seeds-and-matrix.md#failed-seeds) |
 
 Only the failed seeds were run again after those changes.
 

@@ -42,10 +42,28 @@ The load runs until every object serves, so a collapsed run has more requests.
 The old flood matches the machines (66% against 67%, 2 rounds a second against 2 to 3). The old withholding is milder than on them (27% against 76%).
 The model overstates a flood on the new design: the minimum quotas of a block do not shrink with the cluster, and one host of a domain witnesses every object.
 
+## The pause failure
+
+The real domain that entered purgatory had slow machines. With equal machines the round interval leaves everyone 40% idle, so a backlog clears quickly. Giving
+one domain a larger factor reproduces the failure. The table counts the seeds, of ten, in which that domain entered purgatory:
+
+    bin/cordon-simulator attack --behaviors none --hosts-per-domain 3 --cpu-slowdown 8 \
+        --duration-ms 12000 --seeds 10 --interruption pause_slow_standbys
+
+| protocol | 2 times slower | 2.5 times slower |
+|---|---|---|
+| Old, without the pause | 0 | 4 |
+| Old | 1 | 10 |
+| b68906ae | 0 | 7 |
+| 51d702fc, which lets a domain with committed blocks lag by two timeouts | Not run | 1 |
+
+The old runs had an equivalent patch. They were not traced, so they do not show how much the dropped blocks contribute. In one traced run of the new
+protocol, the domain lagged by 0.7 s before the pause, and had no block committed in the 1.3 s after it.
+
 ## What failed
 
-- **The pause failure did not reproduce.** The old protocol sanctioned nobody with 40 single-host domains at factor 3, with 13 at factor 10, or with two standbys
-  paused in 13 domains at factor 7 and in 40 at factor 3 (`--interruption pause` and `pause_standbys`). The cause of the difference is not known. The model has no
+- **With equal machines the pause failure did not reproduce.** The old protocol sanctioned nobody with 40 single-host domains at factor 3, with 13 at factor 10, or with two standbys
+  paused in 13 domains at factor 7 and in 40 at factor 3 (`--interruption pause` and `pause_standbys`). The model has no
   connection that times out or is redialled. The dropped blocks themselves have [their own test](pause-recovery.md).
 - The first runs showed no harm from withholding at any rate. The workload idled for 3 s after every 200 requests, which capped it near 100 a second.
 - 117 hosts under the old withholding attack exhausted a heap of 8 GiB.
