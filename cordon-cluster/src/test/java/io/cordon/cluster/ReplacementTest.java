@@ -6,13 +6,17 @@ import io.cordon.cluster.placement.HostSelector;
 import io.cordon.cluster.state.Placement;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.Checkpoint;
 import io.cordon.protocol.proto.Join;
 import io.cordon.protocol.proto.Member;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ReplacementTest {
   @Test
@@ -70,24 +74,51 @@ class ReplacementTest {
     driver.checksRestore = false;
     driver.runFor(3_000);
     driver.transferMs = 10_000;
+
+    resignAndStall(driver, _ -> true);
+
+    assertThat(driver.getRemovalCauses()).hasSizeGreaterThan(13 * 52);
+    driver.runUntil(() -> areAllGroupsFull(driver), 29_000);
+  }
+
+  /** Resignations from two hosts leave a domain eligible for the objects that it is not in. */
+  @ParameterizedTest
+  @CsvSource({"10, 10000, 21000", "3, 3000, 30000"})
+  void transfersForOtherGroupsDoNotKeepAnAttemptFromPassingStallingDomains(
+      int hostsPerDomain, long transferMs, long timeoutMs) {
+    LogDriver driver =
+        new LogDriver(
+            TestCluster.newBuilder()
+                .setDomains(40, hostsPerDomain)
+                .setObjects(300, 7)
+                .setCapacity(170 / hostsPerDomain)
+                .setParameters(Limits.DEFAULT_PARAMETERS.toBuilder().setSpareCount(0).build()));
+    driver.checksRestore = false;
+    driver.runFor(3_000);
+    driver.transferMs = transferMs;
+
+    resignAndStall(driver, member -> member.getHost() % hostsPerDomain >= hostsPerDomain - 2);
+
+    assertThat(driver.getRemovalCauses()).hasSizeGreaterThan(100);
+    driver.runUntil(() -> areAllGroupsFull(driver), timeoutMs);
+  }
+
+  private static void resignAndStall(LogDriver driver, Predicate<Member> filter) {
     IntStream.range(0, 13).forEach(driver.stallingDomains::add);
-    List<Integer> objects = IntStream.range(0, 300).boxed().toList();
-    for (int object : objects) {
-      driver.getMembers(object).stream()
-          .filter(member -> driver.stallingDomains.contains(member.getDomain()))
-          .forEach(
-              member ->
-                  driver
-                      .getPayload(member.getDomain())
-                      .addResignedReplicaIds(member.getReplicaId()));
+    for (int object = 0; object < 300; object++) {
+      for (Member member : driver.getMembers(object)) {
+        if (driver.stallingDomains.contains(member.getDomain()) && filter.test(member)) {
+          driver.getPayload(member.getDomain()).addResignedReplicaIds(member.getReplicaId());
+        }
+      }
       if (object % 30 == 29) {
         driver.applyCommit();
       }
     }
-    assertThat(driver.getRemovalCauses()).hasSizeGreaterThan(13 * 52);
+  }
 
-    driver.runUntil(
-        () -> objects.stream().allMatch(object -> driver.getMembers(object).size() == 7), 29_000);
+  private static boolean areAllGroupsFull(LogDriver driver) {
+    return IntStream.range(0, 300).allMatch(object -> driver.getMembers(object).size() == 7);
   }
 
   @Test

@@ -31,6 +31,8 @@ public final class HostSelector {
   /** A host downloads in turn, so its last urgent transfer waits for the others. */
   private static final int URGENT_TRANSFER_ATTEMPTS = MAX_TRANSFERS_PER_HOST;
 
+  private static final int IDLE_HOST_ATTEMPTS = 3;
+
   private final ClusterState state;
 
   // Recomputed for each plan.
@@ -146,10 +148,13 @@ public final class HostSelector {
         .orElse(NO_HOST);
   }
 
-  /** Returns an idle host, unless more than a third of {@code hosts} have a transfer. */
-  int selectAlternativeHost(List<Integer> hosts) {
-    long busyCount = hosts.stream().filter(host -> transferCounts[host] > 0).count();
-    return 3 * busyCount > hosts.size() ? NO_HOST : selectUrgentHost(hosts, 1);
+  /**
+   * Returns an idle host, or in the attempts that must pass f stalling domains, one with a
+   * transfer.
+   */
+  int selectAlternativeHost(GroupState group, List<Integer> hosts) {
+    boolean needsIdleHost = group.placement.getMissedAttemptCount() < IDLE_HOST_ATTEMPTS;
+    return selectUrgentHost(hosts, needsIdleHost ? 1 : 2);
   }
 
   /**

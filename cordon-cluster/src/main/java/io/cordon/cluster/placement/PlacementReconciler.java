@@ -24,9 +24,6 @@ public final class PlacementReconciler {
   /** From then on an attempt covers any number of domains. */
   private static final int MAX_MISSED_ATTEMPTS = 8;
 
-  /** The attempt after these must pass 13 stalling domains, however busy the others are. */
-  private static final int MAX_ALTERNATIVE_ATTEMPTS = 3;
-
   private final ClusterState state;
   private final ViewChanges viewChanges;
   private final Purgatory purgatory;
@@ -192,8 +189,7 @@ public final class PlacementReconciler {
       Priority priority = Priority.ALTERNATIVE;
       if (quorumMargin < 0) {
         priority = Priority.QUORUM;
-      } else if (index < demand.urgentCount() + demand.unresponsiveCount()
-          || group.placement.getMissedAttemptCount() >= MAX_ALTERNATIVE_ATTEMPTS) {
+      } else if (index < demand.urgentCount() + demand.unresponsiveCount()) {
         priority = Priority.VACANCY;
       }
       queue.addRequest(

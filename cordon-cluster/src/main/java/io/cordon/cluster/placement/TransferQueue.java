@@ -24,7 +24,7 @@ final class TransferQueue {
     /** A spare for a member whose domain is unresponsive. */
     EARLY_SPARE,
     /**
-     * A further domain of a wider attempt. It needs a mostly idle domain, because after a mass
+     * A further domain of a wider attempt. It needs a nearly idle host, because after a mass
      * conviction most attempts are missed for load.
      */
     ALTERNATIVE,
@@ -107,7 +107,7 @@ final class TransferQueue {
       case QUORUM -> hostSelector.selectUrgentHost(hosts, Integer.MAX_VALUE);
       case VACANCY, EARLY_SPARE ->
           hostSelector.selectUrgentHost(hosts, HostSelector.MAX_TRANSFERS_PER_HOST);
-      case ALTERNATIVE -> hostSelector.selectAlternativeHost(hosts);
+      case ALTERNATIVE -> hostSelector.selectAlternativeHost(request.group(), hosts);
       case FIRST_CANDIDATE, FURTHER_CANDIDATE ->
           hostSelector.selectBackgroundHost(request.group(), hosts);
     };
