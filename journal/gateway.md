@@ -78,6 +78,27 @@ Requests failed in the first run of each variant of A (329 to 8,670) and in the 
 The larger young generation was not adopted: it leaves 192 MiB for old objects, and live data with TLS is unmeasured (90 MiB without).
 No gateway run exceeded 27,600 a second, and the client has reached 46,600, so the gateway may miss 80% on an idle machine.
 
+## On an idle machine
+
+It did miss. Each cell has three new clusters with 9,000 callers on 32 shared processors; two commits in one series alternated on one machine.
+
+| series | commit | of the client's rate | CPU, µs a request | pauses, µs a request |
+|---|---|---|---|---|
+| C, 8 s runs | 8c0c9d1 | 91%, 75%, 76% | 193, 156, 168 | 3.0, 2.5, 2.6 |
+| | 12240b5: pooled response buffers, the JDK's base64, no tree for the access log | 73%, 72%, 80% | 168, 153, 156 | 2.2, 1.9, 1.8 |
+| D, 6 s runs | 8c0c9d1 | 81%, 66%, 72% | 210, 194, 161 | 3.2, 2.9, 2.4 |
+| | 50dcf10: also no `epoll_ctl` or shared lock for a request, less retained data, 16 loops, cheaper callers | 73%, 69%, 76% | 193, 177, 205 | 2.3, 2.0, 2.6 |
+| E, 5 s runs, alternating order, longer warm-up | b5a24d2: 8 loops again | 86%, 90%, 80% | 179, 157, 163 | 2.0, 1.6, 1.7 |
+| | The same, with the cluster on its own 20 processors | 83%, 93%, 93% | 153, 144, 134 | 1.4, 1.4, 1.3 |
+
+**The wrong guess was that the gateway has one bottleneck.** Each change removed a cost that a profile showed: encoding had 19% of the Java samples, `epoll_ctl` with its
+bookkeeping 9% of the CPU time, and the loops waited for one monitor. Pauses fell by about a quarter, but no change moved the ratio beyond the noise.
+In single runs on a busy machine, a heap of 4 GiB was no faster, and ZGC and generational Shenandoah were slower, with 353 and 308 µs a request against 212.
+
+Series E differs mostly in the method, and 8c0c9d1 was not measured that way. In C and D the gateway always ran second, its first measured run was still being compiled, and
+the cluster often slows from 60,000 to under 40,000 requests/s late in a series, for either path. That cause is not located. The gateway and its HTTP callers also take
+processor time from a cluster on the same processors, which separate machines would not.
+
 ## Receipts without the membership
 
 A record repeated the membership for each epoch, 34 KB at 400 hosts. Version 2 omits them and needs no new field, because its
