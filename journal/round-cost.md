@@ -48,14 +48,14 @@ every block. One relay cannot send 39 bundles of 100 KB within a round. **Direct
 | From a batch to its receipts | 229 | 314 | 494 |
 
 So a round's messages need 16 ms, and the rest of the interval absorbs pauses. That also locates the demotions that
-[validator-cost.md](validator-cost.md) left open: 34 of the first 45 followed a collection of 22 ms or more on that validator.
+[validator-cost.md](validator-cost.md) left open: about four in five of the first 45 came within 300 ms of a collection of 22 ms or more on that validator.
 
 ## Changes
 
 | change | reason | its own measurement |
 |---|---|---|
 | Tallies and recent heights are rows of one array, and a snapshot encodes them directly | Under `flood`, ordering took 5.4% of a standby's core and snapshots up to 5.1% | None by itself |
-| A small host touches the old generation's first 512 MiB at its start | Standbys promoted 3 to 5 MB/s into new pages for three minutes | A scratch program on one core of the development machine: pauses of 7.5 and 8.3 ms without, 5.2 and 5.8 ms with |
+| A small host touches the old generation's first 512 MiB in advance | Standbys promoted 3 to 5 MB/s into new pages for three minutes | A scratch program on one core of the development machine: pauses of 7.5 and 8.3 ms without, 5.2 and 5.8 ms with |
 | Archived reports stay encoded | Twelve objects each, 2,100 a second | None by itself |
 | A validator that requests longer rounds counts as saturated | Pacing kept its loop from waiting, so floods had their whole share: about 11% of the core outside the JVM | None by itself |
 | Commits are events of their own | The scheduler charged them to the domain whose block decided them, against an allowance of 25 ms/s | None by itself |
@@ -63,6 +63,27 @@ So a round's messages need 16 ms, and the rest of the interval absorbs pauses. T
 | The slowest validator extends the interval to 4/3 of the median request, and the targets are 70 and 90% | Hostile requests made the base that of the slowest correct validator, added a half, and the load that is not per round fed back | The model in `RoundIntervalTest`: 60 ms without and 304 ms with hostile requests before; now less than a factor of two |
 | Votes leave a quarter of a round before the block, within 7 and 15 ms | 7 ms was the median round trip, and validators held a quarter to a third of a round's records on average | None by itself |
 | Small batches are merged only after seven slow rounds | Proposers sent 55 to 100 batches a second in most phases, and 130 without that rule | None by itself |
+
+## On 400 machines
+
+These compare f8956b5 with 36b9fddf, which has the changes above and many others, so they show no change by itself. Each cell is one trial.
+
+| | before | after |
+|---|---|---|
+| Median / p99 before the attack, in the trials of `silent` and `flood` | 305 / 477 and 308 / 490 ms | 252 / 422 and 326 / 577 ms; the second had lost four domains at its start |
+| Rounds a second, in the same phases | 13.6 and 14.3 | 16.4 and 16.3 |
+| A follower's young pauses, in the same phases | 15 and 20 ms/s | 10 and 12 ms/s |
+| Rounds a second under `silent`; under `flood` | 7.4; 4.8 | 12.4; 5.4 |
+
+**A flood still triples the round.** No single cost explains it. Estimated from the profiles and unit costs, a round then takes 51 ms: 14 for the commit, 15 for
+bytes (350 KB of blocks against 100), 19 for messages and 3 for signatures. Another 35% of the core does not depend on rounds, and the slowest machine sets the pace.
+
+**The limit on the extension broke the start.** All three trials convicted one to four correct domains in their first 30 s. Cold validators on slow machines requested
+155 to 250 ms and got 78 to 150, and touching the heap before the start took 4 to 15 s. The heap is now touched in the background, and for two grace periods the
+slowest validator gets its whole request.
+
+A domain whose blocks are still committed may now lag by 8 s, not 4. With two standbys 2.5 times as slow as the others and paused for 2 s, the simulator convicted their domain in 8 of 10 seeds. It did so in 7 once
+a validator's request no longer fell while it caught up, and in 1 with the longer lag.
 
 ## Tried without gain
 
@@ -73,6 +94,7 @@ So a round's messages need 16 ms, and the rest of the interval absorbs pauses. T
 
 ## Considered and not built
 
+- **Sweeping the groups every 400 ms, not 100.** It would save about 2.5% of a standby's core, but delayed early spares and returns beyond what the placement tests allow.
 - **Followers answer witnesses' queries.** That would free about 4% of a validator's core under `false-accuse`. But a follower is up to a round behind, and a witness would charge that to the accused.
 - **Rounds in bursts of three,** with one idle gap. It gains only if a round can be shorter than half the mean interval.
 
