@@ -207,7 +207,7 @@ stored as at 6d30442, without their ids, and on a version 1 genesis file. The la
 
 | use | machines | minutes | core-hours |
 |---|---|---|---|
-| 3,000 seeds, the small scenarios, seven attacks on six machines, and seven on one saturated machine each | 8 of eight cores | 14 | 15 |
+| 3,000 seeds, the small scenarios, eight attacks on six machines, and seven on one saturated machine each | 8 of eight cores | 14 | 15 |
 
 ## Total
 
