@@ -131,28 +131,15 @@ public final class Witness {
   private void chargeLateness(int object, MemberStatus status, long lateMs, long activeTimeMs) {
     Member member = status.getMember();
     latenessCounter.accept(1);
-    boolean full = shortTermBuckets.addLateness(object, member, lateMs, activeTimeMs);
-    full |= longTermBuckets.addLateness(object, member, lateMs, activeTimeMs);
+    boolean full = shortTermBuckets.addLateness(object, member.getDomain(), lateMs, activeTimeMs);
+    full |= longTermBuckets.addLateness(object, member.getDomain(), lateMs, activeTimeMs);
     if (full
         && !status.getComplained()
         && submittedComplaints.putIfAbsent(member.getReplicaId(), clock.getNow()) == null) {
       // The domain gets no free pause when it returns to the group.
-      longTermBuckets.fillBucket(object, member, activeTimeMs);
+      longTermBuckets.fillBucket(object, member.getDomain(), activeTimeMs);
       complaintCounter.accept(1);
       complaintSender.accept(member.getReplicaId());
-    }
-  }
-
-  /**
-   * A crashed host is late until it is reported down, which must not cost its successor the
-   * tolerated pause. The log counts that report as an offence, so it cannot be repeated freely.
-   */
-  private void refundCrashes() {
-    List<Integer> downHosts = context.clusterState().getStanding().getDownHostsList();
-    if (!downHosts.isEmpty()) {
-      long timeoutMs = context.host().cluster().getParameters().getSuspicionTimeoutMs();
-      shortTermBuckets.refundLateness(downHosts, timeoutMs);
-      longTermBuckets.refundLateness(downHosts, timeoutMs);
     }
   }
 
@@ -161,7 +148,6 @@ public final class Witness {
     if (objects.isEmpty() || context.clusterState().getCommitIndex() == queriedCommitIndex) {
       return;
     }
-    refundCrashes();
     List<ObjectWitness> active =
         objects.values().stream()
             .filter(ObjectWitness::isActive)

@@ -25,6 +25,7 @@ import io.cordon.protocol.runtime.HostContext;
 import io.cordon.replica.proto.Answer;
 import io.cordon.replica.proto.ProbeMessage;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -52,8 +53,36 @@ class StagedAttackTest {
     assertThat(listSanctionedHosts(simulation)).isEmpty();
   }
 
+  /** Nine correct witnesses may fetch 256 KiB/s for each of the three hostile members. */
   @Test
-  void theSuccessorOfACrashedHostMayPauseForTwoSeconds() {
+  void validGapsCostTheCorrectVotersLessThanTwiceTheWitnessesRate() {
+    Simulation simulation =
+        createSimulation(
+            createCluster(1, 1, THREE_HOSTILE_MEMBERS, ObjectState.EMPTY), "flood-gaps");
+    AtomicLong byteCount = new AtomicLong();
+
+    runStages(
+        simulation,
+        () -> {
+          simulation
+              .cluster
+              .getNetwork()
+              .addFilter(
+                  (sender, receiver, channel, message) -> {
+                    byteCount.addAndGet(
+                        channel == Channel.PROBE && Math.min(sender, receiver) > 3
+                            ? message.size()
+                            : 0);
+                    return true;
+                  });
+          simulation.runForMs(2_000);
+        });
+
+    assertThat((byteCount.get() >> 10) / 2).isBetween(9 * 256L, 2 * 9 * 3 * 256L);
+  }
+
+  @Test
+  void aCrashedHostGetsASuccessorInItsDomainThatMayPause() {
     Simulation simulation =
         createSimulation(
             createCluster(4, 1, THREE_HOSTILE_MEMBERS, ObjectState.EMPTY),
