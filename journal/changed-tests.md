@@ -193,3 +193,40 @@ forward, so the other standbys of its domain kept running. They now halt with it
 | `ScenarioIT`, `DataDirectoryTest`, `DistributedRunIT`, `OperationsIT`, `ReleaseIT` | Stricter, except that the status page may load its own script |
 
 The remaining changes to service, gateway, backup and block-limit tests were judged from their authors' descriptions and the test names alone.
+
+## From 8c0c9d1 to 70579ee
+
+Another model read the diffs of the modified and deleted tests, checkers, honest-fault scenarios and adversaries. It wrote none of them, except as the last paragraph says.
+Added cases and edits that follow a signature are not listed.
+
+### Not as strict
+
+| change | finding |
+|---|---|
+| The adversary dials 40 hosts and then 20 a second, after a flood on 400 machines failed | **An eased workload.** The onset is slower, and an attacker with more cores needs no limit. A high `--dial-rate` restores it. Only a run with that shows the onset. |
+| The votes for a flood's own batches share one queue | It sends as much, but its members stay timely, as documented. So `flood` no longer includes withholding; `mixed` and `FullBlockAttackTest` do. |
+| `DisplacementTest.substitutesThatWithholdTooAreDisplacedWithoutAnotherTransfer` deleted, and not listed | **The guarantee is gone:** a second wave waits for a transfer. Its successor checks another rule. `MassReplacementTest` still has the 15 s target. |
+| `AdmissionWindowTest`: a saturated host admits 256 to 331 calls of a burst, not 10 to 75, and holds 257, not 149 | Weaker because the rule is, and not listed. The limits followed the product's constant, and are literals again. `callsOfStalledBatches…` **passed without the mechanism that it tests**; it now checks that no window starts. |
+| `SuspicionTest`: blocks may lag by 8 s, not 4 | Weaker because the rule is. The test is more exact: it checks both sides of the limit, and that silence still takes 4 s. A hostile domain can lag by just under 8 s without this conviction. |
+| `ClockFaultTest`: a restart with clocks ahead refuses requests | Weaker in availability by design, and stricter in that it requires the refusal and the recovery |
+| The simulator confirms the time if the log began over 15 minutes behind; not listed | The same rule. Such a seed used to recover without operators. Any other unconfirmed time still fails. |
+| `check_shedding`, after `overload` failed | The burst's first second needs no receipt of a burst request. Every second now also needs a request that succeeds, which the old check lacked. |
+| `SlowHostsTest` and `FullBlockAttackTest`, for tests that were deleted earlier | They restore a part: half of the domains slow, not more than f; 10 domains, not 40. |
+
+### Accepted
+
+| change | reason |
+|---|---|
+| `pauses-under-attack`: no failure after 15 s, after its first condition of none at all failed | The first condition was wrong. Two hostile members of 6 exceed n - q, so the target is 15 s. It has no condition on purgatory. |
+| In an outage, an object must answer if *correct* hosts can form its quorum, after seed 41 failed | Nothing is promised of hostile members. It is stricter where a view lacks a quorum that spare domains could supply. |
+| `VALID_VIEW` allows a jump to the view's start time | Numbers still rise, and a fault-free seed allows no view change. |
+| `RequestTest`: a stall of 8 s, not 4 | Batches live twice as long. The assertions are the same. |
+| `DigestIndexTest` replaced by `DigestTableTest` | The same comparison with a scan, and collisions and removals too. The table has no heights that could overflow. |
+| `RoundIntervalTest`, `BlockLimitsTest`, `SubmissionBufferTest`, `CollectionTriggerTest`, `EligibilityTest`, `OrderingTest` | Exact values of the new rules. The bound on hostile domains is a third, not a half, except after a start. |
+| `OperatorChangesTest` restores no snapshot in one case | The restored copy could throw the expected exception in place of the tested one. |
+| `ReceiptSizeTest`, `OperationsIT`, `ReleaseIT`, `GatewayTest`, `GoldenReplayTest` | Stricter. The replay digest is of an unreleased version. |
+| A larger burst in `overload-four-managers`; two more kills in the interrupted rebuilds | Harder workloads with the same conditions |
+| `DistributedRunIT` builds no ahead-of-time cache | It had none before. |
+
+The reviewer changed two itself, which have had no second reading. `ProbeTest.aHeaderOfAViewBeforeARestart…` takes a height in place of a view, with the same two
+cases. `withhold-data` selects receivers by domain, because it withheld no block with three hosts a domain.

@@ -69,3 +69,54 @@ Only the failed seeds were run again after those changes.
 On real processes, the fault file refused the eleven new behaviors until 86b73db, because it had its own list of names. At that commit `bin/attack-matrix`
 passed for all eleven with its defaults (10 domains, 3 hostile, groups of 7, 20 s), and no request failed. `wrong-reply`, `withhold-replies`, `forge-receipt`,
 `steer-placement` and `flood` passed at de4eca2. The other twelve behaviors, 40 domains and groups of 20 were not run on real processes.
+
+## Second review
+
+Another model that wrote none of the code attacked 143f3bf and the commits up to 70579ee. It also wrote the fixes, except that of the download, and
+those have had no further review. Unless a row says otherwise, a run has 13 domains, groups of 7 and one seed. `StagedAttackTest` has the attacks
+that need a given ranking or schedule. None was run on real processes.
+
+### Fixed
+
+| attack | result | cause | fix |
+|---|---|---|---|
+| `repeat-heights`, one hostile member | All six correct members were displaced after 8 s, and their successors 9 s later | A witness counted a repeated height once, and a voter each time, so a voter served one height for each demand | Such a gap is invalid. A late vote must name the ordered size, which closes a variant for captured groups that was found by reading. |
+| Three members withhold, one of them of a late domain | Requests failed for 60 s, and the other two got no complaint | The late domain's probe was dropped, so the group did not look blocked | Such a member always counts as delaying |
+| Candidates stall a substitute | 65 s for each hostile domain; after eb303c2, 10 s that each drain or down report renewed | One candidate at a time, with a deadline each | A domain is awaited once while the vacancy lasts |
+| Sources repeat a chunk | A paced download of 20 MB had not ended after 80 s, against 1.1 s | The reply was free and earned the next request | 1054831; now 1.3 s against 1.2 s |
+| Headers of an obsolete view after a restart of the cluster | Requests failed for 67 s | A stalling candidate pinned the checkpoint that made them acceptable | The header's height decides |
+| Blocks withheld while a correct validator pauses for 2.08 s, every 15 s | 90% of requests failed for the whole minute | Each stall gave withholding members 20 s of grace | Members get it only after a stall of 3 s |
+| `false-accuse` while a correct host crashes | Its domain lost its rank; with two crashes it became late; a successor's 2 s pause put it in purgatory | Complaints preceded the down report, and filled the domain's buckets | Reports and batches have 1 s more. A refund of lateness was built too, and deleted when no run needed it. |
+| 13 of 40 domains resign on two hosts each and stall, on the state machine alone | A vacancy lasted 60 s with 3 hosts a domain | A wider attempt needed a domain with two thirds of its hosts idle | See below |
+
+| transfers that a host may have for a wider attempt | 10 hosts, 10 s transfers | 3 hosts, 3 s | cancelled in `MassReplacementTest` |
+|---|---|---|---|
+| 1, in a mostly idle domain | 30.0 s | 60.0 s | 226 |
+| The same, and 4 from the fourth attempt | 25.1 s | 29.4 s | over 1,000 |
+| 1 | 20.0 s | 36.4 s | 499 |
+| **1, and 2 from the fourth attempt** | 20.0 s | 29.6 s | 884 |
+
+### Open
+
+| attack | result at 11e4e88 | tried |
+|---|---|---|
+| `delay-answers`, 130 s, two seeds | 16 and 11 of about 4,000 requests fail, the last after 89 s | A bucket of 2 s ended the failures after 10 s, but sanctioned more paused hosts. Skipping the stall delay saved about 130 ms. A free hedge after a request to a suspected proposer makes the 22 s run of `AttackTest` pass, and gains nothing measurable here. |
+| `feign-gap`, the same | 133 and 192 fail, the last after 103 s | With a bucket of 2 s, 175 and 187; with half the gap allowance too, 21 and 37 |
+| `silent+false-accuse --hostile-members 2,2,2 --duration-ms 18000 --interruption PAUSE --cpu-slowdown 4` | A correct host enters purgatory in 4 of 8 seeds. Earlier it was 6, and none with 4 hosts a domain. In the traced run, one pause sufficed. | A bucket of 4 s left 1 seed, but `delay-answers` then fails `AttackTest`. No new demands to a late member left 1, but delayed true complaints. No new votes alone left 3. |
+| `flood-gaps`, 40 domains, three correct hosts that share all their groups with four hostile members | With six groups and 10 hosts a witness domain, all three enter purgatory after 7 s, at `--cpu-slowdown 3`. They are 94% busy, and 67% without the gaps. Three groups are not enough. | A rate for each replica, and asking the voters step by step, fixed four groups with one host a domain (purgatory after 6.5 s before). A budget for each voter would let captors exhaust it and starve a member. |
+
+The first three conflict. A relayed request takes 1.5 s, a paused host is late for up to 3 s, and a handover adds 1 s. No size of the
+bucket both holds that pause and keeps the sum below 5 s. The relayed path or the catch-up must become faster.
+
+With f hostile domains, one correct validator that starts with its clock an hour ahead lets them switch unconfirmed time on and off: every view was renumbered 39 times in 20 s.
+That is one fault more than the clock assumption allows. They cannot do it alone.
+
+### Failed
+
+- Blocks that were delayed by 120 or 400 ms to random validators, or shown to one: no gap between commits exceeded 200 ms, and active time kept up. These runs charged no processor time.
+- `stall` with each of `large-batches`, `valid-flood`, `flood` and `steer-placement` (3 hosts a domain) and `withhold-data` (9): no failed request or missed deadline.
+- `rotate-hosts` with 9 hosts a domain: the last failure was after 13 s.
+- Resigning all replicas of 13 domains with a capacity of 9 where 8.6 are needed: 25 s, with 10 s transfers.
+- `large-batches+false-accuse` in the six groups above: the hosts were 98% busy for 14 s, and not late.
+
+Memory was not attacked, because the simulator's states are small.

@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class AdmissionWindowTest {
   private static final int BURST_SIZE = 1_000;
+  private static final int TOLERATED_CALLS = 256;
 
   private final ReplicaHarness harness = new ReplicaHarness(4);
 
@@ -26,8 +27,7 @@ class AdmissionWindowTest {
     if (taskDelayMs < LoadMonitor.SATURATED_DELAY_MS) {
       assertThat(countBurstReceipts()).isEqualTo(BURST_SIZE);
     } else {
-      assertThat(countBurstReceipts())
-          .isBetween((long) AdmissionWindow.TOLERATED_CALLS, AdmissionWindow.TOLERATED_CALLS + 75L);
+      assertThat(countBurstReceipts()).isBetween((long) TOLERATED_CALLS, TOLERATED_CALLS + 75L);
     }
   }
 
@@ -69,8 +69,8 @@ class AdmissionWindowTest {
     }
 
     assertThat(harness.getMetric(0, "replica_refusals")).isZero();
-    assertThat(harness.getMetric(0, "replica_unanswered_calls"))
-        .isGreaterThan(3 * AdmissionWindow.TOLERATED_CALLS);
+    assertThat(harness.getMetric(0, "replica_unanswered_calls")).isGreaterThan(3 * TOLERATED_CALLS);
+    assertThat(harness.getMetric(0, "replica_admission_limited")).isZero();
   }
 
   @Test
@@ -98,7 +98,7 @@ class AdmissionWindowTest {
       harness.sendIncrement(0);
       harness.cluster.runForMs(2);
       assertThat(harness.getMetric(0, "replica_unanswered_calls"))
-          .isLessThanOrEqualTo(AdmissionWindow.TOLERATED_CALLS + 1);
+          .isLessThanOrEqualTo(TOLERATED_CALLS + 1);
     }
   }
 
