@@ -50,9 +50,6 @@ public final class ClientCore {
   /** Exceeds the largest result with a signature of every member. */
   private static final int MAX_RECEIPT_BYTES = 64 << 10;
 
-  private static final String LATE_COPY_REASON =
-      "a copy was ordered after the deadline; an earlier copy may have executed";
-
   private final ClusterIdentity cluster;
   private final ClientOptions options;
   private final ClientEnvironment environment;
@@ -315,7 +312,8 @@ public final class ClientCore {
     }
     boolean presumedLost =
         last.progress != Progress.WAITING
-            || health.getOvertakenMs(last.lastSendMs) >= hedging.getMaxSilenceMs();
+            || proposers.getOvertakenMs(pending.getObject(), last.lastSendMs)
+                >= hedging.getMaxSilenceMs();
     boolean free = host.isPresent() && isFreeAttempt(last, host.getAsInt(), nowMs);
     if (!free
         && waitedMs < hedging.getRetryDelayMs(presumedLost)
@@ -431,7 +429,7 @@ public final class ClientCore {
     if (pending.completed) {
       return;
     }
-    Outcome outcome = findOutcome(pending.request, receipt, state);
+    Outcome outcome = ReceiptOutcomes.findOutcome(pending.request, receipt, state);
     if (outcome == null) {
       ResultStatus status = receipt.getResult().getStatus();
       attempt.rejected =
@@ -449,36 +447,10 @@ public final class ClientCore {
       health.recordFailure(overtaken.host, overtaken.firstSendMs, nowMs);
     }
     pending.attempts.forEach(other -> health.recordUnusedHedge(other.host, attempt.firstSendMs));
+    proposers.recordReceipt(pending.getObject(), attempt.firstSendMs);
     proposers.recordBatchSize(pending.getObject(), receipt.getPath().getLeafCount(), nowMs);
     auditor.addReceipt(state, pending, receipt);
     completeRequest(pending, outcome);
-  }
-
-  /**
-   * Returns null for a status that describes one copy only. For example, a result binds the request
-   * but not its signature, so a proposer can have a damaged copy certified as not authentic.
-   */
-  private static @Nullable Outcome findOutcome(
-      SignedRequest request, Receipt receipt, VerifiedState state) {
-    Request content = request.getRequest();
-    if (receipt.getResult().getStatus() != ResultStatus.RESULT_STATUS_EXECUTED
-        && receipt.getResult().getLogTimeMs()
-            > content.getDeadlineMs() + content.getRetentionMs()) {
-      // The object may have forgotten an earlier execution, and have reused the request id since.
-      return new Outcome.Unknown(LATE_COPY_REASON);
-    }
-    return switch (receipt.getResult().getStatus()) {
-      case RESULT_STATUS_EXECUTED -> new Outcome.Certified(request, receipt, state);
-      case RESULT_STATUS_REQUEST_ID_REUSED ->
-          new Outcome.Refused(
-              RefusalCause.REQUEST_ID_REUSED, "the request id was used with another payload");
-      case RESULT_STATUS_SERVICE_FAILED ->
-          new Outcome.Refused(RefusalCause.SERVICE_FAILED, "the service failed on the request");
-      case RESULT_STATUS_BUDGET_EXCEEDED ->
-          new Outcome.Refused(RefusalCause.SERVICE_FAILED, "the request exceeded its budget");
-      case RESULT_STATUS_DEADLINE_PASSED -> new Outcome.Unknown(LATE_COPY_REASON);
-      default -> null;
-    };
   }
 
   private void completeRequest(PendingRequest pending, Outcome outcome) {

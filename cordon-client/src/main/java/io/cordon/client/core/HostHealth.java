@@ -136,11 +136,6 @@ final class HostHealth {
     return getEntry(host).suspected;
   }
 
-  /** Returns by how much the latest request with a receipt is younger than {@code sendMs}. */
-  long getOvertakenMs(long sendMs) {
-    return latestAnsweredSendMs - sendMs;
-  }
-
   /** Returns for how long other hosts have answered later requests while this one returned none. */
   long getSilenceMs(int host) {
     Entry entry = getEntry(host);

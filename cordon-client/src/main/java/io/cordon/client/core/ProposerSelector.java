@@ -33,6 +33,7 @@ final class ProposerSelector {
     double meanBatchSize;
     long nextChangeMs = Long.MIN_VALUE;
     long lastReceiptMs = Long.MIN_VALUE;
+    long latestAnsweredSendMs = Long.MIN_VALUE / 2;
     long nextFreeHedgeMs = Long.MIN_VALUE;
   }
 
@@ -89,6 +90,17 @@ final class ProposerSelector {
     }
     entry.nextFreeHedgeMs = nowMs + intervalMs;
     return true;
+  }
+
+  void recordReceipt(int object, long sendMs) {
+    entries[object].latestAnsweredSendMs = Math.max(entries[object].latestAnsweredSendMs, sendMs);
+  }
+
+  /**
+   * Returns by how much the object's latest request with a receipt is younger than {@code sendMs}.
+   */
+  long getOvertakenMs(int object, long sendMs) {
+    return entries[object].latestAnsweredSendMs - sendMs;
   }
 
   void recordBatchSize(int object, int batchSize, long nowMs) {
