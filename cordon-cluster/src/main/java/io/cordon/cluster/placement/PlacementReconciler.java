@@ -120,7 +120,11 @@ public final class PlacementReconciler {
   private void planVacancies(GroupState group, Demand demand) {
     int domainsPerVacancy = (2 << group.placement.getMissedAttemptCount()) - 1;
     int quorumWidth = -demand.quorumMargin() * domainsPerVacancy;
-    int width = demand.urgentCount() * domainsPerVacancy + demand.unresponsiveCount();
+    int width =
+        Math.min(
+                demand.urgentCount() * domainsPerVacancy,
+                demand.urgentCount() + countAlternatives(group))
+            + demand.unresponsiveCount();
     List<Integer> skippedDomains = new ArrayList<>();
     int index = 0;
     for (int domain : Penalties.rankDomains(state, group)) {
@@ -150,6 +154,19 @@ public final class PlacementReconciler {
       }
     }
     purgatory.releaseEarly(group, hostlessDomains, quorumWidth - index);
+  }
+
+  /**
+   * Returns the most domains that an attempt must pass: one slow one for each missed attempt, and
+   * the faulty ones. Those that are ineligible rank last already.
+   */
+  private int countAlternatives(GroupState group) {
+    long ineligibleCount =
+        state.roster.getActiveDomains().stream()
+            .filter(domain -> Penalties.isIneligible(state, group, domain))
+            .count();
+    return group.placement.getMissedAttemptCount()
+        + (int) Math.max(0, state.roster.getMaxFaulty() - ineligibleCount);
   }
 
   /**

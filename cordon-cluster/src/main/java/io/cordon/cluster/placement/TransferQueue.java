@@ -53,7 +53,9 @@ final class TransferQueue {
   private final PriorityQueue<Request> requests =
       new PriorityQueue<>(
           Comparator.comparing(Request::priority)
-              .thenComparingInt(Request::quorumMargin)
+              .thenComparingInt(
+                  request ->
+                      request.quorumMargin() - request.group().placement.getMissedAttemptCount())
               .thenComparingInt(request -> request.group().object));
 
   TransferQueue(ClusterState state, ViewChanges viewChanges, HostSelector hostSelector) {
