@@ -80,7 +80,8 @@ Each figure is the difference between samples with more than 8 MB/s and with no 
 machines. The two changes of the second row were not separated, and the later trial also started fewer transfers. Under `mixed`, which exhausts the reserve, pauses took 3.7 ms a MB.
 
 **The costs.** An ordinary host is resident with about 1,420 MiB from the start, where the mean was 1,230. A restart reads its snapshots from the disk; that was not timed.
-Touching the first 512 MiB before the start took 4 to 15 s, so a background thread does it.
+Touching the first 512 MiB before the start took 4 to 15 s, so a background thread does it. At first its arrays stayed until the next marking cycle, because a promoted
+list still referred to them, and 10 of 279 hosts exceeded 1.5 GiB. The references are now cleared.
 
 ## Pacing
 

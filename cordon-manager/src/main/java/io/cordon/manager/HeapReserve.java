@@ -3,8 +3,7 @@ package io.cordon.manager;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.ref.Reference;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
 
 /**
  * Keeps the heap's pages for its next growth, such as a state transfer, resident. On a virtual
@@ -76,13 +75,15 @@ final class HeapReserve {
    * Fills {@code oldPool} to {@code targetBytes} with arrays that the next young collection frees.
    */
   static void touchPages(MemoryPoolMXBean oldPool, long targetBytes) throws InterruptedException {
-    List<byte[]> arrays = new ArrayList<>();
-    while (oldPool.getUsage().getUsed() < targetBytes) {
+    byte[][] arrays = new byte[Math.toIntExact(targetBytes / ARRAY_BYTES)][];
+    for (int i = 0; i < arrays.length && oldPool.getUsage().getUsed() < targetBytes; i++) {
       long startNs = System.nanoTime();
-      arrays.add(new byte[ARRAY_BYTES]);
+      arrays[i] = new byte[ARRAY_BYTES];
       Thread.sleep(
           Duration.ofNanos(SLEEP_FACTOR * Math.min(MAX_TOUCH_NS, System.nanoTime() - startNs)));
     }
+    // If the outer array was promoted, its references would keep the others until the next cycle.
+    Arrays.fill(arrays, null);
     Reference.reachabilityFence(arrays);
   }
 }
