@@ -255,6 +255,7 @@ final class Failover {
 
   void onResignation(int host, Resignation resignation) {
     if (host == ballotHost && resignation.getBallot() == acceptor.getPromisedBallot()) {
+      lagMonitor.recordResignation(environment.getMonotonicTimeMs());
       expireElectionTimeout();
     }
   }

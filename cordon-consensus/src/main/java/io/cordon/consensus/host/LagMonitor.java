@@ -18,9 +18,12 @@ final class LagMonitor {
   static final int MAX_TICK_DURATION_MS = 250;
 
   /** It doubles with each handover, so that equally slow standbys stop exchanging the role. */
-  static final int MIN_BACKOFF_MS = 60_000;
+  static final int MIN_BACKOFF_MS = 30_000;
 
-  private static final int MAX_BACKOFF_MS = 64 * MIN_BACKOFF_MS;
+  private static final int MAX_BACKOFF_MS = 128 * MIN_BACKOFF_MS;
+
+  /** A successor inherits its predecessor's lag, and needs seconds to catch up. */
+  static final int CATCH_UP_TIMEOUT_MS = 6_000;
 
   private long previousTickMs;
   private long lagDurationMs;
@@ -47,6 +50,13 @@ final class LagMonitor {
     long tickDurationMs = Math.clamp(nowMs - previousTickMs, 0, MAX_TICK_DURATION_MS);
     lagDurationMs = lagging ? lagDurationMs + tickDurationMs : 0;
     previousTickMs = nowMs;
+  }
+
+  /**
+   * Keeps a successor from passing the role on, and so back to the slow host, while it catches up.
+   */
+  void recordResignation(long nowMs) {
+    nextHandoverMs = Math.max(nextHandoverMs, nowMs + CATCH_UP_TIMEOUT_MS);
   }
 
   /** Returns whether the validator must resign at {@code nowMs}, and if so starts the backoff. */

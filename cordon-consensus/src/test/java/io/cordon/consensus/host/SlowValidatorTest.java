@@ -39,6 +39,16 @@ final class SlowValidatorTest {
   }
 
   @Test
+  void successorKeepsTheRoleForTheCatchUpTimeout() {
+    LogCluster cluster = startWithSlowHosts(3);
+    cluster.waitUntil(() -> countTakeovers(cluster, 3) == 2, 25_000);
+
+    cluster.runForMs(LagMonitor.CATCH_UP_TIMEOUT_MS - 1_000);
+
+    assertThat(countTakeovers(cluster, 3)).isEqualTo(2);
+  }
+
+  @Test
   void uniformlySlowClusterKeepsItsValidators() {
     LogCluster cluster = startWithSlowHosts(21);
     cluster.waitForCluster(5_000);
