@@ -67,7 +67,7 @@ public final class AdversaryMain implements Callable<Integer> {
   @Option(
       names = "--dial-rate",
       description = "Further hosts that a flood addresses a second. Default: ${DEFAULT-VALUE}.")
-  int dialRate = 20;
+  int dialRate = 100_000;
 
   @Option(
       names = "--attack-on-stdin",
