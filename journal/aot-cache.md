@@ -45,8 +45,8 @@ hosts without the cache had the most. Figures are for seconds 4 to 10 of the flo
 | **Cache** | 91 to 97 | 22 / 1.5 / 18 | 32 to 63 |
 | Cache, C2 after 65,536 calls | 86 | 27 / 1.6 / 7 | 49 to 52 |
 
-So the cache does not remove C2's work: the JVM optimizes a trained method only after 2,048 calls. Delaying that frees idle time and costs the
-event loop as much as it gains in latency.
+So the cache does not remove C2's work: the JVM optimizes a trained method only after 2,048 calls. Delaying that frees idle time, but slows the
+event loop, and timers were no less late.
 
 ## What failed
 
@@ -63,5 +63,8 @@ event loop as much as it gains in latency.
 - **C1 alone uses the least CPU in a flood's first seconds,** but its event loop needs a third more for ever.
 
 ## Limits
+
+The compilation has moved, not vanished. In a later trial with the pacing, no domain was convicted at the start, but C2 took 23 to 45% of a validator's
+core for 35 s, and the log ran 3 to 5 rounds a second meanwhile. Whether the one causes the other was not tested.
 
 The training cluster has one host in each domain, so failover and a remote feed are compiled on first use, as before.

@@ -91,3 +91,6 @@ list still referred to them, and 10 of 279 hosts exceeded 1.5 GiB. The reference
   floor stays at 20 MB/s for P4, so on a host that a flood has saturated, a transfer still competes with requests.
 - Under `mixed`, correct hosts deleted 2,587 unfinished downloads. A download lost its precedence after 200 ms without a chunk, and to any better-ranked candidate. It now
   keeps it through gaps of 1 s, and within its priority once it is a quarter complete. The gain was not measured by itself.
+- In the next `mixed` trial, P4 was still violated 14 times. Five late hosts received 5 to 12 MB/s and completed a state every 10 to 25 s, while wide attempts put
+  30 or more candidates on one object's sources. By reading, the candidate for a group's second vacancy also waits behind later first candidates. A change for
+  that was dropped, because its test passed without it.
