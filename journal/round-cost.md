@@ -82,9 +82,12 @@ bytes (350 KB of blocks against 100), 19 for messages and 3 for signatures. Anot
 155 to 250 ms and got 78 to 150, and touching the heap before the start took 4 to 15 s. The heap is now touched in the background, and for two grace periods the
 slowest validator gets its whole request.
 
-The next two trials convicted nobody at their start. But in the first, a validator whose machine always requested 250 ms resigned, both fast successors resigned after 2 s for the lag
+The next four trials, at f93d303e, convicted nobody at their start. Before their faults they had medians of 237, 255, 260 and 286 ms at 21.6, 18.9, 17.8 and 15.5 rounds a second.
+The pauses sanctioned nobody. `flood` left 5.5 rounds a second and a median of 887 ms, and `mixed` 4.2 rounds.
+
+In the slowest of them, that of `flood`, a validator whose machine always requested 250 ms resigned, both fast successors resigned after 2 s for the lag
 that they had inherited, and the role returned to it. Its backoff of 60 s kept it there while the load rose, and its domain was convicted. It also held the interval at 4/3 of the
-median request for the whole trial. A successor now has 6 s to catch up, and the first backoff is 30 s.
+median request for the whole trial. A successor now has 6 s to catch up, and the first backoff is 30 s. Only `SlowValidatorTest` has checked that so far.
 
 A domain whose blocks are still committed may now lag by 8 s, not 4. With two standbys 2.5 times as slow as the others and paused for 2 s, the simulator convicted their domain in 8 of 10 seeds. It did so in 7 once
 a validator's request no longer fell while it caught up, and in 1 with the longer lag.
