@@ -158,6 +158,15 @@ public final class HostSelector {
   }
 
   /**
+   * Hosts differ in speed, so a domain with several keeps their queues short, and the first host
+   * that finishes takes the next vacancy.
+   */
+  int selectVacancyHost(List<Integer> hosts) {
+    return selectUrgentHost(
+        hosts, hosts.size() < MAX_TRANSFERS_PER_HOST ? MAX_TRANSFERS_PER_HOST : 2);
+  }
+
+  /**
    * A spare or move waits for a least loaded host, which builds one at a time. The host of a former
    * member still has the copy, so it needs no transfer slot.
    */

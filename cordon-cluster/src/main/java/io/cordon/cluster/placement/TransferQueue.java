@@ -53,6 +53,7 @@ final class TransferQueue {
   private final PriorityQueue<Request> requests =
       new PriorityQueue<>(
           Comparator.comparing(Request::priority)
+              .thenComparingLong(this::computeVacancyStartMs)
               .thenComparingInt(
                   request ->
                       request.quorumMargin() - request.group().placement.getMissedAttemptCount())
@@ -89,6 +90,18 @@ final class TransferQueue {
     }
   }
 
+  /**
+   * Returns when the group's first attempt began, for a request of priority VACANCY, and otherwise
+   * 0.
+   */
+  private long computeVacancyStartMs(Request request) {
+    GroupState group = request.group();
+    return request.priority() != Priority.VACANCY
+        ? 0
+        : group.placement.getAttemptDeadlineMs()
+            - (group.placement.getMissedAttemptCount() + 1) * state.timeouts.attemptMs;
+  }
+
   private int selectHost(Request request) {
     boolean spare = request.initialState() == State.SPARE;
     List<Integer> hosts =
@@ -107,8 +120,7 @@ final class TransferQueue {
     }
     return switch (request.priority()) {
       case QUORUM -> hostSelector.selectUrgentHost(hosts, Integer.MAX_VALUE);
-      case VACANCY, EARLY_SPARE ->
-          hostSelector.selectUrgentHost(hosts, HostSelector.MAX_TRANSFERS_PER_HOST);
+      case VACANCY, EARLY_SPARE -> hostSelector.selectVacancyHost(hosts);
       case ALTERNATIVE -> hostSelector.selectAlternativeHost(request.group(), hosts);
       case FIRST_CANDIDATE, FURTHER_CANDIDATE ->
           hostSelector.selectBackgroundHost(request.group(), hosts);

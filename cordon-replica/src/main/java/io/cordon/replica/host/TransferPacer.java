@@ -1,5 +1,7 @@
 package io.cordon.replica.host;
 
+import io.cordon.protocol.Views;
+import io.cordon.protocol.proto.View;
 import io.cordon.replica.store.ReplicaRole;
 
 /** Makes the host's downloads yield to its requests, and to more urgent or older downloads. */
@@ -67,18 +69,21 @@ public final class TransferPacer {
 
   /**
    * Returns the {@code download} argument of the other methods, whose lower values have precedence
-   * within a priority. An {@code advanced} download comes first, then each group's best-ranked
-   * candidate, and then the older download.
+   * within a priority. An {@code advanced} download comes first, then each group's first candidate
+   * for each missing member, and then the older download.
    */
   public static long computePrecedence(ReplicaRole role, long downloadNumber, boolean advanced) {
     if (advanced) {
       return downloadNumber;
     }
-    long index =
-        1
-            + role.getGroup().getCandidatesList().stream()
-                .takeWhile(candidate -> candidate.getReplicaId() != role.getReplicaId())
-                .count();
+    View view = role.getGroup().getView();
+    long earlierCount =
+        role.getGroup().getCandidatesList().stream()
+            .takeWhile(candidate -> candidate.getReplicaId() != role.getReplicaId())
+            .count();
+    int neededCount =
+        role.getGroup().getQuorumAtRisk() ? Views.getQuorum(view) : view.getReplicaCount();
+    long index = 1 + earlierCount / Math.max(1, neededCount - view.getMembersCount());
     return (index << Integer.SIZE) + downloadNumber;
   }
 
