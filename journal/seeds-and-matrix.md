@@ -60,4 +60,47 @@ each second succeeds. Goodput still dips at the start: 33 and 50 receipts in the
 ## A failure that did not recur
 
 `OperationsIT.membershipChangesCauseNoFailedRequest` had failed once: the new host was not ready after 90 s, and connections to one old host failed. That fits a dead
-manager, but its log was gone. Ten runs at load averages of 70 to 160 passed. The test now quotes the managers' warnings.
+manager, but its log was gone. Ten runs at load averages of 70 to 160 passed, as did seven on two cores. The test now quotes the managers' warnings.
+
+## Final runs
+
+All at 92e2b5cb, once each. Seeds 1 to 10,000 passed.
+
+### Honest faults
+
+The 15 small scenarios passed on 8-core machines of their own. `overload` passed three times, with medians of 2,078, 2,043 and 2,460 ms against its limit of 2,500.
+The eight with 120 managers passed on the otherwise idle 32-core machine:
+
+| scenario | failed requests | result |
+|---|---|---|
+| `pauses`; `pauses-300-objects` | 0; 0 | p99 921 and 993 ms |
+| `pinned-domain`; interrupted | 0; 16 | 300 replicas in 6.7 and 14.0 s |
+| `six-domains`; interrupted | 24; 28 | 314 replicas in 7.0 and 10.4 s |
+| `thirteen-domains` | 95 | 229 replicas in 5.9 s; failovers of 106 to 119 ms |
+| `partition` | None after the heal | Service 2.6 s after the heal, against 1.5 s at bd08d10 |
+
+On earlier commits and beside other work, `pauses` failed 16 and 32 requests, and `partition` took 4.4 and 3.2 s. With 30 managers, a partition ended no later than in 0.1.0.
+Both interrupted scenarios once hit no source, because the conviction came after their last kill. They now kill two more hosts.
+
+### The attack matrix
+
+**28 of 60 runs failed.** Four sets of machines each ran 15, and passed 1, 11, 7 and 13. The attack began 12 s into the load, on cold JVMs.
+
+| failure | groups of 7 | groups of 20 |
+|---|---|---|
+| Correct hosts in purgatory, mostly with failed requests | `fork`, `outrun-members`, `corrupt-snapshot`, `stall`, `false-witness`, `flood`, `valid-flood` | `silent`, `wrong-reply`, `fork`, `forge-receipt`, `select-witnesses`, `feign-gap`, `rotate-hosts`, `starve-members`, `starve-and-probe`, `outrun-members`, `large-batches`, `corrupt-snapshot`, `stall`, `valid-flood` |
+| Only failed requests, in groups with at most n - q hostile members | `silent`, `select-witnesses`, `rotate-hosts` | `mixed` |
+| Only failed requests, after 15 s in blocked groups | `delay-answers`, `feign-gap` | `delay-answers` |
+
+The last row is a weakness of the protocol, which the simulator shows too. The others point to slow, saturated machines, but no run on faster ones has confirmed that:
+
+- Of 74 correct hosts in purgatory, 70 were on five of the 20 machines. Those five also logged 73 of the 77 s of event loop delays.
+- In 22 of the 28 failed runs, the median machine was at least 94% busy. So it was in 8 of the 32 that passed.
+- In the `silent` run with groups of 7, the compilers took 44% of a core for each manager before the attack, and the hypervisor 18% of a core on each machine. In a
+  rehearsal at 1dc46997, before the ahead-of-time cache, these were 26% and 5%. There `silent` passed with groups of 20. So a regression since then is not ruled out.
+- That run failed 246 requests in groups with two silent members, which need all five correct ones. The four such groups with most failures each had two members on the
+  slowest machine. However, a group with one silent member and two on that machine failed none.
+
+In 10 domains with 70 ms rounds, 27 of 28 behaviors passed at f93d303e. `mixed` failed 45 requests while 120 other JVMs started beside it.
+
+The next matrix should give each manager a machine of its own and a warm-up of 30 s.
