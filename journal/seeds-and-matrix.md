@@ -95,7 +95,7 @@ Both interrupted scenarios once hit no source, because the conviction came after
 The last row is a weakness of the protocol, which the simulator shows too. The others point to slow, saturated machines, but no run on faster ones has confirmed that:
 
 - Of 74 correct hosts in purgatory, 70 were on five of the 20 machines. Those five also logged 73 of the 77 s of event loop delays.
-- In 22 of the 28 failed runs, the median machine was at least 94% busy. So it was in 8 of the 32 that passed.
+- In 23 of the 28 failed runs, the median machine was at least 94% busy. So it was in 8 of the 32 that passed.
 - In the `silent` run with groups of 7, the compilers took 44% of a core for each manager before the attack, and the hypervisor 18% of a core on each machine. In a
   rehearsal at 1dc46997, before the ahead-of-time cache, these were 26% and 5%. There `silent` passed with groups of 20. So a regression since then is not ruled out.
 - That run failed 246 requests in groups with two silent members, which need all five correct ones. The four such groups with most failures each had two members on the
