@@ -81,13 +81,33 @@ single pauses put a domain's hosts in purgatory.
 - The refusals in healthy objects at 6d30442 were first put down to a limit on unanswered calls. They came from the admission window.
 - The first trials started the load as soon as `/readyz` answered, and so measured the transfers of 300 spares.
 
+## After late domains
+
+[late-domains.md](late-domains.md), [round-cost.md](round-cost.md), [transfer-cost.md](transfer-cost.md) and [aot-cache.md](aot-cache.md) describe the changes. Each column has
+many of them, and a cell is one trial's failed requests. The trials at 36b9fddf and f93d303e skipped the read-back, so P1 is undecided there.
+
+| trial | e8d1dc4 | f8956b5 | 36b9fddf | f93d303e | 772ab6db | 92e2b5cb |
+|---|---|---|---|---|---|---|
+| Steady median, ms | About 280 | 302 to 314 | 252 to 326 | 237 to 286 | 209 to 216 | 203 to 237 |
+| `false-accuse` | 0 | 6,891 | | | 0 | 0 |
+| `valid-flood` | | 18,336 | | | | 0 |
+| `flood` | 606,418 | 46,241 | 24,298 | 3,529 (eased) | 7,688 | 19,790; 11,612; 9,131 |
+| `withhold-replies` | 688,034 | 128,161 | | | | 17,422, until 9.8 s |
+| `silent` | | 288,754 | 42,353, until 11.8 s | | | 35,426, until 11.3 s |
+| `mixed`, and its P4 violations | | | 325,414; 11 | 170,425; 14 (eased) | 127,134; 39 | 128,564; 11 |
+| Pauses, and sanctioned hosts | | 182; 0 | | 0; 0 | | 0; **3** |
+
+- The first two `mixed` trials ended 35 and 40 s into the attack with vacancies open, so their violations are lower bounds. The first two floods lasted 33 s, and the first `silent` 35 s.
+- From f93d303e on, flooders vote for real batches before their own junk. At f93d303e they also dialled only 20 hosts a second. That eased a test that had failed, so the default was restored.
+- At 36b9fddf one to four correct domains were convicted at each start, and at f93d303e one during a ramp. None was in the 15 later trials.
+- The change between the last two columns, shorter queues and the oldest vacancy first, has no test of its own. Its evidence is that one pair of trials.
+
 ## Open
 
-- **Withholding.** Members are removed at about 3 a second, and 126 groups were blocked. Nearly half of the substitutes are hostile, and hosts that leave
-  purgatory displace correct members again. Why complaints reach a majority so slowly is not located.
-- **Silent members.** Complaints start about 50 candidates a second and up to 48 are cancelled. Transfers of 11 MB/s saturate the hosts, their probe requests fall from
-  112 a second to 9, and resident memory reaches 2.7 GiB.
-- **A flood's first 10 s** have 87% of its failures. Hosts accept about 300 connections and compile new code then.
-- **Rounds under a flood** last 200 ms, although validators are only 68% busy. That alone triples the latency.
-- **The tail of a recovery.** Under the flood, 49 of the liar's 52 replicas were replaced within 5 s, and the last after 15 s.
-- The 182 requests that failed in the pauses were refused for overload, and their clients had no retry budget left (from one load machine's sample).
+- **P4 under `mixed`.** About 480 states must be copied at 18 a second, which leaves no slack. Roughly a third of the bytes go to candidates that are cancelled. A second
+  spare on disk would halve the transfers.
+- **Complaints after a pause.** One member of object 120 paused at 25 s and still lagged at 36 s. At 33 s it and two members that had not paused each had a majority. One of those
+  had a load delay of at most 8 ms. The metrics do not show which item was late.
+- **Early spares** start and are cancelled within a second, 330 to 470 times at a flood's onset and about 370 times in one trial of ten pauses. They add load when it is least affordable.
+- **Flooders become late members,** and each flood ended with about 500 of their replicas displaced or resigned. A hostile spare that lags costs a whole attempt.
+- **Rounds under a flood** last 165 ms, although the median validator is only 60% busy.

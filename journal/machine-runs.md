@@ -191,7 +191,7 @@ P1 is undecided in those six. No receipt in any trial violated it.
 
 Three machines were lost in the 11 minutes, each while its manager started, for a cause that is not known. Each loss blocked a barrier. The first replacement could not
 build its state files, because the stored format had changed since the roots were computed, and that went unnoticed for two minutes. So all trials ran on prescriptions
-stored as at 6d30442, without their ids, and on a version 1 genesis file. The last series used a patched coordinator that skips a host after 20 s of silence. It lost three more machines. The script still lacks that option.
+stored as at 6d30442, without their ids, and on a version 1 genesis file. The last series used a patched coordinator that skips a host after 20 s of silence. It lost three more machines.  The script now has that option.
 
 ## The cost of a round
 
@@ -209,6 +209,18 @@ stored as at 6d30442, without their ids, and on a version 1 genesis file. The la
 |---|---|---|---|
 | 3,000 seeds, the small scenarios, eight attacks on six machines, and seven on one saturated machine each | 8 of eight cores | 14 | 15 |
 
+## Late domains
+
+[disputes-at-scale.md](disputes-at-scale.md#after-late-domains) has the results. Each large cluster had 400 hosts, eight load machines of four cores and a coordinator of six. No machine was lost.
+
+| use | commit | minutes | core-hours |
+|---|---|---|---|
+| Start and preload; `silent`, `flood`, `mixed` | 36b9fddf | 18 | 128 |
+| Start and preload; `flood`, `mixed`, recoveries, pauses, 56,000 requests/s | f93d303e | 24 | 179 |
+| `mixed`, `flood`, `false-accuse` | 772ab6db | 12 | 86 |
+| Twelve trials, each with its read-back | 92e2b5cb | 41 | 297 |
+| 30 further machines of eight cores: 10,000 seeds, the small scenarios, the attack matrix | 92e2b5cb | 19 | 78 |
+
 ## Total
 
-All runs together used about 2,280 core-hours.
+All runs together used about 3,100 core-hours.
