@@ -105,9 +105,9 @@ many of them, and a cell is one trial's failed requests. The trials at 36b9fddf 
 ## Open
 
 - **P4 under `mixed`.** About 480 states must be copied at 18 a second, which leaves no slack. Roughly a third of the bytes go to candidates that are cancelled. A second
-  spare on disk would halve the transfers.
+  spare on disk would save about 200 of the transfers, by estimate.
 - **Complaints after a pause.** One member of object 120 paused at 25 s and still lagged at 36 s. At 33 s it and two members that had not paused each had a majority. One of those
-  had a load delay of at most 8 ms. The metrics do not show which item was late.
+  had a load delay of at most 8 ms in samples 4 s apart. The metrics do not show which item was late.
 - **Early spares** start and are cancelled within a second, 330 to 470 times at a flood's onset and about 370 times in one trial of ten pauses. They add load when it is least affordable.
 - **Flooders become late members,** and each flood ended with about 500 of their replicas displaced or resigned. A hostile spare that lags costs a whole attempt.
 - **Rounds under a flood** last 165 ms, although the median validator is only 60% busy.
