@@ -108,15 +108,7 @@ class ProbeTest {
 
   @Test
   void votersThatWithholdABatchGetComplaintsAndTheirVictimDoesNot() {
-    harness
-        .cluster
-        .getNetwork()
-        .addFilter(
-            (from, to, channel, frame) ->
-                from > 4
-                    || (channel == Channel.PROBE
-                        ? Messages.parseTrusted(ProbeMessage.parser(), frame).getAnswersCount() == 0
-                        : to < 5));
+    withholdBatchesFromLastTwoMembers();
 
     harness.incrementCounter(0);
     harness.cluster.runForMs(15_000);
@@ -129,15 +121,7 @@ class ProbeTest {
 
   @Test
   void aRestartedMemberThatVotersStarveNeitherVotesNorGetsComplaints() {
-    harness
-        .cluster
-        .getNetwork()
-        .addFilter(
-            (from, to, channel, frame) ->
-                from > 4
-                    || (channel == Channel.PROBE
-                        ? Messages.parseTrusted(ProbeMessage.parser(), frame).getAnswersCount() == 0
-                        : to < 5));
+    withholdBatchesFromLastTwoMembers();
     harness.incrementCounter(0);
     harness.getHost(5).restart();
     harness.getHost(6).restart();
@@ -314,5 +298,17 @@ class ProbeTest {
 
   private static boolean hasBatches(ProbeMessage message) {
     return message.getRelayedBatchesCount() + message.getAnswersCount() > 0;
+  }
+
+  private void withholdBatchesFromLastTwoMembers() {
+    harness
+        .cluster
+        .getNetwork()
+        .addFilter(
+            (from, to, channel, frame) ->
+                from > 4
+                    || (channel == Channel.PROBE
+                        ? Messages.parseTrusted(ProbeMessage.parser(), frame).getAnswersCount() == 0
+                        : to < 5));
   }
 }
