@@ -4,12 +4,14 @@ import com.google.protobuf.ByteString;
 import io.cordon.cli.backup.BackupDirectory;
 import io.cordon.cli.backup.CertifiedSnapshot;
 import io.cordon.cli.backup.ObjectBackup;
+import io.cordon.cli.backup.StateMigration;
 import io.cordon.cli.setup.CertifiedSpec;
 import io.cordon.cli.setup.ClusterDirectory;
 import io.cordon.cli.setup.ClusterInitializer;
 import io.cordon.cli.setup.ClusterSpec;
 import io.cordon.cli.setup.InitialStates;
-import io.cordon.execution.ExpiryHorizon;
+import io.cordon.cli.setup.ServiceSpec;
+import io.cordon.execution.ObjectState;
 import io.cordon.manager.StateFile;
 import io.cordon.protocol.ClusterIdentity;
 import java.io.IOException;
@@ -17,6 +19,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -66,24 +69,25 @@ final class RestoreClusterCommand implements Callable<Integer> {
       certified.checkSameOperators(spec);
     }
     adoptConfig(spec, source, newest);
-    long expiryOffsetMs = spec.getService().computeUpgradeExpiryOffsetMs();
-    spec.setService(spec.getService().withCurrentRevision());
+    ServiceSpec savedService = spec.getService();
+    UnaryOperator<ObjectState> migration =
+        state ->
+            StateMigration.migrateState(state, savedService, newest.getStatement().getLogTimeMs());
+    spec.setService(savedService.withCurrentRevision());
     List<Integer> objects = IntStream.range(0, source.getObjectCount()).boxed().toList();
     BackupReport report = new BackupReport(output, objects);
     List<ByteString> roots = new ArrayList<>();
     for (int object : objects) {
       ObjectBackup backup = backups.readObject(object);
       report.addObject(backup);
-      roots.add(ExpiryHorizon.shiftExpiries(backup.state(), expiryOffsetMs).getRoot());
+      roots.add(migration.apply(backup.state()).getRoot());
     }
     spec.setInitialStateRoots(roots);
     ClusterDirectory directory = ClusterInitializer.initializeCluster(spec, outputDirectory);
     InitialStates.writeInitialStates(
         directory,
         (object, file) -> {
-          StateFile.writeState(
-              file,
-              ExpiryHorizon.shiftExpiries(backups.readObject(object).state(), expiryOffsetMs));
+          StateFile.writeState(file, migration.apply(backups.readObject(object).state()));
           output.printProgress(
               "[%d/%d] object %d: written".formatted(object + 1, objects.size(), object));
         });

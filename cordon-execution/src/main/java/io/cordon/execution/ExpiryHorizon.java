@@ -44,25 +44,4 @@ public final class ExpiryHorizon {
     return new Entry(
         ByteBuffer.allocate(Long.BYTES).putLong(horizonMs).array(), Entry.NEVER_EXPIRES);
   }
-
-  /** Returns {@code state} with the expiry of every service entry moved by {@code offsetMs}. */
-  public static ObjectState shiftExpiries(ObjectState state, long offsetMs) {
-    return offsetMs == 0
-        ? state
-        : new ObjectState(shiftNode(state.rootNode, offsetMs), state.reader);
-  }
-
-  private static TrieNode shiftNode(TrieNode node, long offsetMs) {
-    if (node instanceof Branch branch) {
-      return new Branch(shiftNode(branch.left, offsetMs), shiftNode(branch.right, offsetMs));
-    }
-    byte[] bytes = ((Page) node).bytes.clone();
-    for (int offset = 0; offset < bytes.length; offset = Page.getEntryEnd(bytes, offset)) {
-      long expiresAtMs = Page.getExpiryMs(bytes, offset);
-      if (KeyHash.isServiceKey(bytes, offset) && expiresAtMs != Entry.NEVER_EXPIRES) {
-        ByteBuffer.wrap(bytes).putLong(offset + KeyHash.BYTES, expiresAtMs + offsetMs);
-      }
-    }
-    return Page.wrapEntries(bytes);
-  }
 }

@@ -7,8 +7,9 @@ import java.util.Arrays;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 
-/** The entries of a state that a service can read at one log time, for exports. */
+/** The entries of a state that a service can read at one log time, for exports and restores. */
 public final class ServiceEntries {
   /** An entry with the hash of its key. The value is shared, not copied. */
   @SuppressWarnings("ArrayRecordComponent")
@@ -73,13 +74,47 @@ public final class ServiceEntries {
     for (int offset = 0; offset < bytes.length; offset = Page.getEntryEnd(bytes, offset)) {
       long expiresAtMs = Page.getExpiryMs(bytes, offset);
       if (KeyHash.isServiceKey(bytes, offset) && horizonMs < expiresAtMs) {
-        visitor.accept(
-            new HashedEntry(
-                ByteString.copyFrom(bytes, offset, KeyHash.BYTES),
-                Arrays.copyOfRange(
-                    bytes, offset + Page.ENTRY_HEADER_BYTES, Page.getEntryEnd(bytes, offset)),
-                expiresAtMs));
+        visitor.accept(readEntry(bytes, offset));
       }
     }
+  }
+
+  /**
+   * Returns the state in which each visible entry has the expiry time that {@code mapper} computes.
+   *
+   * @param deletesExpired whether the other service entries become invisible under every retention
+   */
+  public ObjectState replaceExpiries(ToLongFunction<HashedEntry> mapper, boolean deletesExpired) {
+    return new ObjectState(replaceInNode(state.rootNode, mapper, deletesExpired), state.reader);
+  }
+
+  private TrieNode replaceInNode(
+      TrieNode node, ToLongFunction<HashedEntry> mapper, boolean deletesExpired) {
+    if (node instanceof Branch branch) {
+      return new Branch(
+          replaceInNode(branch.left, mapper, deletesExpired),
+          replaceInNode(branch.right, mapper, deletesExpired));
+    }
+    byte[] bytes = ((Page) node).bytes.clone();
+    for (int offset = 0; offset < bytes.length; offset = Page.getEntryEnd(bytes, offset)) {
+      boolean visible = horizonMs < Page.getExpiryMs(bytes, offset);
+      if (KeyHash.isServiceKey(bytes, offset) && (visible || deletesExpired)) {
+        ByteBuffer.wrap(bytes)
+            .putLong(
+                offset + KeyHash.BYTES,
+                visible
+                    ? mapper.applyAsLong(readEntry(bytes, offset))
+                    : Entry.ABSENT.expiresAtMs());
+      }
+    }
+    return Arrays.equals(bytes, ((Page) node).bytes) ? node : Page.wrapEntries(bytes);
+  }
+
+  private static HashedEntry readEntry(byte[] bytes, int offset) {
+    return new HashedEntry(
+        ByteString.copyFrom(bytes, offset, KeyHash.BYTES),
+        Arrays.copyOfRange(
+            bytes, offset + Page.ENTRY_HEADER_BYTES, Page.getEntryEnd(bytes, offset)),
+        Page.getExpiryMs(bytes, offset));
   }
 }

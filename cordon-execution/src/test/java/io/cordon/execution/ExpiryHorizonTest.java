@@ -67,14 +67,6 @@ class ExpiryHorizonTest {
     }
   }
 
-  @Test
-  void shiftingMovesEveryFiniteExpiry() {
-    assertThat(ExpiryHorizon.shiftExpiries(harness.state, -7).getRoot())
-        .isEqualTo(buildState(EXPIRY_MS - 7).getRoot());
-    ObjectState permanent = buildState(Entry.NEVER_EXPIRES);
-    assertThat(ExpiryHorizon.shiftExpiries(permanent, -7).getRoot()).isEqualTo(permanent.getRoot());
-  }
-
   private static ObjectState buildState(long expiresAtMs) {
     StateBuilder builder = new StateBuilder();
     for (byte key = 0; key < ENTRY_COUNT; key++) {

@@ -32,17 +32,10 @@ final class PrescriptionExport {
     if (reader.hasHistory()) {
       return Map.of();
     }
-    try {
-      // Two integers are a claim. A prescription has at least twelve fields.
-      reader.readLong();
-      reader.readLong();
-      if (reader.isAtEnd()) {
-        ClaimRecord claim = ClaimRecord.decodeClaim(value);
-        return new TreeMap<>(
-            Map.of("reversed", claim.isReversed(), "fill_number", claim.fillNumber()));
-      }
-    } catch (IllegalArgumentException _) {
-      // A patient_id with many non-ASCII bytes is not a valid integer.
+    if (ExpiryMigration.isClaim(value)) {
+      ClaimRecord claim = ClaimRecord.decodeClaim(value);
+      return new TreeMap<>(
+          Map.of("reversed", claim.isReversed(), "fill_number", claim.fillNumber()));
     }
     Map<String, Object> json = formatRecord(PrescriptionRecord.decodeRecord("", value));
     json.remove(Field.PRESCRIPTION_ID.getJsonName());

@@ -7,6 +7,8 @@ import com.google.protobuf.ByteString;
 import io.cordon.api.ObjectRouter;
 import io.cordon.api.ServiceCodec;
 import io.cordon.cli.setup.ClusterSpec;
+import io.cordon.cli.setup.ServiceSpec;
+import io.cordon.execution.ObjectState;
 import io.cordon.execution.OfflineObject;
 import io.cordon.execution.ServiceEntries.HashedEntry;
 import io.cordon.gateway.Json;
@@ -21,6 +23,7 @@ import java.util.function.Consumer;
 
 /** Rebuilds the entries and the clients that {@link RecordExporter} wrote. It executes nothing. */
 final class ExportImporter implements LineImporter {
+  private final ServiceSpec serviceSpec;
   private final ServiceCodec codec;
   private final int objectCount;
   private final long retentionMs;
@@ -31,6 +34,7 @@ final class ExportImporter implements LineImporter {
   private boolean hasEnded;
 
   ExportImporter(ClusterSpec spec) {
+    serviceSpec = spec.getService();
     codec = spec.getService().getCodec();
     objectCount = spec.getObjectCount();
     retentionMs = spec.getService().findRetentionMs().orElse(0);
@@ -86,6 +90,11 @@ final class ExportImporter implements LineImporter {
         throw new IllegalArgumentException("the line repeats an id or a key hash");
       }
     }
+  }
+
+  @Override
+  public ObjectState buildState(OfflineObject target) {
+    return StateMigration.migrateState(target.commitState(), serviceSpec, logTimeMs);
   }
 
   @Override

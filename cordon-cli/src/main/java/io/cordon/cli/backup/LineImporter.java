@@ -1,6 +1,7 @@
 package io.cordon.cli.backup;
 
 import io.cordon.cli.setup.ClusterSpec;
+import io.cordon.execution.ObjectState;
 import io.cordon.execution.OfflineObject;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -18,6 +19,11 @@ interface LineImporter {
 
   /** The second pass: all lines of one object in file order, then those of the next. */
   void applyLine(Map<String, Object> line, OfflineObject target);
+
+  /** Returns the object's state after its last line. */
+  default ObjectState buildState(OfflineObject target) {
+    return target.commitState();
+  }
 
   /** Sets the new cluster's start time and, if the file has them, its clients. Called last. */
   void configureCluster(ClusterSpec spec, Consumer<String> progress);

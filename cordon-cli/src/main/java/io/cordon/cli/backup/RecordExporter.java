@@ -6,7 +6,6 @@ import io.cordon.api.ObjectRouter;
 import io.cordon.api.ServiceCodec;
 import io.cordon.api.StoredRecord;
 import io.cordon.cli.setup.ServiceSpec;
-import io.cordon.execution.ExpiryHorizon;
 import io.cordon.execution.ServiceEntries;
 import io.cordon.execution.ServiceEntries.HashedEntry;
 import io.cordon.gateway.Json;
@@ -32,7 +31,7 @@ public final class RecordExporter {
   private final BackupDirectory backups;
   private final CertifiedSnapshot snapshot;
   private final ServiceCodec codec;
-  private final long expiryOffsetMs;
+  private final ServiceSpec service;
   private final OptionalLong retentionMs;
   private final OutputStream output;
   private long lineCount;
@@ -47,7 +46,7 @@ public final class RecordExporter {
     this.snapshot = snapshot;
     this.output = output;
     codec = service.getCodec();
-    expiryOffsetMs = service.computeUpgradeExpiryOffsetMs();
+    this.service = service;
     retentionMs = service.withCurrentRevision().findRetentionMs();
   }
 
@@ -85,7 +84,10 @@ public final class RecordExporter {
   private void exportObject(int object) throws IOException {
     ServiceEntries entries =
         new ServiceEntries(
-            ExpiryHorizon.shiftExpiries(backups.readObject(object).state(), expiryOffsetMs),
+            StateMigration.migrateState(
+                backups.readObject(object).state(),
+                service,
+                snapshot.getStatement().getLogTimeMs()),
             snapshot.getStatement().getLogTimeMs(),
             retentionMs);
     Set<ByteString> exportedKeyHashes = new HashSet<>();

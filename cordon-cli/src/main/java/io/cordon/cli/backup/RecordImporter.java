@@ -143,7 +143,7 @@ public final class RecordImporter {
       }
       Files.delete(getPartitionFile(object));
     }
-    ObjectState state = target.commitState();
+    ObjectState state = selected.buildState(target);
     StateFile.writeState(StateFile.getPath(stagingDirectory, object), state);
     progress.accept(
         "[%d/%d] object %d: %d entries, %d bytes, root %s"

@@ -69,14 +69,6 @@ public record ServiceSpec(ServiceVersion version, @Nullable ServiceJar jar) {
     return new ServiceSpec(current.build(), jar);
   }
 
-  /**
-   * Returns what {@link #withCurrentRevision} must add to stored expiry times. A revision that
-   * declared no retention had added it to each of them.
-   */
-  public long computeUpgradeExpiryOffsetMs() {
-    return findRetentionMs().isPresent() ? 0 : -withCurrentRevision().findRetentionMs().orElse(0);
-  }
-
   public OptionalLong findRetentionMs() {
     return ExpiryHorizon.findRetentionMs(getService(), version);
   }

@@ -1,0 +1,34 @@
+package io.cordon.cli.backup;
+
+import io.cordon.cli.setup.ServiceSpec;
+import io.cordon.execution.ObjectState;
+import io.cordon.execution.ServiceEntries;
+import io.cordon.prescriptions.ExpiryMigration;
+import io.cordon.prescriptions.PrescriptionService;
+
+/** Converts a saved state to the current revision of the built-in service. */
+public final class StateMigration {
+  private StateMigration() {}
+
+  /**
+   * Corrects the expiry times of the entries that revision 0 wrote. In a state of a later revision
+   * it only raises them, which repairs the times that the restore of release 0.2.0 computed.
+   *
+   * @param service the version under which {@code state} was saved at {@code logTimeMs}
+   */
+  public static ObjectState migrateState(ObjectState state, ServiceSpec service, long logTimeMs) {
+    if (service.jar() != null || !service.version().getName().equals(PrescriptionService.NAME)) {
+      return state;
+    }
+    boolean changesRevision = service.version().getRevision() == 0;
+    ServiceEntries entries = new ServiceEntries(state, logTimeMs, service.findRetentionMs());
+    ExpiryMigration migration = new ExpiryMigration();
+    entries.visitEntries(entry -> migration.addValue(entry.value()));
+    return entries.replaceExpiries(
+        entry -> {
+          long expiryMs = migration.findExpiryMs(entry.value()).orElse(entry.expiresAtMs());
+          return changesRevision ? expiryMs : Math.max(expiryMs, entry.expiresAtMs());
+        },
+        /* deletesExpired= */ changesRevision);
+  }
+}

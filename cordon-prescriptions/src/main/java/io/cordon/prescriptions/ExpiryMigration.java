@@ -1,0 +1,50 @@
+package io.cordon.prescriptions;
+
+import java.util.OptionalLong;
+
+/**
+ * Computes the current expiry times of the entries that revision 0 stored in one object. Their
+ * stored times include the retention at the time of each write, which is not recorded.
+ */
+public final class ExpiryMigration {
+  private OptionalLong claimExpiryMs = OptionalLong.empty();
+
+  /** Receives every visible value of the object before the first {@link #findExpiryMs}. */
+  public void addValue(byte[] value) {
+    BinaryReader reader = BinaryReader.openStoredValue(value);
+    if (reader.hasHistory() ? reader.readPrescriptionId().isEmpty() : isClaim(value)) {
+      return;
+    }
+    PrescriptionRecord record = PrescriptionRecord.decodeRecord("", value);
+    if (record.claimCount > record.listedClaimCount) {
+      claimExpiryMs = OptionalLong.of(Math.max(claimExpiryMs.orElse(0), record.expiresAtMs));
+    }
+  }
+
+  /**
+   * Returns nothing for a value of a later revision. A claim does not name its prescription and
+   * must not be deleted before it, so it expires with the last prescription that can own it.
+   */
+  public OptionalLong findExpiryMs(byte[] value) {
+    if (BinaryReader.openStoredValue(value).hasHistory()) {
+      return OptionalLong.empty();
+    }
+    return isClaim(value)
+        ? claimExpiryMs
+        : OptionalLong.of(PrescriptionRecord.decodeRecord("", value).expiresAtMs);
+  }
+
+  /** Classifies a value of revision 0, which has no type tag. */
+  static boolean isClaim(byte[] value) {
+    BinaryReader reader = BinaryReader.openStoredValue(value);
+    try {
+      // Two integers are a claim. A prescription has at least twelve fields.
+      reader.readLong();
+      reader.readLong();
+      return reader.isAtEnd();
+    } catch (IllegalArgumentException _) {
+      // A patient_id with many non-ASCII bytes is not a valid integer.
+      return false;
+    }
+  }
+}
