@@ -7,7 +7,7 @@
   <parent>
     <groupId>io.cordon</groupId>
     <artifactId>cordon-parent</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
 
@@ -18,6 +18,11 @@
     <dependency>
       <groupId>io.cordon</groupId>
       <artifactId>cordon-protocol</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.junit.jupiter</groupId>
+      <artifactId>junit-jupiter-api</artifactId>
+      <scope>provided</scope>
     </dependency>
   </dependencies>
 </project>

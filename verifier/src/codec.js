@@ -125,8 +125,8 @@ export function parseGenesis(text) {
   const genesis = /** @type {Genesis} */ (
     convertMessage(schema.lookupType("cordon.Genesis"), json)
   );
-  if (genesis.format_version !== 1 && genesis.format_version !== 2)
-    throw new Error(`format_version is ${genesis.format_version}, expected 1 or 2`);
+  if (![1, 2, 3].includes(genesis.format_version))
+    throw new Error(`format_version is ${genesis.format_version}, expected 1 to 3`);
   return genesis;
 }
 

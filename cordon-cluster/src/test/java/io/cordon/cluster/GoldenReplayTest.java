@@ -12,7 +12,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Two builds with one protocol version must derive the same states from the same commits. See
@@ -21,12 +22,18 @@ import org.junit.jupiter.api.Test;
 class GoldenReplayTest {
   private static final int OBJECT_COUNT = 4;
 
-  private final LogDriver driver =
-      new LogDriver(TestCluster.newBuilder().setDomains(10, 2).setObjects(OBJECT_COUNT, 5));
+  private LogDriver driver;
   private ByteString outputDigest = ByteString.EMPTY;
 
-  @Test
-  void aFixedSequenceOfFaultsGivesTheRecordedStatesAndUpdates() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void aFixedSequenceOfFaultsGivesTheRecordedStatesAndUpdates(int version) throws IOException {
+    driver =
+        new LogDriver(
+            TestCluster.newBuilder()
+                .setProtocolVersion(version)
+                .setDomains(10, 2)
+                .setObjects(OBJECT_COUNT, 5));
     driver.transferMs = 700;
     runCommits(60);
     Member member = driver.getMembers(0).getFirst();
@@ -72,7 +79,7 @@ class GoldenReplayTest {
             Cause.CAUSE_HOST_SILENT,
             Cause.CAUSE_DOMAIN_SILENT,
             Cause.CAUSE_EXCLUDED);
-    int version = driver.clusterState.getStanding().getProtocolVersion();
+    assertThat(driver.clusterState.getStanding().getProtocolVersion()).isEqualTo(version);
     Path file = Path.of("src/test/resources/replay-protocol-" + version + ".txt");
     if (Boolean.getBoolean("golden.update")) {
       Files.writeString(file, Digests.formatHex(outputDigest) + "\n");

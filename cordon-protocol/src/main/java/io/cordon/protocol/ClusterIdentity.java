@@ -97,6 +97,11 @@ public final class ClusterIdentity {
     return object >= 0 && object < getObjectCount();
   }
 
+  /** Returns the protocol version at commit 0. The genesis file's format_version determines it. */
+  public int getInitialProtocolVersion() {
+    return genesis.getFormatVersion() < 3 ? 2 : Limits.PROTOCOL_VERSION_3;
+  }
+
   /** Returns the configuration that is in force until an operator changes it. */
   public ExecutionConfig getInitialConfig() {
     return ExecutionConfig.newBuilder().setService(genesis.getService()).build();

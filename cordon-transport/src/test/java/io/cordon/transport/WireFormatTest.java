@@ -95,7 +95,7 @@ class WireFormatTest {
     "anonymous control connection, -1, 1, 2, 2",
     "anonymous bulk connection, -1, 2, 2, 2",
     "unknown kind, 2, 9, 2, 2",
-    "only newer versions, 2, 1, 3, 4",
+    "only newer versions, 2, 1, 4, 5",
     "only older versions, 2, 1, 1, 1"
   })
   void invalidHelloClosesTheConnection(
@@ -212,7 +212,7 @@ class WireFormatTest {
     Socket socket = openTls(createCertificate(sender), "TLSv1.3");
     socket.getOutputStream().write(encodeHello(1, 9, kind, clusterId));
     assertThat(socket.getInputStream().readNBytes(41))
-        .isEqualTo(encodeHello(2, 2, kind, clusterId));
+        .isEqualTo(encodeHello(2, 3, kind, clusterId));
     return socket;
   }
 

@@ -25,9 +25,6 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterState {
   private static final int FORMAT_VERSION = 2;
 
-  /** The same in all builds, or two of them would derive different states from one genesis. */
-  private static final int INITIAL_PROTOCOL_VERSION = 2;
-
   public final ClusterIdentity cluster;
   public final Timeouts timeouts;
   public final ProgressRecord.Builder progress;
@@ -81,7 +78,7 @@ public final class ClusterState {
             .setOperators(
                 OperatorRecord.newBuilder()
                     .setPolicy(genesis.getOperators())
-                    .setProtocolVersion(INITIAL_PROTOCOL_VERSION))
+                    .setProtocolVersion(cluster.getInitialProtocolVersion()))
             .addConfigs(cluster.getInitialConfig());
     for (View view : placement.getInitialViews()) {
       ByteString orderHash = cluster.computeInitialOrderHash(view.getObject());
@@ -109,6 +106,11 @@ public final class ClusterState {
     if (version < Limits.MIN_PROTOCOL_VERSION || version > Limits.MAX_PROTOCOL_VERSION) {
       throw new IllegalStateException(Limits.describeUnsupportedVersion(version));
     }
+  }
+
+  /** Returns whether the rules that {@code version} introduced apply. */
+  public boolean isProtocolVersionActive(int version) {
+    return operators.getProtocolVersion() >= version;
   }
 
   public StateRecord toRecord() {

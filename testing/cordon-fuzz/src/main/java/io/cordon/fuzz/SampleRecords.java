@@ -66,6 +66,7 @@ final class SampleRecords {
 
   final TestCluster keys =
       TestCluster.newBuilder()
+          .setProtocolVersion(2)
           .setHostCounts(1, 4, 1, 1, 1, 1, 1)
           .setReplicaCounts(5, 5, 5)
           // The committed vectors sign these values, so they do not follow the defaults.
