@@ -1,14 +1,18 @@
 package io.cordon.cluster;
 
 import com.google.protobuf.ByteString;
+import io.cordon.cluster.proto.GroupRecord;
 import io.cordon.cluster.proto.StateRecord;
 import io.cordon.cluster.state.CheckpointSet;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.proto.Checkpoint;
 import io.cordon.protocol.proto.ExecutionConfig;
+import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.Membership;
 import io.cordon.protocol.proto.OperatorPolicy;
 import io.cordon.protocol.proto.View;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Reads the parts of an encoded cluster state that a backup needs. */
 public final class SnapshotReader {
@@ -26,6 +30,15 @@ public final class SnapshotReader {
 
   public View getView(int object) {
     return record.getGroups(object).getViews().getViewsList().getLast();
+  }
+
+  /** Returns the hosts of the object's members, candidates and former members, in that order. */
+  public List<Integer> listGroupHosts(int object) {
+    GroupRecord group = record.getGroups(object);
+    List<Member> replicas = new ArrayList<>(getView(object).getMembersList());
+    group.getCandidatesList().forEach(candidate -> replicas.add(candidate.getMember()));
+    group.getFormerMembersList().forEach(former -> replicas.add(former.getMember()));
+    return replicas.stream().map(Member::getHost).distinct().toList();
   }
 
   public ExecutionConfig getConfig() {

@@ -172,6 +172,11 @@ public final class ExecutionPipeline {
         verified ? context.verifiedBatchExecutor : context.executor);
   }
 
+  /** Returns the state at the executed height, or null until the base state is loaded. */
+  public @Nullable ObjectState findState() {
+    return state;
+  }
+
   public boolean hasState() {
     return state != null;
   }
