@@ -14,6 +14,7 @@ import io.cordon.protocol.proto.Genesis;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.OperatorAction;
 import io.cordon.protocol.proto.OperatorChange;
+import io.cordon.protocol.proto.Standing;
 import io.cordon.protocol.proto.View;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -33,10 +34,35 @@ final class ChangeChecks {
           "Activate a service or protocol version although some hosts do not report that they have it.")
   boolean force;
 
+  @Option(
+      names = "--allow-loss",
+      split = ",",
+      paramLabel = "OBJECT",
+      description =
+          "Remove hosts although they may have the last copies of these objects. Under protocol version 2, submit needs it too.")
+  List<Integer> allowedLossObjects = new ArrayList<>();
+
+  /**
+   * Adds {@code --allow-loss} to the signed fields, unless the active protocol version lacks it.
+   */
+  OperatorChange addAllowedLoss(OperatorChange change, Standing standing) {
+    return isAllowedLossSigned(standing) ? addAllowedLoss(change) : change;
+  }
+
+  private OperatorChange addAllowedLoss(OperatorChange change) {
+    return change.toBuilder().addAllAllowLossOfObjects(allowedLossObjects).build();
+  }
+
+  private static boolean isAllowedLossSigned(Standing standing) {
+    return standing.getProtocolVersion() >= Limits.PROTOCOL_VERSION_3;
+  }
+
   void checkChange(CordonClient client, History history, OperatorChange change) throws IOException {
     Map<Integer, HostStatus> statuses = client.queryHosts(HOST_TIMEOUT_MS);
     try {
-      createContext(history, statuses).validateChange(change);
+      ChangeContext context = createContext(history, statuses);
+      context.validateChange(
+          isAllowedLossSigned(context.standing()) ? change : addAllowedLoss(change));
     } catch (InvalidMessageException e) {
       throw new IOException("the change would be rejected: " + e.getMessage(), e);
     }
@@ -88,16 +114,7 @@ final class ChangeChecks {
   private static ChangeContext createContext(History history, Map<Integer, HostStatus> statuses) {
     VerifiedState state = history.state();
     Roster roster = state.getRoster();
-    List<ObjectStatus> objects = new ArrayList<>();
-    for (int object = 0; object < state.getObjectCount(); object++) {
-      View view = state.getView(object);
-      objects.add(
-          new ObjectStatus(
-              view,
-              state.getHead(object).getHeight(),
-              /* certifiedHeight= */ 0,
-              view.getReplicaCount()));
-    }
+
     // The operator may reach only some domains, and a hostile validator can report anything.
     List<HostStatus> validators =
         roster.getActiveDomains().stream()
@@ -117,6 +134,19 @@ final class ChangeChecks {
                             .count()
                         <= roster.getMaxFaulty())
             .toList();
+
+    GroupTransitions transitions = new GroupTransitions(roster, validators);
+    List<ObjectStatus> objects = new ArrayList<>();
+    for (int object = 0; object < state.getObjectCount(); object++) {
+      View view = state.getView(object);
+      objects.add(
+          new ObjectStatus(
+              view,
+              state.getHead(object).getHeight(),
+              /* certifiedHeight= */ 0,
+              transitions.getTargetCount(view),
+              transitions.listFormerHosts(object)));
+    }
     return new ChangeContext(
         roster,
         state.getStanding(),

@@ -21,6 +21,9 @@ import java.util.List;
 
 /** The JSON file that carries an operator change from signer to signer. */
 final class ChangeFiles {
+  /** Indented JSON is less than 32 times as large as the binary encoding of a change. */
+  private static final int MAX_FILE_BYTES = 32 * Limits.MAX_OPERATOR_CHANGE_BYTES;
+
   private ChangeFiles() {}
 
   static SignedOperatorChange readChange(Path file) throws InvalidFileException {
@@ -28,9 +31,7 @@ final class ChangeFiles {
       throw new InvalidFileException(file, "is YAML; run 'cordon change prepare' on it first");
     }
     SignedOperatorChange change =
-        JsonFiles.readMessage(
-                file, Limits.MAX_CLIENT_MESSAGE_BYTES, SignedOperatorChange.newBuilder())
-            .build();
+        JsonFiles.readMessage(file, MAX_FILE_BYTES, SignedOperatorChange.newBuilder()).build();
     if (change.getChange().getActionsCount() == 0) {
       throw new InvalidFileException(file, "change.actions is empty");
     }
@@ -91,6 +92,11 @@ final class ChangeFiles {
     }
     if (change.getAllowStall()) {
       lines.add("  allow_stall: the cluster may stop until the added or moved hosts have started");
+    }
+    if (change.getAllowLossOfObjectsCount() > 0) {
+      lines.add(
+          "  allow_loss_of_objects: the removed hosts may have the last copies of objects "
+              + change.getAllowLossOfObjectsList());
     }
     return lines;
   }

@@ -57,6 +57,7 @@ final class ChangePrepareCommand implements Callable<Integer> {
           ChangeReader.readChange(actionsFile, current).toBuilder()
               .setAllowStall(allowsStall)
               .build();
+      change = checks.addAllowedLoss(change, current.standing());
       checks.checkChange(client, history, change);
       ChangeFiles.writeUnsignedChange(changeFile, change, output);
       return CordonCommand.EXIT_SUCCESS;

@@ -5,6 +5,7 @@ import static io.cordon.protocol.Invariants.checkInvariant;
 import com.google.protobuf.ByteString;
 import io.cordon.cluster.checkpoint.Checkpoints;
 import io.cordon.cluster.checkpoint.LostBatches;
+import io.cordon.cluster.operator.ChangeContext;
 import io.cordon.cluster.operator.GenesisValidator;
 import io.cordon.cluster.operator.OperatorChanges;
 import io.cordon.cluster.operator.TimeConfirmation;
@@ -45,6 +46,7 @@ import io.cordon.protocol.proto.CheckpointReport;
 import io.cordon.protocol.proto.ClientNames;
 import io.cordon.protocol.proto.ClusterUpdate;
 import io.cordon.protocol.proto.Corroboration;
+import io.cordon.protocol.proto.GroupTransition;
 import io.cordon.protocol.proto.GroupUpdate;
 import io.cordon.protocol.proto.Join;
 import io.cordon.protocol.proto.ManagementRecord;
@@ -272,6 +274,10 @@ public final class ClusterStateMachine {
     return state.roster.getActiveDomains().stream()
         .filter(domain -> Penalties.isIneligible(state, state.groups.get(object), domain))
         .toList();
+  }
+
+  public List<GroupTransition> listGroupTransitions() {
+    return ChangeContext.listGroupTransitions(state);
   }
 
   /** Returns the time that operators last confirmed, or 0. */

@@ -3,16 +3,13 @@ package io.cordon.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.protobuf.ByteString;
 import io.cordon.cluster.state.Placement;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.EnrolledClients;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.MessageDigests;
-import io.cordon.protocol.Messages;
 import io.cordon.protocol.Views;
-import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.AddHost;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.Checkpoint;
@@ -25,7 +22,6 @@ import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.OperatorAction;
 import io.cordon.protocol.proto.OperatorChange;
-import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.proto.RestoreObject;
 import io.cordon.protocol.proto.ServiceVersion;
 import io.cordon.protocol.proto.SetReplicaCount;
@@ -399,48 +395,21 @@ class OperatorChangesTest {
   }
 
   private String applyChange(OperatorAction.Builder... actions) {
-    submitChange(signChange(List.of(0, 1), actions));
-    return driver.records.stream()
-        .filter(ManagementRecord::hasOperatorChange)
-        .toList()
-        .getLast()
-        .getOperatorChange()
-        .getError();
+    return new ChangeDriver(driver).applyChange(createChange(actions));
+  }
+
+  private OperatorChange.Builder createChange(OperatorAction.Builder... actions) {
+    OperatorChange.Builder change = OperatorChange.newBuilder().setAllowStall(allowsStall);
+    Arrays.stream(actions).forEach(change::addActions);
+    return change;
   }
 
   private SignedOperatorChange signChange(
       List<Integer> operators, OperatorAction.Builder... actions) {
-    OperatorChange.Builder change =
-        OperatorChange.newBuilder()
-            .setAllowStall(allowsStall)
-            .setSequence(driver.clusterState.getStanding().getOperatorSequence());
-    Arrays.stream(actions).forEach(change::addActions);
-    ByteString digest = MessageDigests.hashOperatorChange(change.build());
-    SignedOperatorChange.Builder signed = SignedOperatorChange.newBuilder().setChange(change);
-    for (int operator : operators) {
-      signed
-          .addSignaturesBuilder()
-          .setKeyIndex(operator)
-          .setSignature(
-              driver
-                  .cluster
-                  .createOperatorSigner(operator)
-                  .signDigest(Purpose.OPERATOR_CHANGE, digest));
-    }
-    return signed.build();
+    return new ChangeDriver(driver).signChange(operators, createChange(actions));
   }
 
   private void submitChange(SignedOperatorChange change) {
-    PayloadQueue queue = new PayloadQueue();
-    queue.addPayload(0, Payload.newBuilder().addOperatorChanges(change).build());
-    while (!queue.isEmpty()) {
-      driver
-          .getPayload(driver.clusterState.getRoster().getActiveDomains().getFirst())
-          .mergeFrom(Messages.parseTrusted(Payload.parser(), queue.takePayload(driver.machine)));
-      if (!queue.isEmpty()) {
-        driver.applyCommit();
-      }
-    }
-    driver.runFor(1_100);
+    new ChangeDriver(driver).submitChange(change);
   }
 }

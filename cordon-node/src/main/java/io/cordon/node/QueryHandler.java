@@ -83,7 +83,8 @@ final class QueryHandler {
   private ManagerMessage.Builder createReply(ClientMessage call) {
     ManagerMessage.Builder reply = ManagerMessage.newBuilder();
     if (call.hasHostQuery()) {
-      return reply.setHostStatus(statusSupplier.get());
+      return reply.setHostStatus(
+          statusSupplier.get().toBuilder().addAllGroupTransitions(standby.listGroupTransitions()));
     }
     if (call.hasDrainCommand()) {
       return applyDrainCommand(call.getDrainCommand());

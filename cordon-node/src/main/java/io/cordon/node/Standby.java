@@ -29,6 +29,7 @@ import io.cordon.protocol.proto.CertifiedState;
 import io.cordon.protocol.proto.ClusterUpdate;
 import io.cordon.protocol.proto.CommitCertificate;
 import io.cordon.protocol.proto.Evidence;
+import io.cordon.protocol.proto.GroupTransition;
 import io.cordon.protocol.proto.HostReport;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.ManagementRecord;
@@ -173,6 +174,10 @@ final class Standby implements LogApplication {
         status.setNotReadyReason(status.getNotReadyReason() + "; " + logStatus.stallReason());
       }
     }
+  }
+
+  List<GroupTransition> listGroupTransitions() {
+    return validator ? stateMachine.listGroupTransitions() : List.of();
   }
 
   /** Returns whether the latest known epoch lists this host as a standby. */

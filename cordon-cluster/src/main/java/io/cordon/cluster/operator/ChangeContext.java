@@ -3,8 +3,10 @@ package io.cordon.cluster.operator;
 import io.cordon.cluster.state.ClusterState;
 import io.cordon.cluster.state.GroupState;
 import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.Client;
+import io.cordon.protocol.proto.GroupTransition;
 import io.cordon.protocol.proto.OperatorChange;
 import io.cordon.protocol.proto.Standing;
 import io.cordon.protocol.proto.View;
@@ -24,10 +26,12 @@ public record ChangeContext(
     List<ObjectStatus> objects,
     List<Integer> runningDomains) {
   /**
-   * One object's members, ordered height, certified height (0 if unknown) and the group size that
-   * operators asked for.
+   * One object's members, ordered height, certified height (0 if unknown), the group size that
+   * operators asked for, and the hosts of the members that have left since the settled checkpoint's
+   * view.
    */
-  public record ObjectStatus(View view, long height, long certifiedHeight, int targetCount) {}
+  public record ObjectStatus(
+      View view, long height, long certifiedHeight, int targetCount, List<Integer> formerHosts) {}
 
   static ChangeContext createContext(ClusterState state) {
     long minHeardMs = state.getActiveMs() - state.timeouts.maxLagMs;
@@ -41,9 +45,37 @@ public record ChangeContext(
             .toList());
   }
 
-  /** Throws the error with which the log would refuse the actions of {@code change}. */
+  /** Returns what tools cannot derive from a certified state. Steady groups are omitted. */
+  public static List<GroupTransition> listGroupTransitions(ClusterState state) {
+    return state.groups.stream()
+        .filter(
+            group ->
+                !listFormerHosts(group).isEmpty()
+                    || group.placement.getTargetCount() != group.getView().getReplicaCount())
+        .map(
+            group ->
+                GroupTransition.newBuilder()
+                    .setObject(group.object)
+                    .setTargetCount(group.placement.getTargetCount())
+                    .addAllFormerHosts(listFormerHosts(group))
+                    .build())
+        .toList();
+  }
+
+  /**
+   * Throws the error with which the newest protocol version refuses the actions of {@code change}.
+   */
   public void validateChange(OperatorChange change) throws InvalidMessageException {
-    OperatorPlan.createPlan(this, change);
+    RemovalChecks.validateRemovals(this, change, OperatorPlan.createPlan(this, change));
+  }
+
+  /** Returns the result of {@code change} under the active protocol version. */
+  OperatorPlan createPlan(OperatorChange change) throws InvalidMessageException {
+    OperatorPlan plan = OperatorPlan.createPlan(this, change);
+    if (standing.getProtocolVersion() >= Limits.PROTOCOL_VERSION_3) {
+      RemovalChecks.validateRemovals(this, change, plan);
+    }
+    return plan;
   }
 
   /** The commit may have removed members that its view still lists. */
@@ -54,6 +86,14 @@ public record ChangeContext(
         view.build(),
         group.chain.getHeight(),
         group.checkpoints.getLatestHeight(),
-        group.placement.getTargetCount());
+        group.placement.getTargetCount(),
+        listFormerHosts(group));
+  }
+
+  private static List<Integer> listFormerHosts(GroupState group) {
+    return group.formerMembers.stream()
+        .filter(former -> former.getView() >= group.checkpoints.getSettled().getView())
+        .map(former -> former.getMember().getHost())
+        .toList();
   }
 }

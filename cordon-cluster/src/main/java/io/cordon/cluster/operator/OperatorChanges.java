@@ -106,7 +106,7 @@ public final class OperatorChanges {
       return;
     }
     try {
-      SignedOperatorChange change = Messages.parseMessage(SignedOperatorChange.parser(), encoding);
+      SignedOperatorChange change = parseChange(encoding);
       if (change.getChange().getSequence() == state.operators.getSequence()) {
         verifyChange(change);
         state.operators.setPendingChange(change);
@@ -114,6 +114,16 @@ public final class OperatorChanges {
     } catch (InvalidMessageException e) {
       record.setNextOperatorCheckMs(state.getActiveMs() + state.timeouts.maxLagMs);
     }
+  }
+
+  /** A build with only protocol version 2 discards the fields of later versions. */
+  private SignedOperatorChange parseChange(ByteString encoding) throws InvalidMessageException {
+    SignedOperatorChange.Builder change =
+        Messages.parseMessage(SignedOperatorChange.parser(), encoding).toBuilder();
+    if (change.hasChange() && !state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)) {
+      change.getChangeBuilder().clearAllowLossOfObjects();
+    }
+    return change.build();
   }
 
   /** A refused change uses up its sequence number too, so it cannot take effect later. */
@@ -127,7 +137,7 @@ public final class OperatorChanges {
     OperatorChangeOutcome.Builder outcome = OperatorChangeOutcome.newBuilder().setChange(change);
     OperatorPlan plan = null;
     try {
-      plan = OperatorPlan.createPlan(ChangeContext.createContext(state), change.getChange());
+      plan = ChangeContext.createContext(state).createPlan(change.getChange());
     } catch (InvalidMessageException e) {
       outcome.setError(String.valueOf(e.getMessage()));
     }

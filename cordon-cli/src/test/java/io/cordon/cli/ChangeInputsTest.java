@@ -1,0 +1,52 @@
+package io.cordon.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cordon.fixtures.TestCluster;
+import io.cordon.protocol.Limits;
+import io.cordon.protocol.files.JsonFiles;
+import io.cordon.protocol.proto.GroupTransition;
+import io.cordon.protocol.proto.HostStatus;
+import io.cordon.protocol.proto.SignedOperatorChange;
+import io.cordon.protocol.proto.View;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ChangeInputsTest {
+  @Test
+  void aGroupTransitionCountsIfMoreThanFDomainsReportIt() {
+    GroupTransition correct =
+        GroupTransition.newBuilder().setTargetCount(5).addFormerHosts(1).build();
+    GroupTransition forged =
+        GroupTransition.newBuilder().setTargetCount(9).addAllFormerHosts(List.of(2, 2, -1)).build();
+    HostStatus correctStatus = HostStatus.newBuilder().addGroupTransitions(correct).build();
+    HostStatus forgedStatus =
+        HostStatus.newBuilder().addGroupTransitions(forged).addGroupTransitions(forged).build();
+
+    GroupTransitions transitions =
+        new GroupTransitions(
+            TestCluster.newBuilder().setDomains(5, 1).setObjects(2, 4).build().getRoster(),
+            List.of(correctStatus, forgedStatus, correctStatus));
+
+    View.Builder view = View.newBuilder().setReplicaCount(4);
+    assertThat(transitions.getTargetCount(view.build())).isEqualTo(5);
+    assertThat(transitions.getTargetCount(view.setObject(1).build())).isEqualTo(4);
+    assertThat(transitions.listFormerHosts(0)).containsExactly(1);
+  }
+
+  @Test
+  void theFileOfTheLargestChangeIsReadable(@TempDir Path directory) throws IOException {
+    SignedOperatorChange.Builder change = SignedOperatorChange.newBuilder();
+    int actionBytes = 6;
+    for (int i = 0; i < Limits.MAX_OPERATOR_CHANGE_BYTES / actionBytes; i++) {
+      change.getChangeBuilder().addActionsBuilder().getSetReplicaCountBuilder().setReplicaCount(5);
+    }
+    Path file = directory.resolve("change.json");
+    JsonFiles.writeMessage(file, change.build(), "rw-r--r--");
+
+    assertThat(ChangeFiles.readChange(file)).isEqualTo(change.build());
+  }
+}

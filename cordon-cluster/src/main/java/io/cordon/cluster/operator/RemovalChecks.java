@@ -1,0 +1,90 @@
+package io.cordon.cluster.operator;
+
+import io.cordon.cluster.operator.ChangeContext.ObjectStatus;
+import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.Roster;
+import io.cordon.protocol.Views;
+import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.OperatorChange;
+import io.cordon.protocol.proto.View;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Refuses the removal of hosts that may have the last copies of the log or of an object. A removed
+ * host's key is never accepted again, so its disk is lost to the cluster.
+ *
+ * @param roster the membership after the change
+ */
+record RemovalChecks(ChangeContext context, Roster roster) {
+  static void validateRemovals(ChangeContext context, OperatorChange change, OperatorPlan plan)
+      throws InvalidMessageException {
+    RemovalChecks checks = new RemovalChecks(context, new Roster(plan.membership.build()));
+    if (IntStream.range(0, context.roster().getHostCount()).noneMatch(checks::removesHost)) {
+      return;
+    }
+
+    checks.validateLogHolders();
+    for (ObjectStatus status : context.objects()) {
+      int object = status.view().getObject();
+      if (!plan.restoredRoots.containsKey(object)
+          && !change.getAllowLossOfObjectsList().contains(object)) {
+        checks.validateObjectHolders(status);
+      }
+    }
+  }
+
+  private boolean removesHost(int host) {
+    return context.roster().isActiveHost(host) && !roster.isActiveHost(host);
+  }
+
+  /** New standbys fetch the log from the previous ones, of which one must be correct. */
+  private void validateLogHolders() throws InvalidMessageException {
+    long holderCount =
+        context.runningDomains().stream()
+            .filter(
+                domain ->
+                    context.roster().getStandbys(domain).stream()
+                        .filter(roster::isActiveHost)
+                        .anyMatch(host -> !context.standing().getDownHostsList().contains(host)))
+            .count();
+    int requiredCount = Math.min(context.roster().getMaxFaulty(), roster.getMaxFaulty()) + 1;
+    if (holderCount < requiredCount) {
+      throw new InvalidMessageException(
+          "only standbys store the log, and %d running domains would keep a host that is a standby now, expected at least %d; apply set_standbys first, and remove the hosts in a later change",
+          holderCount, requiredCount);
+    }
+  }
+
+  /**
+   * Each write since the settled checkpoint is stored in q domains, by members or former members.
+   * More than n - q of those must remain, because that many may be faulty.
+   */
+  private void validateObjectHolders(ObjectStatus status) throws InvalidMessageException {
+    View view = status.view();
+    int quorum = Views.getQuorum(view);
+    if (!Views.hasQuorum(view)) {
+      throw new InvalidMessageException(
+          "object %d has %d members and needs %d, so a removed host may have its last copy; start its hosts and wait for a quorum, or accept its loss with --allow-loss %d",
+          view.getObject(), view.getMembersCount(), quorum, view.getObject());
+    }
+
+    List<Integer> holders =
+        Stream.concat(
+                view.getMembersList().stream().map(Member::getHost), status.formerHosts().stream())
+            .toList();
+    long lostDomainCount =
+        holders.stream()
+            .filter(host -> !roster.isActiveHost(host))
+            .map(roster::getDomainOf)
+            .distinct()
+            .count();
+    int maxLostCount = 2 * quorum - view.getReplicaCount() - 1;
+    if (lostDomainCount > maxLostCount && holders.stream().anyMatch(this::removesHost)) {
+      throw new InvalidMessageException(
+          "object %d would lose the copies of its latest writes in %d domains, limit %d; remove fewer hosts at a time, wait for its next checkpoint, or accept its loss with --allow-loss %d",
+          view.getObject(), lostDomainCount, maxLostCount, view.getObject());
+    }
+  }
+}

@@ -1,0 +1,57 @@
+package io.cordon.cluster;
+
+import com.google.protobuf.ByteString;
+import io.cordon.protocol.MessageDigests;
+import io.cordon.protocol.Messages;
+import io.cordon.protocol.crypto.Purpose;
+import io.cordon.protocol.proto.ManagementRecord;
+import io.cordon.protocol.proto.OperatorChange;
+import io.cordon.protocol.proto.Payload;
+import io.cordon.protocol.proto.SignedOperatorChange;
+import java.util.List;
+
+/** Signs operator changes and commits them through a {@link LogDriver}. */
+record ChangeDriver(LogDriver driver) {
+  /** Returns the recorded error. */
+  String applyChange(OperatorChange.Builder change) {
+    submitChange(signChange(List.of(0, 1), change));
+    return driver.records.stream()
+        .filter(ManagementRecord::hasOperatorChange)
+        .toList()
+        .getLast()
+        .getOperatorChange()
+        .getError();
+  }
+
+  SignedOperatorChange signChange(List<Integer> operators, OperatorChange.Builder change) {
+    change.setSequence(driver.clusterState.getStanding().getOperatorSequence());
+    ByteString digest = MessageDigests.hashOperatorChange(change.build());
+
+    SignedOperatorChange.Builder signed = SignedOperatorChange.newBuilder().setChange(change);
+    for (int operator : operators) {
+      signed
+          .addSignaturesBuilder()
+          .setKeyIndex(operator)
+          .setSignature(
+              driver
+                  .cluster
+                  .createOperatorSigner(operator)
+                  .signDigest(Purpose.OPERATOR_CHANGE, digest));
+    }
+    return signed.build();
+  }
+
+  void submitChange(SignedOperatorChange change) {
+    PayloadQueue queue = new PayloadQueue();
+    queue.addPayload(0, Payload.newBuilder().addOperatorChanges(change).build());
+    while (!queue.isEmpty()) {
+      driver
+          .getPayload(driver.clusterState.getRoster().getActiveDomains().getFirst())
+          .mergeFrom(Messages.parseTrusted(Payload.parser(), queue.takePayload(driver.machine)));
+      if (!queue.isEmpty()) {
+        driver.applyCommit();
+      }
+    }
+    driver.runFor(1_100);
+  }
+}
