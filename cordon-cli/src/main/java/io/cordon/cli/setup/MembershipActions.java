@@ -198,6 +198,9 @@ final class MembershipActions {
   }
 
   private void checkUnusedEndpoint(SpecValue entry, Endpoint endpoint) throws InvalidFileException {
+    if (endpoint.port() == endpoint.httpPort()) {
+      throw entry.createError("port and http_port are both " + endpoint.port());
+    }
     for (AddHost other : hostsByName.values()) {
       if (other.getHost().getAddress().equals(endpoint.address())
           && !Collections.disjoint(

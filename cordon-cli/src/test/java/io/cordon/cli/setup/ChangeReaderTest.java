@@ -94,6 +94,13 @@ class ChangeReaderTest {
                     .hasMessageContaining("line 2: " + cause));
   }
 
+  @Test
+  void aHostNeedsTwoDifferentPorts() {
+    assertThatThrownBy(
+            () -> readChange("move_host: {host: d00-h01, address: a, port: 9, http_port: 9}"))
+        .hasMessageContaining("port and http_port are both 9");
+  }
+
   private OperatorChange readChange(String text) throws IOException {
     NavigableMap<Integer, Client> clients = new TreeMap<>();
     genesis.getClientsList().forEach(client -> clients.put(client.getId(), client));
