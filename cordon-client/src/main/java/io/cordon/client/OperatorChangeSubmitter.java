@@ -7,6 +7,7 @@ import io.cordon.protocol.proto.OperatorChange;
 import io.cordon.protocol.proto.OperatorChangeOutcome;
 import io.cordon.protocol.proto.SignedOperatorChange;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 
@@ -25,10 +26,24 @@ final class OperatorChangeSubmitter {
     long sequence = change.getChange().getSequence();
     String lastReply = "none";
     while (!deadline.hasPassed()) {
-      long nextSequence = queries.fetchState(deadline).getStanding().getOperatorSequence();
-      if (nextSequence > sequence) {
-        return findOutcome(change.getChange(), deadline);
+      History history;
+      try {
+        history =
+            queries.fetchState(deadline).getStanding().getOperatorSequence() > sequence
+                ? queries.fetchOperatorChanges(deadline)
+                : null;
+      } catch (InterruptedIOException e) {
+        throw e;
+      } catch (IOException e) {
+        // The standbys that the change appoints need time to copy the state and the history.
+        lastReply = String.valueOf(e.getMessage());
+        deadline.sleepUpTo(POLL_INTERVAL_MS);
+        continue;
       }
+      if (history != null) {
+        return findOutcome(change.getChange(), history);
+      }
+
       int domainCount = queries.getRoster().getMaxFaulty() + 1;
       BlockingQueue<ClusterQueries.Reply> replies =
           queries.callHosts(
@@ -49,9 +64,9 @@ final class OperatorChangeSubmitter {
             .formatted(sequence, lastReply));
   }
 
-  private OperatorChangeOutcome findOutcome(OperatorChange change, Deadline deadline)
+  private static OperatorChangeOutcome findOutcome(OperatorChange change, History history)
       throws IOException {
-    for (ManagementRecord record : queries.fetchOperatorChanges(deadline).records()) {
+    for (ManagementRecord record : history.records()) {
       if (record.getOperatorChange().getChange().getChange().equals(change)) {
         return record.getOperatorChange();
       }

@@ -53,18 +53,22 @@ final class CertifiedStateCache {
     if (latest == null) {
       return null;
     }
-    CertifiedState.Builder answer =
-        latest.toBuilder().addAllEpochs(chain.getChangesAfter(query.getKnownEpoch()));
-    StateSummary summary = latest.getCertificate().getStatement().getSummary();
+    return omitUnrequestedParts(latest, query)
+        .addAllEpochs(chain.getChangesAfter(query.getKnownEpoch()))
+        .setAgeMs(currentLogTimeMs - latest.getCertificate().getStatement().getLogTimeMs())
+        .build();
+  }
+
+  static CertifiedState.Builder omitUnrequestedParts(CertifiedState state, StateQuery query) {
+    CertifiedState.Builder answer = state.toBuilder();
+    StateSummary summary = state.getCertificate().getStatement().getSummary();
     if (query.getKnownViewsRoot().equals(summary.getViewsRoot())) {
       answer.clearViews();
     }
     if (!query.getDetailed()) {
       answer.clearHeads().clearStanding();
     }
-    return answer
-        .setAgeMs(currentLogTimeMs - latest.getCertificate().getStatement().getLogTimeMs())
-        .build();
+    return answer;
   }
 
   /** Returns null if no snapshot is certified yet. */

@@ -18,7 +18,7 @@ import java.util.function.Predicate;
 /**
  * Keeps the log's record of whether this host is draining equal to the last authentic command.
  *
- * <p>The command is held in memory only, so a drain ends by itself after a restart. It ends only
+ * <p>The command is held in memory only, so a drain ends by itself after a restart. It does so only
  * once the host is ready and no longer reported down, because until then it is the drain that keeps
  * the host out of purgatory.
  */
@@ -30,6 +30,7 @@ final class DrainController {
   private final Standby standby;
   private final BooleanSupplier readiness;
   private final Consumer<Payload> submitter;
+  private boolean commandReceived;
   private boolean requested;
   private boolean byOperator;
   private long nonce;
@@ -77,6 +78,7 @@ final class DrainController {
           "the command is signed by neither this host's key nor an operator key");
     }
     nonce = context.environment().getRandom().nextLong();
+    commandReceived = true;
     requested = instruction.getDraining();
     byOperator = !byHost;
     reconcileDrain();
@@ -93,7 +95,7 @@ final class DrainController {
                             && !standing.getDrainingHostsList().contains(host)
                             && !standing.getDownHostsList().contains(host)));
     if (requested != standing.getDrainingHostsList().contains(context.host())
-        && (requested
+        && (commandReceived
             || (!standing.getDownHostsList().contains(context.host())
                 && readiness.getAsBoolean()))) {
       submitter.accept(

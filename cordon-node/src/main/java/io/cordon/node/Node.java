@@ -61,6 +61,7 @@ public final class Node implements EventHandler {
   private final EvidenceRepair evidenceRepair;
   private final RecordExchange records;
   private final DrainController drain;
+  private final RebuildMonitor rebuild;
   private final QueryHandler queries;
   private final LongConsumer invalidMessageCounter;
 
@@ -94,12 +95,21 @@ public final class Node implements EventHandler {
     records = new RecordExchange(context, standby::getChain, standby.archive, services);
     stallMonitor = new StallMonitor(context, feed::getUpdateAgeMs, timeline);
     evidenceRepair = new EvidenceRepair(context.environment(), standby, relay);
-    drain = new DrainController(context, clusterState, standby, this::isReady, feed::submitPayload);
+    rebuild = new RebuildMonitor(context, clusterState);
+    // A draining host gets no replica, so the end of a drain must not wait for a rebuild.
+    drain =
+        new DrainController(context, clusterState, standby, this::isServing, feed::submitPayload);
     DataQueries dataQueries =
         new DataQueries(context, clusterState, standby, evidenceRepair, replicas);
     queries =
         new QueryHandler(
-            context, standby, dataQueries, drain, this::getStatus, feed::submitPayload);
+            context,
+            standby,
+            new StateRelay(context.environment(), feed),
+            dataQueries,
+            drain,
+            this::getStatus,
+            feed::submitPayload);
     invalidMessageCounter =
         context
             .environment()
@@ -114,6 +124,7 @@ public final class Node implements EventHandler {
         .environment()
         .getMetrics()
         .registerGauge("ready", "1 if /readyz answers 200.", () -> isReady() ? 1 : 0);
+    rebuild.start(this::isReady);
     relay.start();
     replicas.start();
     standby.start();
@@ -244,6 +255,10 @@ public final class Node implements EventHandler {
     return findNotReadyReason(replicas.getStatuses()).isEmpty();
   }
 
+  private boolean isServing() {
+    return findServingFailure(replicas.getStatuses()).isEmpty();
+  }
+
   /** Returns why no replica of this host can serve, or an empty string. */
   private String findHostFailure() {
     if (!standby.getRoster().isActiveHost(context.host())) {
@@ -274,6 +289,11 @@ public final class Node implements EventHandler {
   }
 
   private String findNotReadyReason(List<ReplicaStatus> replicaStatuses) {
+    String failure = findServingFailure(replicaStatuses);
+    return failure.isEmpty() ? rebuild.findNotReadyReason(replicaStatuses) : failure;
+  }
+
+  private String findServingFailure(List<ReplicaStatus> replicaStatuses) {
     String hostFailure = findHostFailure();
     if (!hostFailure.isEmpty()) {
       return hostFailure;

@@ -28,6 +28,7 @@ final class QueryHandler {
   private final HostContext context;
 
   private final Standby standby;
+  private final StateRelay stateRelay;
   private final DataQueries dataQueries;
   private final DrainController drain;
   private final Supplier<HostStatus> statusSupplier;
@@ -37,6 +38,7 @@ final class QueryHandler {
   QueryHandler(
       HostContext context,
       Standby standby,
+      StateRelay stateRelay,
       DataQueries dataQueries,
       DrainController drain,
       Supplier<HostStatus> statusSupplier,
@@ -44,6 +46,7 @@ final class QueryHandler {
     this.context = context;
 
     this.standby = standby;
+    this.stateRelay = stateRelay;
     this.dataQueries = dataQueries;
     this.drain = drain;
     this.statusSupplier = statusSupplier;
@@ -67,9 +70,20 @@ final class QueryHandler {
               answer -> connection.send(answer.setCallId(call.getCallId()).build().toByteString()));
           return;
         }
-        ByteString reply = createReply(call).setCallId(call.getCallId()).build().toByteString();
-        budget.chargeReply(sourceId, reply.size(), nowMs);
-        connection.send(reply);
+        Consumer<ManagerMessage.Builder> replier =
+            answer -> {
+              ByteString reply = answer.setCallId(call.getCallId()).build().toByteString();
+              budget.chargeReply(
+                  sourceId, reply.size(), context.environment().getMonotonicTimeMs());
+              connection.send(reply);
+            };
+        if (call.hasStateQuery() && standby.isFormerStandby()) {
+          stateRelay.relayQuery(
+              call.getStateQuery(),
+              state -> replier.accept(ManagerMessage.newBuilder().setState(state)));
+        } else {
+          replier.accept(createReply(call));
+        }
         return;
       }
     }

@@ -95,7 +95,7 @@ final class Standby implements LogApplication {
         new HostMonitor(
             context.cluster().getParameters(), context.domain(), environment.getMonotonicTimeMs());
     history = new HistoryStore(environment.getLogStorage(), context.cluster().getClusterId());
-    historyRepair = new HistoryRepair(environment, this::getRoster, history);
+    historyRepair = new HistoryRepair(environment, this::getChain, history);
     log = new ConsensusLog(context, applicationDecorator.apply(this));
   }
 
@@ -183,6 +183,11 @@ final class Standby implements LogApplication {
   /** Returns whether the latest known epoch lists this host as a standby. */
   boolean isListed() {
     return getRoster().isStandby(context.host());
+  }
+
+  boolean isFormerStandby() {
+    return !isListed()
+        && getChain().listStandbysOfAllEpochs(context.domain()).contains(context.host());
   }
 
   EpochChain getChain() {

@@ -134,6 +134,15 @@ public final class EpochChain {
         CertifiedNames.getDefaultInstance());
   }
 
+  /** Returns the active hosts that are or have been standbys of {@code domain}. */
+  public List<Integer> listStandbysOfAllEpochs(int domain) {
+    return rosters.stream()
+        .flatMap(roster -> roster.getStandbys(domain).stream())
+        .distinct()
+        .filter(getRoster()::isActiveHost)
+        .toList();
+  }
+
   /** Returns the changes in order; element i starts epoch i + 1. */
   public List<EpochChange> getChanges() {
     return changes;

@@ -98,8 +98,8 @@ public final class FaultInjector {
   }
 
   /** Signs a change with one action and sends it once. */
-  public void sendOperatorChange(OperatorAction action) {
-    trace.accept(operatorChanges.sendActions(clusterState.get(), List.of(action)).description());
+  public void sendOperatorChange(OperatorAction... actions) {
+    trace.accept(operatorChanges.sendActions(clusterState.get(), List.of(actions)).description());
   }
 
   /** Ends every active fault and starts no other. */

@@ -1,0 +1,180 @@
+package io.cordon.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cordon.fixtures.SimulatedHost;
+import io.cordon.fixtures.SimulatedNetwork;
+import io.cordon.fixtures.TestCluster;
+import io.cordon.node.Node;
+import io.cordon.protocol.Messages;
+import io.cordon.protocol.Roster;
+import io.cordon.protocol.crypto.Digests;
+import io.cordon.protocol.crypto.Purpose;
+import io.cordon.protocol.proto.ClientMessage;
+import io.cordon.protocol.proto.DrainInstruction;
+import io.cordon.protocol.proto.HistoryQuery;
+import io.cordon.protocol.proto.HostStatus;
+import io.cordon.protocol.proto.ManagerMessage;
+import io.cordon.protocol.proto.OperatorAction;
+import io.cordon.protocol.proto.View;
+import io.cordon.protocol.runtime.Channel;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Disk replacements, drains and changes of standbys, on whole nodes under load. */
+class HostMaintenanceTest {
+  private Simulation simulation;
+
+  /** With five domains, another host replaces the lost copy. */
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  void anEmptiedHostIsNotReadyUntilItsCopiesAreReplacedEvenAfterASecondRestart(int domainCount) {
+    runUnderLoad(
+        domainCount,
+        1,
+        () -> {
+          SimulatedHost host = simulation.cluster.getHost(getView().getMembers(0).getHost());
+          SimulatedNetwork.Filter noTransfers = (_, _, channel, _) -> channel != Channel.TRANSFER;
+          simulation.cluster.getNetwork().addFilter(noTransfers);
+          // A spare would replace the copy without a transfer.
+          List<SimulatedHost> spares =
+              simulation.getClusterState().getGroup(0).getCandidatesList().stream()
+                  .map(spare -> simulation.cluster.getHost(spare.getHost()))
+                  .toList();
+          for (SimulatedHost spare : spares) {
+            replaceDisk(spare);
+          }
+          replaceDisk(host);
+          assertThat(getStatus(host).getNotReadyReason())
+              .endsWith("object 0 has only 3 of 4 members");
+
+          host.restart();
+          simulation.runForMs(8_000);
+          assertThat(getStatus(host).getNotReadyReason())
+              .endsWith("object 0 has only 3 of 4 members");
+
+          simulation.cluster.getNetwork().removeFilter(noTransfers);
+          assertThat(
+                  simulation.cluster.runUntil(
+                      () -> getStatus(host).getNotReadyReason().isEmpty(), 90_000))
+              .isTrue();
+          assertThat(getView().getMembersCount()).isEqualTo(4);
+        });
+  }
+
+  @Test
+  void clientsAndTheHistoryFollowAChangeOfEveryStandby() {
+    runUnderLoad(
+        4,
+        3,
+        () -> {
+          for (int hostIndex = 1; hostIndex <= 2; hostIndex++) {
+            setAllStandbys(hostIndex);
+            simulation.runForMs(20_000);
+          }
+          assertThat(simulation.getClusterState().getRoster().getEpoch()).isEqualTo(2);
+
+          ClientMessage.Builder query =
+              ClientMessage.newBuilder().setHistoryQuery(HistoryQuery.getDefaultInstance());
+          assertThat(callHost(2, query).getHistory().getRecordsList())
+              .isEqualTo(simulation.monitor.getLog().getRecords());
+        });
+  }
+
+  @Test
+  void aDrainOfAHostThatIsNotReadyCanBeCancelled() {
+    runUnderLoad(
+        4,
+        2,
+        () -> {
+          SimulatedHost host = simulation.cluster.getHost(1);
+          setDraining(host, true);
+          assertThat(simulation.getClusterState().getStanding().getDrainingHostsList())
+              .containsExactly(1);
+
+          host.setDiskFull(true);
+          setDraining(host, false);
+          assertThat(getStatus(host).getNotReadyReason()).isNotEmpty();
+          assertThat(simulation.getClusterState().getStanding().getDrainingHostsList()).isEmpty();
+          host.setDiskFull(false);
+        });
+  }
+
+  private void runUnderLoad(int domainCount, int hostsPerDomain, Runnable steps) {
+    simulation =
+        FailureCaseTest.createSimulation(
+            TestCluster.newBuilder()
+                .setDomains(domainCount, hostsPerDomain)
+                .setObjects(1, 4)
+                .setParameters(FailureCaseTest.PARAMETERS)
+                .build());
+    FailureCaseTest.runUnderLoad(simulation, _ -> steps.run());
+  }
+
+  private void replaceDisk(SimulatedHost host) {
+    host.eraseDisk();
+    host.restart();
+    simulation.runForMs(8_000);
+  }
+
+  private void setAllStandbys(int hostIndex) {
+    Roster roster = simulation.getClusterState().getRoster();
+    List<OperatorAction> actions = new ArrayList<>();
+    for (int domain : roster.getActiveDomains()) {
+      OperatorAction.Builder action = OperatorAction.newBuilder();
+      action
+          .getSetStandbysBuilder()
+          .setDomain(roster.getDomain(domain).getName())
+          .addHosts(roster.getHost(roster.getActiveHosts(domain).get(hostIndex)).getName());
+      actions.add(action.build());
+    }
+    simulation.faults.sendOperatorChange(actions.toArray(OperatorAction[]::new));
+  }
+
+  private void setDraining(SimulatedHost host, boolean draining) {
+    DrainInstruction instruction =
+        DrainInstruction.newBuilder()
+            .setHost(host.getIndex())
+            .setNonce(getStatus(host).getDrainNonce())
+            .setDraining(draining)
+            .build();
+    ClientMessage.Builder call = ClientMessage.newBuilder();
+    call.getDrainCommandBuilder()
+        .setInstruction(instruction)
+        .setSignature(
+            simulation
+                .cluster
+                .getTestCluster()
+                .createHostSigner(host.getIndex())
+                .signDigest(
+                    Purpose.DRAIN_INSTRUCTION,
+                    Digests.computeDigest(Purpose.DRAIN_INSTRUCTION, instruction)));
+    assertThat(callHost(host.getIndex(), call).getAccepted()).isTrue();
+    simulation.runForMs(2_000);
+  }
+
+  private ManagerMessage callHost(int host, ClientMessage.Builder call) {
+    List<ManagerMessage> replies = new ArrayList<>();
+    simulation
+        .cluster
+        .getNetwork()
+        .connectClient(
+            host,
+            reply -> replies.add(Messages.parseTrusted(ManagerMessage.parser(), reply)),
+            () -> {})
+        .sendToHost(call.build().toByteString());
+    simulation.runForMs(250);
+    return replies.getFirst();
+  }
+
+  private View getView() {
+    return simulation.getClusterState().getGroup(0).getView();
+  }
+
+  private static HostStatus getStatus(SimulatedHost host) {
+    return host.getHandler(Node.class).getStatus();
+  }
+}
