@@ -106,6 +106,9 @@ final class GatewayCommand implements Callable<Integer> {
       Access access = new Access(callers, readTlsContext(callers), hostNames);
       Gateway.OutputFiles files = new Gateway.OutputFiles(getRevocationFile(), accessLogFile);
       client.startTracking();
+      callers.listKeys().stream()
+          .findFirst()
+          .ifPresent(client::isRevoked); // Loads the revocations.
       Gateway gateway;
       try {
         gateway = new Gateway(address, backend, codec, settings, access, files);
@@ -134,9 +137,21 @@ final class GatewayCommand implements Callable<Integer> {
           new EpochFileUpdater(client, genesis.file, command.commandLine().getErr()::println);
       while (true) {
         Thread.sleep(REFRESH_INTERVAL_MS);
+        refreshRevocations(client);
         client.findTrackedState().ifPresent(epochFile::updateFile);
         codec.refreshCodec();
       }
+    }
+  }
+
+  private void refreshRevocations(CordonClient client) {
+    try {
+      client.refreshRevocations();
+    } catch (IOException e) {
+      command
+          .commandLine()
+          .getErr()
+          .println("warning: cannot download the revoked keys: " + e.getMessage());
     }
   }
 

@@ -2,6 +2,7 @@ package io.cordon.cli;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cordon.api.ServiceCodec;
+import io.cordon.client.ClientKey;
 import io.cordon.client.CordonClient;
 import io.cordon.client.Outcome;
 import io.cordon.client.RequestOptions;
@@ -75,10 +76,12 @@ final class RequestCommand implements Callable<Integer> {
     try (CordonClient client = genesis.connectClient()) {
       ServiceCodec codec = new ActiveCodec(client, services.createCatalog(genesis.file));
       GatewayBackend backend = GatewayBackend.createForClient(client);
-      return switch (backend
-          .submitRequest(
-              client.loadKey(keyFile), codec.encodeRequest(Json.convertToMap(request)), options)
-          .join()) {
+      ClientKey key = client.loadKey(keyFile);
+      Outcome outcome =
+          backend
+              .submitRequest(key, codec.encodeRequest(Json.convertToMap(request)), options)
+              .join();
+      return switch (client.resolveRevocation(key, outcome)) {
         case Outcome.Certified certified -> {
           ObjectNode response = ReceiptJson.formatResponse(codec, request, certified, true);
           output.printReport(

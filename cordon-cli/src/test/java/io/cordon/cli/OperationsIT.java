@@ -100,7 +100,8 @@ class OperationsIT {
       cluster.applyChange(
           "update_client: {name: shop, roles: [backup], rate_limit: 50, public_key: '%s'}"
               .formatted(cluster.generateKey("shop2")));
-      cluster.sendRequest(key, REQUEST).assertExitCode(2);
+      assertThat(cluster.sendRequest(key, REQUEST).assertExitCode(1).output())
+          .contains("key-revoked\"");
       Path rotatedKey = cluster.root.resolve("shop2.key");
       runCommand(
               "backup --genesis %s --key %s --output %s",

@@ -32,9 +32,13 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One event loop with its connections and its {@link ClientCore}. */
 final class ClientLoop implements ClientEnvironment, ClientTransport.Listener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ClientLoop.class);
+
   /** The core counts its call ids from zero and never reaches this. */
   private static final long FIRST_QUERY_CALL_ID = 1L << 62;
 
@@ -49,6 +53,8 @@ final class ClientLoop implements ClientEnvironment, ClientTransport.Listener {
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final Map<Long, Call> calls = new ConcurrentHashMap<>();
   private final AtomicLong nextCallId = new AtomicLong(FIRST_QUERY_CALL_ID);
+  private final ClusterQueries queries;
+  private final CompletableFuture<Boolean> aborted = new CompletableFuture<>();
   private boolean started;
   private boolean stopped;
 
@@ -58,12 +64,14 @@ final class ClientLoop implements ClientEnvironment, ClientTransport.Listener {
       ReceiptVerifier verifier,
       ClientSession session,
       LogTimeEstimator logTime,
+      ClusterQueries queries,
       List<? extends Executor> workers,
       Consumer<RevokedReceipt> revocationListener) {
     this.logTime = logTime;
+    this.queries = queries;
     this.workers = workers;
     core = new ClientCore(cluster, options, this, verifier, session);
-    core.getAuditor().setListener(revocationListener);
+    core.getAuditor().setListener(revoked -> runIsolated(() -> revocationListener.accept(revoked)));
     transport = new ClientTransport(cluster, this);
     signingQueue =
         new SigningQueue(
@@ -113,18 +121,17 @@ final class ClientLoop implements ClientEnvironment, ClientTransport.Listener {
         .whenComplete((_, _) -> calls.remove(callId));
   }
 
-  /** Blocks until no audit is open, so the loop itself must not call it. */
+  /** Blocks until no audit is open or the loop is closed, so the loop itself must not call it. */
   void awaitAudits() {
     CompletableFuture<Boolean> finished = new CompletableFuture<>();
     if (runOnLoop(() -> core.getAuditor().awaitAudits(() -> finished.complete(true)))) {
-      finished.join();
+      CompletableFuture.anyOf(finished, aborted).join();
     }
   }
 
   /** Audits the last receipts and ends the pending requests, then closes the connections. */
   void close() {
     signingQueue.close();
-    CompletableFuture<Boolean> aborted = new CompletableFuture<>();
     Runnable task =
         () -> {
           stopped = true;
@@ -169,6 +176,21 @@ final class ClientLoop implements ClientEnvironment, ClientTransport.Listener {
   @Override
   public LogTimeEstimator getLogTimeEstimator() {
     return logTime;
+  }
+
+  @Override
+  public @Nullable VerifiedState findSharedState() {
+    return queries.findNewestState();
+  }
+
+  @Override
+  public void shareState(VerifiedState state) {
+    queries.adoptState(state);
+  }
+
+  @Override
+  public void reportFailure(RuntimeException failure) {
+    LOGGER.error("unexpected exception in the client", failure);
   }
 
   @Override
@@ -227,8 +249,18 @@ final class ClientLoop implements ClientEnvironment, ClientTransport.Listener {
   }
 
   private void runTasks(List<Supplier<Runnable>> tasks) {
-    List<Runnable> callbacks = tasks.stream().map(Supplier::get).toList();
-    runOnLoop(() -> callbacks.forEach(Runnable::run));
+    List<Runnable> callbacks = new ArrayList<>(tasks.size());
+    tasks.forEach(task -> runIsolated(() -> callbacks.add(task.get())));
+    runOnLoop(() -> callbacks.forEach(this::runIsolated));
+  }
+
+  /** An exception must not cancel the tasks of other requests. Its own request times out. */
+  private void runIsolated(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException e) {
+      reportFailure(e);
+    }
   }
 
   private void submitSigned(Submission submission, SignedRequest request) {

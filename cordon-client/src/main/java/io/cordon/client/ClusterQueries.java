@@ -16,6 +16,7 @@ import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.ManagerMessage;
 import io.cordon.protocol.proto.ManagerMessage.ReplyCase;
 import io.cordon.protocol.proto.Parameters;
+import io.cordon.protocol.proto.Standing;
 import io.cordon.protocol.proto.StateQuery;
 import io.cordon.protocol.proto.StateSummary;
 import java.io.IOException;
@@ -61,6 +62,7 @@ final class ClusterQueries {
   private final LogTimeEstimator logTime;
   private final HostCaller caller;
   private volatile @Nullable VerifiedState newestState;
+  private volatile @Nullable VerifiedState newestDetailedState;
 
   ClusterQueries(ClusterIdentity cluster, LogTimeEstimator logTime, HostCaller caller) {
     this.logTime = logTime;
@@ -74,6 +76,17 @@ final class ClusterQueries {
 
   long getLogTimeMs() {
     return logTime.getLogTimeMs();
+  }
+
+  /** Returns the newest state that a query or an event loop has verified. */
+  @Nullable VerifiedState findNewestState() {
+    return newestState;
+  }
+
+  /** Returns the standing of the newest detailed state, or the default before the first. */
+  Standing getKnownStanding() {
+    VerifiedState state = newestDetailedState;
+    return state == null ? Standing.getDefaultInstance() : state.getStanding();
   }
 
   Roster getRoster() {
@@ -139,7 +152,7 @@ final class ClusterQueries {
     if (!answered) {
       throw new IOException("no standby returned a certified state; last error: " + lastError);
     }
-    return Objects.requireNonNull(newestState);
+    return Objects.requireNonNull(newestDetailedState);
   }
 
   History fetchHistory(Deadline deadline) throws IOException {
@@ -243,11 +256,16 @@ final class ClusterQueries {
     return reply.message();
   }
 
-  private synchronized void adoptState(VerifiedState state) {
-    VerifiedState current = newestState;
-    if (current == null || current.isOlderThan(state.getStatement())) {
-      newestState = state;
+  synchronized void adoptState(VerifiedState state) {
+    newestState = selectNewerState(newestState, state);
+    if (state.hasDetails()) {
+      newestDetailedState = selectNewerState(newestDetailedState, state);
     }
+  }
+
+  private static VerifiedState selectNewerState(
+      @Nullable VerifiedState current, VerifiedState state) {
+    return current == null || current.isOlderThan(state.getStatement()) ? state : current;
   }
 
   private List<ManagementRecord> downloadRecords(

@@ -69,6 +69,7 @@ public final class CordonClient implements AutoCloseable {
           System::currentTimeMillis, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
   private final ClusterQueries queries;
   private final Revocations revocations;
+  private final RevokedKeyFilter keyFilter;
   private final EpochChainCache epochChains;
   private final Semaphore pendingPermits;
   private final byte[] requestIdPrefix = new byte[RANDOM_ID_PREFIX_BYTES];
@@ -85,6 +86,12 @@ public final class CordonClient implements AutoCloseable {
       workers.add(Executors.newSingleThreadExecutor(threads));
     }
     session = new ClientSession(cluster, new SecureRandom());
+    queries =
+        new ClusterQueries(
+            cluster,
+            logTime,
+            (host, endpoint, message, timeoutMs) ->
+                loops.getFirst().callHost(host, endpoint, message, timeoutMs));
     ReceiptVerifier verifier = new ReceiptVerifier(cluster);
     for (int i = 0; i < Math.max(1, options.threadCount() / WORKERS_PER_LOOP); i++) {
       loops.add(
@@ -94,11 +101,18 @@ public final class CordonClient implements AutoCloseable {
               verifier,
               session,
               logTime,
+              queries,
               workers,
               revoked -> revocationListener.accept(revoked)));
     }
-    queries = new ClusterQueries(cluster, logTime, loops.getFirst()::callHost);
     revocations = new Revocations(cluster, queries);
+    keyFilter =
+        new RevokedKeyFilter(
+            revocations,
+            submission ->
+                loops
+                    .get(Math.floorMod(submission.request().getObject(), loops.size()))
+                    .submitRequest(submission));
     epochChains = new EpochChainCache(cluster, queries);
   }
 
@@ -184,11 +198,9 @@ public final class CordonClient implements AutoCloseable {
       }
       ByteString publicKey = Ed25519.INSTANCE.derivePublicKey(key.privateKey());
       if (!historyFetched && !idsByPublicKey.containsKey(publicKey)) {
-        queries
-            .fetchOperatorChanges(new Deadline(KEY_LOOKUP_TIMEOUT_MS))
-            .listClients(cluster.getGenesis())
-            .values()
-            .forEach(indexClient);
+        History history = queries.fetchOperatorChanges(new Deadline(KEY_LOOKUP_TIMEOUT_MS));
+        revocations.adoptHistory(history);
+        history.listKeyHolders(cluster.getGenesis()).forEach(indexClient);
         historyFetched = true;
       }
       Integer clientId = idsByPublicKey.get(publicKey);
@@ -218,29 +230,9 @@ public final class CordonClient implements AutoCloseable {
           new Outcome.Refused(
               Outcome.RefusalCause.CLIENT_UNAVAILABLE, "the client has too many pending requests"));
     }
-    long startNs = System.nanoTime();
     CompletableFuture<Outcome> future = new CompletableFuture<>();
     Consumer<Outcome> callback =
         outcome -> {
-          if (outcome instanceof Outcome.Unknown unknown
-              && unknown.rejection() instanceof Outcome.Rejection rejection) {
-            var _ =
-                future.completeOnTimeout(
-                    outcome,
-                    options.timeoutMs()
-                        - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs),
-                    TimeUnit.MILLISECONDS);
-            Thread.startVirtualThread(
-                () -> {
-                  try {
-                    future.complete(
-                        revocations.explainRejection(key, unknown, rejection.historyLength()));
-                  } finally {
-                    pendingPermits.release();
-                  }
-                });
-            return;
-          }
           pendingPermits.release();
           future.complete(outcome);
         };
@@ -256,9 +248,7 @@ public final class CordonClient implements AutoCloseable {
             .setSessionId(session.getId())
             .setPayload(ByteString.copyFrom(payload))
             .setRetentionMs(options.retentionMs());
-    loops
-        .get(Math.floorMod(object, loops.size()))
-        .submitRequest(new SigningQueue.Submission(key, request, expiryNs, callback));
+    keyFilter.submitRequest(new SigningQueue.Submission(key, request, expiryNs, callback));
     return future;
   }
 
@@ -342,6 +332,29 @@ public final class CordonClient implements AutoCloseable {
    */
   public boolean isRevoked(ClientKey key) {
     return revocations.isRevoked(key);
+  }
+
+  /**
+   * Downloads the operator changes of the tracked state, unless it has none that are new. Requests
+   * with a revoked key are then refused before they are sent. Otherwise the first such request is
+   * sent, and its outcome is unknown.
+   */
+  public void refreshRevocations() throws IOException {
+    revocations.downloadChanges();
+  }
+
+  /**
+   * If {@code outcome} is unknown because {@code key} is revoked, blocks until after the request's
+   * deadline, and returns a refusal if the key was invalid throughout. Otherwise returns {@code
+   * outcome}.
+   */
+  public Outcome resolveRevocation(ClientKey key, Outcome outcome) {
+    return outcome instanceof Outcome.Unknown unknown
+            && unknown.rejection() instanceof Outcome.Rejection rejection
+            && rejection.keyRevoked()
+            && revocations.awaitProofOfRefusal(key, rejection)
+        ? new Outcome.Refused(Outcome.RefusalCause.KEY_REVOKED, unknown.reason())
+        : outcome;
   }
 
   /** Returns when the log runs and every object has a quorum of members that say they serve. */

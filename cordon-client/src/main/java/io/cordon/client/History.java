@@ -7,6 +7,7 @@ import io.cordon.protocol.proto.OperatorAction;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** The management history up to {@code state}, verified against its history digest. */
 public record History(VerifiedState state, List<ManagementRecord> records) {
@@ -18,6 +19,14 @@ public record History(VerifiedState state, List<ManagementRecord> records) {
         .flatMap(record -> listChangedClients(record).stream())
         .forEach(client -> clients.put(client.getId(), client));
     return clients;
+  }
+
+  /** Returns the current entries, and then every entry that a change wrote, newest first. */
+  List<Client> listKeyHolders(Genesis genesis) {
+    return Stream.concat(
+            listClients(genesis).values().stream(),
+            records.reversed().stream().flatMap(record -> listChangedClients(record).stream()))
+        .toList();
   }
 
   static List<Client> listChangedClients(ManagementRecord record) {

@@ -50,7 +50,7 @@ public sealed interface Outcome {
       this(reason, null);
     }
 
-    /** Returns whether a retry with the same key is certain to fail. */
+    /** Returns whether a retry with the same key fails, unless operators enrol that key. */
     public boolean isKeyRevoked() {
       return rejection != null && rejection.keyRevoked();
     }
@@ -60,8 +60,9 @@ public sealed interface Outcome {
    * A quorum of members rejected the request, without a certificate.
    *
    * @param historyLength of the management history that was certified before the request was sent
+   * @param deadlineMs the log time after which no copy of the request executes
    */
-  record Rejection(long historyLength, boolean keyRevoked) {}
+  record Rejection(long historyLength, long deadlineMs, boolean keyRevoked) {}
 
   /** Why a request certainly did not execute. */
   enum RefusalCause {
@@ -75,7 +76,7 @@ public sealed interface Outcome {
     REQUEST_ID_REUSED,
     /** Certified: the service threw or exceeded its budget, and its writes were discarded. */
     SERVICE_FAILED,
-    /** Certified: the key was revoked or replaced before the request was sent. */
+    /** The key is revoked or replaced: not sent, or certified to be invalid until the deadline. */
     KEY_REVOKED
   }
 }

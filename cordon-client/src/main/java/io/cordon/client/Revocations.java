@@ -8,12 +8,17 @@ import io.cordon.protocol.proto.ManagementRecord;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.OptionalLong;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds revoked and replaced client keys in the certified management history. It is thread-safe,
- * and its methods block.
+ * and its methods block unless they say otherwise.
+ *
+ * <p>Operators can make any key valid at any time, so a revocation never proves that a request that
+ * was sent will not execute.
  */
 final class Revocations {
   private static final long QUERY_TIMEOUT_MS = 5_000;
@@ -22,10 +27,17 @@ final class Revocations {
   /** A client's current entry, and the sequence of the record that wrote it. */
   private record KeyChange(Client client, long sequence) {}
 
+  /** The entries that operator changes wrote, by client id. */
+  private record Changes(Map<Integer, KeyChange> clients, long operatorSequence) {}
+
+  /** A cached result of {@link #acceptsKey}. */
+  private record KeyCheck(Client client, ClientKey key, boolean accepted) {}
+
   private final ClusterIdentity cluster;
   private final ClusterQueries queries;
-  private Map<Integer, KeyChange> changesByClient = Map.of();
-  private long operatorSequence;
+  private final Map<Integer, KeyCheck> checksByClient = new ConcurrentHashMap<>();
+  private volatile @Nullable Changes changes;
+  private boolean lastRefreshSucceeded;
   private long lastRefreshStartNs = System.nanoTime() - MAX_AGE_NS;
 
   Revocations(ClusterIdentity cluster, ClusterQueries queries) {
@@ -34,43 +46,102 @@ final class Revocations {
   }
 
   boolean isRevoked(ClientKey key) {
-    return findRevocation(key, System.nanoTime() - MAX_AGE_NS).isPresent();
+    tryRefresh(System.nanoTime() - MAX_AGE_NS);
+    return isKnownAsRevoked(key);
   }
 
-  /** Returns {@code outcome} unchanged unless the key is revoked. */
-  Outcome explainRejection(ClientKey key, Outcome.Unknown outcome, long historyLength) {
-    OptionalLong sequence = findRevocation(key, System.nanoTime());
-    if (sequence.isEmpty()) {
-      return outcome;
+  /** Returns whether a state that is fetched after this call revokes or replaces {@code key}. */
+  boolean confirmRevocation(ClientKey key) {
+    return tryRefresh(System.nanoTime()) && isKnownAsRevoked(key);
+  }
+
+  /**
+   * Waits for a certified state after the rejected request's deadline. Returns whether {@code key}
+   * was invalid from before the request was sent until that state.
+   */
+  boolean awaitProofOfRefusal(ClientKey key, Outcome.Rejection rejection) {
+    long remainingMs = Math.max(0, rejection.deadlineMs() - queries.getLogTimeMs());
+    Deadline deadline = new Deadline(remainingMs + cluster.getParameters().getViewWindowMs());
+    try {
+      deadline.sleepUpTo(remainingMs);
+      while (queries.fetchState(deadline).getLogTimeMs() <= rejection.deadlineMs()) {
+        deadline.sleepUpTo(cluster.getParameters().getCheckpointIntervalMs());
+      }
+      downloadChanges();
+    } catch (IOException _) {
+      return false;
     }
-    String reason =
-        "the key of client "
-            + key.clientId()
-            + " is revoked, replaced or of another cluster; do not retry with it";
-    return sequence.getAsLong() < historyLength
-        ? new Outcome.Refused(Outcome.RefusalCause.KEY_REVOKED, reason)
-        : new Outcome.Unknown(reason, new Outcome.Rejection(historyLength, true));
+    // Checked first, so that an entry that is written meanwhile fails the second check.
+    boolean revoked = isKnownAsRevoked(key);
+    KeyChange change = Objects.requireNonNull(changes).clients().get(key.clientId());
+    return revoked && (change == null || change.sequence() < rejection.historyLength());
+  }
+
+  /** Returns whether the last downloaded history revokes {@code key}. It does not block. */
+  boolean isKnownAsRevoked(ClientKey key) {
+    Changes known = changes;
+    if (known == null) {
+      return false;
+    }
+    Client client =
+        known.clients().get(key.clientId()) instanceof KeyChange change ? change.client() : null;
+    if (client == null
+        && Integer.compareUnsigned(key.clientId(), cluster.getGenesis().getClientsCount()) < 0) {
+      // The genesis file of a restored cluster has the revocations of its predecessor.
+      client = cluster.getGenesis().getClients(key.clientId());
+    }
+    if (client == null) {
+      return false;
+    }
+    KeyCheck check = checksByClient.get(key.clientId());
+    if (check == null || !check.client().equals(client) || !check.key().equals(key)) {
+      check = new KeyCheck(client, key, acceptsKey(client, key));
+      checksByClient.put(key.clientId(), check);
+    }
+    return !check.accepted();
+  }
+
+  static String describeRevocation(ClientKey key) {
+    return "the key of client "
+        + key.clientId()
+        + " is revoked, replaced or of another cluster; do not retry with it";
+  }
+
+  /** Downloads the history if a known state has further operator changes. */
+  synchronized void downloadChanges() throws IOException {
+    long operatorSequence = queries.getKnownStanding().getOperatorSequence();
+    Changes known = changes;
+    if (operatorSequence > (known == null ? 0 : known.operatorSequence())) {
+      adoptHistory(queries.fetchOperatorChanges(new Deadline(QUERY_TIMEOUT_MS)));
+    } else if (known == null && queries.findNewestState() != null) {
+      changes = new Changes(Map.of(), 0);
+    }
+  }
+
+  synchronized void adoptHistory(History history) {
+    Map<Integer, KeyChange> clients = new HashMap<>();
+    for (ManagementRecord record : history.records()) {
+      History.listChangedClients(record)
+          .forEach(
+              client -> clients.put(client.getId(), new KeyChange(client, record.getSequence())));
+    }
+    changes = new Changes(clients, history.state().getStanding().getOperatorSequence());
   }
 
   /** Concurrent callers share any refresh that started after their {@code minRefreshStartNs}. */
-  private synchronized OptionalLong findRevocation(ClientKey key, long minRefreshStartNs) {
+  private synchronized boolean tryRefresh(long minRefreshStartNs) {
     if (lastRefreshStartNs - minRefreshStartNs <= 0) {
       lastRefreshStartNs = System.nanoTime();
+      lastRefreshSucceeded = false;
       try {
-        refreshChanges();
+        queries.fetchState(new Deadline(QUERY_TIMEOUT_MS));
+        downloadChanges();
+        lastRefreshSucceeded = true;
       } catch (IOException _) {
         // The changes that are already known remain certified.
       }
     }
-    KeyChange change = changesByClient.get(key.clientId());
-    if (change == null
-        && Integer.compareUnsigned(key.clientId(), cluster.getGenesis().getClientsCount()) < 0) {
-      // The genesis file of a restored cluster has the revocations of its predecessor.
-      change = new KeyChange(cluster.getGenesis().getClients(key.clientId()), -1);
-    }
-    return change == null || acceptsKey(change.client(), key)
-        ? OptionalLong.empty()
-        : OptionalLong.of(change.sequence());
+    return lastRefreshSucceeded;
   }
 
   private boolean acceptsKey(Client client, ClientKey key) {
@@ -81,21 +152,5 @@ final class Revocations {
             Purpose.REQUEST,
             digest,
             key.signer().signDigest(Purpose.REQUEST, digest));
-  }
-
-  private void refreshChanges() throws IOException {
-    if (queries.fetchState(new Deadline(QUERY_TIMEOUT_MS)).getStanding().getOperatorSequence()
-        == operatorSequence) {
-      return;
-    }
-    History history = queries.fetchOperatorChanges(new Deadline(QUERY_TIMEOUT_MS));
-    Map<Integer, KeyChange> changes = new HashMap<>();
-    for (ManagementRecord record : history.records()) {
-      History.listChangedClients(record)
-          .forEach(
-              client -> changes.put(client.getId(), new KeyChange(client, record.getSequence())));
-    }
-    changesByClient = changes;
-    operatorSequence = history.state().getStanding().getOperatorSequence();
   }
 }

@@ -17,6 +17,8 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Has the requests of one event loop signed by workers. A request after a pause is signed at once.
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * signature. It is thread-safe.
  */
 final class SigningQueue {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SigningQueue.class);
   private static final long DRAIN_INTERVAL_MS = 2;
   private static final int MAX_TASK_REQUESTS = 64;
 
@@ -164,12 +167,17 @@ final class SigningQueue {
     return isOverloaded() && inFlightCount >= Math.max(MIN_WINDOW_REQUESTS, receiptCount);
   }
 
+  /** The returned submission ignores every outcome after the first. */
   private Submission trackOutcome(Submission submission) {
+    AtomicBoolean completed = new AtomicBoolean();
     return new Submission(
         submission.key(),
         submission.request(),
         submission.expiryNs(),
         outcome -> {
+          if (completed.getAndSet(true)) {
+            return;
+          }
           inFlightCount--;
           receiptCount += outcome instanceof Outcome.Certified ? 1 : 0;
           submission.callback().accept(outcome);
@@ -183,7 +191,7 @@ final class SigningQueue {
       List<Submission> group = new ArrayList<>();
       while (group.size() < MAX_TASK_REQUESTS && submissions.poll() instanceof Submission next) {
         long remainingMs = TimeUnit.NANOSECONDS.toMillis(next.expiryNs() - clockNs.getAsLong());
-        next.request().setDeadlineMs(logTime.getLogTimeMs() + remainingMs);
+        next.request().setDeadlineMs(logTime.computeDeadlineMs(remainingMs));
         group.add(next);
       }
       startSigning(group);
@@ -213,18 +221,39 @@ final class SigningQueue {
   }
 
   private void signRequests(List<Submission> group) {
-    List<SignedRequest> signed = group.stream().map(s -> s.key().signRequest(s.request())).toList();
+    List<Runnable> deliveries = group.stream().map(this::signRequest).toList();
     Runnable delivery =
         () -> {
-          for (int i = 0; i < group.size(); i++) {
-            receiver.accept(trackOutcome(group.get(i)), signed.get(i));
-          }
+          deliveries.forEach(Runnable::run);
           taskCount--;
           if (submissions.size() >= MAX_TASK_REQUESTS && logTime.isConfirmed()) {
             startTasks();
           }
         };
     executeOrRefuse(loop, delivery, group);
+  }
+
+  /** Returns the task that continues the request on the loop. A failure ends only that request. */
+  private Runnable signRequest(Submission submission) {
+    Submission tracked = trackOutcome(submission);
+    try {
+      SignedRequest signed = submission.key().signRequest(submission.request());
+      return () -> deliverRequest(tracked, signed);
+    } catch (RuntimeException e) {
+      LOGGER.error("cannot sign a request", e);
+      Outcome refusal =
+          new Outcome.Refused(Outcome.RefusalCause.CLIENT_UNAVAILABLE, "signing failed: " + e);
+      return () -> tracked.callback().accept(refusal);
+    }
+  }
+
+  private void deliverRequest(Submission submission, SignedRequest request) {
+    try {
+      receiver.accept(submission, request);
+    } catch (RuntimeException e) {
+      LOGGER.error("cannot submit a signed request", e);
+      submission.callback().accept(new Outcome.Unknown("submission failed: " + e));
+    }
   }
 
   private static void executeOrRefuse(Executor executor, Runnable task, List<Submission> group) {

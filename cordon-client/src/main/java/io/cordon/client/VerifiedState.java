@@ -159,6 +159,10 @@ public final class VerifiedState {
     return views.createProof(object, viewNumber).setCertificate(certificate);
   }
 
+  boolean hasDetails() {
+    return details != null;
+  }
+
   /** Only a state from a detailed query has a standing. */
   public Standing getStanding() {
     return getDetails().getStanding();

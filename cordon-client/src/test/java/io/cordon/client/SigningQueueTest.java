@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.client.core.LogTimeEstimator;
 import io.cordon.fixtures.Scheduler;
+import io.cordon.fixtures.ScriptedAuthority;
 import io.cordon.fixtures.TestCluster;
+import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.proto.Receipt;
 import io.cordon.protocol.proto.Request;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -23,6 +26,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SigningQueueTest {
   private final Scheduler scheduler = new Scheduler();
@@ -97,6 +102,76 @@ class SigningQueueTest {
       assertThat(outcomes.poll(20, TimeUnit.SECONDS)).isInstanceOf(Outcome.Refused.class);
       assertThat(workerTasks).hasSize(SigningQueue.MAX_TASKS_PER_WORKER);
     }
+  }
+
+  @Test
+  void exceptionsOfSignersAndOfTheReceiverEndOnlyTheirOwnRequests() {
+    ClientKey key = new ClientKey(0, TestCluster.newBuilder().build().createClientSigner(0));
+    ClientKey failingKey = new ClientKey(0, /* signer= */ null);
+    SigningQueue queue =
+        new SigningQueue(
+            new VirtualLoop(),
+            () -> 0,
+            List.of(createSerialExecutor(/* taskDurationUs= */ 1)),
+            new LogTimeEstimator(() -> 0, () -> 0),
+            () -> null,
+            (submission, request) -> {
+              if (request.getRequest().getObject() == 1) {
+                throw new IllegalStateException("injected");
+              }
+              submission
+                  .callback()
+                  .accept(new Outcome.Certified(request, Receipt.getDefaultInstance(), null));
+            });
+    for (int round = 0; round <= SigningQueue.MAX_TASKS_PER_WORKER; round++) {
+      List<Outcome> outcomes = new ArrayList<>();
+      for (int object = 0; object < 3; object++) {
+        queue.addSubmission(
+            new SigningQueue.Submission(
+                object == 0 ? failingKey : key,
+                Request.newBuilder().setObject(object),
+                1,
+                outcomes::add));
+      }
+      scheduler.runForMs(10);
+      assertThat(outcomes)
+          .hasExactlyElementsOfTypes(
+              Outcome.Refused.class, Outcome.Unknown.class, Outcome.Certified.class);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"950, 1", "950, 4", "0, 4", "86400000, 4"})
+  void aWallClockThatIsBehindDoesNotShortenTheDeadline(long lagMs, int reportCount)
+      throws InvalidMessageException {
+    long logTimeMs = 1_800_000_000_000L;
+    TestCluster cluster = TestCluster.newBuilder().setDomains(4, 1).setObjects(1, 4).build();
+    VerifiedState state =
+        VerifiedState.verifyState(
+            cluster.getIdentity(),
+            null,
+            false,
+            new ScriptedAuthority(cluster).certifyState(logTimeMs - 900));
+    LogTimeEstimator logTime = new LogTimeEstimator(() -> logTimeMs - lagMs, () -> 0);
+    for (int host = 0; host < reportCount; host++) {
+      logTime.addReport(host, state, /* ageMs= */ 900, /* roundTripMs= */ 0);
+    }
+    List<Long> deadlinesMs = new ArrayList<>();
+    new SigningQueue(
+            new VirtualLoop(),
+            () -> 0,
+            List.of(createSerialExecutor(/* taskDurationUs= */ 1)),
+            logTime,
+            () -> null,
+            (_, request) -> deadlinesMs.add(request.getRequest().getDeadlineMs()))
+        .addSubmission(
+            new SigningQueue.Submission(
+                new ClientKey(0, cluster.createClientSigner(0)),
+                Request.newBuilder(),
+                TimeUnit.MILLISECONDS.toNanos(500),
+                _ -> {}));
+    scheduler.runForMs(10);
+    assertThat(deadlinesMs).containsExactly(logTimeMs + 500);
   }
 
   private Executor createSerialExecutor(long taskDurationUs) {

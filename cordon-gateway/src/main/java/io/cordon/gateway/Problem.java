@@ -11,7 +11,7 @@ public enum Problem {
   BROWSER_REQUEST(403, "Requests from web pages are not accepted"),
   UNKNOWN_HOST(403, "The Host header does not name this gateway"),
   KEY_REVOKED(403, "The client key is revoked"),
-  KEY_REVOKED_CONCURRENTLY(403, "The client key was revoked at about the time of the request"),
+  KEY_REVOKED_CONCURRENTLY(403, "The request was sent with a revoked client key"),
   NOT_FOUND(404, "There is no such resource"),
   METHOD_NOT_ALLOWED(405, "The resource does not support the method"),
   REQUEST_TOO_LARGE(413, "The request is too large"),

@@ -244,6 +244,16 @@ public final class ClientCore {
   }
 
   private void advanceRequest(PendingRequest pending, long nowMs) {
+    try {
+      advanceAttempts(pending, nowMs);
+    } catch (RuntimeException e) {
+      completeRequest(
+          pending, pending.createFailure(RefusalCause.CLIENT_UNAVAILABLE, e.toString()));
+      environment.reportFailure(e);
+    }
+  }
+
+  private void advanceAttempts(PendingRequest pending, long nowMs) {
     if (pending.completed) {
       return;
     }

@@ -1,10 +1,12 @@
 package io.cordon.client.core;
 
 import com.google.protobuf.ByteString;
+import io.cordon.client.VerifiedState;
 import io.cordon.protocol.proto.Host;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything nondeterministic that {@link ClientCore} uses. All events and callbacks run one at a
@@ -29,6 +31,19 @@ public interface ClientEnvironment {
 
   /** Sends an encoded {@code ClientMessage}. It can be lost. */
   void send(int host, Host endpoint, ByteString message);
+
+  /** Returns the newest state that any part of the process has verified, or null. */
+  default @Nullable VerifiedState findSharedState() {
+    return null;
+  }
+
+  /** Receives each state that the core verifies. */
+  default void shareState(VerifiedState state) {}
+
+  /** Receives an unexpected exception, after the core has ended the affected request. */
+  default void reportFailure(RuntimeException failure) {
+    throw failure;
+  }
 
   /** Returns whether new requests have a lasting backlog before they reach the core. */
   default boolean isOverloaded() {

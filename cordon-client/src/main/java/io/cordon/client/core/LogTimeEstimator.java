@@ -36,6 +36,9 @@ public final class LogTimeEstimator {
   private volatile long offsetMs;
   private volatile boolean confirmed;
 
+  /** By how much the reports' median exceeds the estimate, at most {@link #TOLERANCE_MS}. */
+  private volatile long lagMs;
+
   /** Both clocks give milliseconds. */
   public LogTimeEstimator(LongSupplier wallClock, LongSupplier monotonicClock) {
     this.wallClock = wallClock;
@@ -45,6 +48,11 @@ public final class LogTimeEstimator {
 
   public long getLogTimeMs() {
     return monotonicClock.getAsLong() + offsetMs;
+  }
+
+  /** Returns the log time in {@code remainingMs}, corrected for a tolerated lag of the estimate. */
+  public long computeDeadlineMs(long remainingMs) {
+    return getLogTimeMs() + lagMs + remainingMs;
   }
 
   /** Returns whether a standby has agreed with the estimate, or 2f + 1 domains have reported. */
@@ -75,12 +83,13 @@ public final class LogTimeEstimator {
             .mapToLong(other -> other.findNearestMs(wallOffsetMs))
             .sorted()
             .toArray();
+    long medianMs = offsetsMs[offsetsMs.length / 2];
     if (offsetsMs.length > 2 * roster.getMaxFaulty()) {
-      long medianMs = offsetsMs[offsetsMs.length / 2];
       offsetMs = Math.abs(medianMs - wallOffsetMs) <= TOLERANCE_MS ? wallOffsetMs : medianMs;
       confirmed = true;
     }
     offsetMs = Math.max(offsetMs, state.getLogTimeMs() - nowMs);
+    lagMs = Math.clamp(medianMs - offsetMs, 0, TOLERANCE_MS);
     if (Math.abs(report.findNearestMs(offsetMs) - offsetMs) > TOLERANCE_MS) {
       return false;
     }

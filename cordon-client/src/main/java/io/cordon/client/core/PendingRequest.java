@@ -111,6 +111,6 @@ final class PendingRequest {
   Outcome createRejection(int memberCount) {
     return new Outcome.Unknown(
         memberCount + " members rejected the request: " + lastError,
-        new Outcome.Rejection(firstSendHistoryLength, false));
+        new Outcome.Rejection(firstSendHistoryLength, request.getRequest().getDeadlineMs(), false));
   }
 }

@@ -112,7 +112,8 @@ final class ProposerSelector {
     }
     entry.nextChangeMs = nowMs + SPREAD_CHANGE_INTERVAL_MS;
     if (entry.meanBatchSize > SPREAD_ABOVE_BATCH_SIZE) {
-      entry.proposerCount = Math.min(entry.rankedHosts.size(), entry.proposerCount + 1);
+      entry.proposerCount =
+          Math.max(1, Math.min(entry.rankedHosts.size(), entry.proposerCount + 1));
     } else if (entry.meanBatchSize < MERGE_BELOW_BATCH_SIZE) {
       entry.proposerCount = Math.max(1, entry.proposerCount - 1);
     }

@@ -4,6 +4,7 @@ import io.cordon.client.Refusals;
 import io.cordon.client.VerifiedState;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.CertifiedState;
@@ -39,6 +40,7 @@ final class StateTracker {
   private final Runnable stateListener;
   private final LinkedHashMap<Long, Query> queries = new LinkedHashMap<>();
   private @Nullable VerifiedState state;
+  private @Nullable VerifiedState detailedState;
   private String lastError = "no standby has answered";
   private int domainIndex = -1;
   private long lastCallId;
@@ -64,7 +66,16 @@ final class StateTracker {
   }
 
   Roster getRoster() {
-    return state == null ? cluster.getKnownChain().getRoster() : state.getRoster();
+    VerifiedState known = findKnownState();
+    return known == null ? cluster.getKnownChain().getRoster() : known.getRoster();
+  }
+
+  private @Nullable VerifiedState findKnownState() {
+    VerifiedState shared = environment.findSharedState();
+    return state == null
+            || (shared != null && shared.getRoster().getEpoch() > state.getRoster().getEpoch())
+        ? shared
+        : state;
   }
 
   /** Returns null if receipts for a request that is sent now can be verified. */
@@ -74,6 +85,9 @@ final class StateTracker {
     }
     if (!environment.getLogTimeEstimator().isConfirmed()) {
       return "the local clock differs from log time, and too few domains have answered to correct it";
+    }
+    if (detailedState != null && detailedState.getStanding().getTimeUnconfirmed()) {
+      return Limits.UNCONFIRMED_TIME_REASON;
     }
     return getLogTimeMs() - state.getLogTimeMs() > cluster.getParameters().getViewWindowMs()
         ? "the certified state is older than view_window_ms; the log is stalled or unreachable"
@@ -150,7 +164,11 @@ final class StateTracker {
       requestRefresh();
       return;
     }
+    environment.shareState(received);
     if (query.detailed()) {
+      if (detailedState == null || detailedState.isOlderThan(received.getStatement())) {
+        detailedState = received;
+      }
       floors.addHeads(received, environment.getMonotonicTimeMs());
     }
     long roundTripMs = environment.getMonotonicTimeMs() - query.sendMs();
@@ -204,14 +222,15 @@ final class StateTracker {
         state == null
             || !state.isRecent(cluster.getParameters(), getLogTimeMs())
             || floors.needsHeads(lastQueryMs);
-    queries.put(lastCallId, new Query(host, lastQueryMs, state, detailed));
+    VerifiedState known = findKnownState();
+    queries.put(lastCallId, new Query(host, lastQueryMs, known, detailed));
     if (queries.size() > MAX_OUTSTANDING_QUERIES) {
       queries.pollFirstEntry();
     }
     ClientMessage message =
         ClientMessage.newBuilder()
             .setCallId(lastCallId)
-            .setStateQuery(VerifiedState.createQuery(state, detailed))
+            .setStateQuery(VerifiedState.createQuery(known, detailed))
             .build();
     environment.send(host, getRoster().getHost(host), message.toByteString());
     scheduleQuery(lastQueryMs + UNANSWERED_INTERVAL_FACTOR * getQueryIntervalMs());

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.cordon.client.ClientOptions;
 import io.cordon.client.Outcome;
+import io.cordon.client.VerifiedState;
 import io.cordon.fixtures.Scheduler;
 import io.cordon.fixtures.ScriptedAuthority;
 import io.cordon.fixtures.TestCluster;
@@ -66,6 +67,8 @@ final class ScriptedHosts implements ClientEnvironment {
   final List<Integer> sessionKeyHosts = new ArrayList<>();
   RequestTags lastTags = RequestTags.getDefaultInstance();
   ByteString sessionId = ByteString.EMPTY;
+  Consumer<RuntimeException> failureHandler = ClientEnvironment.super::reportFailure;
+  @Nullable VerifiedState sharedState;
   int stateQueryCount;
   int auditedHeaderCount;
   long deadlineMs;
@@ -199,6 +202,21 @@ final class ScriptedHosts implements ClientEnvironment {
   @Override
   public LogTimeEstimator getLogTimeEstimator() {
     return logTime;
+  }
+
+  @Override
+  public @Nullable VerifiedState findSharedState() {
+    return sharedState;
+  }
+
+  @Override
+  public void shareState(VerifiedState state) {
+    sharedState = state;
+  }
+
+  @Override
+  public void reportFailure(RuntimeException failure) {
+    failureHandler.accept(failure);
   }
 
   long getWallTimeMs() {

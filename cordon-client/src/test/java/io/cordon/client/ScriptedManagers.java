@@ -1,0 +1,140 @@
+package io.cordon.client;
+
+import com.google.protobuf.ByteString;
+import io.cordon.fixtures.RecordedMetrics;
+import io.cordon.fixtures.ScriptedAuthority;
+import io.cordon.fixtures.TestCluster;
+import io.cordon.protocol.Messages;
+import io.cordon.protocol.crypto.Ed25519;
+import io.cordon.protocol.proto.ClientMessage;
+import io.cordon.protocol.proto.Genesis;
+import io.cordon.protocol.proto.ManagerMessage;
+import io.cordon.protocol.proto.RefusalReason;
+import io.cordon.protocol.proto.Request;
+import io.cordon.protocol.runtime.Channel;
+import io.cordon.protocol.runtime.ClientConnection;
+import io.cordon.protocol.runtime.TrafficClass;
+import io.cordon.transport.HostTransport;
+import io.cordon.transport.IoLoop;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Four hosts on loopback that answer a real client from one {@link ScriptedAuthority}. They confirm
+ * no audit.
+ */
+final class ScriptedManagers implements HostTransport.Receiver, AutoCloseable {
+  static final int HOST_COUNT = 4;
+
+  /** No other program's source port is on this address. */
+  private static final String ADDRESS =
+      System.getProperty("os.name").equals("Linux") ? "127.202.0.1" : "127.0.0.1";
+
+  final TestCluster cluster =
+      TestCluster.newBuilder()
+          .setDomains(HOST_COUNT, 1)
+          .setObjects(2, HOST_COUNT)
+          .setClientCount(2)
+          .setScheme(Ed25519.INSTANCE)
+          .customizeGenesis(ScriptedManagers::assignEndpoints)
+          .build();
+  final List<Request> receivedRequests = new CopyOnWriteArrayList<>();
+  volatile boolean rejecting;
+
+  private final ScriptedAuthority authority = new ScriptedAuthority(cluster);
+  private final Map<Integer, IoLoop> loopsByHost = new HashMap<>();
+
+  ScriptedManagers() throws IOException {
+    for (int host = 0; host < HOST_COUNT; host++) {
+      startHost(host, cluster.getRoster().getHost(host).getPort());
+    }
+  }
+
+  synchronized void changeState(Consumer<ScriptedAuthority> change) {
+    change.accept(authority);
+  }
+
+  void moveHost(int host) throws IOException {
+    IoLoop previousLoop = loopsByHost.get(host);
+    int port = findFreePort();
+    startHost(host, port);
+    previousLoop.close();
+    changeState(state -> state.moveHost(host, port, System.currentTimeMillis()));
+  }
+
+  @Override
+  public void close() {
+    loopsByHost.values().forEach(IoLoop::close);
+  }
+
+  @Override
+  public TrafficClass classifyTraffic(int host, Channel channel) {
+    return TrafficClass.getExpectedClass(channel);
+  }
+
+  @Override
+  public void onPeerMessage(int host, Channel channel, ByteString message) {}
+
+  @Override
+  public synchronized void onClientMessage(ClientConnection connection, ByteString message) {
+    ClientMessage call = Messages.parseTrusted(ClientMessage.parser(), message);
+    ManagerMessage.Builder reply = ManagerMessage.newBuilder().setCallId(call.getCallId());
+    if (call.hasStateQuery()) {
+      reply.setState(authority.certifyState(System.currentTimeMillis()));
+    } else if (call.hasHistoryQuery()) {
+      reply
+          .getHistoryBuilder()
+          .addAllRecords(
+              authority.getHistory().stream()
+                  .skip(call.getHistoryQuery().getFirstSequence())
+                  .toList());
+    } else if (call.hasRequest()) {
+      Request request = call.getRequest().getRequest();
+      receivedRequests.add(request);
+      if (rejecting) {
+        reply.getRefusalBuilder().setReason(RefusalReason.REFUSAL_REASON_NOT_AUTHENTIC);
+      } else {
+        reply.setReceipt(authority.createReceipt(request, ByteString.EMPTY));
+      }
+    } else {
+      return;
+    }
+    connection.send(reply.build().toByteString());
+  }
+
+  private void startHost(int host, int port) throws IOException {
+    IoLoop loop = new IoLoop("scripted-manager");
+    loopsByHost.put(host, loop);
+    var options =
+        new HostTransport.Options(
+            host, host, cluster.createHostSigner(host), new InetSocketAddress(ADDRESS, port), 16);
+    var transport =
+        new HostTransport(loop, cluster.getIdentity(), options, new RecordedMetrics(), this);
+    loop.getExecutor().execute(transport::startAccepting);
+  }
+
+  private static void assignEndpoints(Genesis.Builder genesis) {
+    int[] ports =
+        IntStream.generate(ScriptedManagers::findFreePort).distinct().limit(HOST_COUNT).toArray();
+    for (int host = 0; host < HOST_COUNT; host++) {
+      genesis.getMembershipBuilder().getHostsBuilder(host).setAddress(ADDRESS).setPort(ports[host]);
+    }
+  }
+
+  private static int findFreePort() {
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getByName(ADDRESS))) {
+      return socket.getLocalPort();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package io.cordon.client.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cordon.client.Outcome;
+import io.cordon.protocol.Limits;
+import io.cordon.protocol.proto.Standing;
+import io.cordon.protocol.proto.View;
+import org.junit.jupiter.api.Test;
+
+class ClientFailureTest {
+  private final ScriptedHosts hosts = new ScriptedHosts(2, 1);
+
+  @Test
+  void largeBatchesOfAnEmptyViewLeaveAProposerForTheNextView() {
+    ProposerSelector proposers = new ProposerSelector(1, new HostHealth());
+    View view = hosts.authority.getView(0);
+    int expectedHost = proposers.selectFirstHost(view, 0);
+    proposers.selectNextHost(view.toBuilder().setNumber(2).clearMembers().build(), _ -> false, 0);
+    for (int index = 0; index < 100; index++) {
+      proposers.recordBatchSize(0, 500, index * 10L);
+    }
+    assertThat(proposers.selectFirstHost(view.toBuilder().setNumber(3).build(), 1_000))
+        .isEqualTo(expectedHost);
+  }
+
+  @Test
+  void anExceptionInOneHedgeEndsOnlyThatRequest() {
+    hosts.failureHandler = failure -> assertThat(failure).hasMessage("injected");
+    hosts.setAllBehaviors(_ -> null);
+    hosts.submitRequest(0);
+    hosts.submitRequest(1);
+    hosts.scheduler.runForMs(20);
+    hosts.setAllBehaviors(
+        request -> {
+          if (request.getObject() == 0) {
+            throw new IllegalStateException("injected");
+          }
+          return hosts.createReceiptReply(request, 1);
+        });
+    hosts.scheduler.runForMs(4_000);
+    assertThat(hosts.completions)
+        .extracting(ScriptedHosts.Completion::outcome)
+        .hasExactlyElementsOfTypes(Outcome.Unknown.class, Outcome.Certified.class);
+  }
+
+  @Test
+  void nothingIsSentWhileLogTimeIsUnconfirmed() {
+    assertThat(hosts.runRequest().outcome()).isInstanceOf(Outcome.Certified.class);
+    hosts.authority.setStanding(Standing.newBuilder().setTimeUnconfirmed(true).build());
+    hosts.scheduler.runForMs(2_100);
+    hosts.requestHosts.clear();
+
+    assertThat(hosts.core.findNotReadyReason()).isEqualTo(Limits.UNCONFIRMED_TIME_REASON);
+    assertThat(hosts.runRequest().outcome()).isInstanceOf(Outcome.Refused.class);
+    assertThat(hosts.requestHosts).isEmpty();
+
+    hosts.authority.setStanding(Standing.getDefaultInstance());
+    assertThat(hosts.runRequest().outcome()).isInstanceOf(Outcome.Certified.class);
+    assertThat(hosts.core.findNotReadyReason()).isNull();
+  }
+}
