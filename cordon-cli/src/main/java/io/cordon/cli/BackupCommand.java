@@ -2,6 +2,8 @@ package io.cordon.cli;
 
 import io.cordon.cli.backup.BackupDirectory;
 import io.cordon.cli.backup.BackupDownloader;
+import io.cordon.cli.backup.BackupHosts;
+import io.cordon.cli.backup.ConnectedHosts;
 import io.cordon.cli.backup.ObjectBackup;
 import io.cordon.client.ClientKey;
 import io.cordon.client.CordonClient;
@@ -32,8 +34,16 @@ final class BackupCommand implements Callable<Integer> {
 
   @Option(
       names = "--allow-stale",
-      description = "Accept the last settled checkpoints of a stalled cluster.")
+      description =
+          "Accept the last settled checkpoints of a stalled cluster or, if no host has one, the best surviving state.")
   boolean allowsStale;
+
+  @Option(
+      names = "--source",
+      split = ",",
+      paramLabel = "HOST",
+      description = "Take an uncertified state only from these hosts. Default: from any.")
+  List<String> sourceNames = new ArrayList<>();
 
   @Option(
       names = "--timeout",
@@ -55,7 +65,12 @@ final class BackupCommand implements Callable<Integer> {
           DurableFiles.createDirectories(outputDirectory),
           PosixFilePermissions.fromString("rwx------"));
       BackupDirectory backup = new BackupDirectory(client.getCluster(), outputDirectory);
-      BackupDownloader downloader = new BackupDownloader(client, key, timeoutMs, allowsStale);
+      BackupHosts hosts = new ConnectedHosts(client, key, timeoutMs, allowsStale);
+      BackupDownloader downloader =
+          new BackupDownloader(
+              hosts,
+              new BackupDownloader.Options(timeoutMs, allowsStale, sourceNames),
+              output::printProgress);
       BackupReport report = new BackupReport(output, objects);
       List<Integer> failedObjects = new ArrayList<>();
       for (int object : objects) {
@@ -69,6 +84,11 @@ final class BackupCommand implements Callable<Integer> {
         }
         backup.writeObject(downloaded);
         report.addObject(downloaded);
+        if (downloaded.getHeight() < hosts.getOrderedHeight(object)) {
+          output.printProgress(
+              "object %d: the backup lacks heights %d to %d, and any later ones"
+                  .formatted(object, downloaded.getHeight() + 1, hosts.getOrderedHeight(object)));
+        }
       }
       if (!failedObjects.isEmpty()) {
         throw new IOException(

@@ -6,6 +6,7 @@ import io.cordon.cli.backup.ObjectBackup;
 import io.cordon.gateway.Json;
 import io.cordon.protocol.crypto.Digests;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 
 /** The progress and summary of a pass over a backup's objects. */
@@ -14,6 +15,7 @@ final class BackupReport {
   private final int objectCount;
   private final ObjectNode report = Json.createObject().put("valid", true).put("kind", "backup");
   private final ArrayNode entries = report.putArray("objects");
+  private final List<Integer> uncertifiedObjects = new ArrayList<>();
   private long byteCount;
 
   BackupReport(OutputOptions output, List<Integer> objects) {
@@ -27,24 +29,33 @@ final class BackupReport {
     entries
         .addObject()
         .put("object", backup.object())
-        .put("height", backup.getCheckpoint().getHeight())
+        .put("height", backup.getHeight())
         .put("state_root", Digests.formatHex(backup.state().getRoot()))
         .put("byte_count", backup.state().getByteCount())
+        .put("certified", backup.uncertified() == null)
         .put("certified_at_ms", logTimeMs);
+    if (backup.uncertified() != null) {
+      uncertifiedObjects.add(backup.object());
+    }
     output.printProgress(
-        "[%d/%d] object %d: height %d, %d bytes, certified at %s"
+        "[%d/%d] object %d: height %d, %d bytes, %s"
             .formatted(
                 entries.size(),
                 objectCount,
                 backup.object(),
-                backup.getCheckpoint().getHeight(),
+                backup.getHeight(),
                 backup.state().getByteCount(),
-                Instant.ofEpochMilli(logTimeMs)));
+                backup.uncertified() == null
+                    ? "certified at " + Instant.ofEpochMilli(logTimeMs)
+                    : "not certified"));
+    backup.describeUncertifiedState().ifPresent(output::printProgress);
   }
 
   void printSummary(String label) {
+    String warning =
+        uncertifiedObjects.isEmpty() ? "" : " Objects " + uncertifiedObjects + " are UNCERTIFIED.";
     output.printReport(
         report.put("byte_count", byteCount),
-        List.of("%s: %d objects, %d bytes.".formatted(label, objectCount, byteCount)));
+        List.of("%s: %d objects, %d bytes.%s".formatted(label, objectCount, byteCount, warning)));
   }
 }

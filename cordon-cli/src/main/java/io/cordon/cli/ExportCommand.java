@@ -41,11 +41,13 @@ final class ExportCommand implements Callable<Integer> {
   Path outputFile;
 
   @Mixin ServiceOptions services;
+  @Mixin UncertifiedOptions uncertifiedOptions;
   @Mixin OutputOptions output;
 
   @Override
   public Integer call() throws IOException {
-    BackupDirectory backups = new BackupDirectory(genesis.readIdentity(), backupDirectory);
+    BackupDirectory backups =
+        uncertifiedOptions.openBackup(genesis.readIdentity(), backupDirectory);
     CertifiedSnapshot snapshot = backups.readNewestSnapshot();
     ServiceSpec service = services.loadService(genesis.file, snapshot);
     if (Files.exists(outputFile, LinkOption.NOFOLLOW_LINKS)) {

@@ -49,6 +49,7 @@ final class RestoreClusterCommand implements Callable<Integer> {
 
   @Mixin OutputDirectoryOptions destination;
 
+  @Mixin UncertifiedOptions uncertifiedOptions;
   @Mixin OutputOptions output;
 
   @Override
@@ -61,7 +62,7 @@ final class RestoreClusterCommand implements Callable<Integer> {
           "the new cluster has %d objects, expected the backup's %d, by which keys are routed"
               .formatted(spec.getObjectCount(), source.getObjectCount()));
     }
-    BackupDirectory backups = new BackupDirectory(source, backupDirectory);
+    BackupDirectory backups = uncertifiedOptions.openBackup(source, backupDirectory);
     CertifiedSnapshot newest = backups.readNewestSnapshot();
     CertifiedSpec certified = newest.describeCluster(source.getGenesis());
     certified.checkNoRetiredKey(spec);

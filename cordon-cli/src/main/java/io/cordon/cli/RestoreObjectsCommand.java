@@ -1,6 +1,5 @@
 package io.cordon.cli;
 
-import io.cordon.cli.backup.BackupDirectory;
 import io.cordon.cli.backup.ObjectBackup;
 import io.cordon.client.CordonClient;
 import io.cordon.client.VerifiedState;
@@ -45,6 +44,7 @@ final class RestoreObjectsCommand implements Callable<Integer> {
       description = "The new change file, to sign and submit.")
   Path changeFile;
 
+  @Mixin UncertifiedOptions uncertifiedOptions;
   @Mixin OutputOptions output;
 
   @Override
@@ -70,13 +70,13 @@ final class RestoreObjectsCommand implements Callable<Integer> {
                   .formatted(object, view.getMembersCount()));
         }
         ObjectBackup backup =
-            new BackupDirectory(client.getCluster(), backupDirectory).readObject(object);
+            uncertifiedOptions.openBackup(client.getCluster(), backupDirectory).readObject(object);
         report.addObject(backup);
         long height = state.getHead(object).getHeight();
         output.printProgress(
             "The restore discards %d later heights. Before submitting, copy %s into %s/ of every host directory."
                 .formatted(
-                    height - backup.getCheckpoint().getHeight(),
+                    height - backup.getHeight(),
                     StateFile.getPath(backupDirectory, object),
                     HostDirectory.INITIAL_STATE_DIRECTORY_NAME));
         change

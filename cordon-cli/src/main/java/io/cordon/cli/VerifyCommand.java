@@ -42,6 +42,7 @@ final class VerifyCommand implements Callable<Integer> {
   @Nullable Path epochFile;
 
   @Mixin ObjectOptions objects;
+  @Mixin UncertifiedOptions uncertifiedOptions;
   @Mixin OutputOptions output;
 
   @Override
@@ -75,7 +76,7 @@ final class VerifyCommand implements Callable<Integer> {
 
   private int verifyBackup() throws IOException {
     ClusterIdentity cluster = genesis.readIdentity();
-    BackupDirectory backup = new BackupDirectory(cluster, recordFile);
+    BackupDirectory backup = uncertifiedOptions.openBackup(cluster, recordFile);
     BackupReport report = new BackupReport(output, objects.listObjects(cluster));
     try {
       for (int object : objects.listObjects(cluster)) {

@@ -15,6 +15,7 @@ import io.cordon.protocol.proto.HostQuery;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.ManagerMessage;
 import io.cordon.protocol.proto.ManagerMessage.ReplyCase;
+import io.cordon.protocol.proto.StateOffers;
 import io.cordon.protocol.proto.StateProof;
 import java.io.IOException;
 import java.util.List;
@@ -83,6 +84,16 @@ public final class MaintenanceCalls {
             signBackupQuery(host, backupKey, BackupRequest.newBuilder().setFailedObject(object)),
             ReplyCase.HOST_STATUS)
         .getHostStatus();
+  }
+
+  /** Returns the states of {@code object} that the host claims to have. */
+  public StateOffers fetchStateOffers(int host, ClientKey backupKey, int object)
+      throws IOException {
+    return callHost(
+            host,
+            signBackupQuery(host, backupKey, BackupRequest.newBuilder().setOfferedObject(object)),
+            ReplyCase.STATE_OFFERS)
+        .getStateOffers();
   }
 
   /** Returns the standbys of the newest known membership in random order. */

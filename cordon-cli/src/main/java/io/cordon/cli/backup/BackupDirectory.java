@@ -13,14 +13,28 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import org.jspecify.annotations.Nullable;
 
-/** A backup on disk: for each object a {@link StateFile}, and a {@link StateProof} of its root. */
-public record BackupDirectory(ClusterIdentity cluster, Path directory) {
+/**
+ * A backup on disk: for each object a {@link StateFile}, and a {@link StateProof} of its root.
+ *
+ * @param allowsUncertified whether to read a state whose root only an {@link UncertifiedState}
+ *     gives
+ */
+public record BackupDirectory(ClusterIdentity cluster, Path directory, boolean allowsUncertified) {
   private static final long MAX_PROOF_BYTES = Channel.CLIENT.getMaxMessageBytes();
+
+  public BackupDirectory(ClusterIdentity cluster, Path directory) {
+    this(cluster, directory, /* allowsUncertified= */ false);
+  }
 
   /** Writes the proof last, so an interrupted backup has no proof without its state. */
   public void writeObject(ObjectBackup backup) throws IOException {
     StateFile.writeState(StateFile.getPath(directory, backup.object()), backup.state());
+    if (backup.uncertified() instanceof UncertifiedState uncertified) {
+      DurableFiles.writePrivateFile(
+          getUncertifiedFile(backup.object()), uncertified.encodeJson(backup.object()));
+    }
     Files.write(
         getProofFile(backup.object()),
         backup.snapshot().proof().toByteArray(),
@@ -36,12 +50,36 @@ public record BackupDirectory(ClusterIdentity cluster, Path directory) {
    */
   public ObjectBackup readObject(int object) throws IOException {
     CertifiedSnapshot snapshot = readSnapshot(object);
+    UncertifiedState uncertified = readUncertifiedState(object);
+    ByteString root =
+        uncertified != null
+            ? uncertified.root()
+            : snapshot.reader().getSettledCheckpoint(object).getStateRoot();
     return new ObjectBackup(
         object,
         snapshot,
-        StateFile.readState(
-            requireFile(StateFile.getPath(directory, object), object),
-            snapshot.reader().getSettledCheckpoint(object).getStateRoot()));
+        StateFile.readState(requireFile(StateFile.getPath(directory, object), object), root),
+        uncertified);
+  }
+
+  private @Nullable UncertifiedState readUncertifiedState(int object) throws IOException {
+    Path file = getUncertifiedFile(object);
+    if (!Files.exists(file)) {
+      return null;
+    }
+    UncertifiedState state;
+    try {
+      state = UncertifiedState.decodeJson(readBoundedFile(file, object), object);
+    } catch (IllegalArgumentException e) {
+      throw new InvalidFileException(file, "is damaged: " + e.getMessage());
+    }
+    if (!allowsUncertified) {
+      throw new InvalidFileException(
+          file,
+          "says that no certificate covers the state of object %d, which is the claim of %s at height %d; --allow-uncertified accepts it"
+              .formatted(object, String.join(", ", state.hosts()), state.height()));
+    }
+    return state;
   }
 
   /** Returns the latest of the cluster states with which the objects were saved. */
@@ -57,13 +95,10 @@ public record BackupDirectory(ClusterIdentity cluster, Path directory) {
   }
 
   private CertifiedSnapshot readSnapshot(int object) throws IOException {
-    Path proofFile = requireFile(getProofFile(object), object);
-    if (Files.size(proofFile) > MAX_PROOF_BYTES) {
-      throw new InvalidFileException(proofFile, "is larger than " + MAX_PROOF_BYTES + " bytes");
-    }
+    Path proofFile = getProofFile(object);
     CertifiedSnapshot snapshot;
     try {
-      ByteString bytes = ByteString.copyFrom(Files.readAllBytes(proofFile));
+      ByteString bytes = ByteString.copyFrom(readBoundedFile(proofFile, object));
       snapshot =
           CertifiedSnapshot.verifyProof(cluster, Messages.parseMessage(StateProof.parser(), bytes));
       if (!snapshot.proof().toByteString().equals(bytes)) {
@@ -81,6 +116,17 @@ public record BackupDirectory(ClusterIdentity cluster, Path directory) {
       throw new InvalidFileException(file, "does not exist, so the backup lacks object " + object);
     }
     return file;
+  }
+
+  private static byte[] readBoundedFile(Path file, int object) throws IOException {
+    if (Files.size(requireFile(file, object)) > MAX_PROOF_BYTES) {
+      throw new InvalidFileException(file, "is larger than " + MAX_PROOF_BYTES + " bytes");
+    }
+    return Files.readAllBytes(file);
+  }
+
+  private Path getUncertifiedFile(int object) {
+    return directory.resolve("object-" + object + ".uncertified");
   }
 
   private Path getProofFile(int object) {

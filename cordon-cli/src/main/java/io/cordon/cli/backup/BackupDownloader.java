@@ -2,124 +2,216 @@ package io.cordon.cli.backup;
 
 import static java.util.Objects.requireNonNull;
 
-import io.cordon.client.ClientKey;
-import io.cordon.client.CordonClient;
-import io.cordon.client.MaintenanceCalls;
-import io.cordon.client.VerifiedState;
+import io.cordon.cli.backup.OfferRanking.RankedOffer;
 import io.cordon.execution.ObjectState;
 import io.cordon.execution.StateAssembler;
 import io.cordon.execution.StateChunk;
 import io.cordon.protocol.InvalidMessageException;
-import io.cordon.protocol.Limits;
+import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.BackupChunk;
 import io.cordon.protocol.proto.Checkpoint;
-import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.StateOffer;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Downloads objects at certified checkpoints. It verifies every byte, so it trusts no host. */
+/**
+ * Downloads objects at certified checkpoints. It verifies every byte, so it trusts no host. A stale
+ * backup falls back to an {@link UncertifiedState}, and says so.
+ */
 public final class BackupDownloader {
-  private static final long QUERY_TIMEOUT_MS = 10_000;
-  private static final long RETRY_INTERVAL_MS = 200;
+  static final long RETRY_INTERVAL_MS = 200;
   private static final int PARALLEL_CHUNK_COUNT = 4;
 
-  private final CordonClient client;
-  private final MaintenanceCalls calls;
-  private final ClientKey key;
-  private final long timeoutMs;
-  private final boolean allowsStale;
-  private VerifiedState start;
-
   /**
-   * Fixes the writes that the backup must hold: all that were confirmed before this call.
+   * The options of one backup.
    *
    * @param timeoutMs the time in which a download of each object must start
-   * @param allowsStale whether to accept any settled checkpoint, as in a stalled cluster
+   * @param allowsStale whether to accept a state that may lack confirmed writes
+   * @param sourceNames the hosts whose uncertified states are acceptable; all if it is empty
    */
-  public BackupDownloader(CordonClient client, ClientKey key, long timeoutMs, boolean allowsStale)
-      throws IOException, InterruptedException {
-    this.client = client;
-    this.calls = client.getMaintenanceCalls();
-    this.key = key;
-    this.timeoutMs = timeoutMs;
-    this.allowsStale = allowsStale;
+  public record Options(long timeoutMs, boolean allowsStale, List<String> sourceNames) {}
 
-    long startNs = System.nanoTime();
-    start = client.fetchStatus(QUERY_TIMEOUT_MS);
-    long startTimeMs = client.getMaxLogTimeMs();
-    while (!allowsStale && start.getLogTimeMs() < startTimeMs) {
-      waitForRetry(
-          startNs,
-          Math.max(timeoutMs, QUERY_TIMEOUT_MS),
-          "the log certifies no new state; --allow-stale accepts the last one");
-      start = client.fetchStatus(QUERY_TIMEOUT_MS);
-    }
+  private final BackupHosts hosts;
+  private final Options options;
+  private final Consumer<String> progress;
+  private final HedgedCalls calls = new HedgedCalls();
+  private @Nullable CertifiedSnapshot newestSnapshot;
+  private long newestSnapshotNs;
+
+  public BackupDownloader(BackupHosts hosts, Options options, Consumer<String> progress) {
+    this.hosts = hosts;
+    this.options = options;
+    this.progress = progress;
   }
 
   /**
-   * Each attempt takes the newest checkpoint and another member, which keeps it while it is read.
+   * Each attempt asks the group for the newest checkpoint, which a host keeps while it is read. All
+   * other hosts are asked after the timeout. In a stall, that timeout elapses once for all objects.
    */
   public ObjectBackup downloadObject(int object) throws IOException, InterruptedException {
     long startNs = System.nanoTime();
-    int firstIndex = ThreadLocalRandom.current().nextInt(Limits.MAX_HOSTS);
-    for (int attempt = 0; ; attempt++) {
+    while (true) {
+      boolean isLastAttempt = hasElapsed(startNs, options.timeoutMs());
       try {
         CertifiedSnapshot snapshot = fetchSnapshot(object);
-        Checkpoint checkpoint = snapshot.reader().getSettledCheckpoint(object);
-        if (ObjectState.EMPTY.hasRoot(checkpoint.getStateRoot())) {
-          return new ObjectBackup(object, snapshot, ObjectState.EMPTY);
+        try {
+          List<Integer> sources = new ArrayList<>(snapshot.reader().listGroupHosts(object));
+          Collections.shuffle(
+              sources.subList(0, snapshot.reader().getView(object).getMembersCount()));
+          return new ObjectBackup(
+              object,
+              snapshot,
+              downloadFromAnyHost(sources, object, getSettledState(snapshot, object)),
+              null);
+        } catch (IOException e) {
+          if (isLastAttempt || hasElapsed(newestSnapshotNs, options.timeoutMs())) {
+            return downloadBestOffer(snapshot, object, e);
+          }
+          throw e;
         }
-        List<Member> members = snapshot.reader().getView(object).getMembersList();
-        if (members.isEmpty()) {
-          throw new IOException("it has no member");
+      } catch (IOException e) {
+        if (isLastAttempt) {
+          throw new IOException("object " + object + " cannot be backed up: " + e.getMessage(), e);
         }
-        int host = members.get((firstIndex + attempt) % members.size()).getHost();
-        return new ObjectBackup(object, snapshot, downloadState(host, object, checkpoint));
-      } catch (IOException | InvalidMessageException e) {
-        waitForRetry(
-            startNs, timeoutMs, "object " + object + " cannot be backed up: " + e.getMessage());
+        Thread.sleep(RETRY_INTERVAL_MS);
       }
     }
   }
 
-  private CertifiedSnapshot fetchSnapshot(int object) throws IOException, InvalidMessageException {
-    CertifiedSnapshot snapshot =
-        CertifiedSnapshot.verifyProof(
-            client.getCluster(), calls.fetchStateProof(calls.shuffleStandbys().getFirst(), key));
-    if (snapshot.proof().getEpochsCount() < start.getRoster().getEpoch()
-        || snapshot.getStatement().getCommitIndex() < start.getStatement().getCommitIndex()) {
-      throw new IOException("a standby returned an old state");
+  private CertifiedSnapshot fetchSnapshot(int object) throws IOException, InterruptedException {
+    CertifiedSnapshot fetched =
+        calls.callUntilSuccess(hosts.shuffleStandbys(), hosts::fetchSnapshot).getValue();
+    if (newestSnapshot == null
+        || fetched.getStatement().getCommitIndex()
+            > newestSnapshot.getStatement().getCommitIndex()) {
+      newestSnapshot = fetched;
+      newestSnapshotNs = System.nanoTime();
     }
-    if (snapshot.proof().getEpochsCount() > start.getRoster().getEpoch()) {
-      // A new member's address is in the new membership.
-      client.fetchStatus(QUERY_TIMEOUT_MS);
-    }
-    long height = snapshot.reader().getSettledCheckpoint(object).getHeight();
-    if (!allowsStale && height < start.getHead(object).getHeight()) {
+    long height = newestSnapshot.reader().getSettledCheckpoint(object).getHeight();
+    if (!options.allowsStale() && height < hosts.getOrderedHeight(object)) {
       throw new IOException(
           "its settled checkpoint is at height %d, expected at least %d; --allow-stale accepts it"
-              .formatted(height, start.getHead(object).getHeight()));
+              .formatted(height, hosts.getOrderedHeight(object)));
     }
-    return snapshot;
+    return newestSnapshot;
   }
 
-  private ObjectState downloadState(int host, int object, Checkpoint checkpoint)
-      throws IOException, InvalidMessageException, InterruptedException {
+  private ObjectBackup downloadBestOffer(
+      CertifiedSnapshot snapshot, int object, IOException groupError)
+      throws IOException, InterruptedException {
+    Roster roster = new Roster(snapshot.reader().getMembership());
+    StateOffer settled = getSettledState(snapshot, object);
+    List<RankedOffer> offers =
+        OfferRanking.rankOffers(
+            calls.callAllHosts(
+                listSourceHosts(roster), host -> hosts.fetchStateOffers(host, object)),
+            settled,
+            snapshot.reader().listGroupHosts(object),
+            roster);
+    if (offers.isEmpty()) {
+      throw new IOException("no host that answered has a copy; " + groupError.getMessage());
+    }
+    RankedOffer best = offers.getFirst();
+    UncertifiedState uncertified = null;
+    if (!best.offer().equals(settled)) {
+      if (!options.allowsStale()) {
+        throw new IOException(
+            "no host that answered has its settled checkpoint at height %d; --allow-stale accepts a state at height %d; %s"
+                .formatted(settled.getHeight(), best.offer().getHeight(), groupError.getMessage()));
+      }
+      progress.accept(
+          "object %d: its group does not supply the settled checkpoint: %s"
+              .formatted(object, groupError.getMessage()));
+      progress.accept(
+          "object %d: the newest height of each copy is %s; --source selects hosts"
+              .formatted(object, collectNewestHeights(offers, roster)));
+      uncertified =
+          new UncertifiedState(
+              best.offer().getHeight(),
+              best.offer().getStateRoot(),
+              best.hosts().stream().map(host -> roster.getHost(host).getName()).toList(),
+              hosts.getOrderedHeight(object));
+    }
+    return new ObjectBackup(
+        object, snapshot, downloadFromAnyHost(best.hosts(), object, best.offer()), uncertified);
+  }
+
+  private List<Integer> listSourceHosts(Roster roster) {
+    Map<String, Integer> hostsByName = new LinkedHashMap<>();
+    IntStream.range(0, roster.getHostCount())
+        .filter(roster::isActiveHost)
+        .forEach(host -> hostsByName.put(roster.getHost(host).getName(), host));
+    if (!hostsByName.keySet().containsAll(options.sourceNames())) {
+      throw new IllegalArgumentException(
+          "--source is " + options.sourceNames() + ", expected names of active hosts");
+    }
+    if (!options.sourceNames().isEmpty()) {
+      hostsByName.keySet().retainAll(options.sourceNames());
+    }
+    return List.copyOf(hostsByName.values());
+  }
+
+  private static Map<String, Long> collectNewestHeights(List<RankedOffer> offers, Roster roster) {
+    Map<String, Long> heightsByHost = new TreeMap<>();
+    for (RankedOffer ranked : offers) {
+      for (int host : ranked.hosts()) {
+        heightsByHost.merge(roster.getHost(host).getName(), ranked.offer().getHeight(), Math::max);
+      }
+    }
+    return heightsByHost;
+  }
+
+  private static StateOffer getSettledState(CertifiedSnapshot snapshot, int object) {
+    Checkpoint checkpoint = snapshot.reader().getSettledCheckpoint(object);
+    return StateOffer.newBuilder()
+        .setHeight(checkpoint.getHeight())
+        .setStateRoot(checkpoint.getStateRoot())
+        .build();
+  }
+
+  private ObjectState downloadFromAnyHost(List<Integer> sources, int object, StateOffer state)
+      throws IOException, InterruptedException {
+    if (ObjectState.EMPTY.hasRoot(state.getStateRoot())) {
+      return ObjectState.EMPTY;
+    }
     BackupChunk first =
         BackupChunk.newBuilder()
             .setObject(object)
-            .setHeight(checkpoint.getHeight())
-            .setStateRoot(checkpoint.getStateRoot())
+            .setHeight(state.getHeight())
+            .setStateRoot(state.getStateRoot())
             .build();
-    StateAssembler assembler = new StateAssembler(checkpoint.getStateRoot());
-    assembler.addChunk(fetchChunk(host, first));
+    List<Integer> remaining = new ArrayList<>(sources);
+    while (true) {
+      Map.Entry<Integer, StateChunk> source =
+          calls.callUntilSuccess(remaining, host -> fetchChunk(host, first));
+      try {
+        return downloadState(source.getKey(), first, source.getValue());
+      } catch (IOException | InvalidMessageException e) {
+        remaining.remove(source.getKey());
+        if (remaining.isEmpty()) {
+          throw new IOException(e.getMessage(), e);
+        }
+      }
+    }
+  }
+
+  private ObjectState downloadState(int host, BackupChunk first, StateChunk firstChunk)
+      throws IOException, InvalidMessageException, InterruptedException {
+    StateAssembler assembler = new StateAssembler(first.getStateRoot());
+    assembler.addChunk(firstChunk);
     try (ExecutorService executor = Executors.newFixedThreadPool(PARALLEL_CHUNK_COUNT)) {
       List<Future<StateChunk>> chunks =
           IntStream.range(1, assembler.getChunkCount())
@@ -144,14 +236,10 @@ public final class BackupDownloader {
   private StateChunk fetchChunk(int host, BackupChunk chunk)
       throws IOException, InvalidMessageException {
     return StateChunk.verifyChunk(
-        chunk.getStateRoot(), chunk.getIndex(), calls.fetchChunk(host, key, chunk));
+        chunk.getStateRoot(), chunk.getIndex(), hosts.fetchChunk(host, chunk));
   }
 
-  private static void waitForRetry(long startNs, long timeoutMs, String reason)
-      throws IOException, InterruptedException {
-    if (System.nanoTime() - startNs >= TimeUnit.MILLISECONDS.toNanos(timeoutMs)) {
-      throw new IOException(reason);
-    }
-    Thread.sleep(RETRY_INTERVAL_MS);
+  static boolean hasElapsed(long startNs, long durationMs) {
+    return System.nanoTime() - startNs >= TimeUnit.MILLISECONDS.toNanos(durationMs);
   }
 }

@@ -6,6 +6,7 @@ import io.cordon.api.ObjectRouter;
 import io.cordon.api.ServiceCodec;
 import io.cordon.api.StoredRecord;
 import io.cordon.cli.setup.ServiceSpec;
+import io.cordon.execution.ObjectState;
 import io.cordon.execution.ServiceEntries;
 import io.cordon.execution.ServiceEntries.HashedEntry;
 import io.cordon.gateway.Json;
@@ -69,7 +70,9 @@ public final class RecordExporter {
           .forEach(client -> writeLine("client", ExportFormat.formatClient(client)));
       for (int object = 0; object < objectCount; object++) {
         long previousLineCount = lineCount;
-        exportObject(object);
+        ObjectBackup backup = backups.readObject(object);
+        backup.describeUncertifiedState().ifPresent(progress);
+        exportObject(object, backup.state());
         progress.accept(
             "[%d/%d] object %d: %d lines"
                 .formatted(object + 1, objectCount, object, lineCount - previousLineCount));
@@ -81,13 +84,10 @@ public final class RecordExporter {
     return lineCount;
   }
 
-  private void exportObject(int object) throws IOException {
+  private void exportObject(int object, ObjectState state) throws IOException {
     ServiceEntries entries =
         new ServiceEntries(
-            StateMigration.migrateState(
-                backups.readObject(object).state(),
-                service,
-                snapshot.getStatement().getLogTimeMs()),
+            StateMigration.migrateState(state, service, snapshot.getStatement().getLogTimeMs()),
             snapshot.getStatement().getLogTimeMs(),
             retentionMs);
     Set<ByteString> exportedKeyHashes = new HashSet<>();

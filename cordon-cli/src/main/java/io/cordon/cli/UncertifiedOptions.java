@@ -1,0 +1,18 @@
+package io.cordon.cli;
+
+import io.cordon.cli.backup.BackupDirectory;
+import io.cordon.protocol.ClusterIdentity;
+import java.nio.file.Path;
+import picocli.CommandLine.Option;
+
+/** The option of the commands that read a backup's states. */
+final class UncertifiedOptions {
+  @Option(
+      names = "--allow-uncertified",
+      description = "Accept objects of a stale backup for which only their hosts vouch.")
+  private boolean allowsUncertified;
+
+  BackupDirectory openBackup(ClusterIdentity cluster, Path directory) {
+    return new BackupDirectory(cluster, directory, allowsUncertified);
+  }
+}
