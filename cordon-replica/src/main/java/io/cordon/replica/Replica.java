@@ -90,7 +90,11 @@ final class Replica implements ExecutionPipeline.Listener {
     base = manifest == null ? role.getRecord().getOrigin() : manifest.getCheckpoint();
     batches =
         new BatchStore(
-            context.environment.getLogStorage(), role.getPartition(), role.getObject(), batchKeys);
+            context.environment.getLogStorage(),
+            context.batchCache,
+            role.getPartition(),
+            role.getObject(),
+            batchKeys);
     order = new OrderLog(context.environment, role.getPartition(), batches, base);
     if (manifest != null
         && manifest.hasHeader()
@@ -195,7 +199,7 @@ final class Replica implements ExecutionPipeline.Listener {
     checkpointDispute.handleTick();
     if (++tickCount % COMPACTION_TICKS == 0) {
       headers.expireHeaders();
-      compactor.compactCopy();
+      compactor.compactCopy(execution.getReleasedHeight());
     }
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cordon.execution.StateChunk;
 import io.cordon.fixtures.Latency;
 import io.cordon.protocol.proto.ReplicaStatus;
+import io.cordon.protocol.runtime.Channel;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -28,7 +29,7 @@ class HostResourceTest {
                       genesis
                           .getObjectsBuilderList()
                           .forEach(object -> object.setInitialStateRoot(INITIAL_STATE.getRoot()))),
-          _ -> _ -> Optional.of(INITIAL_STATE),
+          host -> _ -> Optional.of(INITIAL_STATE).filter(_ -> host != CANDIDATE),
           1);
 
   @ParameterizedTest
@@ -125,6 +126,8 @@ class HostResourceTest {
   void theDownloadOfABestRankedCandidatePrecedesThatOfAnotherGroupsSecond() {
     harness.runLoad(0, 1_500);
     harness.getHost(CANDIDATE).setComputeLatency(Latency.ofMs(30, 30));
+    // A download with a quarter of its chunks has precedence, so its first burst must be smaller.
+    List.of(1, 2, 3, 4).forEach(host -> harness.blockChannel(host, Channel.TRANSFER));
     harness.group.acceptsJoins = false;
     harness.group.addCandidate(CANDIDATE - 1);
     harness.group.addCandidate(CANDIDATE);

@@ -321,7 +321,7 @@ class TransferTest {
             });
   }
 
-  private static ReplicaHarness createHarness(IntPredicate hasInitialState) {
+  static ReplicaHarness createHarness(IntPredicate hasInitialState) {
     return new ReplicaHarness(
         ReplicaHarness.createBuilder(5)
             .customizeGenesis(

@@ -14,6 +14,7 @@ import io.cordon.protocol.runtime.DomainLimiter;
 import io.cordon.protocol.runtime.Environment;
 import io.cordon.protocol.runtime.HostContext;
 import io.cordon.replica.probe.ProbeContext;
+import io.cordon.replica.store.BatchCache;
 
 /** What all replicas of one host share. */
 public final class ReplicaContext {
@@ -70,8 +71,8 @@ public final class ReplicaContext {
   /** Encoding of chunks, by requesting host. */
   public final ComputeQueue exportQueue;
 
-  /** A copy is writing a snapshot. One at a time keeps the disk free for the log storage. */
-  public boolean snapshotInProgress;
+  public final SnapshotQueue snapshotQueue = new SnapshotQueue();
+  public final BatchCache batchCache = new BatchCache();
 
   private final ResultHeaders resultHeaders;
   private final ResultHeaders disputedHeaders;
@@ -106,6 +107,10 @@ public final class ReplicaContext {
             "replica_admission_limited",
             "1 while a shortage of processor time limits the unanswered calls",
             () -> admissionWindow.isLimited() ? 1 : 0);
+    environment
+        .getMetrics()
+        .registerGauge(
+            "replica_cached_batch_bytes", "Unexecuted batches in memory", batchCache::getByteCount);
     serviceFaults = new ServiceFaults(host.environment());
     signer = new HeaderSigner(host, outputs);
     transferPacer = new TransferPacer(load);

@@ -25,7 +25,6 @@ public final class BatchStore {
     public final int sizeBytes;
     public final int sizeKib;
     private final long sequence;
-    private @Nullable Batch cachedBatch;
 
     /** The highest height at which the batch is ordered, or 0. */
     private long height;
@@ -54,6 +53,7 @@ public final class BatchStore {
   }
 
   private final Storage storage;
+  private final BatchCache cache;
   private final long partition;
   private final LinkedHashMap<ByteString, StoredBatch> batches = new LinkedHashMap<>();
   private final Map<ByteString, StoredBatch> unorderedBatches = new LinkedHashMap<>();
@@ -67,16 +67,20 @@ public final class BatchStore {
    */
   private final StoredBatch emptyBatch;
 
+  private final Batch emptyContent;
+
   private long nextSequence;
   private long durableSequence = -1;
 
   /** Indexes the batches under {@code storedKeys}, the ascending keys of {@code partition}. */
-  public BatchStore(Storage storage, long partition, int object, List<StorageKey> storedKeys) {
+  public BatchStore(
+      Storage storage, BatchCache cache, long partition, int object, List<StorageKey> storedKeys) {
     this.storage = storage;
+    this.cache = cache;
     this.partition = partition;
-    Batch empty = Batch.newBuilder().setObject(object).build();
-    emptyBatch = new StoredBatch(MessageDigests.hashBatch(empty), empty, /* sequence= */ -1);
-    emptyBatch.cachedBatch = empty;
+    emptyContent = Batch.newBuilder().setObject(object).build();
+    emptyBatch =
+        new StoredBatch(MessageDigests.hashBatch(emptyContent), emptyContent, /* sequence= */ -1);
     for (StorageKey key : storedKeys) {
       Batch batch = readBatch(key.sequence());
       ByteString digest = MessageDigests.hashBatch(batch);
@@ -92,7 +96,7 @@ public final class BatchStore {
     StoredBatch stored = findBatch(digest);
     if (stored == null) {
       stored = new StoredBatch(digest, batch, nextSequence++);
-      stored.cachedBatch = batch;
+      cache.addBatch(stored, batch);
       storage.put(createKey(stored.sequence), batch.toByteString());
       indexBatch(stored);
     }
@@ -122,13 +126,14 @@ public final class BatchStore {
   }
 
   public Batch loadBatch(StoredBatch stored) {
-    return stored.cachedBatch != null ? stored.cachedBatch : readBatch(stored.sequence);
+    if (stored == emptyBatch) {
+      return emptyContent;
+    }
+    return cache.findBatch(stored) instanceof Batch cached ? cached : readBatch(stored.sequence);
   }
 
   public void evictFromCache(StoredBatch stored) {
-    if (stored.sequence >= 0) {
-      stored.cachedBatch = null;
-    }
+    cache.removeBatch(stored);
   }
 
   public boolean isAuthentic(OrderEntry entry) {

@@ -50,7 +50,7 @@ public final class BaseStateLoader {
     } else if (base.getHeight() == 0 || base.getRestored()) {
       context.environment.compute(
           this::loadInitialState,
-          state -> state.ifPresentOrElse(this::acceptLocal, this::startDownload));
+          state -> state.ifPresentOrElse(this::importState, this::startDownload));
     } else {
       startDownload();
     }
@@ -123,6 +123,11 @@ public final class BaseStateLoader {
         .filter(state -> state.hasRoot(base.getStateRoot()));
   }
 
+  /** Operators can remove or replace a state file, so no replay may depend on it. */
+  private void importState(ObjectState state) {
+    snapshots.importState(base, state, () -> acceptLocal(state));
+  }
+
   private void acceptLocal(ObjectState state) {
     if (!stopped) {
       recoverable = true;
@@ -139,6 +144,12 @@ public final class BaseStateLoader {
 
   private void acceptDownloaded(ObjectState state) {
     download = null;
+    if (role.getRecord().getMaySign()) {
+      // No join delays this id's first signature until the state is durable.
+      snapshots.commitSnapshot(
+          base, /* header= */ null, state.getChunkCount(), () -> acceptLocal(state));
+      return;
+    }
     snapshots.commitSnapshot(
         base,
         /* header= */ null,

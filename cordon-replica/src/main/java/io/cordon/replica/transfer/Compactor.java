@@ -11,6 +11,7 @@ import io.cordon.replica.store.CheckpointTracker;
 import io.cordon.replica.store.OrderLog;
 import io.cordon.replica.store.OrderLog.Position;
 import io.cordon.replica.store.ReplicaRole;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one copy's disk and memory flat. A snapshot is always of the oldest listed checkpoint, and
@@ -68,7 +69,8 @@ public final class Compactor {
     countedHeight = baseHeight;
   }
 
-  public void compactCopy() {
+  /** Keeps the heights from {@code releasedHeight} on, because later headers await signing. */
+  public void compactCopy(long releasedHeight) {
     checkpoints.expirePins(context.getNowMs());
     checkpoints.retainAuditedStates(context.getNowMs());
     if (order.isComplete()) {
@@ -76,20 +78,29 @@ public final class Compactor {
       batches.deleteExpired(context.clusterState.getLogTimeMs() - marginMs);
     }
     Checkpoint oldest = role.getGroup().getCheckpoints(0);
-    if (checkpoints.isAgreed(oldest)) {
-      startSnapshotIfDue(oldest);
+    if (findDueState(oldest) != null) {
+      context.snapshotQueue.addRequest(role.getPartition(), this::startSnapshotIfDue);
     }
-    pruneHistory(oldest.getHeight());
+    pruneHistory(Math.min(oldest.getHeight(), releasedHeight));
   }
 
-  private void startSnapshotIfDue(Checkpoint checkpoint) {
-    if (!(checkpoints.findState(checkpoint.getHeight()) instanceof ObjectState state)
-        || checkpoint.getHeight() < countedHeight
-        || context.snapshotInProgress
-        || !context.environment.getSnapshotStorage().isWritable()) {
-      return;
+  /** The listed checkpoints can change while the request waits in the queue. */
+  private void startSnapshotIfDue() {
+    Checkpoint oldest = role.getGroup().getCheckpoints(0);
+    if (findDueState(oldest) instanceof ObjectState state) {
+      logBytes = 0;
+      snapshots.writeSnapshot(oldest, order.findHeader(oldest.getHeight()), state);
     }
+  }
 
+  /** Returns the state at {@code checkpoint} if a snapshot of it is due, or else null. */
+  private @Nullable ObjectState findDueState(Checkpoint checkpoint) {
+    if (!checkpoints.isAgreed(checkpoint)
+        || !(checkpoints.findState(checkpoint.getHeight()) instanceof ObjectState state)
+        || checkpoint.getHeight() < countedHeight
+        || !context.environment.getSnapshotStorage().isWritable()) {
+      return null;
+    }
     while (countedHeight < checkpoint.getHeight()) {
       OrderEntry entry = order.getPosition(++countedHeight).entry;
 
@@ -98,15 +109,12 @@ public final class Compactor {
         logBytes += stored.sizeBytes;
       }
     }
-    // The source of the initial state may be gone at the next start.
-    boolean onlyInSource =
+    // After a downgrade, 0.2.0 would delete a copy that joined later and has no snapshot.
+    boolean lacksOrigin =
         snapshots.getManifest() == null && !role.getRecord().getOrigin().getStateRoot().isEmpty();
     long dueBytes =
         Math.max(MIN_SNAPSHOT_LOG_BYTES, state.getByteCount() / STATE_BYTES_PER_LOG_BYTE);
-    if (onlyInSource || needsOldConfig(checkpoint) || logBytes >= dueBytes) {
-      logBytes = 0;
-      snapshots.writeSnapshot(checkpoint, order.findHeader(checkpoint.getHeight()), state);
-    }
+    return lacksOrigin || needsOldConfig(checkpoint) || logBytes >= dueBytes ? state : null;
   }
 
   /** Returns whether a replay up to {@code checkpoint} starts under a configuration that is old. */

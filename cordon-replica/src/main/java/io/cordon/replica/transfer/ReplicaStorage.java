@@ -31,7 +31,7 @@ public final class ReplicaStorage {
   }
 
   /**
-   * Returns the record of each usable copy by partition, and deletes the remains of the others. A
+   * Returns the record of each copy by partition, and deletes the remains of deleted copies. A
    * snapshot whose record is lost is still a source for candidates, and has no replica id.
    */
   public Map<Long, ReplicaRecord> recoverRecords() {
@@ -60,12 +60,7 @@ public final class ReplicaStorage {
       if (logStorage.get(ReplicaRole.createRecordKey(partition)) instanceof ByteString bytes) {
         ReplicaRecord record = Messages.parseTrusted(ReplicaRecord.parser(), bytes);
         checkFormatVersion(record.getFormatVersion());
-        // Without a snapshot, a later origin is fetched again, unless the id may have signed.
-        if (records.containsKey(partition)
-            || record.getOrigin().getHeight() == 0
-            || !record.getMaySign()) {
-          records.put(partition, record);
-        }
+        records.put(partition, record);
       }
     }
     for (Table table : LOG_TABLES) {

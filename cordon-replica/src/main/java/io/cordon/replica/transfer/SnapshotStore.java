@@ -117,7 +117,19 @@ public final class SnapshotStore {
     writeChunk(
         state,
         0,
+        /* paced= */ true,
         () -> commitSnapshot(checkpoint, header, state.getChunkCount(), () -> setWriting(false)));
+  }
+
+  /**
+   * Writes the first snapshot at the disk's speed, and runs {@code callback} once it is durable.
+   */
+  void importState(Checkpoint checkpoint, ObjectState state, Runnable callback) {
+    writeChunk(
+        state,
+        0,
+        /* paced= */ false,
+        () -> commitSnapshot(checkpoint, /* header= */ null, state.getChunkCount(), callback));
   }
 
   /** Reads the snapshot, and passes on its state, or empty if it does not have the stored root. */
@@ -131,6 +143,7 @@ public final class SnapshotStore {
   /** Abandons loading and writing. The last committed snapshot stays. */
   public void stopWork() {
     stopped = true;
+    context.snapshotQueue.removeRequest(role.getPartition());
     setWriting(false);
     deleteChunks(storage, draftPartition);
   }
@@ -154,11 +167,11 @@ public final class SnapshotStore {
   private void setWriting(boolean newWriting) {
     if (writing != newWriting) {
       writing = newWriting;
-      context.snapshotInProgress = newWriting;
+      context.snapshotQueue.setWriting(newWriting);
     }
   }
 
-  private void writeChunk(ObjectState state, int index, Runnable onWritten) {
+  private void writeChunk(ObjectState state, int index, boolean paced, Runnable onWritten) {
     if (stopped) {
       return;
     }
@@ -166,13 +179,19 @@ public final class SnapshotStore {
       onWritten.run();
       return;
     }
-    Runnable writeNext = () -> writeChunk(state, index + 1, onWritten);
+    Runnable writeNext = () -> writeChunk(state, index + 1, paced, onWritten);
     context.environment.compute(
         () -> state.exportChunk(index),
         chunk -> {
           if (!stopped) {
             putChunk(index, chunk);
-            storage.sync(() -> context.environment.schedule(CHUNK_INTERVAL_MS, writeNext));
+            if (paced) {
+              storage.sync(() -> context.environment.schedule(CHUNK_INTERVAL_MS, writeNext));
+            } else if (storage.isWritable()) {
+              writeNext.run();
+            } else {
+              storage.sync(writeNext);
+            }
           }
         });
   }

@@ -1,0 +1,60 @@
+package io.cordon.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cordon.fixtures.Latency;
+import io.cordon.protocol.Limits;
+import io.cordon.protocol.runtime.Table;
+import io.cordon.replica.host.InitialStateSource;
+import org.junit.jupiter.api.Test;
+
+class CompactionTest {
+  @Test
+  void everyObjectGetsASnapshotWhileMoreAreDueThanTheDiskCanWrite() {
+    int objectCount = 8;
+    ReplicaHarness harness =
+        new ReplicaHarness(
+            ReplicaHarness.createBuilder(4).setObjects(objectCount, 4),
+            _ -> InitialStateSource.NONE,
+            1);
+    harness.getHost(1).getSnapshotStorage().setSyncLatency(Latency.ofMs(400, 400));
+    String payload = "x".repeat(Limits.MAX_REQUEST_PAYLOAD_BYTES);
+    for (int round = 0; round < 100; round++) {
+      for (int object = 0; object < objectCount; object++) {
+        harness.sendRequest(0, harness.createRequest(0, object, payload));
+      }
+      harness.cluster.runForMs(150);
+    }
+    assertThat(harness.getHost(1).getSnapshotStorage().listKeys(Table.REPLICA_STATE))
+        .hasSize(objectCount);
+  }
+
+  @Test
+  void copyThatCannotExecuteKeepsABoundedPartOfItsBatchesInMemory() {
+    ReplicaHarness harness = new ReplicaHarness(4);
+    harness.runLoad(0, 500);
+    harness.getHost(3).setComputeLatency(Latency.ofMs(10_000, 10_000));
+    harness.runLoad(0, 500);
+    harness.getHost(3).resetLatencies();
+    String payload = "x".repeat(Limits.MAX_REQUEST_PAYLOAD_BYTES);
+    for (int index = 0; index < 700; index++) {
+      harness.sendRequest(0, harness.createRequest(0, 0, payload));
+      harness.cluster.runForMs(10);
+    }
+    assertThat(harness.getStatus(3).getPhase()).isEqualTo("faulted");
+    assertThat(harness.getMetric(3, "replica_cached_batch_bytes")).isBetween(1L, 8L << 20);
+  }
+
+  @Test
+  void memberSignsAgainAfterALogSyncThatOutlastsTheRetention() {
+    ReplicaHarness harness = new ReplicaHarness(4);
+    harness.runLoad(0, 500);
+    int syncDelayMs = 30_000;
+    harness.getHost(3).getLogStorage().setSyncLatency(Latency.ofMs(syncDelayMs, syncDelayMs));
+    harness.runLoad(0, 500);
+    harness.getHost(3).resetLatencies();
+    long count = harness.runLoad(0, syncDelayMs);
+    harness.getHost(2).crash();
+    assertThat(harness.incrementCounter(0)).isEqualTo(count + 1);
+  }
+}
