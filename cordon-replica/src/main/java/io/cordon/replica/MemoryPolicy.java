@@ -1,6 +1,5 @@
 package io.cordon.replica;
 
-import io.cordon.protocol.Views;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -9,8 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides which copies keep their state in memory. Members come first, then candidates, then
  * retired copies. A retired copy that does not fit stays on disk and still stores the order, so
- * nothing is lost. One may always be loaded, so each gets its turn to serve as a source or to
- * become deletable.
+ * nothing is lost. One whose group may need it as a source is loaded even if it does not fit.
  */
 final class MemoryPolicy {
   private MemoryPolicy() {}
@@ -23,7 +21,7 @@ final class MemoryPolicy {
     }
     return active.stream()
         .filter(copy -> copy.role.isCandidate() && getMemoryBytes(copy) > 0)
-        .filter(copy -> copy.role.isSpare() || copy.loader.isDownloading())
+        .filter(copy -> copy.role.isSpare() || isUnfinished(copy))
         .max(
             Comparator.<Replica, Boolean>comparing(copy -> copy.role.isSpare())
                 .thenComparingLong(copy -> copy.role.getRecord().getCommitIndex()))
@@ -47,14 +45,14 @@ final class MemoryPolicy {
       }
     }
     optional.sort(
-        Comparator.<Replica, Boolean>comparing(copy -> !mayBeOnlySource(copy))
-            .thenComparing(RetirementPolicy::isAbandoned)
+        Comparator.<Replica, Boolean>comparing(copy -> !RetirementPolicy.mayBeOnlySource(copy))
+            .thenComparing(MemoryPolicy::isStale)
             .thenComparing(copy -> !copy.loader.isStarted()));
     int loadedCount = 0;
     for (Replica copy : optional) {
       // The snapshot's size is the same whether the copy is loaded or not, so the choice is stable.
       usedBytes += copy.snapshots.getSnapshotBytes();
-      if (loadedCount > 0 && usedBytes > limitBytes) {
+      if (usedBytes > limitBytes && (loadedCount > 0 || !mayExceedLimit(copy, copies))) {
         break;
       }
       loadedCount++;
@@ -68,16 +66,35 @@ final class MemoryPolicy {
 
   /** Until the feed shows a copy's role, it may be a member, so it is not unloaded. */
   private static boolean isEvictable(Replica copy) {
-    return (copy.role.isRetired() || (!copy.role.hasGroup() && !copy.loader.isStarted()))
+    return (copy.role.isRetired()
+            || copy.role.isResigned()
+            || (!copy.role.hasGroup() && !copy.loader.isStarted()))
         && copy.snapshots.getManifest() != null
         && copy.checkpoints.getFirstDisputed() == null;
   }
 
-  private static boolean mayBeOnlySource(Replica copy) {
-    return copy.role.hasGroup() && !Views.hasQuorum(copy.role.getGroup().getView());
+  /** Returns whether a candidate downloads its state, or is about to load an evicted copy. */
+  private static boolean isUnfinished(Replica copy) {
+    return copy.loader.isDownloading()
+        || (!copy.loader.isStarted() && !RetirementPolicy.mayBeOnlySource(copy));
   }
 
-  private static long getMemoryBytes(Replica copy) {
+  /** A stale copy yields to its replacement as soon as that has found a source. */
+  private static boolean mayExceedLimit(Replica copy, List<Replica> copies) {
+    return RetirementPolicy.mayBeOnlySource(copy)
+        && (!isStale(copy)
+            || copies.stream()
+                .filter(other -> other.role.getObject() == copy.role.getObject())
+                .noneMatch(other -> isActive(other) && getMemoryBytes(other) > 0));
+  }
+
+  private static boolean isStale(Replica copy) {
+    return copy.loader.hasFailed()
+        || RetirementPolicy.isStuck(copy, RetirementPolicy.CANDIDATE_STALL_MS);
+  }
+
+  /** Returns the memory that the copy's state takes, or would take if it were loaded. */
+  static long getMemoryBytes(Replica copy) {
     return copy.execution.hasState()
         ? copy.execution.getStateBytes()
         : copy.loader.getExpectedBytes();

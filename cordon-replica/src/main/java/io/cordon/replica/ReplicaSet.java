@@ -1,5 +1,6 @@
 package io.cordon.replica;
 
+import io.cordon.protocol.Invariants;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Checkpoint;
@@ -83,9 +84,7 @@ final class ReplicaSet {
     for (GroupUpdate groupUpdate : update.getGroupsList()) {
       int object = groupUpdate.getHead().getObject();
       for (Replica copy : getCopies(object)) {
-        if (isFollowing(copy)) {
-          copy.applyUpdate(context.clusterState.getGroup(object), groupUpdate);
-        }
+        updateCopy(copy, groupUpdate);
       }
       reconcileObject(groupUpdate);
     }
@@ -142,7 +141,7 @@ final class ReplicaSet {
               .setCopyLimit(MemoryPolicy.countActiveCopies(listCopies()))
               .build();
       context.outbox.getPayload().addMemoryReports(memoryReport);
-      if (excess.loader.isDownloading()) {
+      if (RetirementPolicy.isDeletable(excess)) {
         deleteCopy(excess, reason);
       }
     }
@@ -175,8 +174,8 @@ final class ReplicaSet {
     for (int object : objects.stream().toArray()) {
       Group group = context.clusterState.getGroup(object);
       for (Replica copy : getCopies(object)) {
-        if (isFollowing(copy) && !copy.role.getGroup().equals(group)) {
-          copy.applyUpdate(group, createHeadUpdate(object));
+        if (!copy.role.getGroup().equals(group)) {
+          updateCopy(copy, createHeadUpdate(object));
         }
       }
       if (Views.isPlacedOn(group, context.localHost)) {
@@ -185,8 +184,17 @@ final class ReplicaSet {
     }
   }
 
-  private boolean isFollowing(Replica copy) {
-    return isCurrent(copy) && !RetirementPolicy.isAbandoned(copy);
+  /** An abandoned copy tracks only the group, which can lose its quorum and need it again. */
+  private void updateCopy(Replica copy, GroupUpdate update) {
+    if (isCurrent(copy)) {
+      Group group = context.clusterState.getGroup(copy.role.getObject());
+      if (RetirementPolicy.isAbandoned(copy)) {
+        copy.role.updateGroup(group);
+      }
+      if (!RetirementPolicy.isAbandoned(copy)) {
+        copy.applyUpdate(group, update);
+      }
+    }
   }
 
   /** Gives the id that the group has on this host a copy, or resigns it. */
@@ -267,7 +275,7 @@ final class ReplicaSet {
             .setOrigin(origin)
             .build();
     ReplicaRole role = createRole(context.environment.getRandom().nextLong(), record);
-    role.writeRecord();
+    role.createRecord();
     Replica copy = openCopy(role, List.of());
     loadState(copy);
     copy.applyUpdate(context.clusterState.getGroup(object), update);
@@ -301,11 +309,8 @@ final class ReplicaSet {
     boolean canRestart = role.isCandidate() && !role.getRecord().getMaySign();
     if (canRestart) {
       LOG.info("Replica {} of object {} starts a transfer: {}", replicaId, object, failure);
-      if (role.isRebound()) {
-        role.rebindId(/* replicaId= */ 0, context.clusterState.getCommitIndex());
-      } else {
-        deleteCopy(copy, failure);
-      }
+      role.rebindId(/* replicaId= */ 0, context.clusterState.getCommitIndex());
+      reviewCopy(copy);
       Checkpoint latest = Views.getLastUndisputed(role.getGroup());
       createCopy(createHeadUpdate(object), replicaId, latest, /* maySign= */ false);
     } else {
@@ -326,6 +331,10 @@ final class ReplicaSet {
   }
 
   private void deleteCopy(Replica copy, String reason) {
+    Invariants.checkInvariant(
+        RetirementPolicy.isDeletable(copy),
+        "a copy of object %d may be the last holder of a write",
+        copy.role.getObject());
     LOG.info("Deleting a copy of object {}: {}", copy.role.getObject(), reason);
     removeCopy(copy);
     storage.deleteLogData(copy.role.getPartition());

@@ -1,9 +1,11 @@
 package io.cordon.replica;
 
+import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Checkpoint;
 import io.cordon.replica.store.ReplicaRole;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when a copy can no longer serve its id, can serve a new one, or may be deleted. */
@@ -35,7 +37,8 @@ final class RetirementPolicy {
     if (copy.loader.hasFailed()) {
       return "its base state is damaged or unavailable";
     }
-    if (isStuck(copy, copy.role.isMember() ? MEMBER_STALL_MS : CANDIDATE_STALL_MS)) {
+    long stallMs = copy.role.isMember() ? MEMBER_STALL_MS : CANDIDATE_STALL_MS;
+    if (lacksHistory(copy, stallMs)) {
       return "no peer supplies the history up to the certified checkpoint";
     }
     return null;
@@ -48,8 +51,7 @@ final class RetirementPolicy {
     return copy.role.hasGroup()
         && !copy.order.isForked()
         && !precedesRestore(copy)
-        && !copy.loader.hasFailed()
-        && !copy.loader.isDownloading()
+        && !lacksState(copy)
         && copy.checkpoints.getFirstDisputed() == null
         && !copy.role.hasVoidOrigin()
         && checkpointHeight - storedHeight <= MAX_REUSE_GAP_HEIGHTS
@@ -57,82 +59,118 @@ final class RetirementPolicy {
   }
 
   /**
-   * Returns why the copy is not needed, or null. A retired copy that has state stays until this
-   * host has itself reproduced a root that a view without it certified. Until then it may be the
-   * only correct one.
+   * The rule for every deletion: returns whether other hosts hold every certified write of the
+   * copy. That is known only if a view without the copy has certified a later checkpoint, the group
+   * still has a quorum, and the copy does not dispute that checkpoint.
+   */
+  static boolean isDeletable(Replica copy) {
+    ReplicaRole role = copy.role;
+    return isEmpty(copy)
+        || (role.isSuccessor(role.getLatestCheckpoint())
+            && !mayBeOnlySource(copy)
+            && (role.hasVoidOrigin() || copy.checkpoints.getFirstDisputed() == null));
+  }
+
+  /**
+   * Returns why the copy is not needed, or null. A captured group can certify a wrong root, so a
+   * copy that could prove that stays until this host has itself reproduced a later checkpoint.
    */
   static @Nullable String findDeletionReason(Replica copy, List<Replica> copiesOfObject) {
-    if (!copy.role.isRetired()) {
+    if (!copy.role.isRetired() || !isDeletable(copy)) {
       return null;
     }
-    if (copy.loader.hasFailed() || copy.loader.isDownloading()) {
+    if (lacksState(copy)) {
       return "it has no state";
     }
-    Checkpoint latest = copy.role.getLatestCheckpoint();
-    boolean superseded =
-        latest.getHeight() > 0 && latest.getView() >= copy.role.getFirstRetiredView();
     if (copy.role.hasVoidOrigin()) {
-      // Its state is of no use, but it can be the only correct holder of the latest batches.
-      return superseded ? "the checkpoint that it started from is void" : null;
+      return "the checkpoint that it started from is void";
     }
-    if (copy.checkpoints.getFirstDisputed() != null) {
-      return null;
+    if (copy.role.isUnused() && !isReusable(copy)) {
+      return "it has never served, and cannot catch up";
     }
-    if (superseded && copy.checkpoints.isAgreed(latest)) {
+    if (hasReproducedSuccessor(copy)) {
       return "it has reproduced a checkpoint of a later view";
     }
     for (Replica other : copiesOfObject) {
-      if (other.role.isMember()
+      if ((other.role.isMember() || other.role.isSpare())
           && other.checkpoints.getLastAgreed() instanceof Checkpoint agreed
           && agreed.getHeight() > other.role.getRecord().getOrigin().getHeight()
           && agreed.getHeight() >= copy.execution.getExecutedHeight()) {
-        return "the host's member has reproduced a later checkpoint";
+        return "the host's replica has reproduced a later checkpoint";
       }
     }
     return null;
   }
 
-  /** Returns whether a retired copy has stopped following the order. It still serves its data. */
-  static boolean isAbandoned(Replica copy) {
-    return copy.role.isRetired() && isStuck(copy, ABANDON_AFTER_MS);
+  /** Returns whether the group is not known to have a quorum, so that it may need this copy. */
+  static boolean mayBeOnlySource(Replica copy) {
+    return !copy.role.hasGroup() || !Views.hasQuorum(copy.role.getGroup().getView());
   }
 
   /**
-   * Returns the oldest deletable copy if the host has too many retired ones, or else null. A copy
-   * that still follows the order, or disputes a checkpoint, may be the only correct one and stays.
+   * Returns whether a retired copy has stopped following the order. It still serves its data, and
+   * follows again if its group loses the quorum.
    */
+  static boolean isAbandoned(Replica copy) {
+    return copy.role.isRetired() && !mayBeOnlySource(copy) && isStuck(copy, ABANDON_AFTER_MS);
+  }
+
+  /** Returns the oldest abandoned and deletable copy if the host has too many retired ones. */
   static @Nullable Replica selectExcessCopy(List<Replica> copies, int capacity) {
     List<Replica> retired = copies.stream().filter(copy -> copy.role.isRetired()).toList();
     long abandonedBytes =
         retired.stream()
             .filter(RetirementPolicy::isAbandoned)
-            .mapToLong(copy -> copy.execution.getStateBytes())
+            .mapToLong(MemoryPolicy::getMemoryBytes)
             .sum();
     if (retired.size() <= Math.max(capacity, MIN_RETIRED_COPIES)
         && abandonedBytes <= MAX_ABANDONED_BYTES) {
       return null;
     }
     return retired.stream()
-        .filter(copy -> isAbandoned(copy) && copy.checkpoints.getFirstDisputed() == null)
+        .filter(copy -> isAbandoned(copy) && isDeletable(copy))
         .min(Comparator.comparingLong(copy -> copy.role.getRecord().getCommitIndex()))
         .orElse(null);
   }
 
-  /**
-   * Below a certified checkpoint a transfer can replace missing history; above it nothing can. An
-   * id that may sign has to resign for a transfer, so it waits for unsettled batches, or voters
-   * could make it resign by withholding them. During a download, replies wait behind chunks, so
-   * their delay means nothing.
-   */
-  private static boolean isStuck(Replica copy, long stallMs) {
-    ReplicaRole role = copy.role;
-    long replaceableHeight =
-        !role.isRetired() && role.getRecord().getMaySign()
-            ? role.getGroup().getSettledHeight()
-            : role.getLatestCheckpoint().getHeight();
+  /** Returns whether the copy has been unable for {@code stallMs} to do what a transfer can. */
+  static boolean isStuck(Replica copy, long stallMs) {
+    return lacksHistory(copy, stallMs);
+  }
+
+  /** During a download, replies wait behind chunks, so their delay means nothing. */
+  private static boolean lacksHistory(Replica copy, long stallMs) {
     return !copy.loader.isDownloading()
         && copy.fetcher.getStalledMs() >= stallMs
-        && copy.fetcher.getFirstMissingHeight() <= replaceableHeight;
+        && copy.fetcher.getFirstMissingHeight() <= getReplaceableHeight(copy.role);
+  }
+
+  /**
+   * Returns the height up to which a transfer can replace the replay. An id that may sign has to
+   * resign for a transfer, so it waits for unsettled batches, or voters could make it resign by
+   * withholding them.
+   */
+  private static long getReplaceableHeight(ReplicaRole role) {
+    if (!role.hasGroup()) {
+      return 0;
+    }
+    return !role.isRetired() && role.getRecord().getMaySign()
+        ? role.getGroup().getSettledHeight()
+        : Views.getLastUndisputed(role.getGroup()).getHeight();
+  }
+
+  private static boolean lacksState(Replica copy) {
+    return copy.loader.hasFailed() || copy.loader.isDownloading();
+  }
+
+  /** A copy that has lost its state still has the batches that it voted for. */
+  private static boolean isEmpty(Replica copy) {
+    return copy.role.isUnused() && lacksState(copy);
+  }
+
+  private static boolean hasReproducedSuccessor(Replica copy) {
+    return Stream.of(copy.role.getFirstSuccessor(), copy.role.getLatestCheckpoint())
+        .anyMatch(checkpoint -> checkpoint != null && copy.checkpoints.isAgreed(checkpoint));
   }
 
   /** No batch leads to a restored state, so such a copy can never catch up. */

@@ -11,6 +11,9 @@ final class CounterService implements Service {
   static final String NAME = "counter";
   static final String HANG_PAYLOAD = "hang";
 
+  /** A lying instance runs out of memory on this payload. */
+  static final String FAULT_PAYLOAD = "fault";
+
   private static final byte[] KEY = "count".getBytes(UTF_8);
 
   /** Stands for a call that never returns: {@link TestHost} drops the task that throws it. */
@@ -33,6 +36,9 @@ final class CounterService implements Service {
   public byte[] execute(ServiceContext context, byte[] payload) {
     if (new String(payload, UTF_8).equals(HANG_PAYLOAD) && !lying.getAsBoolean()) {
       throw new HangError();
+    }
+    if (new String(payload, UTF_8).equals(FAULT_PAYLOAD) && lying.getAsBoolean()) {
+      throw new OutOfMemoryError("the test's service failed on this host");
     }
     long count = context.get(KEY).map(bytes -> Long.parseLong(new String(bytes, UTF_8))).orElse(0L);
     byte[] next = Long.toString(count + (lying.getAsBoolean() ? 1000 : 1)).getBytes(UTF_8);

@@ -45,11 +45,12 @@ public final class ReplicaRole {
   private boolean member;
   private boolean candidate;
   private boolean resigned;
-  private boolean rebound;
+  private boolean unused;
   private boolean voidOrigin;
   private long joinHeight = Long.MAX_VALUE;
   private long lastViewAsMember = -1;
   private long firstRetiredView = -1;
+  private @Nullable Checkpoint firstSuccessor;
 
   public ReplicaRole(Storage storage, long partition, ReplicaRecord record) {
     this.storage = storage;
@@ -82,6 +83,10 @@ public final class ReplicaRole {
       firstRetiredView = -1;
     } else if (firstRetiredView < 0) {
       firstRetiredView = view.getNumber();
+    }
+    if (firstSuccessor == null || !isSuccessor(getLatestCheckpoint())) {
+      firstSuccessor =
+          group.getCheckpointsList().stream().filter(this::isSuccessor).findFirst().orElse(null);
     }
   }
 
@@ -116,7 +121,6 @@ public final class ReplicaRole {
             .clearFence()
             .build();
     resigned = false;
-    rebound = true;
     joinHeight = Long.MAX_VALUE;
     lastViewAsMember = -1;
     updateGroup(group);
@@ -125,6 +129,7 @@ public final class ReplicaRole {
 
   /** Commits the id to this copy. The caller syncs the log storage before it asks to join. */
   public void allowSigning() {
+    unused = false;
     record = record.toBuilder().setMaySign(true).build();
     writeRecord();
   }
@@ -153,9 +158,15 @@ public final class ReplicaRole {
     resigned = true;
   }
 
-  /** Returns whether the copy had another id earlier in this process. */
-  public boolean isRebound() {
-    return rebound;
+  /** Stores the record of a new copy. */
+  public void createRecord() {
+    unused = !record.getMaySign();
+    writeRecord();
+  }
+
+  /** Returns whether this process created the copy, and no id has been allowed to sign with it. */
+  public boolean isUnused() {
+    return unused;
   }
 
   public boolean isResigned() {
@@ -183,8 +194,14 @@ public final class ReplicaRole {
     return joinHeight;
   }
 
-  public long getFirstRetiredView() {
-    return firstRetiredView;
+  /** Returns whether the copy is retired, and a view without it certified {@code checkpoint}. */
+  public boolean isSuccessor(Checkpoint checkpoint) {
+    return isRetired() && checkpoint.getHeight() > 0 && checkpoint.getView() >= firstRetiredView;
+  }
+
+  /** Returns the first checkpoint that satisfied {@link #isSuccessor}. It may be unlisted now. */
+  public @Nullable Checkpoint getFirstSuccessor() {
+    return firstSuccessor;
   }
 
   /** Returns whether the entry's view has this id, which is a member from its join to its end. */

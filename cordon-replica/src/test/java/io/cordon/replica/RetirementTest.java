@@ -1,0 +1,174 @@
+package io.cordon.replica;
+
+import static io.cordon.replica.TransferTest.INITIAL_STATE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cordon.execution.StateChunk;
+import io.cordon.fixtures.SimulatedNetwork;
+import io.cordon.fixtures.SimulatedStorage;
+import io.cordon.protocol.proto.ReplicaStatus;
+import io.cordon.protocol.runtime.Channel;
+import io.cordon.protocol.runtime.Table;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** When a copy is deleted, reused or unloaded. */
+class RetirementTest {
+  private static final int HOST = 3;
+  private static final long COPY_BYTES =
+      (long) INITIAL_STATE.getChunkCount() * StateChunk.SPAN_BYTES;
+
+  private ReplicaHarness harness = createHarness(1);
+
+  @Test
+  void aReusedCopyThatCannotCatchUpSurvivesARestart() {
+    harness.runLoad(0, 1_500);
+    harness.getHost(HOST).crash();
+    harness.runLoad(0, 1_500);
+    removeAllMembers();
+    harness.getHost(HOST).restart();
+    harness.cluster.runForMs(200);
+    long replicaId = harness.group.addCandidate(HOST);
+    harness.waitUntil(() -> harness.getStatus(HOST).getReplicaId() == replicaId, 200);
+    harness.getHost(HOST).getLogStorage().sync(() -> {});
+    harness.cluster.runForMs(200);
+    long executedHeight = harness.getStatus(HOST).getExecutedHeight();
+
+    restartHost();
+    harness.cluster.runForMs(5_000);
+
+    assertThat(listCopies())
+        .anyMatch(copy -> copy.getStateBytes() > 0 && copy.getExecutedHeight() == executedHeight);
+  }
+
+  @Test
+  void aCopyWithADamagedSnapshotKeepsTheBatchesThatAnotherCopyLacks() {
+    harness.runLoad(0, 1_500);
+    harness.cluster.runForMs(2_000);
+    harness.incrementCounter(0);
+    harness.cluster.runForMs(200);
+    harness.getHost(2).crash();
+    long count = harness.incrementCounter(0);
+    harness.getHost(HOST).crash();
+    removeAllMembers();
+    SimulatedStorage storage = harness.getHost(HOST).getSnapshotStorage();
+    SimulatedStorage.Image image = storage.copyImage();
+    image.entries().keySet().removeIf(key -> key.table() == Table.REPLICA_SNAPSHOTS);
+    storage.restoreImage(image);
+    harness.getHost(HOST).restart();
+    harness.cluster.runForMs(1_000);
+
+    harness.getHost(2).restart();
+
+    rebuildGroup();
+    assertThat(harness.incrementCounter(5)).isEqualTo(count + 1);
+  }
+
+  @Test
+  void retiredCopiesOfGroupsWithoutAQuorumExceedTheLimit() {
+    int objectCount = RetirementPolicy.MIN_RETIRED_COPIES + 2;
+    harness = createHarness(objectCount);
+    harness.getHost(HOST).crash();
+    for (int object = 0; object < objectCount; object++) {
+      harness.sendRequest(0, harness.createRequest(0, object, ""));
+    }
+    harness.cluster.runForMs(1_000);
+    removeAllMembers();
+    harness.getHost(HOST).restart();
+
+    harness.cluster.runForMs(RetirementPolicy.ABANDON_AFTER_MS + 5_000);
+
+    assertThat(listCopies()).hasSize(objectCount);
+  }
+
+  @Test
+  void anAbandonedCopyFollowsAgainWhenItsGroupLosesTheQuorum() {
+    SimulatedNetwork.Filter filter = retireStaleCopy(1_500);
+    harness.cluster.runForMs(RetirementPolicy.ABANDON_AFTER_MS);
+    assertThat(harness.getReplicas(HOST).getHeldObjects()).isEmpty();
+    harness.cluster.getNetwork().removeFilter(filter);
+
+    harness.removeMember(0);
+
+    harness.waitUntil(
+        () -> harness.getStatus(HOST).getExecutedHeight() == harness.group.entries.size(), 3_000);
+  }
+
+  @Test
+  void aStaleCopyIsUnloadedIfItDoesNotFitBesideItsReplacement() {
+    // The peers delete the history that the copy lacks.
+    harness.cluster.getNetwork().removeFilter(retireStaleCopy(50_000));
+    harness.getHost(HOST).getHandler(TestHost.class).stateMemoryBytes = COPY_BYTES * 3 / 2;
+
+    harness.group.addCandidate(HOST);
+
+    harness.waitUntil(() -> harness.group.findMember(HOST) != null, 2_000);
+    assertThat(listCopies()).hasSize(2).filteredOn(copy -> copy.getStateBytes() > 0).hasSize(1);
+  }
+
+  @Test
+  void aCandidateResignsIfTheCopyThatItReusesDoesNotFitInMemory() {
+    harness = createHarness(3);
+    harness.getHost(HOST).getHandler(TestHost.class).stateMemoryBytes = COPY_BYTES;
+    List<ScriptedGroup> groups = harness.log.groups.subList(1, 3);
+    groups.forEach(group -> group.removeReplica(group.findMember(HOST).getReplicaId()));
+    harness.cluster.runForMs(500);
+
+    long replicaId = groups.getLast().addCandidate(HOST);
+    harness.cluster.runForMs(1_000);
+
+    assertThat(harness.log.resignedIds).containsExactly(replicaId);
+    assertThat(listCopies()).hasSize(3).filteredOn(copy -> copy.getStateBytes() > 0).hasSize(1);
+  }
+
+  /** Returns the filter that has kept the copy from following {@code loadMs} of requests. */
+  private SimulatedNetwork.Filter retireStaleCopy(long loadMs) {
+    SimulatedNetwork.Filter filter = harness.blockChannel(HOST, Channel.TRANSFER);
+    harness.removeMember(HOST);
+    harness.cluster.runForMs(100);
+    harness.runLoad(0, loadMs);
+    return filter;
+  }
+
+  /** Removes the members of every object, and stops their hosts except {@link #HOST}. */
+  private void removeAllMembers() {
+    IntStream.range(0, HOST).forEach(host -> harness.getHost(host).crash());
+    for (ScriptedGroup group : harness.log.groups) {
+      group.getView().getMembersList().forEach(item -> group.removeReplica(item.getReplicaId()));
+    }
+  }
+
+  private void rebuildGroup() {
+    IntStream.range(5, 9).forEach(harness.group::addCandidate);
+    IntStream.range(5, 9).forEach(host -> harness.waitForJoin(host, 5_000));
+  }
+
+  private void restartHost() {
+    harness.getHost(HOST).crash();
+    harness.getHost(HOST).restart();
+  }
+
+  private List<ReplicaStatus> listCopies() {
+    return harness.getReplicas(HOST).getStatuses();
+  }
+
+  private static ReplicaHarness createHarness(int objectCount) {
+    ReplicaHarness created =
+        new ReplicaHarness(
+            ReplicaHarness.createBuilder(4)
+                .setObjects(objectCount, 4)
+                .setCapacity(1)
+                .customizeGenesis(
+                    genesis ->
+                        genesis
+                            .getObjectsBuilderList()
+                            .forEach(spec -> spec.setInitialStateRoot(INITIAL_STATE.getRoot()))),
+            host -> _ -> Optional.of(INITIAL_STATE).filter(_ -> host <= HOST),
+            1);
+    created.waitUntil(() -> created.getMetric(HOST, "replica_snapshots") == objectCount, 20_000);
+    created.cluster.runForMs(500);
+    return created;
+  }
+}
