@@ -79,6 +79,10 @@ final class DataQueries {
     } else if (request.hasFailedObject()) {
       replier.accept(
           ManagerMessage.newBuilder().setHostStatus(prepareRecovery(request.getFailedObject())));
+    } else if (request.hasOfferedObject()) {
+      replier.accept(
+          ManagerMessage.newBuilder()
+              .setStateOffers(replicas.listStateOffers(request.getOfferedObject())));
     } else if (!request.hasChunk()) {
       replier.accept(
           standby.findStateProof() instanceof StateProof proof

@@ -25,6 +25,7 @@ import io.cordon.protocol.proto.ResultHeader;
 import io.cordon.protocol.proto.SessionKey;
 import io.cordon.protocol.proto.SignedHeader;
 import io.cordon.protocol.proto.SignedRequest;
+import io.cordon.protocol.proto.StateOffers;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.ClientConnection;
 import io.cordon.protocol.runtime.HostContext;
@@ -55,6 +56,7 @@ public final class ReplicaHost {
   private final RequestIntake intake;
   private final RequestStatistics requestStatistics;
   private final TransferServer transferServer;
+  private final LocalStates localStates;
   private final Witness witness;
   private final long startTimeMs;
   private final long processId;
@@ -73,6 +75,7 @@ public final class ReplicaHost {
     startTimeMs = context.getNowMs();
     processId = context.environment.getRandom().nextLong() | 1;
     transferServer = new TransferServer(context, replicas);
+    localStates = new LocalStates(context, replicas);
     witness =
         new Witness(
             context.probes,
@@ -208,7 +211,12 @@ public final class ReplicaHost {
    * state.
    */
   public boolean exportBackupChunk(int client, BackupChunk chunk, Consumer<ByteString> callback) {
-    return transferServer.exportBackupChunk(client, chunk, callback);
+    return transferServer.exportBackupChunk(client, chunk, callback)
+        || localStates.exportChunk(client, chunk, callback);
+  }
+
+  public StateOffers listStateOffers(int object) {
+    return localStates.listOffers(object);
   }
 
   /** Returns one status for each local copy, retired ones included, in order of object. */

@@ -1,0 +1,86 @@
+package io.cordon.replica;
+
+import com.google.protobuf.ByteString;
+import io.cordon.execution.ObjectState;
+import io.cordon.protocol.proto.BackupChunk;
+import io.cordon.protocol.proto.Checkpoint;
+import io.cordon.protocol.proto.StateOffer;
+import io.cordon.protocol.proto.StateOffers;
+import io.cordon.replica.host.ReplicaContext;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** Offers a backup the states of the host's copies, whether or not they are certified. */
+final class LocalStates {
+  /** More than the listed and unlisted checkpoints that one copy keeps. */
+  private static final int MAX_OFFERS = 512;
+
+  private final ReplicaContext context;
+  private final ReplicaSet replicas;
+
+  LocalStates(ReplicaContext context, ReplicaSet replicas) {
+    this.context = context;
+    this.replicas = replicas;
+  }
+
+  StateOffers listOffers(int object) {
+    List<StateOffer> offers = new ArrayList<>();
+    for (Replica copy : replicas.getCopies(object)) {
+      collectStates(copy)
+          .forEach(
+              (height, state) ->
+                  offers.add(
+                      StateOffer.newBuilder()
+                          .setHeight(height)
+                          .setStateRoot(state.getRoot())
+                          .build()));
+    }
+    offers.sort(Comparator.comparingLong(StateOffer::getHeight).reversed());
+    return StateOffers.newBuilder()
+        .addAllOffers(offers.stream().distinct().limit(MAX_OFFERS).toList())
+        .build();
+  }
+
+  /**
+   * Passes the chunk to {@code callback}, or returns false if the host does not offer its state.
+   */
+  boolean exportChunk(int client, BackupChunk chunk, Consumer<ByteString> callback) {
+    for (Replica copy : replicas.getCopies(chunk.getObject())) {
+      if (collectStates(copy).get(chunk.getHeight()) instanceof ObjectState state
+          && state.hasRoot(chunk.getStateRoot())
+          && chunk.getIndex() >= 0
+          && chunk.getIndex() < state.getChunkCount()) {
+        context.exportQueue.addJob(
+            -1 - client, () -> state.exportChunk(chunk.getIndex()), callback);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns the copy's kept checkpoints and its newest state by height, unless the log contradicts
+   * them.
+   */
+  private static Map<Long, ObjectState> collectStates(Replica copy) {
+    if (!(copy.execution.findState() instanceof ObjectState newest)
+        || copy.order.isForked()
+        || copy.order.isReplayRequired()
+        || copy.role.hasVoidOrigin()) {
+      return Map.of();
+    }
+    TreeMap<Long, ObjectState> states = new TreeMap<>();
+    states.put(copy.execution.getExecutedHeight(), newest);
+    while (copy.checkpoints.findFloorState(states.firstKey() - 1)
+        instanceof Map.Entry<Long, ObjectState> kept) {
+      states.put(kept.getKey(), kept.getValue());
+    }
+    return copy.checkpoints.getFirstDisputed() instanceof Checkpoint disputed
+        ? states.headMap(disputed.getHeight())
+        : states;
+  }
+}

@@ -1,0 +1,73 @@
+package io.cordon.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.cordon.execution.StateChunk;
+import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.proto.BackupChunk;
+import io.cordon.protocol.proto.ResultHeader;
+import io.cordon.protocol.proto.StateOffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class LocalStatesTest {
+  private final ReplicaHarness harness = new ReplicaHarness(5);
+
+  @Test
+  void aMemberSuppliesTheStateOfItsLastReceiptAlthoughThatIsNoCheckpoint() throws Exception {
+    ResultHeader header = writeBeyondCheckpoint();
+    assertThat(harness.getReplicas(0).listStateOffers(0).getOffersList())
+        .extracting(StateOffer::getHeight)
+        .startsWith(header.getHeight())
+        .contains(harness.group.checkpoints.getLast().getHeight());
+    assertStateIsSupplied(header);
+  }
+
+  @Test
+  void aRestartedCopyThatMissedLaterCheckpointsSuppliesItsNewestState() throws Exception {
+    ResultHeader header = writeBeyondCheckpoint();
+    harness.getHost(0).getEnvironment().getLogStorage().sync(() -> {});
+    harness.cluster.runForMs(20);
+    harness.getHost(0).crash();
+    harness.removeMember(0);
+    harness.runLoad(1, 3_000);
+    for (int host = 1; host < 5; host++) {
+      harness.getHost(host).crash();
+      harness.removeMember(host);
+    }
+    harness.getHost(0).restart();
+    harness.cluster.runForMs(90_000);
+    assertStateIsSupplied(header);
+  }
+
+  @Test
+  void aHostOffersNothingOfAnObjectThatItLacks() {
+    assertThat(harness.getReplicas(9).listStateOffers(0).getOffersList()).isEmpty();
+    assertThat(harness.getReplicas(0).listStateOffers(-1).getOffersList()).isEmpty();
+  }
+
+  private ResultHeader writeBeyondCheckpoint() {
+    harness.incrementCounter(0);
+    ResultHeader header = harness.waitForReceipt(harness.sendIncrement(0)).getHeader();
+    harness.cluster.runForMs(50);
+    assertThat(harness.group.checkpoints.getLast().getHeight()).isLessThan(header.getHeight());
+    return header;
+  }
+
+  private void assertStateIsSupplied(ResultHeader header) throws InvalidMessageException {
+    BackupChunk request =
+        BackupChunk.newBuilder()
+            .setHeight(header.getHeight())
+            .setStateRoot(header.getStateRoot())
+            .build();
+    List<ByteString> chunks = new ArrayList<>();
+    harness
+        .getHost(0)
+        .getEnvironment()
+        .runEvent(() -> harness.getReplicas(0).exportBackupChunk(0, request, chunks::add));
+    harness.waitUntil(() -> !chunks.isEmpty(), 100);
+    StateChunk.verifyChunk(header.getStateRoot(), 0, chunks.getFirst());
+  }
+}
