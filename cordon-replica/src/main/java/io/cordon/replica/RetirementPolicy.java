@@ -41,6 +41,11 @@ final class RetirementPolicy {
     if (lacksHistory(copy, stallMs)) {
       return "no peer supplies the history up to the certified checkpoint";
     }
+    // A new copy can lack the same jar or configuration, so only a reused one is replaced for that.
+    boolean reused = !copy.role.isUnused() && !copy.role.getRecord().getMaySign();
+    if (cannotExecute(copy, stallMs) && (reused || copy.execution.isFaulted())) {
+      return "it cannot execute a height that a certified checkpoint covers";
+    }
     return null;
   }
 
@@ -135,7 +140,7 @@ final class RetirementPolicy {
 
   /** Returns whether the copy has been unable for {@code stallMs} to do what a transfer can. */
   static boolean isStuck(Replica copy, long stallMs) {
-    return lacksHistory(copy, stallMs);
+    return lacksHistory(copy, stallMs) || cannotExecute(copy, stallMs);
   }
 
   /** During a download, replies wait behind chunks, so their delay means nothing. */
@@ -143,6 +148,11 @@ final class RetirementPolicy {
     return !copy.loader.isDownloading()
         && copy.fetcher.getStalledMs() >= stallMs
         && copy.fetcher.getFirstMissingHeight() <= getReplaceableHeight(copy.role);
+  }
+
+  private static boolean cannotExecute(Replica copy, long stallMs) {
+    return copy.execution.getBlockedMs() >= stallMs
+        && copy.execution.getExecutedHeight() < getReplaceableHeight(copy.role);
   }
 
   /**

@@ -97,6 +97,24 @@ class RetirementTest {
   }
 
   @Test
+  void aCandidateReplacesACopyThatFaultsBelowTheCertifiedCheckpoint() {
+    harness.lyingHosts.add(HOST);
+    harness.waitForCount(
+        harness.sendRequest(0, harness.createRequest(0, 0, CounterService.FAULT_PAYLOAD)));
+    harness.removeMember(HOST);
+    long count = harness.runLoad(0, 1_200);
+    restartHost();
+    harness.waitUntil(() -> harness.getStatus(HOST).getPhase().equals("faulted"), 1_000);
+    harness.cluster.runForMs(100);
+    harness.lyingHosts.clear();
+
+    harness.group.addCandidate(HOST);
+
+    harness.waitForJoin(HOST, 4_000);
+    assertThat(harness.incrementCounter(HOST)).isEqualTo(count + 1);
+  }
+
+  @Test
   void aStaleCopyIsUnloadedIfItDoesNotFitBesideItsReplacement() {
     // The peers delete the history that the copy lacks.
     harness.cluster.getNetwork().removeFilter(retireStaleCopy(50_000));

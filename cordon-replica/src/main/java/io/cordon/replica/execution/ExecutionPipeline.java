@@ -34,6 +34,9 @@ public final class ExecutionPipeline {
 
   static final int FAULT_TICKS = (int) (2_500 / ReplicaContext.TICK_MS);
 
+  /** A shorter task may only be slow, and a transfer would slow its host further. */
+  private static final int HANG_TICKS = (int) (60_000 / ReplicaContext.TICK_MS);
+
   private static final int MAX_TASK_HEIGHTS = 64;
   private static final int MAX_TASK_REQUESTS = 512;
 
@@ -90,6 +93,7 @@ public final class ExecutionPipeline {
   private long catchUpHeight = -1;
 
   private @Nullable Task task;
+  private int blockedTicks;
   private boolean failed;
   private boolean stopped;
 
@@ -148,6 +152,22 @@ public final class ExecutionPipeline {
       }
     }
     advanceExecution();
+    blockedTicks = isBlocked() ? blockedTicks + 1 : 0;
+  }
+
+  /**
+   * Returns for how long the next height has had its state, entry and batch, and a fault or a
+   * missing configuration or jar has prevented its execution.
+   */
+  public long getBlockedMs() {
+    return blockedTicks * ReplicaContext.TICK_MS;
+  }
+
+  private boolean isBlocked() {
+    return state != null
+        && (task == null || task.tickCount >= HANG_TICKS)
+        && order.findPosition(executedHeight + 1) instanceof Position next
+        && !batches.isMissing(next.entry.getBatchDigest());
   }
 
   /** Returns the inputs of {@code height}, or null if one of them is not available. */

@@ -77,7 +77,11 @@ public final class BaseStateLoader {
   }
 
   public void handleTick() {
-    if (download != null) {
+    if (download != null && (role.isRetired() || role.isResigned())) {
+      download.stopDownload();
+      download = null;
+      damaged = true;
+    } else if (download != null) {
       download.handleTick();
     }
   }
