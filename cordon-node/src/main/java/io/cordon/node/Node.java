@@ -358,6 +358,7 @@ public final class Node implements EventHandler {
   private final class Wiring implements FeedSubscriber.Listener, ReplicaOutputs {
     @Override
     public void onUpdate(ClusterUpdate update) {
+      standby.onFeedUpdate(update);
       timeline.onUpdate(update);
       replicas.onUpdate(update);
       relay.onUpdate(update);

@@ -143,6 +143,14 @@ final class Standby implements LogApplication {
     historyRepair.onMessage(host, message);
   }
 
+  /** Keeps the clocks of a host that is not a standby current, because it can become one. */
+  void onFeedUpdate(ClusterUpdate update) {
+    if (!isListed()) {
+      log.observeLogTime(update.getLogTimeMs());
+      downtime.compareClock(update.getLogTimeMs());
+    }
+  }
+
   void setDraining(boolean draining) {
     log.setDraining(draining);
   }

@@ -108,6 +108,11 @@ public final class ConsensusLog {
     }
   }
 
+  /** Takes the time of a commit from the feed, on a host that is not a standby. */
+  public void observeLogTime(long logTimeMs) {
+    log.getClock().observeLogTime(logTimeMs);
+  }
+
   public BlockForecast forecastBlocks() {
     Validator validator = failover.getValidator();
     return validator == null ? BlockForecast.IDLE : validator.forecastBlocks();

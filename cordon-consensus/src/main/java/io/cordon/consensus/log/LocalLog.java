@@ -88,16 +88,15 @@ public final class LocalLog implements BlockIntake.Listener {
     this.application = application;
     this.listener = listener;
     this.store = new LogStore(context.environment());
-    this.clock = new LogClock(context.environment(), context.cluster().getGenesis());
+    this.clock = new LogClock(context, application::getConfirmedTimeMs);
     this.metrics = new CommitMetrics(context, clock);
     this.chain = store.loadChain(context.cluster());
     this.current =
         new EpochLog(context, getRoster(0), ConsensusState.getDefaultInstance(), this, metrics);
   }
 
-  public long createTimestampMs() {
-    return clock.createTimestampMs(
-        current.committer.getLogTimeMs(), application.getConfirmedTimeMs());
+  public LogClock getClock() {
+    return clock;
   }
 
   /** Restores the stored snapshot and replays the stored blocks. */
@@ -281,6 +280,7 @@ public final class LocalLog implements BlockIntake.Listener {
               .setCommitIndex(current.committer.getCommitIndex())
               .setTimelineId(current.committer.getTimelines().getCurrentId())
               .build();
+      clock.observeLogTime(current.committer.getLogTimeMs());
       pruneBlocks();
     }
   }

@@ -3,6 +3,9 @@ package io.cordon.consensus.log;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.Genesis;
 import io.cordon.protocol.runtime.Environment;
+import io.cordon.protocol.runtime.HostContext;
+import java.util.OptionalLong;
+import java.util.function.LongSupplier;
 
 /**
  * The source of a validator's block timestamps, whose median is log time.
@@ -11,8 +14,11 @@ import io.cordon.protocol.runtime.Environment;
  * steps. This clock runs on the monotonic clock and slews toward the wall clock. It steps forward
  * only to the first wall time that is at most {@link Limits#MAX_CLOCK_STEP_MS} ahead; to the
  * committed log time; and to a time that operators have confirmed.
+ *
+ * <p>It runs on every host from the start of the process, so a host that becomes the validator
+ * continues with the time that its predecessor had.
  */
-final class LogClock {
+public final class LogClock {
   /** The clock gains or loses at most 1 ms in this time. */
   private static final long SLEW_INTERVAL_MS = 100;
 
@@ -21,34 +27,69 @@ final class LogClock {
 
   private final Environment environment;
   private final Genesis genesis;
+  private final LongSupplier confirmedTimeMs;
+  private final long processStartMs;
   private boolean started;
+  private long committedTimeMs;
 
-  /** The wall clock has been plausible since the start, so the downtime has been counted. */
+  /** A plausible wall time has been used or committed, so the downtime has been counted. */
   private boolean synchronizedOnce;
+
+  private OptionalLong firstPlausibleWallTimeMs = OptionalLong.empty();
 
   private long timeMs;
   private long monotonicTimeMs;
 
-  LogClock(Environment environment, Genesis genesis) {
-    this.environment = environment;
-    this.genesis = genesis;
+  LogClock(HostContext context, LongSupplier confirmedTimeMs) {
+    this.environment = context.environment();
+    this.genesis = context.cluster().getGenesis();
+    this.confirmedTimeMs = confirmedTimeMs;
+    this.processStartMs = environment.getMonotonicTimeMs();
   }
 
-  /** Returns the timestamp of the next block, given the state after the last commit. */
-  long createTimestampMs(long logTimeMs, long confirmedTimeMs) {
-    long minimumMs = Math.max(logTimeMs, genesis.getMinLogTimeMs());
-    long confirmedMs = Math.max(confirmedTimeMs, genesis.getConfirmedTimeMs());
+  /** Returns the timestamp of the next block. */
+  public long createTimestampMs() {
+    adjustTime();
+    synchronizedOnce = firstPlausibleWallTimeMs.isPresent();
+    return timeMs;
+  }
+
+  /**
+   * Follows a commit. Until one is later than the start of this process, the log may be stalled,
+   * and a correction of the wall clock still counts.
+   */
+  public void observeLogTime(long logTimeMs) {
+    if (logTimeMs > committedTimeMs) {
+      committedTimeMs = logTimeMs;
+      adjustTime();
+      synchronizedOnce |=
+          logTimeMs - COMMIT_DELAY_MS > firstPlausibleWallTimeMs.orElse(Long.MAX_VALUE);
+    }
+  }
+
+  /**
+   * Returns whether the next timestamp shows a downtime as a gap in log time, which starts the
+   * grace period. Without a plausible wall clock, that gap must pass while this process runs.
+   */
+  public boolean hasCountedDowntime() {
+    return !started
+        || firstPlausibleWallTimeMs.isPresent()
+        || environment.getMonotonicTimeMs() - processStartMs
+            >= genesis.getParameters().getSuspicionTimeoutMs();
+  }
+
+  private void adjustTime() {
+    long minimumMs = Math.max(committedTimeMs, genesis.getMinLogTimeMs());
+    long confirmedMs = Math.max(confirmedTimeMs.getAsLong(), genesis.getConfirmedTimeMs());
     long wallTimeMs = environment.getWallTimeMs();
     long nowMs = environment.getMonotonicTimeMs();
     boolean hasRecords = minimumMs > 0 || confirmedMs > 0;
     if (!synchronizedOnce && (!hasRecords || isPlausibleDowntime(wallTimeMs - minimumMs))) {
       timeMs = wallTimeMs;
-      synchronizedOnce = true;
+      firstPlausibleWallTimeMs =
+          OptionalLong.of(Math.min(wallTimeMs, firstPlausibleWallTimeMs.orElse(wallTimeMs)));
     } else if (started) {
       advanceTime(nowMs, wallTimeMs, minimumMs);
-    } else {
-      // An unknown downtime must still be a gap in log time, which starts the grace period.
-      timeMs = minimumMs + genesis.getParameters().getSuspicionTimeoutMs();
     }
     if (timeMs < confirmedMs) {
       boolean plausible = wallTimeMs - confirmedMs <= Limits.MAX_CLOCK_STEP_MS;
@@ -57,10 +98,12 @@ final class LogClock {
     timeMs = Math.max(timeMs, minimumMs);
     monotonicTimeMs = nowMs;
     started = true;
-    return timeMs;
   }
 
-  /** Returns the time without adjusting the clock, or the wall time before the first block. */
+  /**
+   * Returns the time without adjusting the clock, or the wall time before the first block or
+   * commit.
+   */
   long getTimeMs() {
     return started
         ? timeMs + environment.getMonotonicTimeMs() - monotonicTimeMs

@@ -220,6 +220,7 @@ public final class ColdStart {
         Math.max(MIN_STALL_MS, 2L * context.cluster().getParameters().getIdleRoundIntervalMs());
     return log.getProgressAgeMs() >= stallMs
         && context.environment().getMonotonicTimeMs() - answeredMs >= stallMs
+        && log.getClock().hasCountedDowntime()
         && !peers.isBehindByRounds(0);
   }
 

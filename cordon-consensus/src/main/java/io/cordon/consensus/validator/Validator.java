@@ -297,7 +297,7 @@ public final class Validator {
     }
     long lastRound = selections.getLast().getRound();
     BlockContent.Builder content =
-        BlockContent.newBuilder().setTimestampMs(log.createTimestampMs());
+        BlockContent.newBuilder().setTimestampMs(log.getClock().createTimestampMs());
     if (lastRound == targetRound) {
       content.addAllAttestations(current.certifier.createAttestations());
       if (current.getFinalCheckpoint() == null && application.hasPayload()) {

@@ -91,7 +91,7 @@ class ClockFaultTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 2})
+  @ValueSource(ints = {0, 1})
   void aShortDowntimeCountsAtOnceAndALongOneRefusesUntilOperatorsConfirmIt(int earlyHostCount) {
     runUnderLoad(
         () -> {
@@ -114,6 +114,29 @@ class ClockFaultTest {
           simulation.runForMs(3_000);
           assertThat(getLogTimeErrorMs()).isBetween(-1_000L, 0L);
           assertThat(isServing()).isTrue();
+        });
+  }
+
+  @Test
+  void aLongStallThatMostValidatorsHaveMeasuredNeedsNoConfirmation() {
+    runUnderLoad(
+        () -> {
+          simulation.workload.stopLoad();
+          List<SimulatedHost> hosts = simulation.cluster.getHosts();
+          hosts.forEach(SimulatedHost::crash);
+          hosts.subList(0, 2).forEach(SimulatedHost::restart);
+          simulation.runForMs(HOUR_MS / 3);
+          simulation.workload.startLoad(10);
+          int certifiedCount = simulation.workload.getCertifiedCount();
+          hosts.get(2).restart();
+          assertThat(
+                  simulation.cluster.runUntil(
+                      () -> simulation.workload.getCertifiedCount() > certifiedCount, 8_000))
+              .isTrue();
+          assertThat(getLogTimeErrorMs()).isBetween(-1_000L, 0L);
+          hosts.getLast().restart();
+          assertThat(isServing()).isTrue();
+          assertThat(getLogTimeErrorMs()).isBetween(-1_000L, 0L);
         });
   }
 
