@@ -6,6 +6,7 @@ import io.cordon.cluster.placement.ViewChanges;
 import io.cordon.cluster.proto.Accusation;
 import io.cordon.cluster.proto.DomainRecord;
 import io.cordon.cluster.state.ClusterState;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.Cause;
 import io.cordon.protocol.proto.ManagementRecord;
@@ -13,6 +14,7 @@ import io.cordon.protocol.proto.Membership;
 import io.cordon.protocol.proto.MembershipChange;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Puts a new membership in force, which ends the epoch at the current commit. */
 public final class Epochs {
@@ -69,6 +71,19 @@ public final class Epochs {
               .toList();
       record.clearAccusations().addAllAccusations(accusations);
     }
+    if (state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)) {
+      state.operators.setRemovedExclusionCount(countRemovedExclusions(previous, roster));
+    }
     suspicion.startEpoch();
+  }
+
+  private static int countRemovedExclusions(Roster previous, Roster next) {
+    return (int)
+        IntStream.range(0, previous.getDomainCount())
+            .filter(domain -> previous.getDomain(domain).hasExclusion())
+            .filter(
+                domain ->
+                    !previous.getDomain(domain).getRemoved() && next.getDomain(domain).getRemoved())
+            .count();
   }
 }

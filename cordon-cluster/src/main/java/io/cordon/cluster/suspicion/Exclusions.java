@@ -3,6 +3,7 @@ package io.cordon.cluster.suspicion;
 import io.cordon.cluster.proto.Accusation;
 import io.cordon.cluster.proto.DomainRecord;
 import io.cordon.cluster.state.ClusterState;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.Quorums;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.crypto.Digests;
@@ -30,7 +31,12 @@ public final class Exclusions {
         || corroboration.getEvidenceDigest().size() != Digests.DIGEST_BYTES) {
       return;
     }
+    boolean isVersion3 = state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3);
+    if (isVersion3 && domain == state.roster.getDomainOf(host)) {
+      return;
+    }
     DomainRecord.Builder accused = state.domains.get(state.roster.getDomainOf(host));
+    removeStaleAccusations(accused);
     if (accused.getAccusationsList().stream()
         .noneMatch(other -> other.getCorroborator().getDomain() == domain)) {
       Accusation.Builder accusation =
@@ -44,7 +50,24 @@ public final class Exclusions {
       if (corroboration.hasSecondHost()) {
         accusation.setSecondHost(corroboration.getSecondHost());
       }
+      if (isVersion3) {
+        accusation.setEpoch(state.roster.getEpoch());
+      }
       state.changes.accusationsChanged = true;
+    }
+  }
+
+  /**
+   * The bound f holds for the keys of one epoch, and the evidence is on that epoch's standbys.
+   * Correct domains repeat their corroborations in each epoch.
+   */
+  private void removeStaleAccusations(DomainRecord.Builder accused) {
+    if (state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)
+        && accused.getAccusationsCount() > 0) {
+      Accusation first = accused.getAccusations(0);
+      if (!first.hasEpoch() || first.getEpoch() != state.roster.getEpoch()) {
+        accused.clearAccusations();
+      }
     }
   }
 
@@ -57,14 +80,18 @@ public final class Exclusions {
             roster.getMembership().getDomainsList().stream()
                 .filter(domain -> !domain.getRemoved())
                 .count();
+    // The removal of an excluded domain allows a further exclusion, even if it lowers f.
     int allowedCount =
-        Quorums.getMaxFaulty(configuredCount)
-            - (configuredCount - roster.getActiveDomains().size());
+        Math.min(
+            roster.getMaxFaulty(),
+            Quorums.getMaxFaulty(configuredCount + state.operators.getRemovedExclusionCount())
+                - (configuredCount - roster.getActiveDomains().size()));
     Membership.Builder membership = roster.getMembership().toBuilder();
     int excludedCount = 0;
     boolean alarm = false;
     for (int domain : roster.getActiveDomains()) {
       DomainRecord.Builder record = state.domains.get(domain);
+      removeStaleAccusations(record);
       if (record.getAccusationsCount() < threshold) {
         continue;
       }

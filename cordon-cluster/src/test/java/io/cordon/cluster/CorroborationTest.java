@@ -1,0 +1,80 @@
+package io.cordon.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cordon.fixtures.TestCluster;
+import io.cordon.protocol.proto.OperatorAction;
+import io.cordon.protocol.proto.OperatorChange;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Which corroborations count toward an exclusion. The clusters have 7 domains, so f is 2. */
+class CorroborationTest {
+  private LogDriver driver = LogDriver.startGroup(7, 2, 4);
+
+  @Test
+  void theAccusedDomainIsNoCorroborator() {
+    commitCorroborations(List.of(0, 1, 2), 0);
+    assertThat(isActiveDomain(0)).isTrue();
+    commitCorroborations(List.of(3), 0);
+    assertThat(isActiveDomain(0)).isFalse();
+  }
+
+  @Test
+  void aCorroborationDoesNotOutliveTheHostsOfItsDomain() {
+    commitCorroborations(List.of(5, 6), 0);
+    String hostName = driver.clusterState.getRoster().getHost(11).getName();
+    applyChange(OperatorAction.newBuilder().setRemoveHost(hostName));
+    commitCorroborations(List.of(4), 0);
+    assertThat(isActiveDomain(0)).isTrue();
+    commitCorroborations(List.of(5, 6), 0);
+    assertThat(isActiveDomain(0)).isFalse();
+  }
+
+  @Test
+  void corroborationsDoNotCountAgainstALaterLowerThreshold() {
+    commitCorroborations(List.of(5, 6), 0);
+    removeDomain(4);
+    assertThat(isActiveDomain(0)).isTrue();
+  }
+
+  @Test
+  void corroborationsOfProtocolVersion2DoNotCountInVersion3() {
+    driver = new LogDriver(TestCluster.newBuilder().setProtocolVersion(2).setDomains(7, 2));
+    commitCorroborations(List.of(5, 6), 0);
+    applyChange(OperatorAction.newBuilder().setSetProtocolVersion(3));
+    commitCorroborations(List.of(4), 0);
+    assertThat(isActiveDomain(0)).isTrue();
+  }
+
+  @Test
+  void removingAnExcludedDomainAllowsOneFurtherExclusion() {
+    List<Integer> correctDomains = List.of(0, 1, 2);
+    List.of(6, 5, 4).forEach(domain -> commitCorroborations(correctDomains, domain));
+    assertThat(isActiveDomain(4)).isTrue();
+    removeDomain(6);
+    List.of(4, 3).forEach(domain -> commitCorroborations(correctDomains, domain));
+    assertThat(driver.clusterState.getRoster().getActiveDomains()).containsExactly(0, 1, 2, 3);
+    assertThat(driver.clusterState.getStanding().getExclusionAlarm()).isTrue();
+  }
+
+  private void commitCorroborations(List<Integer> domains, int accusedDomain) {
+    driver.addCorroborations(
+        domains, driver.clusterState.getRoster().getStandbys(accusedDomain).getFirst());
+    driver.runFor(1_000);
+  }
+
+  private void removeDomain(int domain) {
+    String name = driver.clusterState.getRoster().getDomain(domain).getName();
+    applyChange(OperatorAction.newBuilder().setRemoveDomain(name));
+  }
+
+  private void applyChange(OperatorAction.Builder action) {
+    assertThat(new ChangeDriver(driver).applyChange(OperatorChange.newBuilder().addActions(action)))
+        .isEmpty();
+  }
+
+  private boolean isActiveDomain(int domain) {
+    return driver.clusterState.getRoster().isActiveDomain(domain);
+  }
+}
