@@ -100,9 +100,7 @@ final class CorroborationSender {
       return;
     }
     task.storingHosts.set(host);
-    List<Integer> standbys = getStandbys();
-    if (standbys.stream().filter(task.storingHosts::get).count()
-        >= Quorums.getMajority(standbys.size())) {
+    if (isStoredByMajority(task)) {
       task.storeRequest = ByteString.EMPTY;
       submitClaims(List.of(claim));
     }
@@ -111,6 +109,8 @@ final class CorroborationSender {
   /** Repeats at once what a new validator or epoch may have lost. */
   void resubmitClaims() {
     tasks.values().removeIf(task -> Subject.isSettled(task.claim, context.getRoster()));
+    // New standbys must store the evidence first. Its holders and accusers start the task again.
+    tasks.values().removeIf(task -> task.storeRequest.isEmpty() && !isStoredByMajority(task));
     submitClaims(
         tasks.values().stream()
             .filter(task -> task.storeRequest.isEmpty())
@@ -146,6 +146,12 @@ final class CorroborationSender {
     if (!claims.isEmpty() && context.validatorHost().get().isPresent()) {
       submit.accept(Payload.newBuilder().addAllCorroborations(claims).build());
     }
+  }
+
+  private boolean isStoredByMajority(Task task) {
+    List<Integer> standbys = getStandbys();
+    return standbys.stream().filter(task.storingHosts::get).count()
+        >= Quorums.getMajority(standbys.size());
   }
 
   private List<Integer> getStandbys() {

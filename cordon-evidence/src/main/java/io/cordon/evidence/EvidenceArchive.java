@@ -50,6 +50,18 @@ final class EvidenceArchive {
     }
   }
 
+  /** Offers the evidence of the open claims, so that hosts that replace its holders get it. */
+  void offerOpenClaims(Accuser accuser) {
+    Roster roster = context.getRoster();
+    for (Corroboration claim : exclusions.listClaims()) {
+      int host = claim.getAccusedHost();
+      if (roster.isActiveHost(host) && !accuser.isAccusing(roster.getDomainOf(host))) {
+        accuser.submitAccusation(
+            Messages.parseTrusted(Evidence.parser(), exclusions.readEvidence(claim).getEvidence()));
+      }
+    }
+  }
+
   /**
    * Handles a request from a host of this domain, which is trusted to have verified the evidence.
    */

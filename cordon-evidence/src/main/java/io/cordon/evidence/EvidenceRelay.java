@@ -116,6 +116,7 @@ public final class EvidenceRelay {
       queue.onDelivery(host, decoded.getDelivery(), message.size());
     } else if (isOwnDomain && decoded.hasStoreRequest()) {
       archive.onStoreRequest(host, decoded.getStoreRequest());
+      offerPendingExclusions();
     } else if (isOwnDomain && decoded.hasStored()) {
       sender.onStored(host, decoded.getStored());
     }
@@ -132,6 +133,14 @@ public final class EvidenceRelay {
       sender.resubmitClaims();
       archive.deleteUnlistedEvidence();
       archive.resumeOpenClaims();
+    }
+    offerPendingExclusions();
+  }
+
+  /** An exclusion that waits for operators can outlast its accusers. */
+  private void offerPendingExclusions() {
+    if (context.clusterState().getStanding().getExclusionAlarm()) {
+      archive.offerOpenClaims(accuser);
     }
   }
 

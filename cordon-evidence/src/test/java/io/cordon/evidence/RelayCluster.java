@@ -12,6 +12,7 @@ import io.cordon.protocol.proto.Corroboration;
 import io.cordon.protocol.proto.GroupUpdate;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.ResultHeader;
+import io.cordon.protocol.proto.Standing;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.ClientConnection;
 import io.cordon.protocol.runtime.EventHandler;
@@ -37,6 +38,7 @@ final class RelayCluster {
   final Map<Corroboration, Set<Integer>> submissions = new LinkedHashMap<>();
 
   boolean isLogStalled;
+  boolean hasExclusionAlarm;
   EpochChain chain;
   long sentBytes;
   private final List<GroupUpdate> groups = new ArrayList<>();
@@ -74,6 +76,7 @@ final class RelayCluster {
       ClusterUpdate update =
           ClusterUpdate.newBuilder()
               .setMembership(chain.getRoster().getMembership())
+              .setStanding(Standing.newBuilder().setExclusionAlarm(hasExclusionAlarm))
               .addAllGroups(groups)
               .build();
       clusterState.applyUpdate(update);
@@ -174,7 +177,7 @@ final class RelayCluster {
     }
   }
 
-  private void publishUpdate() {
+  void publishUpdate() {
     simulation.getHosts().stream()
         .filter(SimulatedHost::isRunning)
         .forEach(host -> getHost(host.getIndex()).applyUpdate());
