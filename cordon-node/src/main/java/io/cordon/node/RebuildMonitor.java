@@ -2,6 +2,7 @@ package io.cordon.node;
 
 import com.google.protobuf.ByteString;
 import io.cordon.protocol.LocalClusterState;
+import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.ReplicaStatus;
@@ -74,6 +75,7 @@ final class RebuildMonitor {
 
       // The host does not know which objects it held, but a group has one member in a domain.
       if (view.getMembersCount() < view.getReplicaCount()
+          && canGainMember(object)
           && view.getMembersList().stream()
               .noneMatch(other -> other.getDomain() == context.domain())) {
         return "the host started with an empty store, and object %d has only %d of %d members"
@@ -81,5 +83,14 @@ final class RebuildMonitor {
       }
     }
     return "";
+  }
+
+  /** A host whose capacity is used has as many copies as it can have lost. */
+  private boolean canGainMember(int object) {
+    Roster roster = clusterState.getRoster();
+    return clusterState.getGroup(object).getCandidatesCount() > 0
+        || !roster.isKnownHost(context.host())
+        || clusterState.getPlacedObjects(context.host()).cardinality()
+            < roster.getHost(context.host()).getCapacity();
   }
 }
