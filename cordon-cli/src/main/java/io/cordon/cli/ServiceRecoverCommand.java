@@ -2,13 +2,13 @@ package io.cordon.cli;
 
 import io.cordon.client.ClientKey;
 import io.cordon.client.CordonClient;
+import io.cordon.client.History;
 import io.cordon.client.ReceiptHeights;
+import io.cordon.client.UncertifiedOrder;
 import io.cordon.client.VerifiedState;
 import io.cordon.protocol.proto.AbandonHeights;
 import io.cordon.protocol.proto.HostStatus;
-import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.OperatorChange;
-import io.cordon.protocol.proto.View;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -28,6 +28,7 @@ import picocli.CommandLine.Option;
         "Write the operator change that restarts objects on which the service hangs, fails or diverges. It keeps every write that has a receipt.")
 final class ServiceRecoverCommand implements Callable<Integer> {
   private static final long TIMEOUT_MS = 10_000;
+  private static final long HISTORY_TIMEOUT_MS = 60_000;
   private static final long POLL_INTERVAL_MS = 500;
 
   @Mixin GenesisOptions genesis;
@@ -62,54 +63,67 @@ final class ServiceRecoverCommand implements Callable<Integer> {
       OperatorChange.Builder change =
           OperatorChange.newBuilder().setSequence(state.getStanding().getOperatorSequence());
       for (int object : objectOptions.listObjects(client.getCluster())) {
-        AbandonHeights action = prepareAbandonment(client, key, object);
-        output.printProgress(
-            "Object %d: no height from %d on has a receipt. Their requests are discarded."
-                .formatted(object, action.getFirstHeight()));
-        change.addActionsBuilder().setAbandonHeights(action);
+        change.addActionsBuilder().setAbandonHeights(prepareAbandonment(client, key, object));
       }
       ChangeFiles.writeUnsignedChange(changeFile, change.build(), output);
       return CordonCommand.EXIT_SUCCESS;
     }
   }
 
-  /** The first query fences the members. A later one shows that their fences are durable. */
+  /** The first query fences the copies. A later one shows that their fences are durable. */
   private AbandonHeights prepareAbandonment(CordonClient client, ClientKey key, int object)
       throws IOException, InterruptedException {
-    if (queryMembers(client, key, client.fetchStatus(TIMEOUT_MS).getView(object)).isEmpty()) {
-      throw new IOException("no member of object " + object + " answered");
+    List<Integer> hosts = listHolders(client, object);
+    if (queryCopies(client, key, object, hosts).isEmpty()) {
+      throw new IOException("no host with a copy of object " + object + " answered");
     }
+
     long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(TIMEOUT_MS);
     while (true) {
       Thread.sleep(POLL_INTERVAL_MS);
-      VerifiedState state = client.fetchStatus(TIMEOUT_MS);
-      View view = state.getView(object);
-      long headHeight = state.getHead(object).getHeight();
-      Map<Integer, HostStatus> statuses = queryMembers(client, key, view);
-      List<Integer> unfencedHosts =
-          view.getMembersList().stream()
-              .filter(member -> ReceiptHeights.findFence(statuses, member, headHeight).isEmpty())
-              .map(Member::getHost)
+      History history = client.fetchHistory(HISTORY_TIMEOUT_MS);
+      Map<Integer, HostStatus> statuses = queryCopies(client, key, object, hosts);
+      UncertifiedOrder order =
+          UncertifiedOrder.verifyOrder(
+              history.state().getHead(object), history.records(), statuses);
+
+      List<String> unfencedHosts =
+          order.listPossibleSigners().stream()
+              .filter(
+                  member ->
+                      ReceiptHeights.findFencedCopy(statuses, member, order.headHeight()).isEmpty())
+              .map(member -> history.state().getRoster().getHost(member.getHost()).getName())
+              .distinct()
               .toList();
       if (unfencedHosts.isEmpty() || System.nanoTime() - deadlineNanos >= 0) {
         unfencedHosts.forEach(
             host ->
                 output.printProgress(
-                    "Host %d has not confirmed a fence for object %d.".formatted(host, object)));
-        return planAbandonment(view, statuses, headHeight);
+                    "Host %s has not confirmed a fence for object %d.".formatted(host, object)));
+        return planAbandonment(order, statuses);
       }
     }
   }
 
-  private Map<Integer, HostStatus> queryMembers(CordonClient client, ClientKey key, View view) {
+  /** Former members can have signed too, so every host that reports a copy is asked. */
+  private static List<Integer> listHolders(CordonClient client, int object) throws IOException {
+    return client.queryHosts(TIMEOUT_MS).entrySet().stream()
+        .filter(
+            entry ->
+                entry.getValue().getReplicasList().stream()
+                    .anyMatch(copy -> copy.getObject() == object))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private Map<Integer, HostStatus> queryCopies(
+      CordonClient client, ClientKey key, int object, List<Integer> hosts) {
     Map<Integer, HostStatus> statuses = new TreeMap<>();
-    for (Member member : view.getMembersList()) {
+    for (int host : hosts) {
       try {
-        statuses.put(
-            member.getHost(),
-            client.getMaintenanceCalls().prepareRecovery(member.getHost(), key, view.getObject()));
+        statuses.put(host, client.getMaintenanceCalls().prepareRecovery(host, key, object));
       } catch (IOException e) {
-        if (unreachableHosts.add(member.getHost())) {
+        if (unreachableHosts.add(host)) {
           output.printProgress("No answer from " + e.getMessage());
         }
       }
@@ -117,16 +131,24 @@ final class ServiceRecoverCommand implements Callable<Integer> {
     return statuses;
   }
 
-  private AbandonHeights planAbandonment(
-      View view, Map<Integer, HostStatus> statuses, long headHeight) throws IOException {
-    int signerCount = ReceiptHeights.countCorrectSigners(view, trustsMembers);
-    AbandonHeights action =
-        ReceiptHeights.planAbandonment(view, statuses, headHeight, trustsMembers);
-    if (action.getFirstHeight() > headHeight) {
+  private AbandonHeights planAbandonment(UncertifiedOrder order, Map<Integer, HostStatus> statuses)
+      throws IOException {
+    AbandonHeights action = ReceiptHeights.planAbandonment(order, statuses, trustsMembers);
+    if (action.getFirstHeight() > order.headHeight()) {
       throw new IOException(
-          "object %d has nothing to discard: %d of its %d members agree on its last height, %d, or are not fenced, not caught up or started after it"
-              .formatted(view.getObject(), signerCount, view.getReplicaCount(), headHeight));
+          "object %d has nothing to discard: its last height, %d, may have a receipt, because too many replicas signed one result, are not fenced or lack the record of their results"
+              .formatted(action.getObject(), order.headHeight()));
     }
+
+    long firstSafeHeight =
+        ReceiptHeights.planAbandonment(order, statuses, /* trustsMembers= */ false)
+            .getFirstHeight();
+    output.printProgress(
+        action.getFirstHeight() < firstSafeHeight
+            ? "Object %d: the requests from height %d on are discarded. Heights up to %d MAY HAVE RECEIPTS."
+                .formatted(action.getObject(), action.getFirstHeight(), firstSafeHeight - 1)
+            : "Object %d: no height from %d on has a receipt. Their requests are discarded."
+                .formatted(action.getObject(), action.getFirstHeight()));
     return action;
   }
 }

@@ -5,110 +5,162 @@ import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.AbandonHeights;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.RecordedHeight;
 import io.cordon.protocol.proto.ReplicaStatus;
-import io.cordon.protocol.proto.SigningFence;
+import io.cordon.protocol.proto.SigningRecord;
 import io.cordon.protocol.proto.View;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 
-/** Bounds the heights that have a receipt, from the members' reports of their results. */
+/**
+ * Bounds the heights that have a receipt, from the reports of the replicas that can have signed.
+ */
 public final class ReceiptHeights {
   private ReceiptHeights() {}
 
   /**
-   * Of a receipt's q signers, at most n - q can be hostile and deny their result, or none with
-   * {@code trustsMembers}.
+   * Returns the status of the copy with which {@code member} signs or signed, if the copy has a
+   * fence that rules out a signature above {@code headHeight}.
    */
-  public static int countCorrectSigners(View view, boolean trustsMembers) {
-    int quorum = Views.getQuorum(view);
-    return trustsMembers ? quorum : 2 * quorum - view.getReplicaCount();
-  }
-
-  /** Returns the member's fence, if that rules out its signature above {@code headHeight}. */
-  public static Optional<SigningFence> findFence(
+  public static Optional<ReplicaStatus> findFencedCopy(
       Map<Integer, HostStatus> statuses, Member member, long headHeight) {
-    return Optional.ofNullable(HostStatuses.findReplica(statuses, member))
-        .filter(ReplicaStatus::hasFence)
-        .map(ReplicaStatus::getFence)
-        .filter(fence -> fence.getOrderedHeight() <= headHeight);
+    return statuses
+        .getOrDefault(member.getHost(), HostStatus.getDefaultInstance())
+        .getReplicasList()
+        .stream()
+        .filter(
+            copy ->
+                copy.getReplicaId() == member.getReplicaId()
+                    || copy.getSigningRecord().getReplicaIdsList().contains(member.getReplicaId()))
+        .filter(copy -> copy.hasFence() && copy.getFence().getOrderedHeight() <= headHeight)
+        .findFirst();
   }
 
   /**
    * Returns the action that abandons the heights that cannot get a receipt. Its first height is
-   * above {@code headHeight} if there are none. Only the members that are fenced at the most common
-   * certified height count, because any other can still sign any result.
+   * above the head if there are none. Only the copies that are fenced at the most common certified
+   * height count, because any other can still sign any result.
+   *
+   * @param trustsMembers also abandons the heights for which no quorum of the current members has
+   *     one result now
    */
   public static AbandonHeights planAbandonment(
-      View view, Map<Integer, HostStatus> statuses, long headHeight, boolean trustsMembers) {
-    Map<Long, Set<Integer>> hostsByCertifiedHeight = new TreeMap<>();
-    for (Member member : view.getMembersList()) {
-      findFence(statuses, member, headHeight)
+      UncertifiedOrder order, Map<Integer, HostStatus> statuses, boolean trustsMembers) {
+    View view = order.currentView();
+    Map<Long, Map<Member, ReplicaStatus>> copiesByCertifiedHeight = new TreeMap<>();
+    for (Member member : order.listPossibleSigners()) {
+      findFencedCopy(statuses, member, order.headHeight())
           .ifPresent(
-              fence ->
-                  hostsByCertifiedHeight
-                      .computeIfAbsent(fence.getCertifiedHeight(), _ -> new HashSet<>())
-                      .add(member.getHost()));
+              copy ->
+                  copiesByCertifiedHeight
+                      .computeIfAbsent(copy.getFence().getCertifiedHeight(), _ -> new HashMap<>())
+                      .put(member, copy));
     }
-    Map.Entry<Long, Set<Integer>> fencedHosts =
-        hostsByCertifiedHeight.entrySet().stream()
-            .max(Comparator.comparingInt(entry -> entry.getValue().size()))
-            .orElse(Map.entry(0L, Set.of()));
-    Map<Integer, HostStatus> fencedStatuses = new HashMap<>(statuses);
-    fencedStatuses.keySet().retainAll(fencedHosts.getValue());
+    Map.Entry<Long, Map<Member, ReplicaStatus>> fenced =
+        copiesByCertifiedHeight.entrySet().stream()
+            .max(
+                Comparator.comparingLong(
+                    entry ->
+                        entry.getValue().keySet().stream().map(Member::getHost).distinct().count()))
+            .orElse(Map.entry(0L, Map.of()));
+
+    long height = order.headHeight();
+    while (height > Math.max(0, fenced.getKey())
+        && (!mayHaveReceipt(order, fenced.getValue(), height)
+            || (trustsMembers && !mayHaveQuorumResult(view, fenced.getValue(), height)))) {
+      height--;
+    }
     return AbandonHeights.newBuilder()
         .setObject(view.getObject())
-        .setFirstHeight(findLastPossibleHeight(view, fencedStatuses, headHeight, trustsMembers) + 1)
+        .setFirstHeight(height + 1)
         .setExpectedView(view.getNumber())
-        .setExpectedCertifiedHeight(fencedHosts.getKey())
+        .setExpectedCertifiedHeight(fenced.getKey())
         .build();
   }
 
-  /**
-   * Returns the highest height up to {@code headHeight} for which enough members can have signed
-   * one result. A vacancy, or a member whose result is unknown, counts for any result. Without
-   * {@code trustsMembers}, a replayed result is unknown.
-   */
-  static long findLastPossibleHeight(
-      View view, Map<Integer, HostStatus> statuses, long headHeight, boolean trustsMembers) {
-    int signerCount = countCorrectSigners(view, trustsMembers);
-    long height = headHeight;
-    while (height > 0
-        && countPossibleSigners(view, statuses, height, trustsMembers) < signerCount) {
-      height--;
-    }
-    return height;
+  /** Of a receipt's q signers, at most n - q can be faulty and deny their result. */
+  private static boolean mayHaveReceipt(
+      UncertifiedOrder order, Map<Member, ReplicaStatus> copies, long height) {
+    return !(order.viewsByHeight().get(height) instanceof View view)
+        || countPossibleSigners(
+                view, copies, (member, copy) -> findSignedResults(member, copy, height))
+            >= 2 * Views.getQuorum(view) - view.getReplicaCount();
   }
 
+  private static boolean mayHaveQuorumResult(
+      View view, Map<Member, ReplicaStatus> copies, long height) {
+    return countPossibleSigners(view, copies, (_, copy) -> findPresentResults(copy, height))
+        >= Views.getQuorum(view);
+  }
+
+  /** A vacancy, or a member whose results are unknown, counts for any result. */
   private static int countPossibleSigners(
-      View view, Map<Integer, HostStatus> statuses, long height, boolean trustsMembers) {
+      View view,
+      Map<Member, ReplicaStatus> copies,
+      BiFunction<Member, ReplicaStatus, Optional<List<ByteString>>> resultFinder) {
     int unknownCount = Math.max(view.getReplicaCount(), view.getMembersCount());
     int matchingCount = 0;
     Map<ByteString, Integer> countsByDigest = new HashMap<>();
     for (Member member : view.getMembersList()) {
-      if (!(HostStatuses.findReplica(statuses, member) instanceof ReplicaStatus status)
-          || (!trustsMembers && isReplayed(status, height))) {
-        continue;
-      }
-      long index = status.getResultDigestsCount() - 1 - (status.getExecutedHeight() - height);
-      if (index >= 0 && index < status.getResultDigestsCount()) {
+      Optional<List<ByteString>> digests =
+          Optional.ofNullable(copies.get(member))
+              .flatMap(copy -> resultFinder.apply(member, copy))
+              .filter(results -> results.size() <= 1);
+      if (digests.isPresent()) {
         unknownCount--;
-        matchingCount =
-            Math.max(
-                matchingCount,
-                countsByDigest.merge(status.getResultDigests((int) index), 1, Integer::sum));
-      } else if (height > status.getExecutedHeight() && status.getPhase().equals("faulted")) {
-        unknownCount--;
+        for (ByteString digest : digests.get()) {
+          matchingCount = Math.max(matchingCount, countsByDigest.merge(digest, 1, Integer::sum));
+        }
       }
     }
     return matchingCount + unknownCount;
   }
 
-  private static boolean isReplayed(ReplicaStatus status, long height) {
-    return status.getFirstOriginalHeight() == 0 || height < status.getFirstOriginalHeight();
+  /**
+   * Returns what {@code member} can have signed at {@code height}, or nothing if that is unknown.
+   */
+  private static Optional<List<ByteString>> findSignedResults(
+      Member member, ReplicaStatus copy, long height) {
+    if (!copy.hasSigningRecord()) {
+      // Release 0.2.0 knows only the results of its running process.
+      return isCovered(copy.getFirstOriginalHeight(), height)
+          ? findPresentResults(copy, height)
+          : Optional.empty();
+    }
+
+    SigningRecord record = copy.getSigningRecord();
+    if (!isCovered(record.getFirstHeight(), height)
+        || !record.getReplicaIdsList().contains(member.getReplicaId())) {
+      return Optional.empty();
+    }
+    List<RecordedHeight> heights = record.getHeightsList();
+    long index = heights.isEmpty() ? -1 : height - heights.getFirst().getEntry().getHeight();
+    return Optional.of(
+        index >= 0 && index < heights.size()
+            ? heights.get((int) index).getSignedDigestsList()
+            : List.of());
+  }
+
+  /**
+   * Returns the copy's result at {@code height}, none if it is faulted below, or nothing if that is
+   * unknown.
+   */
+  private static Optional<List<ByteString>> findPresentResults(ReplicaStatus copy, long height) {
+    long index = copy.getResultDigestsCount() - 1 - (copy.getExecutedHeight() - height);
+    if (index >= 0 && index < copy.getResultDigestsCount()) {
+      return Optional.of(List.of(copy.getResultDigests((int) index)));
+    }
+    return height > copy.getExecutedHeight() && copy.getPhase().equals("faulted")
+        ? Optional.of(List.of())
+        : Optional.empty();
+  }
+
+  private static boolean isCovered(long firstHeight, long height) {
+    return firstHeight != 0 && height >= firstHeight;
   }
 }

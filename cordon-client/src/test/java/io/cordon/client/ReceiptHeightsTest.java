@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.proto.AbandonHeights;
 import io.cordon.protocol.proto.HostStatus;
+import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.ReplicaStatus;
+import io.cordon.protocol.proto.SigningFence;
 import io.cordon.protocol.proto.View;
 import java.util.HashMap;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -37,6 +40,7 @@ class ReceiptHeightsTest {
       ReplicaStatus.Builder status =
           ReplicaStatus.newBuilder()
               .setFirstOriginalHeight(1)
+              .setFence(SigningFence.getDefaultInstance())
               .setPhase("faulted")
               .setExecutedHeight(word.length());
       word.chars().forEach(result -> status.addResultDigests(Digests.encodeLong(result)));
@@ -44,9 +48,7 @@ class ReceiptHeightsTest {
         statuses.put(host, HostStatus.newBuilder().addReplicas(status).build());
       }
     }
-    assertThat(
-            ReceiptHeights.findLastPossibleHeight(
-                view.build(), statuses, HEAD_HEIGHT, /* trustsMembers= */ false))
+    assertThat(planAbandonment(view.build(), statuses).getFirstHeight() - 1)
         .isEqualTo(expectedHeight);
   }
 
@@ -78,10 +80,48 @@ class ReceiptHeightsTest {
       }
       statuses.put(host, HostStatus.newBuilder().addReplicas(status).build());
     }
-    AbandonHeights action =
-        ReceiptHeights.planAbandonment(
-            view.build(), statuses, HEAD_HEIGHT, /* trustsMembers= */ false);
+    AbandonHeights action = planAbandonment(view.build(), statuses);
     assertThat(action.getFirstHeight()).isEqualTo(expectedFirstHeight);
     assertThat(action.getExpectedCertifiedHeight()).isEqualTo(1);
+  }
+
+  @Test
+  void aCertifiedHeightIsKeptIfTheRemainingMembersAreFaultedBelowIt() {
+    ReplicaStatus.Builder copy =
+        ReplicaStatus.newBuilder().setFirstOriginalHeight(1).setPhase("faulted");
+    copy.getFenceBuilder().setCertifiedHeight(2);
+
+    assertThat(findFirstAbandonedHeight(copy)).isEqualTo(3);
+  }
+
+  /** The copy has signed height 1, and has taken replica id 9 since. */
+  @ParameterizedTest
+  @CsvSource({"0, 1, 2", "0, 3, 3", "0, 0, 4", "8, 1, 4"})
+  void aSigningRecordCountsOnlyForItsReplicaIdsAndHeights(
+      long signerId, long firstRecordedHeight, long expectedFirstHeight) {
+    ReplicaStatus.Builder copy =
+        ReplicaStatus.newBuilder().setReplicaId(9).setFence(SigningFence.getDefaultInstance());
+    copy.getSigningRecordBuilder()
+        .addReplicaIds(signerId)
+        .setFirstHeight(firstRecordedHeight)
+        .addHeightsBuilder()
+        .addSignedDigests(Digests.encodeLong(1))
+        .getEntryBuilder()
+        .setHeight(1);
+
+    assertThat(findFirstAbandonedHeight(copy)).isEqualTo(expectedFirstHeight);
+  }
+
+  private static long findFirstAbandonedHeight(ReplicaStatus.Builder onlyCopy) {
+    View view =
+        View.newBuilder().setReplicaCount(1).addMembers(Member.getDefaultInstance()).build();
+    return planAbandonment(view, Map.of(0, HostStatus.newBuilder().addReplicas(onlyCopy).build()))
+        .getFirstHeight();
+  }
+
+  private static AbandonHeights planAbandonment(View view, Map<Integer, HostStatus> statuses) {
+    UncertifiedOrder order =
+        new UncertifiedOrder(view, HEAD_HEIGHT, Map.of(1L, view, 2L, view, 3L, view));
+    return ReceiptHeights.planAbandonment(order, statuses, /* trustsMembers= */ false);
   }
 }

@@ -61,7 +61,7 @@ record ProbeAdapter(ReplicaContext context, Replica copy, Voter voter) implement
         || !copy.canSignHeight(height)) {
       return false;
     }
-    context.signer.signHeader(getReplicaId(), header, callback);
+    copy.signHeader(header, callback);
     return true;
   }
 

@@ -38,6 +38,7 @@ import io.cordon.replica.store.CheckpointTracker;
 import io.cordon.replica.store.OrderLog;
 import io.cordon.replica.store.RecoveryFence;
 import io.cordon.replica.store.ReplicaRole;
+import io.cordon.replica.store.SignedResults;
 import io.cordon.replica.transfer.BaseStateLoader;
 import io.cordon.replica.transfer.Compactor;
 import io.cordon.replica.transfer.HistoryFetcher;
@@ -46,6 +47,7 @@ import io.cordon.replica.transfer.SnapshotStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One local copy of an object. It connects the parts and routes events to them. */
@@ -73,6 +75,7 @@ final class Replica implements ExecutionPipeline.Listener {
   private final ReplicaContext context;
   private final Voter voter;
   private final RecoveryFence fence;
+  private final SignedResults signedResults;
   private final OverdueReports overdueReports;
   private final JoinRequester joiner;
   private final ExecutionProver prover;
@@ -103,6 +106,7 @@ final class Replica implements ExecutionPipeline.Listener {
     }
     execution = new ExecutionPipeline(context, order, batches, base.getHeight(), this);
     fence = new RecoveryFence(role, batches);
+    signedResults = new SignedResults(role, order);
     checkpoints = new CheckpointTracker(role, order);
     loader = new BaseStateLoader(context, role, snapshots, base, this::startExecution);
     voter = new Voter(context, role, batches, execution);
@@ -125,6 +129,7 @@ final class Replica implements ExecutionPipeline.Listener {
 
   void applyUpdate(Group group, GroupUpdate update) {
     role.updateGroup(group);
+    signedResults.startRecording(context.clusterState.getStanding(), update.getHead().getHeight());
     fence.clearObsoleteFence();
     fence.recordOrdered(update.getEntriesList());
     order.acceptTrusted(update.getHead(), update.getEntriesList());
@@ -234,8 +239,7 @@ final class Replica implements ExecutionPipeline.Listener {
         && context.clusterState.getLogTimeMs() - entry.getLogTimeMs() <= MAX_REPLY_AGE_MS
         && batches.findBatch(entry.getBatchDigest()) instanceof StoredBatch stored
         && role.findRecentMember(stored.proposerReplicaId) instanceof Member recipient) {
-      context.signer.signHeader(
-          role.getReplicaId(), header, signed -> deliverHeader(recipient.getHost(), entry, signed));
+      signHeader(header, signed -> deliverHeader(recipient.getHost(), entry, signed));
     }
   }
 
@@ -289,18 +293,26 @@ final class Replica implements ExecutionPipeline.Listener {
 
   boolean canSignHeight(long height) {
     OrderLog.Position position = order.getPosition(height);
-    return position.signable && role.canSign(position.entry) && fence.allowsSigning(height);
+    return position.signable
+        && role.canSign(position.entry)
+        && (fence.allowsSigning(height) || signedResults.isSigned(height));
   }
 
-  /** Fences the member if its object has failed, and returns its status with its results. */
+  void signHeader(ResultHeader header, Consumer<SignedHeader> callback) {
+    signedResults.recordHeader(header);
+    context.signer.signHeader(role.getReplicaId(), header, callback);
+  }
+
+  /** Fences the copy if its object has failed, and returns its status with its results. */
   ReplicaStatus prepareRecovery() {
     if ((execution.isFaulted() || findOverdueEntry() != null)
         && context.environment.getLogStorage().isWritable()) {
-      fence.setFence(execution.getExecutedHeight(), order.getOrderedHeight());
+      fence.setFence(order.getOrderedHeight());
     }
     ReplicaStatus.Builder status =
         getStatus().toBuilder()
             .addAllResultDigests(listResultDigests())
+            .setSigningRecord(signedResults.createRecord(fence.getFirstOriginalHeight()))
             .setFirstOriginalHeight(fence.getFirstOriginalHeight());
     fence.findDurableFence().ifPresent(status::setFence);
     return status.build();

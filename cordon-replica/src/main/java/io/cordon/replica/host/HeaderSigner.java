@@ -71,13 +71,25 @@ public final class HeaderSigner {
     }
   }
 
+  /** The callers' records of the headers are durable before a signature exists. */
   private void flushHeaders() {
-    List<SignedHeader> signed = ResultHeaders.signHeaders(host.signer(), host.host(), headers);
+    if (headers.isEmpty()) {
+      return;
+    }
+    List<ResultHeaders.Unsigned> readyHeaders = headers;
     List<Consumer<SignedHeader>> readyCallbacks = callbacks;
     headers = new ArrayList<>();
     callbacks = new ArrayList<>();
-    for (int i = 0; i < signed.size(); i++) {
-      readyCallbacks.get(i).accept(signed.get(i));
-    }
+
+    host.environment()
+        .getLogStorage()
+        .sync(
+            () -> {
+              List<SignedHeader> signed =
+                  ResultHeaders.signHeaders(host.signer(), host.host(), readyHeaders);
+              for (int i = 0; i < signed.size(); i++) {
+                readyCallbacks.get(i).accept(signed.get(i));
+              }
+            });
   }
 }

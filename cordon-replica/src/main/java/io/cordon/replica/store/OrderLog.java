@@ -50,11 +50,14 @@ public final class OrderLog {
     /** Null until this process has executed the height. */
     public @Nullable ResultHeader header;
 
+    List<ByteString> signedDigests;
+
     private Position(StoredEntry stored, long appendedAtMs) {
       this.entry = stored.getEntry();
       this.orderHash = MessageDigests.hashOrderEntry(entry);
       this.appendedAtMs = appendedAtMs;
       this.authentic = stored.getAuthentic();
+      this.signedDigests = stored.getSignedDigestsList();
     }
   }
 
@@ -174,6 +177,19 @@ public final class OrderLog {
     }
     storage.deleteRange(Table.REPLICA_ORDER, partition, 0, height);
     batches.deleteReleased();
+  }
+
+  void addSignedDigest(long height, ByteString digest) {
+    Position position = getPosition(height);
+    StoredEntry stored =
+        StoredEntry.newBuilder()
+            .setEntry(position.entry)
+            .setAuthentic(position.authentic)
+            .addAllSignedDigests(position.signedDigests)
+            .addSignedDigests(digest)
+            .build();
+    storage.put(createKey(height), stored.toByteString());
+    position.signedDigests = List.copyOf(stored.getSignedDigestsList());
   }
 
   public @Nullable Position findPosition(long height) {

@@ -16,9 +16,6 @@ public final class RecoveryFence {
   private final BatchStore batches;
   private @Nullable SigningFence durableFence;
 
-  /** Not stored, because a replay can give other results than the reported ones. */
-  private long lastSignableHeight;
-
   private long firstOriginalHeight;
 
   public RecoveryFence(ReplicaRole role, BatchStore batches) {
@@ -27,10 +24,9 @@ public final class RecoveryFence {
   }
 
   /** Sets the fence unless it is set, and makes it durable. */
-  public void setFence(long executedHeight, long orderedHeight) {
+  public void setFence(long orderedHeight) {
     if (!isSet()) {
       durableFence = null;
-      lastSignableHeight = executedHeight;
       role.setFence(
           SigningFence.newBuilder()
               .setCertifiedHeight(role.getLatestCheckpoint().getHeight())
@@ -77,8 +73,9 @@ public final class RecoveryFence {
     return role.getRecord().hasFence();
   }
 
+  /** Returns whether the copy may sign a result at {@code height} that it has not signed before. */
   public boolean allowsSigning(long height) {
-    return !isSet() || height <= Math.max(lastSignableHeight, getCertifiedHeight());
+    return !isSet() || height <= getCertifiedHeight();
   }
 
   public Optional<SigningFence> findDurableFence() {

@@ -113,11 +113,21 @@ public final class ReplicaRole {
 
   /** Binds the copy to a new candidate id, or with 0 to none. */
   public void rebindId(long replicaId, long commitIndex) {
+    List<Long> formerIds = new ArrayList<>(record.getFormerReplicaIdsList());
+    if (record.getMaySign()) {
+      formerIds.add(getReplicaId());
+    }
+    if (formerIds.size() > MAX_RECENT_VIEWS) {
+      formerIds.removeFirst();
+    }
+
     record =
         record.toBuilder()
             .setReplicaId(replicaId)
             .setCommitIndex(commitIndex)
             .setMaySign(false)
+            .clearFormerReplicaIds()
+            .addAllFormerReplicaIds(formerIds)
             .clearFence()
             .build();
     resigned = false;
@@ -137,6 +147,11 @@ public final class ReplicaRole {
   /** Stores {@code fence}. The caller syncs the log storage before it reports the fence. */
   void setFence(SigningFence fence) {
     record = record.toBuilder().setFence(fence).build();
+    writeRecord();
+  }
+
+  void setFirstRecordedHeight(long height) {
+    record = record.toBuilder().setFirstRecordedHeight(height).build();
     writeRecord();
   }
 

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.cordon.client.ReceiptHeights;
+import io.cordon.client.UncertifiedOrder;
+import io.cordon.fixtures.SimulatedHost;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.node.Node;
 import io.cordon.protocol.Limits;
@@ -19,6 +21,7 @@ import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.ManagerMessage;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.OperatorAction;
+import io.cordon.protocol.proto.OrderHead;
 import io.cordon.protocol.proto.Parameters;
 import io.cordon.protocol.proto.Role;
 import io.cordon.protocol.proto.View;
@@ -30,6 +33,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The simulation checks that no host crashes, no domain is excluded and no certified write is lost.
@@ -57,7 +61,7 @@ class ServiceFaultTest {
 
           View view = simulation.getClusterState().getGroup(0).getView();
           queryMembers(view);
-          long headHeight = simulation.getClusterState().getHead(0).getHeight();
+          OrderHead head = simulation.getClusterState().getHead(0);
           simulation.runForMs(1_000);
           Map<Integer, HostStatus> statuses = queryMembers(view);
           assertThat(statuses.values())
@@ -71,8 +75,7 @@ class ServiceFaultTest {
           boolean trustsMembers =
               mode == FaultyServices.Mode.RESULT_PER_HOST
                   || mode == FaultyServices.Mode.RESULT_PER_CALL;
-          submitAbandonment(
-              ReceiptHeights.planAbandonment(view, statuses, headHeight, trustsMembers));
+          submitAbandonment(planAbandonment(head, statuses, trustsMembers));
           assertThat(getLastChangeError()).isEmpty();
           simulation.monitor.setDivergent(0, false);
         });
@@ -115,7 +118,7 @@ class ServiceFaultTest {
           waitForCheckpoint();
           simulation.runForMs(500);
           long startTimeMs = simulation.getClusterState().getLogTimeMs();
-          simulation.runForMs(2_000);
+          runWithRequest(2_000);
           long signedHeight = simulation.getClusterState().getHead(0).getHeight();
           simulation.runForMs(500);
           simulation.faultyServices.setFault(
@@ -124,18 +127,12 @@ class ServiceFaultTest {
           simulation.runForMs(3_000);
           View view = simulation.getClusterState().getGroup(0).getView();
           queryMembers(view);
-          long headHeight = simulation.getClusterState().getHead(0).getHeight();
+          OrderHead head = simulation.getClusterState().getHead(0);
           Map<Integer, HostStatus> statuses = queryMembers(view);
 
-          assertThat(
-                  ReceiptHeights.planAbandonment(
-                          view, statuses, headHeight, /* trustsMembers= */ true)
-                      .getFirstHeight())
+          assertThat(planAbandonment(head, statuses, /* trustsMembers= */ true).getFirstHeight())
               .isLessThanOrEqualTo(signedHeight);
-          assertThat(
-                  ReceiptHeights.planAbandonment(
-                          view, statuses, headHeight, /* trustsMembers= */ false)
-                      .getFirstHeight())
+          assertThat(planAbandonment(head, statuses, /* trustsMembers= */ false).getFirstHeight())
               .isGreaterThan(signedHeight);
           simulation.faultyServices.clearFault();
           restartMembers();
@@ -173,11 +170,84 @@ class ServiceFaultTest {
         });
   }
 
+  /** A downtime of 10 s convicts the members, so that their copies are retired or take new ids. */
+  @ParameterizedTest
+  @ValueSource(longs = {0})
+  void restartedMembersStillRuleOutAReceipt(long downtimeMs) {
+    simulation =
+        createSimulation(Limits.DEFAULT_PARAMETERS.toBuilder().setPurgatoryMs(4_000), 7, 4);
+    FailureCaseTest.runUnderLoad(
+        simulation,
+        _ -> {
+          simulation.runForMs(20_000);
+          View view = simulation.getClusterState().getGroup(0).getView();
+          long startTimeMs = simulation.getClusterState().getLogTimeMs() + 500;
+          simulation.faultyServices.setFault(
+              FaultyServices.Mode.OUT_OF_MEMORY, 0, startTimeMs, startTimeMs + 5_000);
+          simulation.runForMs(5_000);
+
+          List<SimulatedHost> hosts =
+              view.getMembersList().subList(0, 2).stream()
+                  .map(member -> simulation.cluster.getHost(member.getHost()))
+                  .toList();
+          hosts.forEach(SimulatedHost::crash);
+          simulation.runForMs(downtimeMs);
+          hosts.forEach(SimulatedHost::restart);
+          simulation.runForMs(10_000);
+          assertThat(simulation.getClusterState().getGroup(0).getView().getMembersCount())
+              .isEqualTo(downtimeMs == 0 ? 4 : 2);
+
+          submitAbandonment(prepareChange(view));
+          assertThat(getLastChangeError()).isEmpty();
+        });
+  }
+
+  @Test
+  void aReceiptIsKeptAfterTheGroupHasDroppedItsSigners() {
+    simulation =
+        createSimulation(
+            Limits.DEFAULT_PARAMETERS.toBuilder().setCheckpointIntervalMs(10_000), 5, 5);
+    FailureCaseTest.runUnderLoad(
+        simulation,
+        _ -> {
+          waitForCheckpoint();
+          View view = simulation.getClusterState().getGroup(0).getView();
+          long startTimeMs = simulation.getClusterState().getLogTimeMs() + 2_000;
+          simulation.faultyServices.setFault(
+              FaultyServices.Mode.OUT_OF_MEMORY, 0, startTimeMs, startTimeMs + 4_000);
+          simulation.faultyServices.setHostStartTimeMs(
+              view.getMembers(0).getHost(), startTimeMs - 1_500);
+          simulation.runForMs(1_500);
+          long signedHeight = simulation.getClusterState().getHead(0).getHeight();
+          simulation.runForMs(3_000);
+
+          OperatorAction.Builder shrink = OperatorAction.newBuilder();
+          shrink.getSetReplicaCountBuilder().setReplicaCount(3);
+          simulation.faults.sendOperatorChange(shrink.build());
+          simulation.runForMs(2_000);
+          assertThat(simulation.getClusterState().getGroup(0).getView().getMembersList())
+              .hasSize(3)
+              .contains(view.getMembers(0));
+
+          AbandonHeights action = prepareChange(view);
+          assertThat(action.getFirstHeight()).isGreaterThan(signedHeight);
+          submitAbandonment(action);
+          assertThat(getLastChangeError()).isEmpty();
+          simulation.faultyServices.clearFault();
+          simulation.cluster.getHost(view.getMembers(0).getHost()).restart();
+        });
+  }
+
   private Simulation createSimulation(Parameters.Builder parameters) {
+    return createSimulation(parameters, 5, 4);
+  }
+
+  private Simulation createSimulation(
+      Parameters.Builder parameters, int domainCount, int replicaCount) {
     keys =
         TestCluster.newBuilder()
-            .setDomains(5, 1)
-            .setObjects(2, 4)
+            .setDomains(domainCount, 1)
+            .setObjects(2, replicaCount)
             .addClientRole(Role.ROLE_BACKUP)
             .setParameters(parameters.setRoundIntervalMs(100).build())
             .build();
@@ -190,15 +260,27 @@ class ServiceFaultTest {
     long startTimeMs = simulation.getClusterState().getLogTimeMs() + 500;
     simulation.faultyServices.setFault(
         FaultyServices.Mode.OUT_OF_MEMORY, 0, startTimeMs, startTimeMs + 5_000);
-    simulation.runForMs(durationMs);
+    runWithRequest(durationMs);
     View view = simulation.getClusterState().getGroup(0).getView();
     queryMembers(view);
-    long headHeight = simulation.getClusterState().getHead(0).getHeight();
-    AbandonHeights action =
-        ReceiptHeights.planAbandonment(
-            view, queryMembers(view), headHeight, /* trustsMembers= */ false);
-    assertThat(action.getFirstHeight()).isLessThanOrEqualTo(headHeight);
+    OrderHead head = simulation.getClusterState().getHead(0);
+    AbandonHeights action = planAbandonment(head, queryMembers(view), /* trustsMembers= */ false);
+    assertThat(action.getFirstHeight()).isLessThanOrEqualTo(head.getHeight());
     return action;
+  }
+
+  /** Asks the hosts of {@code view}, which need not be the current one. */
+  private AbandonHeights prepareChange(View view) {
+    queryMembers(view);
+    OrderHead head = simulation.getClusterState().getHead(0);
+    return planAbandonment(head, queryMembers(view), /* trustsMembers= */ false);
+  }
+
+  private AbandonHeights planAbandonment(
+      OrderHead head, Map<Integer, HostStatus> statuses, boolean trustsMembers) {
+    UncertifiedOrder order =
+        UncertifiedOrder.verifyOrder(head, simulation.monitor.getLog().getRecords(), statuses);
+    return ReceiptHeights.planAbandonment(order, statuses, trustsMembers);
   }
 
   private AbandonHeights prepareChangeAndEndFault() {
@@ -206,6 +288,13 @@ class ServiceFaultTest {
     simulation.faultyServices.clearFault();
     restartMembers();
     return action;
+  }
+
+  /** The random load can pause for 3 s, and then no request would reach the fault. */
+  private void runWithRequest(long durationMs) {
+    simulation.runForMs(500);
+    simulation.workload.probeObject(0);
+    simulation.runForMs(durationMs - 500);
   }
 
   private void restartMembers() {

@@ -7,6 +7,7 @@ import io.cordon.fixtures.ForwardingEnvironment;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.runtime.Environment;
 import io.cordon.protocol.runtime.HostContext;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -23,6 +24,7 @@ public final class FaultyServices {
     RESULT_PER_CALL
   }
 
+  private final Map<Integer, Long> startTimesMsByHost = new HashMap<>();
   private @Nullable Mode mode;
   private int object;
   private long startTimeMs;
@@ -36,6 +38,11 @@ public final class FaultyServices {
     this.object = object;
     this.startTimeMs = startTimeMs;
     this.endTimeMs = endTimeMs;
+  }
+
+  /** Makes the fault start at another time on {@code host}. */
+  public void setHostStartTimeMs(int host, long hostStartTimeMs) {
+    startTimesMsByHost.put(host, hostStartTimeMs);
   }
 
   public void clearFault() {
@@ -94,7 +101,7 @@ public final class FaultyServices {
       long timeMs = context.getLogTimeMs();
       if (mode == null
           || context.getObjectIndex() != object
-          || timeMs < startTimeMs
+          || timeMs < startTimesMsByHost.getOrDefault(host, startTimeMs)
           || timeMs >= endTimeMs) {
         return correct.execute(context, payload);
       }
