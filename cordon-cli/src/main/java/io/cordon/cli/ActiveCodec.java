@@ -1,66 +1,82 @@
 package io.cordon.cli;
 
-import io.cordon.api.EncodedRequest;
-import io.cordon.api.ServiceCodec;
 import io.cordon.client.CordonClient;
+import io.cordon.gateway.VersionedCodec;
 import io.cordon.manager.ServiceCatalog;
+import io.cordon.manager.ServiceJar;
+import io.cordon.protocol.proto.ServiceVersion;
 import java.io.IOException;
-import java.util.Map;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The codec of the cluster's active service version. While that version's jar is not available, the
  * last codec stays in use, as a new version must accept its predecessor's payloads.
  */
-final class ActiveCodec implements ServiceCodec {
+final class ActiveCodec {
   private static final long QUERY_TIMEOUT_MS = 5_000;
 
   private final CordonClient client;
   private final ServiceCatalog catalog;
-  private volatile ServiceCodec codec;
+  private volatile List<VersionedCodec> codecs;
 
   ActiveCodec(CordonClient client, ServiceCatalog catalog) {
     this.client = client;
     this.catalog = catalog;
-    codec =
+    VersionedCodec active =
         fetchActiveCodec()
-            .or(() -> catalog.findCodec(client.getCluster().getGenesis().getService()))
+            .or(() -> findCodec(catalog, client.getCluster().getGenesis().getService()))
             .orElseThrow(
                 () ->
                     new IllegalArgumentException(
                         "no jar with a ServiceCodec of the active service version is available; give --service-jar"));
+    codecs = orderCodecs(active);
   }
 
   void refreshCodec() {
-    fetchActiveCodec().ifPresent(active -> codec = active);
+    codecs = orderCodecs(fetchActiveCodec().orElse(getCodecs().getFirst()));
   }
 
-  @Override
-  public String getServiceName() {
-    return codec.getServiceName();
+  /** Returns the codec to encode with, and then those of the other available versions. */
+  List<VersionedCodec> getCodecs() {
+    return codecs;
   }
 
-  @Override
-  public EncodedRequest encodeRequest(Map<String, ?> request) {
-    return codec.encodeRequest(request);
+  /** Returns the codec of every available version. */
+  static List<VersionedCodec> listCodecs(ServiceCatalog catalog, ServiceVersion genesisVersion) {
+    List<VersionedCodec> available = new ArrayList<>();
+    for (ServiceJar jar : catalog.listJars()) {
+      jar.findCodec().ifPresent(codec -> available.add(new VersionedCodec(codec, jar.getDigest())));
+    }
+    if (genesisVersion.getJarDigest().isEmpty()) {
+      findCodec(catalog, genesisVersion).ifPresent(available::add);
+    }
+    return available;
   }
 
-  @Override
-  public Optional<Map<String, Object>> decodeRequest(byte[] payload) {
-    return codec.decodeRequest(payload);
+  private List<VersionedCodec> orderCodecs(VersionedCodec active) {
+    return Stream.concat(
+            Stream.of(active),
+            listCodecs(catalog, client.getCluster().getGenesis().getService()).stream()
+                .filter(other -> !other.jarDigest().equals(active.jarDigest())))
+        .toList();
   }
 
-  @Override
-  public Map<String, Object> decodeResult(byte[] result) {
-    return codec.decodeResult(result);
+  private static Optional<VersionedCodec> findCodec(
+      ServiceCatalog catalog, ServiceVersion version) {
+    return catalog
+        .findCodec(version)
+        .map(codec -> new VersionedCodec(codec, version.getJarDigest()));
   }
 
   /** Without a jar there is nothing to choose from, so the cluster is not queried. */
-  private Optional<ServiceCodec> fetchActiveCodec() {
+  private Optional<VersionedCodec> fetchActiveCodec() {
     try {
       return catalog.listJars().isEmpty()
           ? Optional.empty()
-          : catalog.findCodec(client.fetchStatus(QUERY_TIMEOUT_MS).getStanding().getService());
+          : findCodec(catalog, client.fetchStatus(QUERY_TIMEOUT_MS).getStanding().getService());
     } catch (IOException e) {
       // Requests report an unreachable cluster themselves.
       return Optional.empty();

@@ -111,7 +111,7 @@ final class GatewayCommand implements Callable<Integer> {
           .ifPresent(client::isRevoked); // Loads the revocations.
       Gateway gateway;
       try {
-        gateway = new Gateway(address, backend, codec, settings, access, files);
+        gateway = new Gateway(address, backend, codec::getCodecs, settings, access, files);
       } catch (InvalidFileException e) {
         throw e;
       } catch (IOException e) {

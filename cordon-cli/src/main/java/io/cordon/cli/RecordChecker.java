@@ -3,7 +3,6 @@ package io.cordon.cli;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
-import io.cordon.api.ServiceCodec;
 import io.cordon.client.ClientKey;
 import io.cordon.client.CordonClient;
 import io.cordon.client.DomainExclusion;
@@ -13,7 +12,6 @@ import io.cordon.evidence.VerifiedExclusion;
 import io.cordon.gateway.Json;
 import io.cordon.gateway.ReceiptJson;
 import io.cordon.manager.ServiceCatalog;
-import io.cordon.manager.ServiceJar;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Roster;
@@ -21,12 +19,8 @@ import io.cordon.protocol.proto.VerifiableRecord;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
-import java.util.Optional;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Verifies every kind of record offline. */
@@ -90,51 +84,8 @@ public final class RecordChecker {
       return describeExclusion(verifier.verifyExclusion(file));
     }
     Roster roster = ReceiptRecords.verifyRecord(cluster, record);
-    // A receipt does not name the service version, so any version that explains it will do.
-    List<ServiceCodec> codecs =
-        Stream.concat(
-                services.listJars().stream().map(ServiceJar::findCodec),
-                Stream.of(services.findCodec(cluster.getGenesis().getService())))
-            .flatMap(Optional::stream)
-            .toList();
-    String reason = "the receipt is authentic, but decoding it needs --service-jar";
-    for (ServiceCodec codec : codecs) {
-      try {
-        return describeReceiptRecord(codec, response, record, roster);
-      } catch (InvalidMessageException | IllegalArgumentException e) {
-        reason = String.valueOf(e.getMessage());
-      }
-    }
-    throw new InvalidMessageException("%s", reason);
-  }
-
-  private ObjectNode describeReceiptRecord(
-      ServiceCodec codec, @Nullable ObjectNode response, VerifiableRecord record, Roster roster)
-      throws InvalidMessageException {
-    int clientId = record.getReceipt().getRequest().getRequest().getClient();
-    ObjectNode report =
-        Json.createObject().put("valid", true).put("kind", "receipt").put("client", clientId);
-    cluster
-        .getKnownChain()
-        .findClientName(clientId)
-        .ifPresent(name -> report.put("client_name", name));
-    byte[] payload = record.getReceipt().getRequest().getRequest().getPayload().toByteArray();
-    Optional<Map<String, Object>> signedFields = codec.decodeRequest(payload);
-    signedFields.ifPresentOrElse(
-        fields -> report.set("request", Json.convertToTree(fields)),
-        () -> report.put("request_payload", Base64.getEncoder().encodeToString(payload)));
-    if (response != null) {
-      ObjectNode signedPart = response.deepCopy();
-      // Gateways of revision 0 repeated request fields that they did not send.
-      if (cluster.getGenesis().getService().getRevision() == 0
-          && signedFields.isPresent()
-          && signedPart.get("request") instanceof ObjectNode request) {
-        request.retain(signedFields.get().keySet());
-        report.put("unsigned_field_count", response.path("request").size() - request.size());
-      }
-      ReceiptJson.checkResponse(codec, signedPart, record, roster);
-    }
-    return ReceiptJson.addResult(report, codec, record.getReceipt().getReceipt(), roster);
+    return new ReceiptDecoder(cluster, record, roster, response)
+        .describeReceipt(ActiveCodec.listCodecs(services, cluster.getGenesis().getService()));
   }
 
   /** Returns the lines of text for a report of {@link #verifyFile}. */
@@ -163,9 +114,21 @@ public final class RecordChecker {
             ? "Request: " + report.path("request")
             : "Request payload, in base64: " + report.path("request_payload").asText());
     if (report.path("unsigned_field_count").asInt() > 0) {
-      lines.add("The other request fields in the file are not signed, and had no effect.");
+      lines.add(
+          report.has("request")
+              ? "The other request fields in the file are not signed, and had no effect."
+              : "Only this payload is signed. The request fields in the file are not, and may have been edited.");
     }
-    lines.add("Result: " + report.path("result"));
+    if (report.has("result")) {
+      lines.add("Result: " + report.path("result"));
+    } else {
+      lines.add("Result payload, in base64: " + report.path("result_payload").asText());
+      lines.add("The record does not identify its service version.");
+      report
+          .path("results_by_jar")
+          .forEachEntry(
+              (jar, result) -> lines.add("If that is %s, the result is %s".formatted(jar, result)));
+    }
     lines.add(describeReceipt(report));
     return lines;
   }

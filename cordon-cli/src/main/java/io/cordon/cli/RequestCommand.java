@@ -1,7 +1,6 @@
 package io.cordon.cli;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.cordon.api.ServiceCodec;
 import io.cordon.client.ClientKey;
 import io.cordon.client.CordonClient;
 import io.cordon.client.Outcome;
@@ -9,6 +8,7 @@ import io.cordon.client.RequestOptions;
 import io.cordon.gateway.Gateway;
 import io.cordon.gateway.GatewayBackend;
 import io.cordon.gateway.Json;
+import io.cordon.gateway.JsonRequest;
 import io.cordon.gateway.Problem;
 import io.cordon.gateway.ReceiptJson;
 import io.cordon.protocol.files.DurableFiles;
@@ -74,26 +74,21 @@ final class RequestCommand implements Callable<Integer> {
             : RequestOptions.createIdempotent(
                 settings.timeoutMs(), idempotencyKey, settings.retentionMs());
     try (CordonClient client = genesis.connectClient()) {
-      ServiceCodec codec = new ActiveCodec(client, services.createCatalog(genesis.file));
+      ActiveCodec codec = new ActiveCodec(client, services.createCatalog(genesis.file));
       GatewayBackend backend = GatewayBackend.createForClient(client);
       ClientKey key = client.loadKey(keyFile);
-      Outcome outcome =
-          backend
-              .submitRequest(key, codec.encodeRequest(Json.convertToMap(request)), options)
-              .join();
-      return switch (client.resolveRevocation(key, outcome)) {
+      JsonRequest.Reply reply =
+          new JsonRequest(request, codec.getCodecs(), options).submitRequest(backend, key).join();
+      return switch (client.resolveRevocation(key, reply.outcome())) {
         case Outcome.Certified certified -> {
-          ObjectNode response = ReceiptJson.formatResponse(codec, request, certified, true);
-          output.printReport(
-              response,
-              List.of(response.path("result").toString(), RecordChecker.describeReceipt(response)));
-          if (receiptFile != null) {
-            boolean asJson = receiptFile.toString().toLowerCase(Locale.ROOT).endsWith(".json");
-            DurableFiles.writePrivateFile(
-                receiptFile,
-                asJson ? Json.encodeTree(response) : certified.toRecord().toByteArray());
-            new EpochFileUpdater(client, genesis.file, output::printProgress)
-                .updateFile(certified.state());
+          try {
+            reportResult(
+                client,
+                ReceiptJson.formatResponse(reply.codec(), request, certified, true),
+                certified);
+          } catch (IOException | RuntimeException e) {
+            throw new IOException(
+                "the request was executed, but its result was not decoded or saved: " + e, e);
           }
           yield CordonCommand.EXIT_SUCCESS;
         }
@@ -104,6 +99,20 @@ final class RequestCommand implements Callable<Integer> {
             printProblem(
                 Problem.classifyUnknown(unknown), "Unknown, may have executed", unknown.reason());
       };
+    }
+  }
+
+  private void reportResult(CordonClient client, ObjectNode response, Outcome.Certified certified)
+      throws IOException {
+    output.printReport(
+        response,
+        List.of(response.path("result").toString(), RecordChecker.describeReceipt(response)));
+    if (receiptFile != null) {
+      boolean asJson = receiptFile.toString().toLowerCase(Locale.ROOT).endsWith(".json");
+      DurableFiles.writePrivateFile(
+          receiptFile, asJson ? Json.encodeTree(response) : certified.toRecord().toByteArray());
+      new EpochFileUpdater(client, genesis.file, output::printProgress)
+          .updateFile(certified.state());
     }
   }
 

@@ -90,7 +90,11 @@ class ReceiptSizeTest {
     PrescriptionRequest.Register terms =
         new PrescriptionRequest.Register(
             id, id, id, Integer.MAX_VALUE, Integer.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);
-    Request request = createRequest(1, new PrescriptionRequest.Get(id).encode());
+    // The gateway appends the digest of the JSON request to the session id.
+    Request request =
+        createRequest(1, new PrescriptionRequest.Get(id).encode()).toBuilder()
+            .setSessionId(DIGEST.concat(DIGEST))
+            .build();
     OfflineObject object = new OfflineObject(ObjectState.EMPTY);
     executeRequest(object, ByteString.copyFrom(terms.encode().payload()));
     ByteString result = executeRequest(object, request.getPayload());

@@ -245,7 +245,7 @@ public final class CordonClient implements AutoCloseable {
         Request.newBuilder()
             .setRequestId(options.requestId() != null ? options.requestId() : createId(sequence))
             .setObject(object)
-            .setSessionId(session.getId())
+            .setSessionId(session.getId().concat(options.annotation()))
             .setPayload(ByteString.copyFrom(payload))
             .setRetentionMs(options.retentionMs());
     keyFilter.submitRequest(new SigningQueue.Submission(key, request, expiryNs, callback));

@@ -11,8 +11,23 @@ import org.jspecify.annotations.Nullable;
  * @param timeoutMs how long the client keeps trying; it also sets the request's deadline
  * @param requestId 1 to 32 bytes; null draws a random id
  * @param retentionMs how long after the deadline a request with the same id gets the stored result
+ * @param annotation at most 64 bytes that are signed with the request, and so are in its receipt
  */
-public record RequestOptions(long timeoutMs, @Nullable ByteString requestId, int retentionMs) {
+public record RequestOptions(
+    long timeoutMs, @Nullable ByteString requestId, int retentionMs, ByteString annotation) {
+  private static final int MAX_ANNOTATION_BYTES = 64;
+
+  public RequestOptions {
+    if (annotation.size() > MAX_ANNOTATION_BYTES) {
+      throw new IllegalArgumentException(
+          "annotation has %d bytes, limit %d".formatted(annotation.size(), MAX_ANNOTATION_BYTES));
+    }
+  }
+
+  public RequestOptions(long timeoutMs, @Nullable ByteString requestId, int retentionMs) {
+    this(timeoutMs, requestId, retentionMs, ByteString.EMPTY);
+  }
+
   public RequestOptions(long timeoutMs) {
     this(timeoutMs, null, 0);
   }

@@ -2,8 +2,6 @@ package io.cordon.gateway;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.cordon.api.EncodedRequest;
-import io.cordon.api.ServiceCodec;
 import io.cordon.client.ClientKey;
 import io.cordon.client.Outcome;
 import io.cordon.client.RequestOptions;
@@ -27,12 +25,14 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -77,7 +77,7 @@ public final class Gateway implements AutoCloseable {
   public record OutputFiles(Path revocationFile, @Nullable Path accessLogFile) {}
 
   private final GatewayBackend backend;
-  private final ServiceCodec codec;
+  private final Supplier<List<VersionedCodec>> codecs;
   private final Settings settings;
   private final Access access;
   private final RevokedReceipts revokedReceipts;
@@ -86,18 +86,21 @@ public final class Gateway implements AutoCloseable {
   private @Nullable EpochChain encodedChain;
   private ByteBuffer encodedEpochFile = ByteBuffer.allocate(0);
 
-  /** Starts serving on {@code address}. */
+  /**
+   * Starts serving on {@code address}. {@code codecs} has the active version first, and does not
+   * block.
+   */
   public Gateway(
       InetSocketAddress address,
       GatewayBackend backend,
-      ServiceCodec codec,
+      Supplier<List<VersionedCodec>> codecs,
       Settings settings,
       Access access,
       OutputFiles files)
       throws IOException {
     this.access = access;
     this.backend = backend;
-    this.codec = codec;
+    this.codecs = codecs;
     this.settings = settings;
     Access.checkAddress(address, access.tls());
     revokedReceipts = new RevokedReceipts(files.revocationFile());
@@ -268,27 +271,25 @@ public final class Gateway implements AutoCloseable {
       return completeWithProblem(
           Problem.REQUEST_TOO_LARGE, "the limit is " + MAX_BODY_BYTES + " bytes");
     }
-    ObjectNode request;
-    EncodedRequest encoded;
-    RequestOptions options;
+    JsonRequest request;
     try {
-      options = readOptions(headers.getAll("Idempotency-Key"));
-      request = Json.parseObject(body);
-      encoded = codec.encodeRequest(Json.convertToMap(request));
+      RequestOptions options = readOptions(headers.getAll("Idempotency-Key"));
+      request = new JsonRequest(Json.parseObject(body), codecs.get(), options);
     } catch (IllegalArgumentException e) {
       return completeWithProblem(Problem.INVALID_REQUEST, String.valueOf(e.getMessage()));
     }
     boolean minimal = headers.getAll("Prefer").stream().anyMatch(MINIMAL_PREFERENCE.asPredicate());
-    JsonNode echo = Json.compactTree(request);
-    return backend
-        .submitRequest(key, encoded, options)
-        .thenApplyAsync(outcome -> formatOutcome(echo, outcome, minimal), exchange.loop());
+    return request
+        .submitRequest(backend, key)
+        .thenApplyAsync(reply -> formatOutcome(request.getEcho(), reply, minimal), exchange.loop());
   }
 
-  private FullHttpResponse formatOutcome(JsonNode request, Outcome outcome, boolean minimal) {
-    return switch (outcome) {
+  private FullHttpResponse formatOutcome(
+      JsonNode request, JsonRequest.Reply reply, boolean minimal) {
+    return switch (reply.outcome()) {
       case Outcome.Certified certified -> {
-        ObjectNode response = ReceiptJson.formatResponse(codec, request, certified, !minimal);
+        ObjectNode response =
+            ReceiptJson.formatResponse(reply.codec(), request, certified, !minimal);
         ByteBuf body = ByteBufAllocator.DEFAULT.ioBuffer();
         Json.writeLine(response, new ByteBufOutputStream(body));
         yield createResponse(200, JSON_TYPE, body);
@@ -305,13 +306,28 @@ public final class Gateway implements AutoCloseable {
       return new RequestOptions(settings.timeoutMs());
     }
     // The header is specified as a quoted string, and most callers omit the quotes.
-    String key = idempotencyKeys.getFirst().strip().replaceFirst("^\"(.*)\"$", "$1");
-    if (idempotencyKeys.size() > 1 || key.isEmpty() || key.length() > MAX_IDEMPOTENCY_KEY_LENGTH) {
+    String key =
+        decodeHeader(idempotencyKeys.getFirst().strip().replaceFirst("(?s)^\"(.*)\"\\z", "$1"));
+    if (idempotencyKeys.size() > 1
+        || key.isEmpty()
+        || key.codePointCount(0, key.length()) > MAX_IDEMPOTENCY_KEY_LENGTH) {
       throw new IllegalArgumentException(
           "Idempotency-Key must occur once and have 1 to %d characters"
               .formatted(MAX_IDEMPOTENCY_KEY_LENGTH));
     }
     return RequestOptions.createIdempotent(settings.timeoutMs(), key, settings.retentionMs());
+  }
+
+  /** Netty reads a header as ISO 8859-1, which some HTTP libraries send. Others send UTF-8. */
+  private static String decodeHeader(String value) {
+    try {
+      return StandardCharsets.UTF_8
+          .newDecoder()
+          .decode(StandardCharsets.ISO_8859_1.encode(value))
+          .toString();
+    } catch (CharacterCodingException e) {
+      return value;
+    }
   }
 
   private static CompletableFuture<FullHttpResponse> completeWithProblem(

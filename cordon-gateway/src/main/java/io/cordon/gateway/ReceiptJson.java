@@ -10,6 +10,7 @@ import io.cordon.client.ReceiptRecords;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.Receipt;
+import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.Result;
 import io.cordon.protocol.proto.VerifiableRecord;
 import java.util.Arrays;
@@ -45,9 +46,13 @@ public final class ReceiptJson {
   public static void checkResponse(
       ServiceCodec codec, ObjectNode response, VerifiableRecord record, Roster roster)
       throws InvalidMessageException {
-    ByteString signedPayload = record.getReceipt().getRequest().getRequest().getPayload();
+    Request signed = record.getReceipt().getRequest().getRequest();
     if (!(response.get("request") instanceof ObjectNode request)
-        || !encodesTo(codec, request, signedPayload)) {
+        || !encodesTo(codec, request, signed.getPayload())
+        || RequestAnnotation.findAnnotation(signed)
+            .filter(
+                annotation -> !annotation.jsonDigest().equals(RequestAnnotation.hashJson(request)))
+            .isPresent()) {
       throw new InvalidMessageException("'request' is not the request that the receipt certifies");
     }
     ObjectNode formatted = formatResponse(codec, request, record, roster, /* withRecord= */ true);
@@ -107,7 +112,8 @@ public final class ReceiptJson {
     return HexFormat.of().formatHex(requestId.toByteArray());
   }
 
-  private static boolean encodesTo(ServiceCodec codec, ObjectNode request, ByteString payload) {
+  /** Returns whether {@code codec} encodes {@code request} as {@code payload}. */
+  public static boolean encodesTo(ServiceCodec codec, ObjectNode request, ByteString payload) {
     try {
       return Arrays.equals(
           codec.encodeRequest(Json.convertToMap(request)).payload(), payload.toByteArray());

@@ -53,6 +53,7 @@ abstract class GatewayFixture implements GatewayBackend {
   final TestCluster cluster = TestCluster.newBuilder().build();
   final ScriptedAuthority authority = new ScriptedAuthority(cluster);
   final ServiceCodec codec = ServiceCodec.loadCodec("prescriptions");
+  volatile List<VersionedCodec> codecs = List.of(new VersionedCodec(codec, ByteString.EMPTY));
   final HttpClient http = HttpClient.newHttpClient();
   final List<RequestOptions> submissions = new CopyOnWriteArrayList<>();
   volatile @Nullable Outcome scriptedOutcome;
@@ -77,7 +78,7 @@ abstract class GatewayFixture implements GatewayBackend {
         new Gateway(
             new InetSocketAddress("127.0.0.1", 0),
             this,
-            codec,
+            () -> codecs,
             new Gateway.Settings(1_000, 60_000),
             access,
             new Gateway.OutputFiles(
@@ -106,6 +107,7 @@ abstract class GatewayFixture implements GatewayBackend {
     Request request =
         Request.newBuilder()
             .setRequestId(REQUEST_ID)
+            .setSessionId(ByteString.copyFrom(new byte[32]).concat(options.annotation()))
             .setPayload(ByteString.copyFrom(encoded.payload()))
             .build();
     ByteString result = ByteString.copyFrom(new byte[] {1, (byte) Status.NOT_FOUND.ordinal()});

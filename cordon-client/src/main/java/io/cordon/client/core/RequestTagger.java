@@ -43,7 +43,7 @@ final class RequestTagger {
 
   /** The proposer gets no tag, because it always verifies the signature. */
   RequestTags createTags(Request request, int proposer, VerifiedState state, long nowMs) {
-    if (!request.getSessionId().equals(session.getId())) {
+    if (!SessionKeys.getSessionRoot(request).equals(session.getId())) {
       return RequestTags.getDefaultInstance();
     }
     ByteString digest = MessageDigests.hashRequest(request);

@@ -30,6 +30,13 @@ class RequestTaggerTest {
     assertThat(hosts.lastTags.getHostsList()).isEmpty();
   }
 
+  @Test
+  void anAnnotatedRequestGetsTags() {
+    hosts.sessionId = hosts.core.getSessionId().concat(ScriptedHosts.PAYLOAD);
+    runRequests(RequestTagger.REQUESTS_PER_KEY_MESSAGE);
+    assertThat(hosts.lastTags.getHostsList()).hasSize(6);
+  }
+
   private void runRequests(int requestCount) {
     for (int i = 0; i < requestCount; i++) {
       hosts.runRequest();

@@ -2,6 +2,7 @@ package io.cordon.protocol.crypto;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.cordon.protocol.proto.Request;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.util.Arrays;
@@ -29,6 +30,20 @@ public final class SessionKeys {
    */
   public static ByteString hashKey(int host, ByteString key) {
     return Digests.computeDigest(Purpose.SESSION_KEY, Digests.encodeLong(host), key);
+  }
+
+  /** Returns {@code session_id} without the annotation. */
+  public static ByteString getSessionRoot(Request request) {
+    ByteString id = request.getSessionId();
+    return id.substring(0, Math.min(id.size(), Digests.DIGEST_BYTES));
+  }
+
+  /**
+   * Returns the bytes of {@code session_id} after the root. A field of their own would be discarded
+   * by hosts and verifiers of release 0.2.0, which would then compute another request digest.
+   */
+  public static ByteString getAnnotation(Request request) {
+    return request.getSessionId().substring(getSessionRoot(request).size());
   }
 
   public static byte[] computeTag(ByteString key, ByteString requestDigest) {

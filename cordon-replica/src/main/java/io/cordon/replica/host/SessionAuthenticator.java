@@ -101,8 +101,9 @@ public final class SessionAuthenticator {
     Request request = signedRequest.getRequest();
     Client client = RequestAuthenticator.checkRequest(request, object, clients);
     ByteString digest = MessageDigests.hashRequest(request);
-    ByteString key = keysBySession.get(request.getSessionId());
-    Grant grant = new Grant(request.getSessionId(), client.getId(), client.getPublicKey());
+    ByteString sessionRoot = SessionKeys.getSessionRoot(request);
+    ByteString key = keysBySession.get(sessionRoot);
+    Grant grant = new Grant(sessionRoot, client.getId(), client.getPublicKey());
     if (key != null
         && signedDeadlinesMs.get(grant) instanceof Long signedDeadlineMs
         && request.getDeadlineMs() <= signedDeadlineMs + GRANT_LIFETIME_MS

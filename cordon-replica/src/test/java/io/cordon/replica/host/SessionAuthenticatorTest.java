@@ -58,6 +58,16 @@ class SessionAuthenticatorTest {
   }
 
   @Test
+  void anAnnotatedRequestUsesTheGrantOfItsSession() {
+    Request annotated =
+        signRequest(0, 1).getRequest().toBuilder()
+            .setSessionId(TREE.getRoot().concat(PEER_KEY))
+            .build();
+    assertThat(authenticateRequest(cluster.signRequest(annotated), OWN_KEY))
+        .isEqualTo(Verdict.TAGS);
+  }
+
+  @Test
   void aWrongTagFallsBackToTheSignature() {
     assertThat(authenticateRequest(signRequest(0, 1), PEER_KEY)).isEqualTo(Verdict.SIGNATURES);
   }

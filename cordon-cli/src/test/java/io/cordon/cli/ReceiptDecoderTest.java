@@ -1,0 +1,123 @@
+package io.cordon.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.protobuf.ByteString;
+import io.cordon.api.EncodedRequest;
+import io.cordon.api.ServiceCodec;
+import io.cordon.client.Outcome;
+import io.cordon.client.VerifiedState;
+import io.cordon.fixtures.ScriptedAuthority;
+import io.cordon.fixtures.TestCluster;
+import io.cordon.gateway.Json;
+import io.cordon.gateway.ReceiptJson;
+import io.cordon.gateway.VersionedCodec;
+import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.proto.Request;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class ReceiptDecoderTest {
+  private static final ByteString DIGEST = ByteString.copyFrom(new byte[32]);
+
+  /** Its payload is its version, and it decodes every result as that version. */
+  private record NumberedCodec(int version, boolean decodesRequests) implements ServiceCodec {
+    @Override
+    public String getServiceName() {
+      return "numbered";
+    }
+
+    @Override
+    public EncodedRequest encodeRequest(Map<String, ?> request) {
+      return new EncodedRequest(new byte[0], new byte[] {(byte) version});
+    }
+
+    @Override
+    public Optional<Map<String, Object>> decodeRequest(byte[] payload) {
+      return decodesRequests ? Optional.of(Map.of()) : Optional.empty();
+    }
+
+    @Override
+    public Map<String, Object> decodeResult(byte[] result) {
+      return Map.of("version", version);
+    }
+  }
+
+  private final TestCluster cluster = TestCluster.newBuilder().build();
+  private final ScriptedAuthority authority = new ScriptedAuthority(cluster);
+  private final VersionedCodec first = createCodec(1, /* decodesRequests= */ false);
+  private final VersionedCodec second = createCodec(2, /* decodesRequests= */ false);
+
+  @Test
+  void onlyTheJarThatTheRequestNamesDecodesItsResult() throws InvalidMessageException {
+    Outcome.Certified outcome = createOutcome(DIGEST.concat(first.jarDigest()));
+    assertThat(describeRecord(outcome, second, first).at("/result/version").asInt()).isEqualTo(1);
+    assertThatThrownBy(() -> describeRecord(outcome, second))
+        .hasMessageContaining("--service-jar with 0101");
+  }
+
+  @Test
+  void aCodecThatReproducesThePayloadOverridesTheNamedJar() throws InvalidMessageException {
+    Outcome.Certified outcome = createOutcome(DIGEST.concat(second.jarDigest()));
+    assertThat(
+            describeRecord(outcome, createCodec(2, true), createCodec(1, true))
+                .at("/result/version")
+                .asInt())
+        .isEqualTo(1);
+  }
+
+  @Test
+  void noResultIsStatedIfTheVersionIsUnknown() throws InvalidMessageException {
+    ObjectNode report = describeRecord(createOutcome(ByteString.EMPTY), second, first);
+    assertThat(report.has("result")).isFalse();
+    assertThat(report.path("results_by_jar")).hasSize(2);
+    assertThat(RecordChecker.describeReport(report)).noneMatch(line -> line.startsWith("Result:"));
+    assertThat(describeRecord(createOutcome(ByteString.EMPTY), second).has("result")).isFalse();
+  }
+
+  @Test
+  void withoutAnAnnotationFieldsThatThePayloadLacksAreReportedAsUnsigned()
+      throws InvalidMessageException {
+    Outcome.Certified outcome = createOutcome(ByteString.EMPTY);
+    ObjectNode response =
+        Json.parseObject(
+            Json.encodeTree(
+                ReceiptJson.formatResponse(
+                    first.codec(), Json.createObject().put("note", "edited"), outcome, true)));
+    ObjectNode report =
+        new ReceiptDecoder(cluster.getIdentity(), outcome.toRecord(), cluster.getRoster(), response)
+            .describeReceipt(List.of(second, first));
+    assertThat(report.at("/result/version").asInt()).isEqualTo(1);
+    assertThat(RecordChecker.describeReport(report))
+        .anyMatch(line -> line.contains("may have been edited"));
+  }
+
+  private ObjectNode describeRecord(Outcome.Certified outcome, VersionedCodec... codecs)
+      throws InvalidMessageException {
+    return new ReceiptDecoder(cluster.getIdentity(), outcome.toRecord(), cluster.getRoster(), null)
+        .describeReceipt(List.of(codecs));
+  }
+
+  /** The payload is that of version 1. */
+  private Outcome.Certified createOutcome(ByteString annotation) throws InvalidMessageException {
+    Request request =
+        Request.newBuilder()
+            .setSessionId(DIGEST.concat(annotation))
+            .setPayload(ByteString.fromHex("01"))
+            .build();
+    return new Outcome.Certified(
+        cluster.signRequest(request),
+        authority.createReceipt(request, ByteString.EMPTY),
+        VerifiedState.verifyState(cluster.getIdentity(), null, false, authority.certifyState(1)));
+  }
+
+  private static VersionedCodec createCodec(int version, boolean decodesRequests) {
+    return new VersionedCodec(
+        new NumberedCodec(version, decodesRequests),
+        ByteString.fromHex(("0" + version).repeat(32)));
+  }
+}
