@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -54,7 +55,9 @@ final class ExportCommand implements Callable<Integer> {
       throw new InvalidFileException(outputFile, "already exists");
     }
     // A query on an interrupted export would silently omit records, so that has another name.
-    Path partialFile = outputFile.resolveSibling(outputFile.getFileName() + ".partial");
+    Path partialFile =
+        outputFile.resolveSibling(outputFile.getFileName() + "." + UUID.randomUUID() + ".partial");
+    partialFile.toFile().deleteOnExit();
     OutputStream stream = new BufferedOutputStream(DurableFiles.createPrivateFile(partialFile));
     long lineCount;
     try (stream) {

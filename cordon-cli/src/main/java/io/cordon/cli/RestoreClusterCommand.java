@@ -4,12 +4,10 @@ import com.google.protobuf.ByteString;
 import io.cordon.cli.backup.BackupDirectory;
 import io.cordon.cli.backup.CertifiedSnapshot;
 import io.cordon.cli.backup.ObjectBackup;
+import io.cordon.cli.backup.StagingDirectory;
 import io.cordon.cli.backup.StateMigration;
-import io.cordon.cli.setup.CertifiedSpec;
 import io.cordon.cli.setup.ClusterDirectory;
-import io.cordon.cli.setup.ClusterInitializer;
 import io.cordon.cli.setup.ClusterSpec;
-import io.cordon.cli.setup.InitialStates;
 import io.cordon.cli.setup.ServiceSpec;
 import io.cordon.execution.ObjectState;
 import io.cordon.manager.StateFile;
@@ -37,11 +35,7 @@ final class RestoreClusterCommand implements Callable<Integer> {
       description = "A backup of all objects of the cluster that --genesis names.")
   Path backupDirectory;
 
-  @Option(
-      names = "--new-operators",
-      description =
-          "Confirm that the spec's operator keys and threshold are newer than the backup's.")
-  boolean hasNewOperators;
+  @Mixin NewOperatorsOptions operatorOptions;
 
   @Mixin GenesisOptions genesis;
   @Mixin ServiceOptions services;
@@ -64,11 +58,10 @@ final class RestoreClusterCommand implements Callable<Integer> {
     }
     BackupDirectory backups = uncertifiedOptions.openBackup(source, backupDirectory);
     CertifiedSnapshot newest = backups.readNewestSnapshot();
-    CertifiedSpec certified = newest.describeCluster(source.getGenesis());
-    certified.checkNoRetiredKey(spec);
-    if (!hasNewOperators) {
-      certified.checkSameOperators(spec);
-    }
+    newest
+        .describeCluster(source.getGenesis())
+        .collectKeys()
+        .applyToSpec(spec, operatorOptions.hasNewOperators);
     adoptConfig(spec, source, newest);
     ServiceSpec savedService = spec.getService();
     UnaryOperator<ObjectState> migration =
@@ -84,15 +77,16 @@ final class RestoreClusterCommand implements Callable<Integer> {
       roots.add(migration.apply(backup.state()).getRoot());
     }
     spec.setInitialStateRoots(roots);
-    ClusterDirectory directory = ClusterInitializer.initializeCluster(spec, outputDirectory);
-    InitialStates.writeInitialStates(
-        directory,
-        (object, file) -> {
-          StateFile.writeState(file, migration.apply(backups.readObject(object).state()));
-          output.printProgress(
-              "[%d/%d] object %d: written".formatted(object + 1, objects.size(), object));
-        });
-    NewClusterReport.printCluster(directory, output);
+    try (StagingDirectory staging = new StagingDirectory(outputDirectory)) {
+      staging.writeCluster(
+          spec,
+          (object, file) -> {
+            StateFile.writeState(file, migration.apply(backups.readObject(object).state()));
+            output.printProgress(
+                "[%d/%d] object %d: written".formatted(object + 1, objects.size(), object));
+          });
+    }
+    NewClusterReport.printCluster(new ClusterDirectory(outputDirectory), output);
     return CordonCommand.EXIT_SUCCESS;
   }
 

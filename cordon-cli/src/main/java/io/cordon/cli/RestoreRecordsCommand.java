@@ -3,10 +3,8 @@ package io.cordon.cli;
 import io.cordon.cli.backup.RecordImporter;
 import io.cordon.cli.backup.StagingDirectory;
 import io.cordon.cli.setup.ClusterDirectory;
-import io.cordon.cli.setup.ClusterInitializer;
 import io.cordon.cli.setup.ClusterSpec;
 import io.cordon.cli.setup.GenesisBuilder;
-import io.cordon.cli.setup.InitialStates;
 import io.cordon.manager.StateFile;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -28,6 +26,7 @@ final class RestoreRecordsCommand implements Callable<Integer> {
   Path recordsFile;
 
   @Mixin NewClusterOptions clusterOptions;
+  @Mixin NewOperatorsOptions operatorOptions;
 
   @Mixin OutputDirectoryOptions destination;
 
@@ -39,22 +38,21 @@ final class RestoreRecordsCommand implements Callable<Integer> {
     ClusterSpec spec = clusterOptions.readSpec();
     // Refuses an invalid spec before the file is read.
     GenesisBuilder.buildGenesis(spec);
-    ClusterDirectory directory;
+
     try (StagingDirectory staging = new StagingDirectory(outputDirectory)) {
       spec.setInitialStateRoots(
           new RecordImporter(
                   recordsFile,
                   spec,
+                  operatorOptions.hasNewOperators,
                   staging.getPath(),
                   System.currentTimeMillis(),
                   output::printProgress)
               .importFile());
-      directory = ClusterInitializer.writeCluster(spec, outputDirectory);
-      InitialStates.writeInitialStates(
-          directory,
-          (object, file) -> Files.move(StateFile.getPath(staging.getPath(), object), file));
+      staging.writeCluster(
+          spec, (object, file) -> Files.move(StateFile.getPath(staging.getPath(), object), file));
     }
-    NewClusterReport.printCluster(directory, output);
+    NewClusterReport.printCluster(new ClusterDirectory(outputDirectory), output);
     return CordonCommand.EXIT_SUCCESS;
   }
 }

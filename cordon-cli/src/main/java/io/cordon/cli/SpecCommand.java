@@ -3,16 +3,17 @@ package io.cordon.cli;
 import io.cordon.cli.backup.BackupDirectory;
 import io.cordon.cli.setup.CertifiedSpec;
 import io.cordon.client.CordonClient;
+import io.cordon.client.History;
 import io.cordon.client.VerifiedState;
 import io.cordon.gateway.Json;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.files.DurableFiles;
+import io.cordon.protocol.proto.Genesis;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -28,7 +29,7 @@ final class SpecCommand {
       description =
           "Write the spec of the current hosts, operators and group sizes, for 'restore cluster'.")
   static final class Export implements Callable<Integer> {
-    private static final long TIMEOUT_MS = 10_000;
+    private static final long TIMEOUT_MS = 60_000;
 
     @Mixin GenesisOptions genesis;
 
@@ -57,7 +58,7 @@ final class SpecCommand {
                   .readNewestSnapshot()
                   .describeCluster(cluster.getGenesis());
       DurableFiles.writePrivateFile(specFile, spec.formatYaml().getBytes(StandardCharsets.UTF_8));
-      int domainCount = spec.roster().getActiveDomains().size();
+      int domainCount = spec.listTrustedDomains().size();
       output.printReport(
           Json.createObject().put("file", specFile.toString()).put("domain_count", domainCount),
           List.of(
@@ -68,14 +69,19 @@ final class SpecCommand {
 
     private CertifiedSpec fetchSpec() throws IOException {
       try (CordonClient client = genesis.connectClient()) {
-        VerifiedState state = client.fetchStatus(TIMEOUT_MS);
+        History history = client.fetchHistory(TIMEOUT_MS);
+        VerifiedState state = history.state();
+        if (state.getStanding().getExclusionAlarm()) {
+          throw new IOException(
+              "the exclusion of a domain is pending, and only a backup names that domain; use --backup");
+        }
+        Genesis initial = client.getCluster().getGenesis();
         return new CertifiedSpec(
-            client.getCluster().getGenesis(),
+            initial,
             state.getRoster(),
             state.getStanding().getOperators(),
-            IntStream.range(0, state.getObjectCount())
-                .mapToObj(object -> state.getView(object).getReplicaCount())
-                .toList());
+            CertifiedSpec.computeReplicaCounts(initial, history.records()),
+            List.of());
       }
     }
   }

@@ -163,8 +163,8 @@ class ReleasedFilesTest {
             "the export's 3 objects",
             export.replace("\"retention_ms\":3", "\"retention_ms\":4"),
             "raise its retention",
-            export.replace("\"format_version\":1", "\"format_version\":2"),
-            "format_version is 2");
+            export.replace("\"format_version\":2", "\"format_version\":3"),
+            "format_version is 3");
     for (Map.Entry<String, String> entry : causesByText.entrySet()) {
       assertThat(importRecords(entry.getKey(), spec).assertExitCode(2).error())
           .contains(entry.getValue());

@@ -5,6 +5,7 @@ import io.cordon.cluster.proto.GroupRecord;
 import io.cordon.cluster.proto.StateRecord;
 import io.cordon.cluster.state.CheckpointSet;
 import io.cordon.protocol.Messages;
+import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.Checkpoint;
 import io.cordon.protocol.proto.ExecutionConfig;
 import io.cordon.protocol.proto.Member;
@@ -39,6 +40,19 @@ public final class SnapshotReader {
     group.getCandidatesList().forEach(candidate -> replicas.add(candidate.getMember()));
     group.getFormerMembersList().forEach(former -> replicas.add(former.getMember()));
     return replicas.stream().map(Member::getHost).distinct().toList();
+  }
+
+  /** Returns the group size that operators have set, which a growing group has not reached. */
+  public int getTargetCount(int object) {
+    return record.getGroups(object).getPlacement().getTargetCount();
+  }
+
+  /** Returns the active domains whose corroborated exclusion waits for operators. */
+  public List<Integer> listPendingExclusions() {
+    Roster roster = new Roster(getMembership());
+    return roster.getActiveDomains().stream()
+        .filter(domain -> record.getDomains(domain).getAccusationsCount() > roster.getMaxFaulty())
+        .toList();
   }
 
   public ExecutionConfig getConfig() {

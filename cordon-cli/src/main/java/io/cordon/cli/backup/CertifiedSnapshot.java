@@ -65,8 +65,7 @@ public record CertifiedSnapshot(StateProof proof, SnapshotReader reader) {
         genesis,
         new Roster(reader.getMembership()),
         reader.getOperators(),
-        IntStream.range(0, genesis.getObjectsCount())
-            .mapToObj(object -> reader.getView(object).getReplicaCount())
-            .toList());
+        IntStream.range(0, genesis.getObjectsCount()).mapToObj(reader::getTargetCount).toList(),
+        reader.listPendingExclusions());
   }
 }

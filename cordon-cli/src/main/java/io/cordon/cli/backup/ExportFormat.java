@@ -3,18 +3,27 @@ package io.cordon.cli.backup;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
+import io.cordon.cli.setup.CertifiedKeys;
+import io.cordon.execution.ServiceEntries.HashedEntry;
 import io.cordon.gateway.Json;
 import io.cordon.protocol.proto.Client;
+import io.cordon.protocol.proto.OperatorPolicy;
 import io.cordon.protocol.proto.Role;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.zip.CRC32C;
 
 /** The lines of an export. docs/backup.md defines them. */
 public final class ExportFormat {
-  static final int FORMAT_VERSION = 1;
+  /** Version 1 has no keys in its header, and no checksums. */
+  static final int FORMAT_VERSION = 2;
+
   static final String KIND = "kind";
 
   private ExportFormat() {}
@@ -45,6 +54,48 @@ public final class ExportFormat {
               .orElseThrow(() -> new IllegalArgumentException("role '" + name + "' is unknown")));
     }
     return client.build();
+  }
+
+  static ObjectNode formatKeys(CertifiedKeys keys) {
+    ObjectNode json =
+        Json.createObject().put("operator_threshold", keys.operators().getThreshold());
+    addKeys(json.putArray("operator_keys"), keys.operators().getPublicKeysList());
+    addKeys(json.putArray("retired_keys"), keys.retiredKeys());
+    return json;
+  }
+
+  /** Removes the fields that {@link #formatKeys} wrote. */
+  static CertifiedKeys removeKeys(Map<String, Object> line) {
+    return new CertifiedKeys(
+        OperatorPolicy.newBuilder()
+            .setThreshold(removeField(line, "operator_threshold", Integer.class))
+            .addAllPublicKeys(removeKeyList(line, "operator_keys"))
+            .build(),
+        Set.copyOf(removeKeyList(line, "retired_keys")));
+  }
+
+  /** Detects an edit of an entry's fields, not a forgery. */
+  static long computeChecksum(int object, HashedEntry entry) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(
+        ByteBuffer.allocate(Integer.BYTES + Long.BYTES)
+            .putInt(object)
+            .putLong(entry.expiresAtMs())
+            .flip());
+    checksum.update(entry.keyHash().toByteArray());
+    checksum.update(entry.value());
+    return checksum.getValue();
+  }
+
+  private static void addKeys(ArrayNode array, Collection<ByteString> keys) {
+    keys.forEach(key -> array.add(Base64.getEncoder().encodeToString(key.toByteArray())));
+  }
+
+  private static List<ByteString> removeKeyList(Map<String, Object> line, String name) {
+    List<?> keys = removeField(line, name, List.class);
+    return keys.stream()
+        .map(key -> ByteString.copyFrom(Base64.getDecoder().decode(String.valueOf(key))))
+        .toList();
   }
 
   static <T> T removeField(Map<String, Object> line, String name, Class<T> type) {

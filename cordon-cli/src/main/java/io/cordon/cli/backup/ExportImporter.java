@@ -7,7 +7,6 @@ import com.google.protobuf.ByteString;
 import io.cordon.api.ObjectRouter;
 import io.cordon.api.ServiceCodec;
 import io.cordon.cli.setup.ClusterSpec;
-import io.cordon.cli.setup.ServiceSpec;
 import io.cordon.execution.ObjectState;
 import io.cordon.execution.OfflineObject;
 import io.cordon.execution.ServiceEntries.HashedEntry;
@@ -23,18 +22,21 @@ import java.util.function.Consumer;
 
 /** Rebuilds the entries and the clients that {@link RecordExporter} wrote. It executes nothing. */
 final class ExportImporter implements LineImporter {
-  private final ServiceSpec serviceSpec;
+  private final ClusterSpec clusterSpec;
+  private final boolean hasNewOperators;
   private final ServiceCodec codec;
   private final int objectCount;
   private final long retentionMs;
   private final NavigableMap<Integer, Client> clientsById = new TreeMap<>();
+  private long formatVersion;
   private long exportedObjectCount;
   private long logTimeMs;
   private long lineCount;
   private boolean hasEnded;
 
-  ExportImporter(ClusterSpec spec) {
-    serviceSpec = spec.getService();
+  ExportImporter(ClusterSpec spec, boolean hasNewOperators) {
+    clusterSpec = spec;
+    this.hasNewOperators = hasNewOperators;
     codec = spec.getService().getCodec();
     objectCount = spec.getObjectCount();
     retentionMs = spec.getService().findRetentionMs().orElse(0);
@@ -94,7 +96,7 @@ final class ExportImporter implements LineImporter {
 
   @Override
   public ObjectState buildState(OfflineObject target) {
-    return StateMigration.migrateState(target.commitState(), serviceSpec, logTimeMs);
+    return StateMigration.migrateState(target.commitState(), clusterSpec.getService(), logTimeMs);
   }
 
   @Override
@@ -102,13 +104,21 @@ final class ExportImporter implements LineImporter {
     spec.setRestoredClients(clientsById).setStartTime(logTimeMs, System.currentTimeMillis());
     progress.accept(
         "The clients are those of the export, not of the spec; existing client keys stay valid.");
+    if (formatVersion == 1) {
+      progress.accept(
+          "An export of format_version 1 lists no retired key, so the spec's hosts and operators are not checked; export the backup again to check them.");
+    }
   }
 
   private void readHeader(Map<String, Object> line) {
-    long version = removeLong(line, "format_version");
-    if (version != ExportFormat.FORMAT_VERSION) {
+    formatVersion = removeLong(line, "format_version");
+    if (formatVersion < 1 || formatVersion > ExportFormat.FORMAT_VERSION) {
       throw new IllegalArgumentException(
-          "format_version is %d, expected %d".formatted(version, ExportFormat.FORMAT_VERSION));
+          "format_version is %d, expected 1 to %d"
+              .formatted(formatVersion, ExportFormat.FORMAT_VERSION));
+    }
+    if (formatVersion > 1) {
+      ExportFormat.removeKeys(line).applyToSpec(clusterSpec, hasNewOperators);
     }
     String service = removeField(line, "service", String.class);
     if (!service.equals(codec.getServiceName())) {
@@ -158,13 +168,18 @@ final class ExportImporter implements LineImporter {
 
   /** Only entry_value is stored, so an edit of a readable field would silently have no effect. */
   private HashedEntry readEntry(Map<String, Object> line) {
-    removeObject(line);
+    int object = removeObject(line);
     HashedEntry entry =
         new HashedEntry(
             ByteString.copyFrom(
                 HexFormat.of().parseHex(removeField(line, "entry_key_hash", String.class))),
             ExportFormat.removeBytes(line, "entry_value"),
             removeLong(line, "entry_expiry_ms"));
+    if (formatVersion > 1
+        && removeLong(line, "entry_checksum") != ExportFormat.computeChecksum(object, entry)) {
+      throw new IllegalArgumentException(
+          "entry_checksum does not match; a line of kind 'entry' cannot be edited");
+    }
     // Parsing the description gives its numbers the same Java types as those of the line.
     if (!line.equals(
         JsonLines.parseLine(

@@ -63,7 +63,10 @@ public final class RecordExporter {
               .put("log_time_ms", snapshot.getStatement().getLogTimeMs())
               .put("object_count", objectCount)
               .put("service", codec.getServiceName())
-              .put("retention_ms", retentionMs.orElse(0)));
+              .put("retention_ms", retentionMs.orElse(0))
+              .setAll(
+                  ExportFormat.formatKeys(
+                      snapshot.describeCluster(backups.cluster().getGenesis()).collectKeys())));
       snapshot
           .listClients(backups.cluster().getGenesis())
           .values()
@@ -152,7 +155,8 @@ public final class RecordExporter {
             .put("entry_object", object)
             .put("entry_key_hash", Digests.formatHex(entry.keyHash()))
             .put("entry_expiry_ms", entry.expiresAtMs())
-            .put("entry_value", Base64.getEncoder().encodeToString(entry.value())));
+            .put("entry_value", Base64.getEncoder().encodeToString(entry.value()))
+            .put("entry_checksum", ExportFormat.computeChecksum(object, entry)));
   }
 
   private void writeLine(String kind, ObjectNode fields) {

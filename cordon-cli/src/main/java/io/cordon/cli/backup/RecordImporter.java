@@ -31,6 +31,7 @@ public final class RecordImporter {
 
   private final Path file;
   private final ClusterSpec spec;
+  private final boolean hasNewOperators;
   private final Path stagingDirectory;
   private final long nowMs;
   private final Consumer<String> progress;
@@ -40,9 +41,15 @@ public final class RecordImporter {
 
   /** {@code stagingDirectory} needs space for a copy of {@code file}, and receives the states. */
   public RecordImporter(
-      Path file, ClusterSpec spec, Path stagingDirectory, long nowMs, Consumer<String> progress) {
+      Path file,
+      ClusterSpec spec,
+      boolean hasNewOperators,
+      Path stagingDirectory,
+      long nowMs,
+      Consumer<String> progress) {
     this.file = file;
     this.spec = spec;
+    this.hasNewOperators = hasNewOperators;
     this.stagingDirectory = stagingDirectory;
     this.nowMs = nowMs;
     this.progress = progress;
@@ -101,7 +108,7 @@ public final class RecordImporter {
     if (importer == null) {
       importer =
           fields.containsKey(ExportFormat.KIND) && !fields.containsKey("client")
-              ? new ExportImporter(spec)
+              ? new ExportImporter(spec, hasNewOperators)
               : new RequestImporter(spec, nowMs);
     }
     OptionalInt route = importer.routeLine(fields);

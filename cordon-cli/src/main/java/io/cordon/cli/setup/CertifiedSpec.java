@@ -4,11 +4,14 @@ import com.google.protobuf.ByteString;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.Genesis;
 import io.cordon.protocol.proto.Host;
+import io.cordon.protocol.proto.ManagementRecord;
+import io.cordon.protocol.proto.ObjectSpec;
+import io.cordon.protocol.proto.OperatorAction;
 import io.cordon.protocol.proto.OperatorPolicy;
 import java.util.ArrayList;
 import java.util.Base64;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,10 +22,16 @@ import org.yaml.snakeyaml.Yaml;
 /**
  * The hosts, operators and group sizes of a cluster after its exclusions and operator changes.
  *
- * @param replicaCounts by object index
+ * @param replicaCounts the sizes that operators have set, by object index
+ * @param pendingExclusions the domains that are proven faulty, and active only because f are
+ *     excluded
  */
 public record CertifiedSpec(
-    Genesis genesis, Roster roster, OperatorPolicy operators, List<Integer> replicaCounts) {
+    Genesis genesis,
+    Roster roster,
+    OperatorPolicy operators,
+    List<Integer> replicaCounts,
+    List<Integer> pendingExclusions) {
   /** Returns a spec that keeps every current key. Excluded domains are left out. */
   public String formatYaml() {
     Map<String, Object> spec = new LinkedHashMap<>();
@@ -34,53 +43,50 @@ public record CertifiedSpec(
     spec.put(
         "pinned_domains",
         genesis.getObjects(0).getPinnedDomainsList().stream()
-            .filter(roster::isActiveDomain)
+            .filter(listTrustedDomains()::contains)
             .map(domain -> roster.getDomain(domain).getName())
             .toList());
     spec.put("operators", describeOperators());
     spec.put("parameters", describeParameters());
-    spec.put("domains", roster.getActiveDomains().stream().map(this::describeDomain).toList());
+    spec.put("domains", listTrustedDomains().stream().map(this::describeDomain).toList());
     DumperOptions options = new DumperOptions();
     options.setSplitLines(false);
     return "# For 'cordon restore cluster', which takes the clients and the service from the backup.\n"
         + new Yaml(options).dump(spec);
   }
 
-  /** Refuses a spec that would trust a host or operator key again after the cluster retired it. */
-  public void checkNoRetiredKey(ClusterSpec spec) {
-    Set<ByteString> retiredKeys = new HashSet<>(genesis.getOperators().getPublicKeysList());
+  /** Returns the group sizes after the applied operator changes in {@code records}. */
+  public static List<Integer> computeReplicaCounts(
+      Genesis genesis, List<ManagementRecord> records) {
+    List<Integer> counts =
+        new ArrayList<>(
+            genesis.getObjectsList().stream().map(ObjectSpec::getReplicaCount).toList());
+    records.stream()
+        .map(ManagementRecord::getOperatorChange)
+        .filter(outcome -> outcome.getError().isEmpty())
+        .flatMap(outcome -> outcome.getChange().getChange().getActionsList().stream())
+        .filter(OperatorAction::hasSetReplicaCount)
+        .map(OperatorAction::getSetReplicaCount)
+        .forEachOrdered(action -> counts.set(action.getObject(), action.getReplicaCount()));
+    return counts;
+  }
+
+  /** Returns the domains that are not removed, not excluded and not about to be. */
+  public List<Integer> listTrustedDomains() {
+    return roster.getActiveDomains().stream()
+        .filter(domain -> !pendingExclusions.contains(domain))
+        .toList();
+  }
+
+  public CertifiedKeys collectKeys() {
+    Set<ByteString> retiredKeys = new LinkedHashSet<>(genesis.getOperators().getPublicKeysList());
     operators.getPublicKeysList().forEach(retiredKeys::remove);
     for (int host = 0; host < roster.getHostCount(); host++) {
-      if (!roster.isActiveHost(host)) {
+      if (!roster.isActiveHost(host) || pendingExclusions.contains(roster.getDomainOf(host))) {
         retiredKeys.add(roster.getHost(host).getPublicKey());
       }
     }
-    List<String> owners = new ArrayList<>();
-    spec.hosts.stream()
-        .filter(host -> retiredKeys.contains(host.publicKey()))
-        .forEach(host -> owners.add("host " + host.name()));
-    for (int index = 0; index < spec.operatorPublicKeys.size(); index++) {
-      if (retiredKeys.contains(spec.operatorPublicKeys.get(index))) {
-        owners.add("operator " + index);
-      }
-    }
-    if (!owners.isEmpty()) {
-      throw new IllegalArgumentException(
-          "the spec has keys that the cluster rotated, removed or excluded: "
-              + String.join(", ", owners)
-              + "; 'cordon spec export' writes the current spec");
-    }
-  }
-
-  /** A backup does not list every retired operator key, so any difference could revive one. */
-  public void checkSameOperators(ClusterSpec spec) {
-    if (!spec.operatorPublicKeys.isEmpty()
-        && (spec.operatorThreshold != operators.getThreshold()
-            || !Set.copyOf(spec.operatorPublicKeys)
-                .equals(Set.copyOf(operators.getPublicKeysList())))) {
-      throw new IllegalArgumentException(
-          "the spec's operator keys or threshold differ from the backup's; 'cordon spec export' writes the current spec, and --new-operators confirms newer ones");
-    }
+    return new CertifiedKeys(operators, retiredKeys);
   }
 
   private Map<String, Object> describeOperators() {

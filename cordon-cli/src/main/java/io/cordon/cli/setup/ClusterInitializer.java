@@ -28,12 +28,7 @@ public final class ClusterInitializer {
   public static ClusterDirectory initializeCluster(ClusterSpec spec, Path outputDirectory)
       throws IOException {
     checkEmptyDirectory(outputDirectory);
-    return writeCluster(spec, outputDirectory);
-  }
 
-  /** As {@link #initializeCluster}, for a caller that has called {@link #checkEmptyDirectory}. */
-  public static ClusterDirectory writeCluster(ClusterSpec spec, Path outputDirectory)
-      throws IOException {
     GenesisBuilder.GeneratedGenesis generated = GenesisBuilder.buildGenesis(spec);
     Genesis genesis = generated.genesis();
     Map<ByteString, ByteString> privateKeys = generated.privateKeys();

@@ -72,6 +72,9 @@ public final class ClusterSpec {
   /** If not empty, these replace {@link #clients} and the auditor. Element i has id i. */
   List<Client> restoredClients = List.of();
 
+  /** Whether the spec sets the following fields, or they have their defaults. */
+  boolean hasOperators;
+
   int operatorCount = 3;
   int operatorThreshold = 2;
 

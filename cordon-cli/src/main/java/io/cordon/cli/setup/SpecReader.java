@@ -223,6 +223,7 @@ public final class SpecReader {
     for (SpecValue key : operators.getItems("public_keys")) {
       keys.add(key.getPublicKey());
     }
+    spec.hasOperators = true;
     spec.operatorPublicKeys = keys;
     int defaultCount = keys.isEmpty() ? spec.operatorCount : keys.size();
     spec.operatorCount =

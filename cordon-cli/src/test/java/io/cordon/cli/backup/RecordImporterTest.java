@@ -108,6 +108,7 @@ class RecordImporterTest {
     return new RecordImporter(
             Files.writeString(directory.resolve("records.jsonl"), text),
             spec,
+            /* hasNewOperators= */ false,
             Files.createTempDirectory(directory, "staging"),
             1_600_000_000_000L,
             _ -> {})
