@@ -10,12 +10,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Limits a server's connections, their idle time and the bytes of their incomplete requests. It is
- * thread-safe. A request that arrives in one read takes no lock, which all event loops would share.
+ * Limits a server's connections, their idle time and the memory of their incomplete requests and
+ * unread responses. It is thread-safe. A request that arrives in one read takes no lock, which all
+ * event loops would share.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Closing a connection cannot fail.
 final class ConnectionTable {
-  /** Of all incomplete requests together. Beyond it, the connection of the oldest one is closed. */
+  /** Of all charges together. Beyond it, the connection with the oldest one is closed. */
   static final int MAX_INCOMPLETE_BYTES = 8 << 20;
 
   /** From the last response, or the accept, until the next request is complete. */
@@ -31,18 +32,12 @@ final class ConnectionTable {
     /** On the scale of {@link #getElapsedNs}, or {@link #BUSY} or {@link #CLOSED}. */
     private final AtomicLong idleStartNs = new AtomicLong(getElapsedNs());
 
-    private boolean hasIncompleteRequest;
-
     private Connection(Channel channel) {
       this.channel = channel;
     }
 
     /** Returns false if the connection is being closed. */
     boolean markBusy() {
-      if (hasIncompleteRequest) {
-        hasIncompleteRequest = false;
-        releaseBytes(this);
-      }
       return idleStartNs.updateAndGet(value -> value == CLOSED ? CLOSED : BUSY) == BUSY;
     }
 
@@ -50,9 +45,26 @@ final class ConnectionTable {
       idleStartNs.compareAndSet(BUSY, getElapsedNs());
     }
 
-    void addIncompleteBytes(int byteCount) {
-      hasIncompleteRequest = true;
-      reserveBytes(this, byteCount);
+    Charge createCharge() {
+      return new Charge(this);
+    }
+  }
+
+  /** The memory that a connection holds for one purpose. Only its event loop sets it. */
+  final class Charge {
+    private final Connection connection;
+    private int byteCount;
+
+    private Charge(Connection connection) {
+      this.connection = connection;
+    }
+
+    void setByteCount(int newByteCount) {
+      int difference = newByteCount - byteCount;
+      byteCount = newByteCount;
+      if (difference != 0) {
+        reserveBytes(connection, difference);
+      }
     }
   }
 
@@ -110,6 +122,7 @@ final class ConnectionTable {
       return;
     }
     incompleteBytesByConnection.merge(connection, byteCount, Integer::sum);
+    incompleteBytesByConnection.remove(connection, 0);
     incompleteByteCount += byteCount;
     while (incompleteByteCount > MAX_INCOMPLETE_BYTES) {
       Connection oldest = incompleteBytesByConnection.sequencedKeySet().getFirst();

@@ -82,6 +82,7 @@ public final class Gateway implements AutoCloseable {
   private final Access access;
   private final RevokedReceipts revokedReceipts;
   private final RequestMonitor monitor;
+  private final RequestBudget budget = new RequestBudget();
   private final HttpServer server;
   private @Nullable EpochChain encodedChain;
   private ByteBuffer encodedEpochFile = ByteBuffer.allocate(0);
@@ -166,9 +167,24 @@ public final class Gateway implements AutoCloseable {
     if (findRefusal(exchange.request(), path, key) instanceof FullHttpResponse refusal) {
       return CompletableFuture.completedFuture(refusal);
     }
-    return path.equals(REQUESTS_PATH)
-        ? forwardRequest(Objects.requireNonNull(key), exchange)
-        : CompletableFuture.supplyAsync(() -> answerQuery(target, key), Thread::startVirtualThread);
+    if (path.equals("/livez")) {
+      return CompletableFuture.completedFuture(createHealthResponse());
+    }
+    Runnable release =
+        budget.tryReserve(key, exchange.request().uri().length() + exchange.body().length);
+    if (release == null) {
+      return completeWithProblem(
+          Problem.UNAVAILABLE,
+          "the caller's requests in progress exceed its share of the gateway's memory");
+    }
+    return CompletableFuture.completedFuture(exchange)
+        .thenCompose(
+            _ ->
+                path.equals(REQUESTS_PATH)
+                    ? forwardRequest(Objects.requireNonNull(key), exchange)
+                    : CompletableFuture.supplyAsync(
+                        () -> answerQuery(target, key), Thread::startVirtualThread))
+        .whenComplete((_, _) -> release.run());
   }
 
   private @Nullable FullHttpResponse findRefusal(
@@ -248,7 +264,7 @@ public final class Gateway implements AutoCloseable {
       encodedEpochFile = ByteBuffer.allocateDirect(content.length).put(content).flip();
       encodedChain = chain;
     }
-    return Unpooled.wrappedBuffer(encodedEpochFile);
+    return Unpooled.wrappedBuffer(encodedEpochFile).asReadOnly();
   }
 
   private FullHttpResponse listRevokedReceipts(ClientKey key, @Nullable String query) {

@@ -1,7 +1,6 @@
 package io.cordon.gateway;
 
 import io.netty.bootstrap.ServerBootstrap;
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -16,14 +15,18 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerExpectContinueHandler;
 import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.flow.FlowControlHandler;
 import io.netty.handler.ssl.SslHandler;
@@ -42,6 +45,8 @@ import java.util.function.Supplier;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * An HTTP/1.1 server with asynchronous handlers. At its connection limit it closes the connection
@@ -75,6 +80,7 @@ final class HttpServer implements AutoCloseable {
 
   static final int MAX_BODY_BYTES = 64 << 10;
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(HttpServer.class);
   private static final int FLUSH_TIMEOUT_SECONDS = 1;
   private static final int MAX_LOOPS = 8;
 
@@ -166,17 +172,22 @@ final class HttpServer implements AutoCloseable {
   }
 
   private void acceptConnection(Channel channel, @Nullable Supplier<SSLEngine> tls) {
-    if (tls != null) {
-      channel.pipeline().addLast(new SslHandler(tls.get()));
-    }
     ConnectionTable.Connection connection = channel.attr(CONNECTION).get();
-    RequestReader reader = new RequestReader(connection);
+    if (tls != null) {
+      CiphertextCounter counter = new CiphertextCounter(connection.createCharge());
+      channel
+          .pipeline()
+          .addLast(counter, new SslHandler(tls.get()), counter.createPlaintextHandler());
+    }
+    MeteredRequestDecoder decoder =
+        new MeteredRequestDecoder(connection.createCharge()::setByteCount);
+    RequestReader reader = new RequestReader(connection, decoder);
     channel
         .pipeline()
         .addLast(
-            new InputCounter(reader),
             new PipeliningDetector(reader),
-            new HttpServerCodec(),
+            decoder,
+            new HttpResponseEncoder(),
             new PipeliningDetector(reader),
             new FlowControlHandler(),
             new HttpServerKeepAliveHandler(),
@@ -195,23 +206,6 @@ final class HttpServer implements AutoCloseable {
       // This assigns the event loop, without which the connection cannot be closed.
       context.fireChannelRead(message);
       connections.enforceConnectionLimit(connection);
-    }
-  }
-
-  private static final class InputCounter extends ChannelInboundHandlerAdapter {
-    private final RequestReader reader;
-
-    InputCounter(RequestReader reader) {
-      this.reader = reader;
-    }
-
-    @Override
-    public void channelRead(ChannelHandlerContext context, Object message) {
-      int byteCount = ((ByteBuf) message).readableBytes();
-      context.fireChannelRead(message);
-      if (!reader.requestInProgress) {
-        reader.connection.addIncompleteBytes(byteCount);
-      }
     }
   }
 
@@ -239,13 +233,15 @@ final class HttpServer implements AutoCloseable {
   /** Reads one request at a time, so pipelined requests are answered in order. */
   private final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     private final ConnectionTable.Connection connection;
+    private final MeteredRequestDecoder decoder;
     private ByteArrayOutputStream body = new ByteArrayOutputStream();
     private @Nullable HttpRequest request;
     private boolean requestInProgress;
     private boolean pipelining;
     private boolean inputClosed;
 
-    RequestReader(ConnectionTable.Connection connection) {
+    RequestReader(ConnectionTable.Connection connection, MeteredRequestDecoder decoder) {
+      this.decoder = decoder;
       this.connection = connection;
     }
 
@@ -253,6 +249,9 @@ final class HttpServer implements AutoCloseable {
     protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
       if (message instanceof HttpRequest head) {
         request = head;
+      }
+      if (message instanceof LastHttpContent) {
+        decoder.recordDispatch();
       }
       if (request == null) {
         return;
@@ -303,8 +302,9 @@ final class HttpServer implements AutoCloseable {
               findCertificate(channel),
               System.nanoTime(),
               channel.eventLoop());
-      handler
-          .handleRequest(exchange)
+      CompletableFuture.completedFuture(exchange)
+          .thenCompose(handler::handleRequest)
+          .exceptionally(HttpServer::createFailureResponse)
           .thenAcceptAsync(
               response -> writeResponse(channel, head, keepAlive, response), channel.eventLoop());
       // The collector copies whatever a request retains while it waits for its receipt.
@@ -319,16 +319,25 @@ final class HttpServer implements AutoCloseable {
       if (closing || head.decoderResult().isFailure()) {
         HttpUtil.setKeepAlive(response, false);
       }
-      channel
-          .writeAndFlush(response)
-          .addListener(
-              _ -> {
-                activeRequests.arriveAndDeregister();
-                requestInProgress = false;
-                channel.config().setAutoRead(true); // This dispatches a pipelined request.
-                closeIfFinished(channel);
-              });
+      if (head.method().equals(HttpMethod.HEAD)) {
+        response.content().skipBytes(response.content().readableBytes());
+      }
+      Runnable completionListener =
+          () -> {
+            activeRequests.arriveAndDeregister();
+            requestInProgress = false;
+            channel.config().setAutoRead(true); // This dispatches a pipelined request.
+            closeIfFinished(channel);
+          };
+      new ResponseWriter(channel, response, connection.createCharge(), completionListener)
+          .startWriting();
     }
+  }
+
+  private static FullHttpResponse createFailureResponse(Throwable failure) {
+    LOGGER.error("the request handler failed", failure);
+    return new DefaultFullHttpResponse(
+        HttpVersion.HTTP_1_1, HttpResponseStatus.INTERNAL_SERVER_ERROR);
   }
 
   private static @Nullable X509Certificate findCertificate(Channel channel) {

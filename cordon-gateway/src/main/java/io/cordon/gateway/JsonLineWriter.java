@@ -19,6 +19,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,10 +39,23 @@ final class JsonLineWriter implements AutoCloseable {
   private final ScheduledExecutorService executor =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("cordon-line-writer").factory());
+  private final UnaryOperator<OutputStream> outputFilter;
+  private final List<byte[]> unwrittenLines = new ArrayList<>();
   private boolean failing;
 
-  /** If {@code durable}, every write is synced. Lines beyond {@code maxQueuedLines} are dropped. */
+  /**
+   * If {@code durable}, every write is synced, and repeated until it succeeds, which can duplicate
+   * lines. Lines beyond {@code maxQueuedLines} are dropped.
+   */
   JsonLineWriter(Path file, boolean durable, int maxQueuedLines) throws InvalidFileException {
+    this(file, durable, maxQueuedLines, BufferedOutputStream::new);
+  }
+
+  /** Each flush writes through a new stream from {@code outputFilter}. */
+  JsonLineWriter(
+      Path file, boolean durable, int maxQueuedLines, UnaryOperator<OutputStream> outputFilter)
+      throws InvalidFileException {
+    this.outputFilter = outputFilter;
     this.file = file;
     this.durable = durable;
     queuedLines = new LinkedBlockingQueue<>(maxQueuedLines);
@@ -77,6 +91,9 @@ final class JsonLineWriter implements AutoCloseable {
   public void close() {
     executor.close();
     flushLines();
+    if (!unwrittenLines.isEmpty()) {
+      LOGGER.error("{} lines were never appended to {}", unwrittenLines.size(), file);
+    }
     try {
       channel.close();
     } catch (IOException e) {
@@ -85,25 +102,29 @@ final class JsonLineWriter implements AutoCloseable {
   }
 
   private void flushLines() {
-    List<byte[]> lines = new ArrayList<>();
-    if (queuedLines.drainTo(lines) == 0) {
+    queuedLines.drainTo(unwrittenLines);
+    if (unwrittenLines.isEmpty()) {
       return;
     }
     try {
-      OutputStream output = new BufferedOutputStream(Channels.newOutputStream(channel));
+      OutputStream output = outputFilter.apply(Channels.newOutputStream(channel));
       if (failing) {
         output.write('\n'); // The failed write may have left an incomplete line.
       }
-      for (byte[] line : lines) {
+      for (byte[] line : unwrittenLines) {
         output.write(line);
       }
       output.flush();
       if (durable) {
         channel.force(false);
       }
+      unwrittenLines.clear();
       failing = false;
     } catch (IOException e) {
-      droppedCount.add(lines.size());
+      if (!durable) {
+        droppedCount.add(unwrittenLines.size());
+        unwrittenLines.clear();
+      }
       if (!failing) {
         LOGGER.error("cannot append to {}", file, e);
       }

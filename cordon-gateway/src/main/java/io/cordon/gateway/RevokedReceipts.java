@@ -8,10 +8,10 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 final class RevokedReceipts implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RevokedReceipts.class);
 
-  private final Map<Integer, List<RevokedReceipt>> receiptsByClient = new HashMap<>();
+  private final Map<Integer, Set<RevokedReceipt>> receiptsByClient = new HashMap<>();
   private final JsonLineWriter writer;
 
   RevokedReceipts(Path file) throws IOException {
@@ -45,7 +45,7 @@ final class RevokedReceipts implements AutoCloseable {
    * Returns up to {@code limit} of the client's receipts from index {@code offset}, oldest first.
    */
   synchronized ObjectNode formatPage(int clientId, int offset, int limit) {
-    List<RevokedReceipt> receipts = receiptsByClient.getOrDefault(clientId, List.of());
+    Set<RevokedReceipt> receipts = receiptsByClient.getOrDefault(clientId, Set.of());
     ObjectNode page = Json.createObject().put("total_count", receipts.size());
     ArrayNode entries = page.putArray("revoked_receipts");
     receipts.stream()
@@ -56,7 +56,7 @@ final class RevokedReceipts implements AutoCloseable {
   }
 
   synchronized long countReceipts() {
-    return receiptsByClient.values().stream().mapToLong(List::size).sum();
+    return receiptsByClient.values().stream().mapToLong(Set::size).sum();
   }
 
   @Override
@@ -65,7 +65,7 @@ final class RevokedReceipts implements AutoCloseable {
   }
 
   private synchronized void indexReceipt(RevokedReceipt receipt) {
-    receiptsByClient.computeIfAbsent(receipt.client(), _ -> new ArrayList<>()).add(receipt);
+    receiptsByClient.computeIfAbsent(receipt.client(), _ -> new LinkedHashSet<>()).add(receipt);
   }
 
   private void loadLine(Path file, String line) {
