@@ -5,23 +5,29 @@ import io.cordon.client.VerifiedState;
 import io.cordon.protocol.EpochChain;
 import io.cordon.protocol.files.EpochFile;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Saves the epochs and client names that receipts need, next to the genesis file. */
 final class EpochFileUpdater {
   private static final long QUERY_TIMEOUT_MS = 30_000;
 
+  /** A chain, and the attributes of a file that was found to contain it. */
+  private record SavedChain(EpochChain chain, Map<String, Object> fileAttributes) {}
+
   private final CordonClient client;
   private final Path genesisFile;
   private final Consumer<String> warningOutput;
-  private EpochChain lastChain;
+  private @Nullable SavedChain lastSaved;
+  private boolean failing;
 
   EpochFileUpdater(CordonClient client, Path genesisFile, Consumer<String> warningOutput) {
     this.client = client;
     this.genesisFile = genesisFile;
     this.warningOutput = warningOutput;
-    lastChain = client.getCluster().getKnownChain();
   }
 
   /**
@@ -30,16 +36,44 @@ final class EpochFileUpdater {
    */
   boolean updateFile(VerifiedState state) {
     try {
-      EpochChain chain = client.fetchEpochChain(state, QUERY_TIMEOUT_MS);
-      if (chain.equals(lastChain)) {
-        return false;
-      }
-      lastChain = chain;
-      EpochFile.writeEpochs(chain, genesisFile);
-      return true;
+      boolean written = saveChain(fetchChain(state));
+      failing = false;
+      return written;
     } catch (IOException e) {
-      reportFailure(e);
+      if (!failing) {
+        reportFailure(e);
+      }
+      failing = true;
       return false;
+    }
+  }
+
+  /**
+   * Returns whether it wrote the file, which it reads again whenever any process has replaced it.
+   */
+  boolean saveChain(EpochChain chain) throws IOException {
+    Path file = genesisFile.resolveSibling(EpochFile.FILE_NAME);
+    SavedChain current =
+        new SavedChain(
+            chain,
+            Files.exists(file)
+                ? Files.readAttributes(file, "fileKey,lastModifiedTime,size")
+                : Map.of());
+    if (current.equals(lastSaved)) {
+      return false;
+    }
+    boolean written = EpochFile.mergeEpochs(chain, genesisFile);
+    lastSaved = written ? null : current;
+    return written;
+  }
+
+  private EpochChain fetchChain(VerifiedState state) throws IOException {
+    try {
+      return client.fetchEpochChain(state, QUERY_TIMEOUT_MS);
+    } catch (IOException e) {
+      // Receipts verify without the client names.
+      EpochFile.mergeEpochs(state.getChain(), genesisFile);
+      throw e;
     }
   }
 

@@ -5,6 +5,7 @@ import io.cordon.gateway.Json;
 import io.cordon.protocol.EpochChain;
 import io.cordon.protocol.files.EpochFile;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -25,7 +26,11 @@ final class EpochsCommand implements Callable<Integer> {
     try (CordonClient client = genesis.connectClient()) {
       EpochChain chain =
           client.fetchEpochChain(client.fetchStatus(history.timeoutMs), history.timeoutMs);
-      EpochFile.writeEpochs(chain, genesis.file);
+      if (Files.exists(genesis.file.resolveSibling(EpochFile.FILE_NAME))) {
+        EpochFile.mergeEpochs(chain, genesis.file);
+      } else {
+        EpochFile.writeEpochs(chain, genesis.file);
+      }
       long epoch = chain.getRoster().getEpoch();
       output.printReport(
           Json.createObject().put("epoch", epoch),

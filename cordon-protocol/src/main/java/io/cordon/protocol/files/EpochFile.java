@@ -63,6 +63,36 @@ public final class EpochFile {
     JsonFiles.writeMessage(genesisFile.resolveSibling(FILE_NAME), encodeEpochs(chain), "rw-r--r--");
   }
 
+  /**
+   * Adds to the file the epochs and client names of {@code chain} that it lacks, and keeps newer
+   * ones. Returns whether it wrote the file.
+   */
+  public static boolean mergeEpochs(EpochChain chain, Path genesisFile) throws IOException {
+    Path file = genesisFile.resolveSibling(FILE_NAME);
+    StoredEpochs stored;
+    try {
+      stored = JsonFiles.readMessage(file, MAX_FILE_BYTES, StoredEpochs.newBuilder()).build();
+    } catch (InvalidFileException _) {
+      stored = StoredEpochs.getDefaultInstance();
+    }
+    boolean hasNewEpochs = chain.getChanges().size() > stored.getDeltasCount();
+    // No client is ever removed or renamed, so the longer list is the newer one.
+    boolean hasNewNames =
+        chain.getClientNames().getNames().getClientsCount()
+            > stored.getClientNames().getNames().getClientsCount();
+    if (!hasNewEpochs && !hasNewNames) {
+      return false;
+    }
+    StoredEpochs.Builder merged = encodeEpochs(chain).toBuilder();
+    if (!hasNewEpochs) {
+      merged.clearDeltas().addAllDeltas(stored.getDeltasList());
+    } else if (!hasNewNames && stored.hasClientNames()) {
+      merged.setClientNames(stored.getClientNames());
+    }
+    JsonFiles.writeMessage(file, merged.build(), "rw-r--r--");
+    return true;
+  }
+
   public static StoredEpochs encodeEpochs(EpochChain chain) {
     StoredEpochs.Builder stored = StoredEpochs.newBuilder().setFormatVersion(FORMAT_VERSION);
     Membership previous = chain.getPrefix(0).getRoster().getMembership();
