@@ -25,7 +25,10 @@ class EligibilityTest {
     driver.silentDomains.add(domain);
     for (int i = 0; i < 30; i++) {
       driver.orderBatch(0);
-      driver.runFor(10_000);
+      for (int reportCount = 0; reportCount < 5; reportCount++) {
+        driver.getPayload(slow.getDomain()).addJoinsBuilder().setReplicaId(slow.getReplicaId());
+        driver.runFor(2_000);
+      }
     }
     assertThat(driver.getMemberDomains(0)).contains(ranking.get(8));
     assertThat(driver.clusterState.getGroup(0).getCheckpointsList()).hasSize(2);

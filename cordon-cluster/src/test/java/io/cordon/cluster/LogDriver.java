@@ -56,6 +56,9 @@ public final class LogDriver {
   /** The records of a cluster of one object after its start: the first view, and the spare. */
   static final int INITIAL_RECORD_COUNT = 2;
 
+  /** A host reports this often that a candidate's transfer advances. */
+  private static final long PROGRESS_INTERVAL_MS = 2_000;
+
   final TestCluster cluster;
   ClusterStateMachine machine;
   final LocalClusterState clusterState;
@@ -77,6 +80,9 @@ public final class LogDriver {
 
   /** Returns false for a candidate that sends no join. */
   Predicate<Member> joinFilter = _ -> true;
+
+  /** Returns true for a candidate that sends no join, but reports progress. */
+  Predicate<Member> progressFilter = _ -> false;
 
   long commitIntervalMs = 100;
   long logTimeMs = 1_000_000;
@@ -363,12 +369,18 @@ public final class LogDriver {
   private void requestJoins(int object) {
     for (Member candidate : clusterState.getGroup(object).getCandidatesList()) {
       long placedMs = placedTimes.computeIfAbsent(candidate.getReplicaId(), _ -> logTimeMs);
-      if (!stallingDomains.contains(candidate.getDomain())
-          && joinFilter.test(candidate)
-          && logTimeMs >= placedMs + transferMs
-          && getPayload(candidate.getDomain()).getJoinsCount()
-              < machine.getQuota(PayloadSection.JOINS)) {
-        getPayload(candidate.getDomain()).addJoins(createJoin(object, candidate));
+      Payload.Builder payload = getPayload(candidate.getDomain());
+      if (stallingDomains.contains(candidate.getDomain())
+          || payload.getJoinsCount() >= machine.getQuota(PayloadSection.JOINS)) {
+        continue;
+      }
+      boolean sendsJoin = joinFilter.test(candidate);
+      if (sendsJoin && logTimeMs >= placedMs + transferMs) {
+        payload.addJoins(createJoin(object, candidate));
+      } else if ((sendsJoin || progressFilter.test(candidate))
+          && clusterState.getStanding().getProtocolVersion() >= Limits.PROTOCOL_VERSION_3
+          && (logTimeMs - placedMs) % PROGRESS_INTERVAL_MS < commitIntervalMs) {
+        payload.addJoinsBuilder().setReplicaId(candidate.getReplicaId());
       }
     }
   }

@@ -133,6 +133,7 @@ class MassReplacementTest {
     driver.runFor(6_000);
     streamCandidates().forEach(spare -> downloadTimesMs.put(spare.getReplicaId(), transferMs));
     driver.joinFilter = this::sendsJoin;
+    driver.progressFilter = candidate -> !isHostile(candidate);
   }
 
   /** Returns the last time within {@code durationMs} at which {@code condition} did not hold. */

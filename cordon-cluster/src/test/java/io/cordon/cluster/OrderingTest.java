@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.cordon.cluster.ordering.Ordering;
 import io.cordon.cluster.proto.StateRecord;
+import io.cordon.cluster.state.OrderChain;
 import io.cordon.cluster.state.VoteTallies;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.proto.Batch;
-import io.cordon.protocol.proto.GroupUpdate;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.ObjectQuery;
@@ -240,11 +240,17 @@ class OrderingTest {
   }
 
   @Test
-  void aFullUpdateCarriesWhatNoCheckpointCovers() {
-    driver.addVotes(batch, members);
-    driver.applyCommit();
-    GroupUpdate group = driver.machine.createFullUpdate().getGroups(0);
-    assertThat(group.getEntriesList()).containsExactly(driver.entries.getLast());
+  void aFullUpdateCarriesTheRecentEntriesAndThoseThatNoCheckpointCovers() {
+    int recentCount = OrderChain.RECENT_ENTRY_COUNT;
+    IntStream.range(0, 2 * recentCount).forEach(_ -> driver.orderBatch(0));
+    driver.runFor(10_000);
+    assertThat(driver.machine.createFullUpdate().getGroups(0).getEntriesList().reversed())
+        .isEqualTo(driver.entries.reversed().subList(0, recentCount));
+
+    driver.stallingDomains.addAll(driver.getMemberDomains(0));
+    IntStream.rangeClosed(0, recentCount).forEach(_ -> driver.orderBatch(0));
+    assertThat(driver.machine.createFullUpdate().getGroups(0).getEntriesList().reversed())
+        .isEqualTo(driver.entries.reversed().subList(0, recentCount + 1));
   }
 
   @Test

@@ -87,6 +87,7 @@ public final class ReplicaHost {
   public void start() {
     replicas.recoverCopies();
     witness.start();
+    new ProgressReporter(context, replicas).start();
     context.environment.scheduleRepeating(ReplicaContext.TICK_MS, replicas::handleTick);
     registerGauge("copies", "Local copies, retired ones included", _ -> 1);
     registerGauge("state_bytes", "Size of the copies' states", c -> c.execution.getStateBytes());

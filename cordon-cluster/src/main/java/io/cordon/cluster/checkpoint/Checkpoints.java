@@ -12,6 +12,7 @@ import io.cordon.cluster.state.ClusterState;
 import io.cordon.cluster.state.ComplaintLevel;
 import io.cordon.cluster.state.GroupState;
 import io.cordon.cluster.state.MemberState;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.proto.Cause;
 import io.cordon.protocol.proto.Checkpoint;
@@ -259,9 +260,13 @@ public final class Checkpoints {
     state.changes.markGroupChanged(group);
   }
 
-  private static void discardSettledState(GroupState group) {
+  private void discardSettledState(GroupState group) {
     Checkpoint settled = group.checkpoints.getSettled();
-    group.chain.discardBatchesUpTo(settled.getHeight());
+    if (state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)) {
+      group.chain.settleBatchesUpTo(settled.getHeight());
+    } else {
+      group.chain.discardBatchesUpTo(settled.getHeight());
+    }
     group.formerMembers.removeIf(former -> former.getView() < settled.getView());
 
     Iterator<Long> heights =

@@ -5,6 +5,7 @@ import io.cordon.cluster.placement.ViewChanges;
 import io.cordon.cluster.proto.CandidateRecord;
 import io.cordon.cluster.proto.FormerMember;
 import io.cordon.cluster.proto.LostBatchRecord;
+import io.cordon.cluster.state.Candidates;
 import io.cordon.cluster.state.ClusterState;
 import io.cordon.cluster.state.GroupState;
 import io.cordon.cluster.state.MemberState;
@@ -50,6 +51,11 @@ public final class LostBatches {
     } else if (group.findCandidate(replicaId, domain)
         instanceof CandidateRecord.Builder candidate) {
       countLackingHost(candidate.getMember().getHost(), group, missing.getHeight());
+      if (state.getActiveMs() < group.lostBatch.getExpiryMs()
+          && group.lostBatch.getLackingHostsList().contains(candidate.getMember().getHost())) {
+        // No other host of the domain can make this statement.
+        Candidates.recordProgress(state, candidate);
+      }
     }
   }
 

@@ -181,8 +181,9 @@ public final class OperatorChanges {
   private void discardUnusedConfigs() {
     Set<Long> neededVersions = new HashSet<>();
     for (GroupState group : state.groups) {
-      // Voiding can list any retained checkpoint again.
-      long oldestHeight = group.checkpoints.certified.firstKey();
+      // Voiding can list any retained checkpoint again, and the feed supplies any retained entry.
+      long oldestHeight =
+          Math.min(group.checkpoints.certified.firstKey(), group.chain.getFirstHeight() - 1);
       group.chain.lastHeightByConfig.values().removeIf(lastHeight -> lastHeight <= oldestHeight);
       neededVersions.addAll(group.chain.lastHeightByConfig.keySet());
     }

@@ -117,10 +117,16 @@ public final class HostSelector {
    * @param lastResort whether to ignore memory reports, which count copies of any size
    */
   List<Integer> findEligibleHosts(GroupState group, int domain, boolean lastResort) {
+    return findEligibleHosts(group, domain, lastResort, List.of());
+  }
+
+  List<Integer> findEligibleHosts(
+      GroupState group, int domain, boolean lastResort, List<Integer> excludedHosts) {
     MemberState member = group.findMemberInDomain(domain);
     List<Integer> hosts = new ArrayList<>();
     for (int host : state.roster.getActiveHosts(domain)) {
       if (isAvailable(host)
+          && !excludedHosts.contains(host)
           && hasMemberCapacity(host, lastResort)
           && (member == null || member.host != host)) {
         hosts.add(host);

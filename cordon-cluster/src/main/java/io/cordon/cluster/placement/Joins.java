@@ -5,6 +5,7 @@ import io.cordon.cluster.state.Candidates;
 import io.cordon.cluster.state.ClusterState;
 import io.cordon.cluster.state.GroupState;
 import io.cordon.cluster.state.OrderedBatch;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.Join;
 
 /**
@@ -21,11 +22,20 @@ public final class Joins {
     this.state = state;
   }
 
+  /** A join that has only its replica id says that the candidate is not ready, but advances. */
+  public static boolean isProgressReport(Join join) {
+    return join.equals(Join.newBuilder().setReplicaId(join.getReplicaId()).build());
+  }
+
   /** Returns whether the join, of a candidate of {@code domain}, was recorded and can admit it. */
   public boolean applyJoin(int domain, Join join) {
     if (!(state.findGroupOfReplica(join.getReplicaId()) instanceof GroupState group)
         || !(group.findCandidate(join.getReplicaId(), domain)
             instanceof CandidateRecord.Builder candidate)) {
+      return false;
+    }
+    if (isProgressReport(join) && state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)) {
+      Candidates.recordProgress(state, candidate);
       return false;
     }
     if (candidate.getCopyId() == 0 && join.getCopyId() != 0) {

@@ -30,6 +30,7 @@ public final class PlacementReconciler {
   private final HostSelector hostSelector;
   private final Promotions promotions;
   private final TransferQueue queue;
+  private final StalledCandidates stalledCandidates;
 
   public PlacementReconciler(
       ClusterState state,
@@ -43,6 +44,7 @@ public final class PlacementReconciler {
     this.hostSelector = hostSelector;
     promotions = new Promotions(state, viewChanges, joins);
     queue = new TransferQueue(state, viewChanges, hostSelector);
+    stalledCandidates = new StalledCandidates(state, viewChanges, hostSelector, queue);
   }
 
   /** Publishes the commit's views, and then places and cancels candidates. */
@@ -51,6 +53,7 @@ public final class PlacementReconciler {
     state.groups.forEach(this::updateMembers);
     viewChanges.publishViews();
     hostSelector.countTransfers();
+    state.groups.forEach(stalledCandidates::moveCandidates);
     for (GroupState group : state.groups) {
       Demand demand = Demand.computeDemand(state, group);
       advanceAttempt(group, demand);

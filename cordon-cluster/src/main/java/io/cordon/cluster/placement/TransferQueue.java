@@ -80,13 +80,18 @@ final class TransferQueue {
               && !tryChargeEarlySpare(request.group()))) {
         continue;
       }
-      while (hostSelector.isFull(host, request.lastResort())) {
-        evictCandidate(host);
-      }
+      freeCapacity(host, request.lastResort());
       CandidateRecord.Builder candidate = viewChanges.addCandidate(request.group(), host);
       Candidates.transitionTo(request.initialState(), state, request.group(), candidate);
       hostSelector.recordCandidate(
           candidate, /* urgent= */ request.priority().compareTo(Priority.ALTERNATIVE) <= 0);
+    }
+  }
+
+  /** Evicts candidates from {@code host}, which has member capacity, until it can take another. */
+  void freeCapacity(int host, boolean lastResort) {
+    while (hostSelector.isFull(host, lastResort)) {
+      evictCandidate(host);
     }
   }
 

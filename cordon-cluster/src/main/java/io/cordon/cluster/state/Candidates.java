@@ -2,6 +2,7 @@ package io.cordon.cluster.state;
 
 import io.cordon.cluster.proto.CandidateRecord;
 import io.cordon.cluster.proto.CandidateRecord.State;
+import io.cordon.protocol.Limits;
 
 /**
  * The transitions between the states of a candidate. A candidate in any state can be cancelled.
@@ -33,10 +34,18 @@ public final class Candidates {
   public static void recordJoin(
       ClusterState state, GroupState group, CandidateRecord.Builder candidate) {
     candidate.setLoaded(true);
+    recordProgress(state, candidate);
     if (candidate.getState() == State.SPARE) {
       candidate.setDeadlineMs(state.getActiveMs() + state.timeouts.candidateLifetimeMs);
     } else if (candidate.getState() == State.EXPIRED) {
       transitionTo(State.OVERDUE, state, group, candidate);
+    }
+  }
+
+  /** Restarts the timeout after which the candidate moves to another host. */
+  public static void recordProgress(ClusterState state, CandidateRecord.Builder candidate) {
+    if (state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)) {
+      candidate.setLastProgressMs(state.getActiveMs());
     }
   }
 

@@ -18,6 +18,12 @@ public final class OrderChain {
   /** Heights start at 1. */
   public static final long NO_HEIGHT = 0;
 
+  /**
+   * The newest entries are retained even if they are settled. A stopped copy that has every batch
+   * can lack the entries that it had not synced, and those of later empty batches.
+   */
+  public static final int RECENT_ENTRY_COUNT = 16;
+
   private static final int CHECKPOINT_FLAG = 1;
   private static final int AUTHENTICATED_FLAG = 2;
   private static final int MARKER_FLAG = 4;
@@ -50,6 +56,7 @@ public final class OrderChain {
   private final DigestTable rows = new DigestTable(PREVIOUS_ORDER_HASH + 4);
   private final TreeMap<Long, ByteString> markedDigestsByHeight = new TreeMap<>();
   private long height;
+  private long settledHeight;
   private ByteString orderHash;
 
   OrderChain(int object, ChainRecord record, ConfigHistory configs) {
@@ -66,6 +73,7 @@ public final class OrderChain {
       }
       appendEntry(entry, stored.getField(row, CONFIG_VERSION), stored.getField(row, VOTER_MASK));
     }
+    settledHeight = record.getSettledHeight();
     lastCheckpointHeight = record.getLastCheckpointHeight();
     lastCheckpointLogTimeMs = record.getLastCheckpointLogTimeMs();
     kibSinceCheckpoint = record.getKibSinceCheckpoint();
@@ -82,6 +90,7 @@ public final class OrderChain {
             .setPreviousOrderHash(rows.getRowCount() == 0 ? orderHash : getPreviousOrderHash(0))
             .setEntries(rows.encodeRows(PREVIOUS_ORDER_HASH))
             .addAllMarkedHeaderDigests(markedDigestsByHeight.values())
+            .setSettledHeight(settledHeight)
             .setLastCheckpointHeight(lastCheckpointHeight)
             .setLastCheckpointLogTimeMs(lastCheckpointLogTimeMs)
             .setKibSinceCheckpoint(kibSinceCheckpoint)
@@ -98,7 +107,7 @@ public final class OrderChain {
   }
 
   /** Returns the oldest retained height, or the next height if none is retained. */
-  long getFirstHeight() {
+  public long getFirstHeight() {
     return height + 1 - rows.getRowCount();
   }
 
@@ -142,23 +151,27 @@ public final class OrderChain {
     return linked;
   }
 
-  /** Returns the highest retained height of {@code batchDigest}, or {@link #NO_HEIGHT}. */
+  /** Returns the highest unsettled height of {@code batchDigest}, or {@link #NO_HEIGHT}. */
   public long findHeight(PackedDigest batchDigest) {
     int row = rows.findLastRow(batchDigest, rows.getRowCount());
-    return row == DigestTable.NO_ROW ? NO_HEIGHT : getFirstHeight() + row;
+    return row == DigestTable.NO_ROW || getFirstHeight() + row <= settledHeight
+        ? NO_HEIGHT
+        : getFirstHeight() + row;
   }
 
   public @Nullable OrderedBatch findByHeight(long batchHeight) {
-    if (batchHeight < getFirstHeight() || batchHeight > height) {
+    if (batchHeight < getFirstHeight() || batchHeight <= settledHeight || batchHeight > height) {
       return null;
     }
     int row = (int) (batchHeight - getFirstHeight());
     return new OrderedBatch(readEntry(row), rows.getField(row, VOTER_MASK));
   }
 
-  /** Returns the retained entries above {@code floorHeight}. */
+  /** Returns the retained entries above {@code floorHeight}, and the recent ones below it. */
   public List<OrderEntry> listEntriesAbove(long floorHeight) {
-    return streamRowsAbove(floorHeight).mapToObj(this::readEntry).toList();
+    return streamRowsAbove(Math.min(floorHeight, height - RECENT_ENTRY_COUNT))
+        .mapToObj(this::readEntry)
+        .toList();
   }
 
   /** Returns false if {@code batch} executes as the empty batch, which every replica has. */
@@ -185,6 +198,12 @@ public final class OrderChain {
     for (int row = 0; row < rows.getRowCount(); row++) {
       rows.clearBits(row, VOTER_MASK, voterMask);
     }
+  }
+
+  /** Discards the heights up to {@code lastHeight}, but retains recent entries for the feed. */
+  public void settleBatchesUpTo(long lastHeight) {
+    settledHeight = Math.max(settledHeight, lastHeight);
+    discardBatchesUpTo(Math.min(lastHeight, height - RECENT_ENTRY_COUNT));
   }
 
   public void discardBatchesUpTo(long lastHeight) {

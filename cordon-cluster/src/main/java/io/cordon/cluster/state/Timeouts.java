@@ -43,6 +43,9 @@ public final class Timeouts {
   /** Complaints about a new member that withholds reach a majority within this time: 10 s. */
   public final long observationMs;
 
+  /** A vacancy's candidate without progress for this time moves to another host: 10 s. */
+  public final long progressMs;
+
   /** An overdue candidate, or a spare that sends no join, expires after this time: 60 s. */
   public final long candidateLifetimeMs;
 
@@ -73,6 +76,7 @@ public final class Timeouts {
     complaintPeriodMs = suspicionMs * 4;
     attemptMs = suspicionMs * 5 / 4;
     observationMs = attemptMs * 2;
+    progressMs = attemptMs * 2;
     candidateLifetimeMs = suspicionMs * 15;
     disputeMs = suspicionMs * 5;
     purgatoryMs = parameters.getPurgatoryMs();

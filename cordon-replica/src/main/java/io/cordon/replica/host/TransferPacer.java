@@ -53,6 +53,7 @@ public final class TransferPacer {
   private final long[] refillTicks = new long[Priority.values().length];
   private long tickCount = 1;
   private long downloadCount;
+  private long chunkCount;
 
   /** The best rank that has recently received a chunk, and the last tick of its precedence. */
   private long leadingRank;
@@ -105,7 +106,13 @@ public final class TransferPacer {
     chunkCredits[priority.ordinal()] = Math.max(0, chunkCredits[priority.ordinal()] - 1);
   }
 
+  /** Returns the number of chunks that the host's downloads have received. */
+  public long getChunkCount() {
+    return chunkCount;
+  }
+
   public void recordChunk(Priority priority, long download) {
+    chunkCount++;
     if (!isOutranked(priority, download)) {
       leadingRank = computeRank(priority, download);
       lastLeadingTick =

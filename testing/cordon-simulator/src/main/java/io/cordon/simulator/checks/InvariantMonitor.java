@@ -3,6 +3,7 @@ package io.cordon.simulator.checks;
 import com.google.protobuf.ByteString;
 import io.cordon.adversary.ForwardingLogApplication;
 import io.cordon.api.Service;
+import io.cordon.cluster.placement.Joins;
 import io.cordon.consensus.ApplicationSnapshot;
 import io.cordon.consensus.Commit;
 import io.cordon.consensus.CommitOutcome;
@@ -204,8 +205,10 @@ public final class InvariantMonitor {
     payload.getVotesList().forEach(votes::checkVote);
     payload.getCheckpointReportsList().forEach(report -> signatures.checkReport(sender, report));
     for (Join join : payload.getJoinsList()) {
-      votes.checkJoin(join);
-      management.markReady(join.getReplicaId());
+      if (!Joins.isProgressReport(join)) {
+        votes.checkJoin(join);
+        management.markReady(join.getReplicaId());
+      }
     }
   }
 

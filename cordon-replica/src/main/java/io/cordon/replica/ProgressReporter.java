@@ -1,0 +1,64 @@
+package io.cordon.replica;
+
+import io.cordon.protocol.Limits;
+import io.cordon.protocol.runtime.Storage;
+import io.cordon.replica.host.ReplicaContext;
+import java.util.List;
+
+/**
+ * Tells the log which of the host's candidates are becoming ready. The log moves the others to
+ * another host of the domain, whatever stops them.
+ */
+final class ProgressReporter {
+  private final ReplicaContext context;
+  private final ReplicaSet replicas;
+  private final long intervalMs;
+  private long previousChunkCount;
+  private boolean syncing;
+
+  ProgressReporter(ReplicaContext context, ReplicaSet replicas) {
+    this.context = context;
+    this.replicas = replicas;
+    intervalMs = context.cluster.getParameters().getSuspicionTimeoutMs() / 2;
+  }
+
+  void start() {
+    context.environment.scheduleRepeating(intervalMs, this::reportProgress);
+  }
+
+  private void reportProgress() {
+    // A download also advances while it waits for the host's other downloads.
+    boolean receivesChunks = context.transferPacer.getChunkCount() > previousChunkCount;
+    previousChunkCount = context.transferPacer.getChunkCount();
+    List<Long> replicaIds =
+        replicas.listCopies().stream()
+            .filter(copy -> copy.role.isCandidate())
+            .filter(copy -> copy.loader.isDownloading() ? receivesChunks : isCatchingUp(copy))
+            .map(copy -> copy.role.getReplicaId())
+            .toList();
+    Storage logStorage = context.environment.getLogStorage();
+    Storage snapshotStorage = context.environment.getSnapshotStorage();
+    if (!replicaIds.isEmpty()
+        && !syncing
+        && context.clusterState.getStanding().getProtocolVersion() >= Limits.PROTOCOL_VERSION_3
+        && logStorage.isWritable()) {
+      // No candidate becomes ready on a host whose syncs do not complete.
+      syncing = true;
+      logStorage.sync(() -> snapshotStorage.sync(() -> submitReports(replicaIds)));
+    }
+  }
+
+  /** A spare that has caught up shows that with its joins. */
+  private boolean isCatchingUp(Replica copy) {
+    return !(copy.role.isSpare() && copy.execution.isCaughtUp())
+        && copy.fetcher.getStalledMs() < intervalMs
+        && copy.execution.getBlockedMs() < intervalMs;
+  }
+
+  private void submitReports(List<Long> replicaIds) {
+    syncing = false;
+    for (long replicaId : replicaIds) {
+      context.outbox.getPayload().addJoinsBuilder().setReplicaId(replicaId);
+    }
+  }
+}
