@@ -36,6 +36,7 @@ import io.cordon.cluster.suspicion.Suspicion;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.EnrolledClients;
 import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.PayloadSection;
@@ -211,8 +212,7 @@ public final class ClusterStateMachine {
         setTimes(ClusterUpdate.newBuilder())
             .setFull(true)
             .setMembership(state.roster.getMembership())
-            .setStanding(state.buildStanding())
-            .addAllConfigs(state.configs.getConfigs());
+            .setStanding(state.buildStanding());
     for (GroupState group : state.groups) {
       GroupUpdate.Builder groupUpdate =
           GroupUpdate.newBuilder()
@@ -222,6 +222,7 @@ public final class ClusterStateMachine {
               .addAllEntries(group.chain.listEntriesAbove(group.checkpoints.getLatestHeight()));
       update.addGroups(groupUpdate);
     }
+    state.configs.addToUpdate(update);
     return update.build();
   }
 
@@ -383,6 +384,9 @@ public final class ClusterStateMachine {
     complaints.updateLevels();
     suspicion.sweepHosts();
     purgatory.releaseHosts();
+    if (state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)) {
+      state.configs.discardExcessContent();
+    }
     for (GroupState group : state.groups) {
       group.tallies.removeExpired(state.getLogTimeMs());
       checkpoints.settleCheckpoints(group);

@@ -10,6 +10,7 @@ import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.CertifiedState;
 import io.cordon.protocol.proto.ClusterUpdate;
+import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.OrderQuery;
 import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.runtime.Channel;
@@ -138,6 +139,16 @@ final class FeedSubscriber {
   void sendOrderQuery(OrderQuery query) {
     sendToValidator(
         Channel.FEED, FeedMessage.newBuilder().setOrderQuery(query).build().toByteString());
+  }
+
+  /** Asks a random standby, because the history of one can have a gap. */
+  void fetchConfig(OrderEntry entry) {
+    List<Integer> standbys = rosterSupplier.get().getStandbys(context.domain());
+    if (!standbys.isEmpty()) {
+      int standby = standbys.get(environment.getRandom().nextInt(standbys.size()));
+      FeedMessage request = FeedMessage.newBuilder().setConfigRequest(entry).build();
+      environment.getNetwork().send(standby, Channel.FEED, request.toByteString());
+    }
   }
 
   void onCertifiedState(CertifiedState state) {

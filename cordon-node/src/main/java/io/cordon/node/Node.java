@@ -19,6 +19,7 @@ import io.cordon.protocol.proto.ClientMessage;
 import io.cordon.protocol.proto.ClusterUpdate;
 import io.cordon.protocol.proto.Evidence;
 import io.cordon.protocol.proto.HostStatus;
+import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.OrderQuery;
 import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.proto.RecordQuery;
@@ -60,6 +61,7 @@ public final class Node implements EventHandler {
   private final ServiceResolver services;
   private final EvidenceRepair evidenceRepair;
   private final RecordExchange records;
+  private final ConfigServer configServer;
   private final DrainController drain;
   private final RebuildMonitor rebuild;
   private final QueryHandler queries;
@@ -93,6 +95,7 @@ public final class Node implements EventHandler {
     replicas = new ReplicaHost(context, clusterState, services, initialStates, wiring);
     this.services = services;
     records = new RecordExchange(context, standby::getChain, standby.archive, services);
+    configServer = new ConfigServer(context.cluster(), context.environment(), standby::readHistory);
     stallMonitor = new StallMonitor(context, feed::getUpdateAgeMs, timeline);
     evidenceRepair = new EvidenceRepair(context.environment(), standby, relay);
     rebuild = new RebuildMonitor(context, clusterState);
@@ -338,6 +341,10 @@ public final class Node implements EventHandler {
       standby.onHeartbeat(host, message.getHeartbeat());
     } else if (message.hasOrderStatus()) {
       replicas.onOrderStatus(message.getOrderStatus());
+    } else if (message.hasConfigRequest()) {
+      configServer.onRequest(host, message.getConfigRequest());
+    } else if (message.hasConfig()) {
+      replicas.onConfig(message.getConfig());
     } else if (message.hasOrderQuery()) {
       FeedMessage reply =
           FeedMessage.newBuilder()
@@ -393,6 +400,11 @@ public final class Node implements EventHandler {
     @Override
     public void sendOrderQuery(OrderQuery query) {
       feed.sendOrderQuery(query);
+    }
+
+    @Override
+    public void fetchConfig(OrderEntry entry) {
+      feed.fetchConfig(entry);
     }
 
     @Override

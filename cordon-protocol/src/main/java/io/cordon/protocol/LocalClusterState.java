@@ -1,8 +1,6 @@
 package io.cordon.protocol;
 
-import com.google.protobuf.ByteString;
 import io.cordon.protocol.proto.ClusterUpdate;
-import io.cordon.protocol.proto.ExecutionConfig;
 import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.GroupUpdate;
 import io.cordon.protocol.proto.OrderHead;
@@ -11,7 +9,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One host's copy of the replicated cluster state, built from the updates that its own domain
@@ -23,7 +20,6 @@ public final class LocalClusterState {
   private final ClusterIdentity cluster;
   private final Group[] groups;
   private final OrderHead[] heads;
-  private final Map<ByteString, ClientDirectory> directories = new HashMap<>();
   private final Map<Integer, BitSet> placedObjectsByHost = new HashMap<>();
   private final BitSet lateDomainHosts = new BitSet();
   private ClientDirectory clients;
@@ -41,7 +37,6 @@ public final class LocalClusterState {
     Arrays.fill(heads, OrderHead.getDefaultInstance());
     roster = cluster.getGenesisRoster();
     clients = new ClientDirectory(cluster.getGenesis(), cluster.getInitialConfig());
-    directories.put(clients.getConfigDigest(), clients);
   }
 
   /** Applies a full update, or the next partial one. */
@@ -59,12 +54,8 @@ public final class LocalClusterState {
           .getPurgatoryList()
           .forEach(item -> lateDomainHosts.set(item.getHost(), item.getDomainLate()));
     }
-    if (update.getFull()) {
-      directories.clear();
-    }
-    for (ExecutionConfig config : update.getConfigsList()) {
-      clients = new ClientDirectory(cluster.getGenesis(), config);
-      directories.put(clients.getConfigDigest(), clients);
+    if (update.getConfigsCount() > 0) {
+      clients = new ClientDirectory(cluster.getGenesis(), update.getConfigsList().getLast());
     }
     for (GroupUpdate groupUpdate : update.getGroupsList()) {
       int object = groupUpdate.getHead().getObject();
@@ -134,10 +125,5 @@ public final class LocalClusterState {
   /** Returns the clients under the configuration in force. */
   public ClientDirectory getClients() {
     return clients;
-  }
-
-  /** Returns the configuration that an order entry names, or null if it is unknown. */
-  public @Nullable ClientDirectory findClients(ByteString configDigest) {
-    return directories.get(configDigest);
   }
 }

@@ -12,6 +12,7 @@ import io.cordon.protocol.proto.AuditResult;
 import io.cordon.protocol.proto.BackupChunk;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.ClusterUpdate;
+import io.cordon.protocol.proto.ExecutionConfig;
 import io.cordon.protocol.proto.HeaderReference;
 import io.cordon.protocol.proto.HeaderSignature;
 import io.cordon.protocol.proto.ManagerMessage;
@@ -104,7 +105,15 @@ public final class ReplicaHost {
   /** Handles an update that the caller has applied to the {@link LocalClusterState}. */
   public void onUpdate(ClusterUpdate update) {
     context.feed.recordUpdate();
+    context.configs.addConfigs(update.getConfigsList());
     replicas.applyUpdate(update);
+    context.configs.deleteUnusedConfigs(
+        () -> replicas.listCopies().stream().flatMap(copy -> copy.order.streamConfigDigests()));
+  }
+
+  /** Takes the answer to {@link ReplicaOutputs#fetchConfig}. */
+  public void onConfig(ExecutionConfig config) {
+    context.configs.acceptFetchedConfig(config);
   }
 
   /** Submits again every item that has had no effect, after a failover or at a new epoch. */

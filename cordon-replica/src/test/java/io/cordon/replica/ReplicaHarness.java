@@ -24,6 +24,7 @@ import io.cordon.protocol.proto.CertifiedState;
 import io.cordon.protocol.proto.Evidence;
 import io.cordon.protocol.proto.HeaderSignature;
 import io.cordon.protocol.proto.ManagerMessage;
+import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.OrderQuery;
 import io.cordon.protocol.proto.OrderStatus;
 import io.cordon.protocol.proto.Payload;
@@ -292,6 +293,11 @@ public final class ReplicaHarness {
     public void sendOrderQuery(OrderQuery query) {
       OrderStatus status = log.answerQuery(query);
       getHost(host).getEnvironment().schedule(1, () -> getReplicas(host).onOrderStatus(status));
+    }
+
+    @Override
+    public void fetchConfig(OrderEntry entry) {
+      throw new AssertionError("every scripted entry names the initial configuration");
     }
 
     @Override

@@ -54,7 +54,7 @@ public final class ClusterState {
     progress = record.getProgress().toBuilder();
     operators = record.getOperators().toBuilder();
     checkProtocolVersion(operators.getProtocolVersion());
-    configs = new ConfigHistory(record.getConfigsList());
+    configs = new ConfigHistory(record);
     record.getDomainsList().forEach(domain -> domains.add(domain.toBuilder()));
     record.getHostsList().forEach(host -> hosts.add(host.toBuilder()));
     for (GroupRecord groupRecord : record.getGroupsList()) {
@@ -119,8 +119,8 @@ public final class ClusterState {
             .setFormatVersion(FORMAT_VERSION)
             .setProgress(progress)
             .setMembership(roster.getMembership())
-            .setOperators(operators)
-            .addAllConfigs(configs.getConfigs());
+            .setOperators(operators);
+    configs.addToRecord(record);
     domains.forEach(record::addDomains);
     hosts.forEach(record::addHosts);
     groups.forEach(group -> record.addGroups(group.toRecord()));

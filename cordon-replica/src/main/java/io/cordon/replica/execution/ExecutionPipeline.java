@@ -83,6 +83,7 @@ public final class ExecutionPipeline {
   private final OrderLog order;
   private final BatchStore batches;
   private final Listener listener;
+  private final Runnable configCallback = this::advanceExecution;
   private @Nullable ObjectState state;
   private long executedHeight;
   private long releasedHeight;
@@ -167,7 +168,8 @@ public final class ExecutionPipeline {
     return state != null
         && (task == null || task.tickCount >= HANG_TICKS)
         && order.findPosition(executedHeight + 1) instanceof Position next
-        && !batches.isMissing(next.entry.getBatchDigest());
+        && !batches.isMissing(next.entry.getBatchDigest())
+        && !context.configs.isDecoding(next.entry.getConfigDigest());
   }
 
   /** Returns the inputs of {@code height}, or null if one of them is not available. */
@@ -177,7 +179,7 @@ public final class ExecutionPipeline {
                 ? batches.getEmptyBatch()
                 : batches.findBatch(position.entry.getBatchDigest()))
             instanceof StoredBatch stored)
-        || !(context.clusterState.findClients(position.entry.getConfigDigest())
+        || !(context.configs.loadClients(position.entry.getConfigDigest())
             instanceof ClientDirectory clients)) {
       return null;
     }
@@ -246,11 +248,22 @@ public final class ExecutionPipeline {
         && context.serviceFaults.isHung(position.entry);
   }
 
+  private boolean isConfigLoaded(long height) {
+    return order.findPosition(height) instanceof Position position
+        && context.configs.findClients(position.entry.getConfigDigest()) != null;
+  }
+
   private void startTask(ObjectState startState) {
+    if (order.findPosition(executedHeight + 1) instanceof Position next
+        && !isConfigLoaded(executedHeight + 1)) {
+      context.configs.requestClients(next.entry, configCallback);
+      return;
+    }
     List<Step> steps = new ArrayList<>();
     int requestCount = 0;
     while (steps.size() < MAX_TASK_HEIGHTS
         && requestCount < MAX_TASK_REQUESTS
+        && isConfigLoaded(executedHeight + steps.size() + 1)
         && findStep(executedHeight + steps.size() + 1) instanceof Step step
         && !isHung(step.input().entry().getHeight())) {
       steps.add(step);

@@ -32,6 +32,7 @@ public final class ReplicaContext {
   public final ReplicaOutputs outputs;
   public final ServiceResolver services;
   public final InitialStateSource initialStates;
+  public final ConfigLoader configs;
   public final Outbox outbox;
   public final ProbeContext probes;
   public final FeedMonitor feed;
@@ -90,6 +91,7 @@ public final class ReplicaContext {
     this.outputs = outputs;
     this.services = services;
     this.initialStates = initialStates;
+    configs = new ConfigLoader(this);
     outbox = new Outbox(environment, outputs);
     feed =
         new FeedMonitor(

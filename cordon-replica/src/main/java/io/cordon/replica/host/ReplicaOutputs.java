@@ -3,6 +3,7 @@ package io.cordon.replica.host;
 import io.cordon.protocol.proto.BlockRecord;
 import io.cordon.protocol.proto.CertifiedState;
 import io.cordon.protocol.proto.Evidence;
+import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.OrderQuery;
 import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.proto.RecordQuery;
@@ -34,6 +35,12 @@ public interface ReplicaOutputs {
   default boolean isHistoryConfirmed() {
     return true;
   }
+
+  /**
+   * Asks a standby of the domain for the configuration that {@code entry} names. The answer may be
+   * lost. See {@code ReplicaHost#onConfig}.
+   */
+  void fetchConfig(OrderEntry entry);
 
   /** Distributes evidence that this host has built. */
   void submitAccusation(Evidence evidence);

@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -217,6 +218,11 @@ public final class OrderLog {
       entries.add(getPosition(height).entry);
     }
     return entries;
+  }
+
+  /** Returns the configuration digest of each entry of the chain. */
+  public Stream<ByteString> streamConfigDigests() {
+    return positions.values().stream().map(position -> position.entry.getConfigDigest());
   }
 
   public long getFirstHeight() {

@@ -1,7 +1,6 @@
 package io.cordon.replica.transfer;
 
 import io.cordon.execution.ObjectState;
-import io.cordon.protocol.ClientDirectory;
 import io.cordon.protocol.proto.Checkpoint;
 import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.replica.host.ReplicaContext;
@@ -37,7 +36,9 @@ public final class Compactor {
   /** The feed can omit a retired copy's entries until it learns that the host holds the object. */
   private static final long RETIRED_EXPIRY_MARGIN_MS = 60_000;
 
-  /** The feed supplies the last eight configurations; a replay needs no more than half of them. */
+  /**
+   * Bounds the configurations that a replay decodes. After a downgrade, 0.2.0 has only the last 8.
+   */
   private static final int MAX_CONFIG_AGE = 4;
 
   private final ReplicaContext context;
@@ -123,11 +124,10 @@ public final class Compactor {
     if (checkpoint.getHeight() == snapshotHeight) {
       return false;
     }
-    ClientDirectory first =
-        context.clusterState.findClients(
-            order.getPosition(snapshotHeight + 1).entry.getConfigDigest());
+    long firstVersion =
+        context.configs.getVersion(order.getPosition(snapshotHeight + 1).entry.getConfigDigest());
     long currentVersion = context.clusterState.getClients().getConfig().getVersion();
-    return first == null || currentVersion - first.getConfig().getVersion() >= MAX_CONFIG_AGE;
+    return currentVersion - firstVersion >= MAX_CONFIG_AGE;
   }
 
   /** Keeps the snapshot's own entry, whose header a witness can demand. */

@@ -9,6 +9,7 @@ import io.cordon.protocol.runtime.StorageKey;
 import io.cordon.protocol.runtime.Table;
 import io.cordon.replica.proto.ReplicaRecord;
 import io.cordon.replica.proto.SnapshotManifest;
+import io.cordon.replica.store.ConfigStore;
 import io.cordon.replica.store.ReplicaRole;
 import java.util.HashSet;
 import java.util.List;
@@ -65,7 +66,8 @@ public final class ReplicaStorage {
     }
     for (Table table : LOG_TABLES) {
       listPartitions(logStorage, table).stream()
-          .filter(partition -> !records.containsKey(partition))
+          .filter(
+              partition -> partition != ConfigStore.PARTITION && !records.containsKey(partition))
           .forEach(this::deleteLogData);
     }
     return records;
