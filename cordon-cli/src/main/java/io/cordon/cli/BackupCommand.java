@@ -42,7 +42,8 @@ final class BackupCommand implements Callable<Integer> {
       names = "--source",
       split = ",",
       paramLabel = "HOST",
-      description = "Take an uncertified state only from these hosts. Default: from any.")
+      description =
+          "With --allow-stale: save these hosts' newest state, even if it is uncertified.")
   List<String> sourceNames = new ArrayList<>();
 
   @Option(
@@ -57,6 +58,9 @@ final class BackupCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (!sourceNames.isEmpty() && !allowsStale) {
+      throw new IllegalArgumentException("--source needs --allow-stale");
+    }
     Path outputDirectory = destination.getEmptyDirectory();
     try (CordonClient client = genesis.connectClient()) {
       List<Integer> objects = objectOptions.listObjects(client.getCluster());

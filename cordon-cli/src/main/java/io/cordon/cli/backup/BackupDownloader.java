@@ -40,7 +40,7 @@ public final class BackupDownloader {
    *
    * @param timeoutMs the time in which a download of each object must start
    * @param allowsStale whether to accept a state that may lack confirmed writes
-   * @param sourceNames the hosts whose uncertified states are acceptable; all if it is empty
+   * @param sourceNames if not empty, the hosts whose newest state replaces the settled checkpoint
    */
   public record Options(long timeoutMs, boolean allowsStale, List<String> sourceNames) {}
 
@@ -67,6 +67,9 @@ public final class BackupDownloader {
       boolean isLastAttempt = hasElapsed(startNs, options.timeoutMs());
       try {
         CertifiedSnapshot snapshot = fetchSnapshot(object);
+        if (!options.sourceNames().isEmpty()) {
+          return downloadBestOffer(snapshot, object, "only the hosts of --source were asked");
+        }
         try {
           List<Integer> sources = new ArrayList<>(snapshot.reader().listGroupHosts(object));
           Collections.shuffle(
@@ -78,7 +81,10 @@ public final class BackupDownloader {
               null);
         } catch (IOException e) {
           if (isLastAttempt || hasElapsed(newestSnapshotNs, options.timeoutMs())) {
-            return downloadBestOffer(snapshot, object, e);
+            return downloadBestOffer(
+                snapshot,
+                object,
+                "the group does not supply the settled checkpoint: " + e.getMessage());
           }
           throw e;
         }
@@ -109,8 +115,7 @@ public final class BackupDownloader {
     return newestSnapshot;
   }
 
-  private ObjectBackup downloadBestOffer(
-      CertifiedSnapshot snapshot, int object, IOException groupError)
+  private ObjectBackup downloadBestOffer(CertifiedSnapshot snapshot, int object, String reason)
       throws IOException, InterruptedException {
     Roster roster = new Roster(snapshot.reader().getMembership());
     StateOffer settled = getSettledState(snapshot, object);
@@ -119,10 +124,11 @@ public final class BackupDownloader {
             calls.callAllHosts(
                 listSourceHosts(roster), host -> hosts.fetchStateOffers(host, object)),
             settled,
+            /* prefersSettled= */ options.sourceNames().isEmpty(),
             snapshot.reader().listGroupHosts(object),
             roster);
     if (offers.isEmpty()) {
-      throw new IOException("no host that answered has a copy; " + groupError.getMessage());
+      throw new IOException("no host that answered has a copy; " + reason);
     }
     RankedOffer best = offers.getFirst();
     UncertifiedState uncertified = null;
@@ -130,11 +136,9 @@ public final class BackupDownloader {
       if (!options.allowsStale()) {
         throw new IOException(
             "no host that answered has its settled checkpoint at height %d; --allow-stale accepts a state at height %d; %s"
-                .formatted(settled.getHeight(), best.offer().getHeight(), groupError.getMessage()));
+                .formatted(settled.getHeight(), best.offer().getHeight(), reason));
       }
-      progress.accept(
-          "object %d: its group does not supply the settled checkpoint: %s"
-              .formatted(object, groupError.getMessage()));
+      progress.accept("object %d: %s".formatted(object, reason));
       progress.accept(
           "object %d: the newest height of each copy is %s; --source selects hosts"
               .formatted(object, collectNewestHeights(offers, roster)));

@@ -22,13 +22,14 @@ final class OfferRanking {
   private OfferRanking() {}
 
   /**
-   * The settled checkpoint comes first. Later states follow: the newest that a majority of the
-   * group's up-to-date domains offer, so that a minority cannot win by claiming a great height.
-   * Older states come last, the newest first.
+   * The settled checkpoint comes first if {@code prefersSettled}. Later states follow: the newest
+   * that a majority of the group's up-to-date domains offer, so that a minority cannot win by
+   * claiming a great height. Older states come last, the newest first.
    */
   static List<RankedOffer> rankOffers(
       Map<Integer, StateOffers> offersByHost,
       StateOffer settled,
+      boolean prefersSettled,
       List<Integer> groupHosts,
       Roster roster) {
     Map<StateOffer, List<Integer>> hostsByOffer = new LinkedHashMap<>();
@@ -53,7 +54,8 @@ final class OfferRanking {
     int majority = votingDomains.size() / 2 + 1;
     return hostsByOffer.keySet().stream()
         .sorted(
-            Comparator.<StateOffer, Boolean>comparing(settled::equals)
+            Comparator.<StateOffer, Boolean>comparing(
+                    offer -> prefersSettled && offer.equals(settled))
                 .thenComparingInt(
                     offer -> Math.min(majority, votesByOffer.getOrDefault(offer, Set.of()).size()))
                 .thenComparingLong(StateOffer::getHeight)

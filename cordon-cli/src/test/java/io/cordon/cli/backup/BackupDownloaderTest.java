@@ -98,6 +98,13 @@ class BackupDownloaderTest {
   }
 
   @Test
+  void namedSourcesSupplyTheWritesAfterTheSettledCheckpoint() throws Exception {
+    storeStates(0, SETTLED_HEIGHT, 12);
+    assertThat(downloadObject(true).uncertified()).isNull();
+    assertThat(downloadObject(true, "d00-h00").getHeight()).isEqualTo(12);
+  }
+
+  @Test
   void anObjectWithoutACopyFails() {
     assertThatThrownBy(() -> downloadObject(true))
         .hasMessageContaining("object 0 cannot be backed up: no host that answered has a copy");
