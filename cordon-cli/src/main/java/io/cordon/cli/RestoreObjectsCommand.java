@@ -1,16 +1,19 @@
 package io.cordon.cli;
 
+import io.cordon.cli.backup.NewerCopies;
 import io.cordon.cli.backup.ObjectBackup;
 import io.cordon.client.CordonClient;
 import io.cordon.client.VerifiedState;
 import io.cordon.manager.HostDirectory;
 import io.cordon.manager.StateFile;
 import io.cordon.protocol.Views;
+import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.OperatorChange;
 import io.cordon.protocol.proto.View;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -34,7 +37,7 @@ final class RestoreObjectsCommand implements Callable<Integer> {
 
   @Option(
       names = "--discard-members",
-      description = "Restore although members remain, which may have newer data.")
+      description = "Restore although members or other copies remain, which may have newer data.")
   boolean discardsMembers;
 
   @Option(
@@ -56,6 +59,8 @@ final class RestoreObjectsCommand implements Callable<Integer> {
     try (CordonClient client = genesis.connectClient()) {
       List<Integer> objects = objectOptions.listObjects(client.getCluster());
       VerifiedState state = client.fetchStatus(TIMEOUT_MS);
+      Map<Integer, HostStatus> statuses =
+          discardsMembers ? Map.of() : client.queryHosts(TIMEOUT_MS);
       BackupReport report = new BackupReport(output, objects);
       OperatorChange.Builder change =
           OperatorChange.newBuilder().setSequence(state.getStanding().getOperatorSequence());
@@ -72,6 +77,7 @@ final class RestoreObjectsCommand implements Callable<Integer> {
         ObjectBackup backup =
             uncertifiedOptions.openBackup(client.getCluster(), backupDirectory).readObject(object);
         report.addObject(backup);
+        NewerCopies.checkNoNewerCopy(state.getRoster(), statuses, object, backup.getHeight());
         long height = state.getHead(object).getHeight();
         output.printProgress(
             "The restore discards %d later heights. Before submitting, copy %s into %s/ of every host directory."

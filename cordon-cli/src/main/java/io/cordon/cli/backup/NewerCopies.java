@@ -1,0 +1,36 @@
+package io.cordon.cli.backup;
+
+import io.cordon.protocol.Roster;
+import io.cordon.protocol.proto.HostStatus;
+import io.cordon.protocol.proto.ReplicaStatus;
+import java.io.IOException;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Keeps a restore from discarding writes that a running host still has. */
+public final class NewerCopies {
+  private NewerCopies() {}
+
+  /** Throws if a host reports a copy of {@code object} above {@code backupHeight}, in any role. */
+  public static void checkNoNewerCopy(
+      Roster roster, Map<Integer, HostStatus> statuses, int object, long backupHeight)
+      throws IOException {
+    Map<String, Long> heightsByHost = new TreeMap<>();
+    statuses.forEach(
+        (host, status) -> {
+          for (ReplicaStatus copy : status.getReplicasList()) {
+            if (copy.getObject() == object
+                && copy.getStateBytes() > 0
+                && copy.getExecutedHeight() > backupHeight) {
+              heightsByHost.merge(
+                  roster.getHost(host).getName(), copy.getExecutedHeight(), Math::max);
+            }
+          }
+        });
+    if (!heightsByHost.isEmpty()) {
+      throw new IOException(
+          "the backup has object %d at height %d, but hosts have newer copies: %s; save one with 'cordon backup --allow-stale --object %d', or see --discard-members"
+              .formatted(object, backupHeight, heightsByHost, object));
+    }
+  }
+}

@@ -1,0 +1,26 @@
+package io.cordon.cli.backup;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cordon.fixtures.TestCluster;
+import io.cordon.protocol.Roster;
+import io.cordon.protocol.proto.HostStatus;
+import java.io.IOException;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class NewerCopiesTest {
+  private final Roster roster = TestCluster.newBuilder().setDomains(4, 1).build().getRoster();
+
+  @Test
+  void onlyALoadedCopyOfTheObjectAboveTheBackupPreventsARestore() throws IOException {
+    HostStatus.Builder status = HostStatus.newBuilder();
+    status.addReplicasBuilder().setPhase("retired").setExecutedHeight(23).setStateBytes(100);
+    status.addReplicasBuilder().setPhase("transferring").setExecutedHeight(24);
+    status.addReplicasBuilder().setObject(1).setExecutedHeight(99).setStateBytes(100);
+    Map<Integer, HostStatus> statuses = Map.of(2, status.build());
+    NewerCopies.checkNoNewerCopy(roster, statuses, 0, 23);
+    assertThatThrownBy(() -> NewerCopies.checkNoNewerCopy(roster, statuses, 0, 22))
+        .hasMessageContaining("{d02-h00=23}");
+  }
+}
