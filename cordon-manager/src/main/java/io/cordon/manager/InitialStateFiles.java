@@ -20,6 +20,11 @@ record InitialStateFiles(Path directory, Genesis genesis) implements InitialStat
   }
 
   @Override
+  public boolean hasState(int object, ByteString root) {
+    return StateFile.hasRoot(StateFile.getPath(directory, object), root);
+  }
+
+  @Override
   public Optional<ObjectState> loadRestoredState(int object, ByteString root) {
     try {
       return Optional.of(StateFile.readState(StateFile.getPath(directory, object), root));

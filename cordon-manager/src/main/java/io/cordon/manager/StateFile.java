@@ -64,14 +64,7 @@ public final class StateFile {
   public static ObjectState readState(Path file, ByteString expectedRoot) throws IOException {
     try (DataInputStream input =
         new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
-      if (!Arrays.equals(input.readNBytes(MAGIC.length), MAGIC)) {
-        throw new InvalidMessageException("is not a state file");
-      }
-      int version = input.readInt();
-      if (version != FORMAT_VERSION) {
-        throw new InvalidMessageException(
-            "has format version %d, expected %d", version, FORMAT_VERSION);
-      }
+      readHeader(input);
       StateAssembler assembler = new StateAssembler(expectedRoot);
       for (int index = 0; !assembler.isComplete(); index++) {
         assembler.addChunk(StateChunk.verifyChunk(expectedRoot, index, readChunk(input)));
@@ -84,6 +77,29 @@ public final class StateFile {
       throw new InvalidFileException(file, "is truncated");
     } catch (InvalidMessageException e) {
       throw new InvalidFileException(file, String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Returns whether {@code file} can be read and starts with a chunk of {@code expectedRoot}. */
+  static boolean hasRoot(Path file, ByteString expectedRoot) {
+    try (DataInputStream input = new DataInputStream(Files.newInputStream(file))) {
+      readHeader(input);
+      StateChunk.verifyChunk(expectedRoot, 0, readChunk(input));
+      return true;
+    } catch (IOException | InvalidMessageException e) {
+      return false;
+    }
+  }
+
+  private static void readHeader(DataInputStream input)
+      throws IOException, InvalidMessageException {
+    if (!Arrays.equals(input.readNBytes(MAGIC.length), MAGIC)) {
+      throw new InvalidMessageException("is not a state file");
+    }
+    int version = input.readInt();
+    if (version != FORMAT_VERSION) {
+      throw new InvalidMessageException(
+          "has format version %d, expected %d", version, FORMAT_VERSION);
     }
   }
 

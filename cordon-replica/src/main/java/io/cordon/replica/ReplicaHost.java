@@ -58,6 +58,7 @@ public final class ReplicaHost {
   private final RequestStatistics requestStatistics;
   private final TransferServer transferServer;
   private final LocalStates localStates;
+  private final UnlistedSources unlistedSources;
   private final Witness witness;
   private final long startTimeMs;
   private final long processId;
@@ -77,6 +78,7 @@ public final class ReplicaHost {
     processId = context.environment.getRandom().nextLong() | 1;
     transferServer = new TransferServer(context, replicas);
     localStates = new LocalStates(context, replicas);
+    unlistedSources = new UnlistedSources(context, replicas);
     witness =
         new Witness(
             context.probes,
@@ -90,6 +92,8 @@ public final class ReplicaHost {
     witness.start();
     new ProgressReporter(context, replicas).start();
     context.environment.scheduleRepeating(ReplicaContext.TICK_MS, replicas::handleTick);
+    context.environment.scheduleRepeating(
+        UnlistedSources.OFFER_INTERVAL_MS, unlistedSources::sendOffers);
     registerGauge("copies", "Local copies, retired ones included", _ -> 1);
     registerGauge("state_bytes", "Size of the copies' states", c -> c.execution.getStateBytes());
     registerGauge("unanswered_calls", "Admitted requests", c -> c.proposer.getUnansweredCount());
@@ -145,10 +149,10 @@ public final class ReplicaHost {
     witness.applyStatus(status);
   }
 
-  /** Returns whether {@code host} is, or recently was, in the group of a local copy. */
+  /** Returns whether {@code host} is a recent peer or a source of a local copy. */
   public boolean isGroupPeer(int host) {
     for (Replica copy : replicas.listCopies()) {
-      if (copy.role.isRecentPeer(host)) {
+      if (copy.role.isRecentPeer(host) || copy.role.offeredSources.hasHost(host)) {
         return true;
       }
     }
@@ -309,6 +313,10 @@ public final class ReplicaHost {
   private void handleTransferMessage(int host, TransferMessage message) {
     message.getHistoryRequestsList().forEach(r -> transferServer.serveHistory(host, r));
     message.getChunkRequestsList().forEach(r -> transferServer.serveChunk(host, r));
+    message.getChunkRequestsList().forEach(r -> unlistedSources.openRequestedFile(host, r));
+    message.getOfferedObjectsList().stream()
+        .limit(context.cluster.getObjectCount())
+        .forEach(object -> unlistedSources.acceptOffer(host, object));
     for (ChunkReply reply : message.getChunkRepliesList()) {
       for (Replica copy : replicas.getCopies(reply.getRequest().getObject())) {
         copy.loader.acceptReply(host, reply);

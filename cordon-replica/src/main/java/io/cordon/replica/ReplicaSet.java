@@ -116,6 +116,12 @@ final class ReplicaSet {
     }
   }
 
+  /** Creates a copy without an id from the state file of {@code origin}, to serve as a source. */
+  void createRetiredCopy(int object, Checkpoint origin) {
+    LOG.info("Loading the state file of object {} as a source", object);
+    createCopy(createHeadUpdate(object), /* replicaId= */ 0, origin, /* maySign= */ false);
+  }
+
   void submitResignations() {
     nextResignationMs = context.getNowMs() + RESIGNATION_REPEAT_MS;
     if (resignedIds.isEmpty()) {

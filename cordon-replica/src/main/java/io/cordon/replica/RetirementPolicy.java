@@ -169,7 +169,7 @@ final class RetirementPolicy {
         : Views.getLastUndisputed(role.getGroup()).getHeight();
   }
 
-  private static boolean lacksState(Replica copy) {
+  static boolean lacksState(Replica copy) {
     return copy.loader.hasFailed() || copy.loader.isDownloading();
   }
 

@@ -50,7 +50,7 @@ final class TransferServer {
       if (replica.role.isRecentPeer(host)) {
         TransferMessage.Builder reply = TransferMessage.newBuilder();
         addEntries(host, replica.order, request, reply);
-        addBatches(host, replica.batches, request.getBatchDigestsList(), servedDigests, reply);
+        addBatches(host, replica, request.getBatchDigestsList(), servedDigests, reply);
         if (reply.getEntriesCount() + reply.getBatchesCount() > 0) {
           context.outbox.sendTransfer(host, reply);
         }
@@ -69,7 +69,11 @@ final class TransferServer {
                   host, request.getHeight(), request.getStateRoot(), context.getNowMs())
               instanceof ObjectState state
           && !request.getPinOnly()
-          && quotas.tryAdmitChunk(requester, isUrgent(replica.role, requester), state)) {
+          && quotas.tryAdmitChunk(
+              requester,
+              isUrgent(replica.role, requester),
+              RetirementPolicy.mayBeOnlySource(replica),
+              state)) {
         int index = request.getIndex() % state.getChunkCount();
         context.exportQueue.addJob(
             host,
@@ -134,13 +138,16 @@ final class TransferServer {
 
   private void addBatches(
       int host,
-      BatchStore batches,
+      Replica replica,
       List<ByteString> digests,
       Set<ByteString> servedDigests,
       TransferMessage.Builder reply) {
+    BatchStore batches = replica.batches;
     int byteCount = 0;
     for (ByteString digest : digests) {
-      if (batches.findBatch(digest) instanceof StoredBatch stored && servedDigests.add(digest)) {
+      if (batches.findBatch(digest) instanceof StoredBatch stored
+          && replica.role.mayRead(host, stored)
+          && servedDigests.add(digest)) {
         byteCount += stored.sizeBytes;
         if (byteCount > MAX_BATCH_BYTES_PER_REPLY) {
           break;

@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cordon.execution.StateChunk;
 import io.cordon.fixtures.SimulatedNetwork;
 import io.cordon.fixtures.SimulatedStorage;
+import io.cordon.protocol.Messages;
 import io.cordon.protocol.proto.ReplicaStatus;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.Table;
+import io.cordon.replica.proto.TransferMessage;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -45,25 +47,31 @@ class RetirementTest {
 
   @Test
   void aCopyWithADamagedSnapshotKeepsTheBatchesThatAnotherCopyLacks() {
-    harness.runLoad(0, 1_500);
-    harness.cluster.runForMs(2_000);
-    harness.incrementCounter(0);
-    harness.cluster.runForMs(200);
-    harness.getHost(2).crash();
-    long count = harness.incrementCounter(0);
-    harness.getHost(HOST).crash();
-    removeAllMembers();
-    SimulatedStorage storage = harness.getHost(HOST).getSnapshotStorage();
-    SimulatedStorage.Image image = storage.copyImage();
-    image.entries().keySet().removeIf(key -> key.table() == Table.REPLICA_SNAPSHOTS);
-    storage.restoreImage(image);
-    harness.getHost(HOST).restart();
-    harness.cluster.runForMs(1_000);
-
-    harness.getHost(2).restart();
+    long count = splitStateAndLastBatch();
 
     rebuildGroup();
+
     assertThat(harness.incrementCounter(5)).isEqualTo(count + 1);
+  }
+
+  @Test
+  void aCandidateGetsABatchFromItsOwnHostsRetiredCopy() {
+    splitStateAndLastBatch();
+    harness
+        .cluster
+        .getNetwork()
+        .addFilter(
+            (_, to, channel, frame) ->
+                to != 2
+                    || channel != Channel.TRANSFER
+                    || Messages.parseTrusted(TransferMessage.parser(), frame).getBatchesCount()
+                        == 0);
+
+    harness.group.addCandidate(HOST);
+
+    harness.waitUntil(() -> harness.group.findMember(HOST) != null, 3_000);
+    assertThat(harness.listPayloads(HOST))
+        .allMatch(payload -> payload.getMissingBatchesCount() == 0);
   }
 
   @Test
@@ -139,6 +147,26 @@ class RetirementTest {
 
     assertThat(harness.log.resignedIds).containsExactly(replicaId);
     assertThat(listCopies()).hasSize(3).filteredOn(copy -> copy.getStateBytes() > 0).hasSize(1);
+  }
+
+  /** Leaves the state on host 2 and the last batch on {@link #HOST}, and returns the count. */
+  private long splitStateAndLastBatch() {
+    harness.runLoad(0, 1_500);
+    harness.cluster.runForMs(2_000);
+    harness.incrementCounter(0);
+    harness.cluster.runForMs(200);
+    harness.getHost(2).crash();
+    long count = harness.incrementCounter(0);
+    harness.getHost(HOST).crash();
+    removeAllMembers();
+    SimulatedStorage storage = harness.getHost(HOST).getSnapshotStorage();
+    SimulatedStorage.Image image = storage.copyImage();
+    image.entries().keySet().removeIf(key -> key.table() == Table.REPLICA_SNAPSHOTS);
+    storage.restoreImage(image);
+    harness.getHost(HOST).restart();
+    harness.cluster.runForMs(1_000);
+    harness.getHost(2).restart();
+    return count;
   }
 
   /** Returns the filter that has kept the copy from following {@code loadMs} of requests. */

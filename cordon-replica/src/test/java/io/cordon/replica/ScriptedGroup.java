@@ -31,6 +31,7 @@ final class ScriptedGroup {
 
   final List<OrderEntry> entries = new ArrayList<>();
   final List<Checkpoint> checkpoints = new ArrayList<>();
+  final List<Member> formerMembers = new ArrayList<>();
   final List<Join> joins = new ArrayList<>();
   final Set<CheckpointReport> reports = new LinkedHashSet<>();
   final Map<Long, Integer> hostsByReplica = new HashMap<>();
@@ -43,7 +44,6 @@ final class ScriptedGroup {
   private final int object;
   private final View.Builder view;
   private final List<Member> candidates = new ArrayList<>();
-  private final List<Member> formerMembers = new ArrayList<>();
   private final List<CopyBinding> copyBindings = new ArrayList<>();
   private final Map<ByteString, Set<Long>> voters = new HashMap<>();
   private final Map<ByteString, Long> orderedHeights = new HashMap<>();

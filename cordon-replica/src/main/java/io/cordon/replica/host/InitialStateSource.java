@@ -22,4 +22,12 @@ public interface InitialStateSource {
   default Optional<ObjectState> loadRestoredState(int object, ByteString root) {
     return Optional.empty();
   }
+
+  /** Returns whether a state with {@code root} is likely to load. It runs off the event loop. */
+  default boolean hasState(int object, ByteString root) {
+    return loadRestoredState(object, root)
+        .or(() -> loadState(object))
+        .filter(state -> state.hasRoot(root))
+        .isPresent();
+  }
 }

@@ -50,6 +50,10 @@ public final class BatchStore {
     public boolean isOrdered() {
       return height > 0;
     }
+
+    long getHeight() {
+      return height;
+    }
   }
 
   private final Storage storage;

@@ -29,10 +29,13 @@ public final class ReplicaRole {
   public static final int FORMAT_VERSION = 1;
   private static final int MAX_RECENT_VIEWS = 16;
 
+  public final OfferedSources offeredSources = new OfferedSources();
+
   private final Storage storage;
   private final long partition;
   private final TreeMap<Long, View> recentViews = new TreeMap<>();
   private final BitSet recentPeers = new BitSet();
+  private final ReadLimits readLimits = new ReadLimits();
 
   /**
    * The latest checkpoint's height when each host last had a candidate. A cancelled candidate needs
@@ -67,6 +70,10 @@ public final class ReplicaRole {
       recentViews.pollFirstEntry();
     }
     updateRecentPeers(previousCandidates);
+    readLimits.updateGroup(group);
+    if (Views.hasQuorum(view)) {
+      offeredSources.clearOffers();
+    }
     Member self = Views.findByReplicaId(view.getMembersList(), getReplicaId());
     member = self != null && record.getMaySign() && !hasJoinedWithOtherCopy();
     // The origin was listed when the copy was created, and only voiding lowers the latest one.
@@ -251,6 +258,12 @@ public final class ReplicaRole {
     return host >= 0 && recentPeers.get(host);
   }
 
+  /** Returns whether the recent peer {@code host} may have the requests of {@code batch}. */
+  public boolean mayRead(int host, BatchStore.StoredBatch batch) {
+    return (batch.isOrdered() ? batch.getHeight() : Long.MAX_VALUE)
+        <= readLimits.getLastHeight(host);
+  }
+
   private void updateRecentPeers(List<Member> previousCandidates) {
     if (hasGroup()) {
       long latestHeight = getLatestCheckpoint().getHeight();
@@ -274,7 +287,9 @@ public final class ReplicaRole {
   public List<Integer> listSourceHosts(int localHost) {
     List<Member> holders = new ArrayList<>(group.getView().getMembersList());
     holders.addAll(group.getFormerMembersList());
-    return listOtherHosts(holders, localHost).stream().distinct().toList();
+    List<Integer> hosts = listOtherHosts(holders, localHost);
+    hosts.addAll(offeredSources.listHosts());
+    return hosts.stream().distinct().toList();
   }
 
   /** Returns the hosts of {@code replicas} other than {@code localHost}. */

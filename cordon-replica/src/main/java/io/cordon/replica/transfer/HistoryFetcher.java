@@ -178,15 +178,14 @@ public final class HistoryFetcher {
 
   private void sendRequest(HistoryRequest.Builder request) {
     List<Integer> sources = role.listSourceHosts(context.localHost);
-    if (sources.isEmpty()) {
-      return;
-    }
     Set<Integer> targets = new LinkedHashSet<>();
     if (sources.contains(preferredHost)) {
       targets.add(preferredHost);
     }
     if (stalledTicks > 0) {
       targets.addAll(sources);
+      // A retired copy of this host can be the only holder.
+      targets.add(context.localHost);
     }
     for (int i = 0; i < sources.size() && targets.size() < 2; i++) {
       targets.add(sources.get(Math.floorMod(rotation++, sources.size())));

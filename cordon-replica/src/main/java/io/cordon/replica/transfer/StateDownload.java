@@ -159,6 +159,7 @@ final class StateDownload {
   void handleTick() {
     if (++periodTicks == PROGRESS_PERIOD_TICKS) {
       assessProgress();
+      removeUnlistedSources();
     }
     long nowMs = context.getNowMs();
     // Sources take turns at a paced download, so that a silent one cannot take every request.
@@ -201,6 +202,19 @@ final class StateDownload {
     paced = false;
   }
 
+  /** Otherwise a domain could add one source after another with its offers. */
+  private void removeUnlistedSources() {
+    List<Integer> listedHosts = role.listSourceHosts(context.localHost);
+    sources
+        .values()
+        .removeIf(
+            source ->
+                source.failing
+                    && !source.corrupt
+                    && source.host != context.localHost
+                    && !listedHosts.contains(source.host));
+  }
+
   private void acceptChunk(Source source, ByteString bytes, Optional<StateChunk> verified) {
     source.verifyingCount--;
     if (stopped) {
@@ -211,7 +225,7 @@ final class StateDownload {
       return;
     }
     StateChunk chunk = verified.get();
-    source.window = Math.clamp(TOTAL_WINDOW / sources.size(), MIN_WINDOW, MAX_WINDOW);
+    source.window = Math.clamp(TOTAL_WINDOW / Math.max(1, sources.size()), MIN_WINDOW, MAX_WINDOW);
     source.refusalCount = 0;
     if (!chunkCountKnown) {
       listMissingChunks(chunk.getChunkCount());

@@ -65,14 +65,21 @@ public final class TransferQuotas {
         context.clusterState.getRoster(), host, byteCount, context.getNowMs());
   }
 
-  public boolean tryAdmitChunk(Member requester, boolean urgent, ObjectState state) {
+  /**
+   * A restart discards the received chunks. A group with a quorum can wait for another candidate;
+   * one that {@code lacksQuorum} gets its repeats at the background rate.
+   */
+  public boolean tryAdmitChunk(
+      Member requester, boolean urgent, boolean lacksQuorum, ObjectState state) {
     Roster roster = context.clusterState.getRoster();
     int host = requester.getHost();
     long byteCount = Math.min(StateChunk.SPAN_BYTES, state.getByteCount());
     int servedCount =
         chunkCountsByReplica.get(requester.getReplicaId()) instanceof Integer count ? count : 0;
     if (servedCount >= FREE_STATE_COPIES * state.getChunkCount() + FREE_EXTRA_CHUNKS) {
-      return tryChargeRepeat(host, byteCount);
+      return lacksQuorum
+          ? backgroundLimiter.tryAcquire(roster, host, byteCount, context.getNowMs())
+          : tryChargeRepeat(host, byteCount);
     }
     long costBytes = byteCount * (context.admissionWindow.isLimited() ? SATURATED_COST_FACTOR : 1);
     if (!urgent && !backgroundLimiter.tryAcquire(roster, host, costBytes, context.getNowMs())) {

@@ -1,0 +1,127 @@
+package io.cordon.replica;
+
+import com.google.protobuf.ByteString;
+import io.cordon.execution.ObjectState;
+import io.cordon.protocol.Roster;
+import io.cordon.protocol.Views;
+import io.cordon.protocol.proto.Checkpoint;
+import io.cordon.protocol.proto.Group;
+import io.cordon.replica.host.ReplicaContext;
+import io.cordon.replica.proto.ChunkRequest;
+import io.cordon.replica.proto.TransferMessage;
+import io.cordon.replica.store.ReplicaRole;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Makes the data that the log does not know of available to a rebuild: the copy of a former spare
+ * or of a member that is no longer listed, and state files. Their host offers them to the
+ * candidates of a group that lacks a quorum, and loads a file when it is asked for a chunk.
+ */
+final class UnlistedSources {
+  static final long OFFER_INTERVAL_MS = 1_000;
+
+  /** Operators can add a state file at any time. Each check reads one chunk. */
+  private static final long FILE_CHECK_INTERVAL_MS = 20_000;
+
+  private record FileCheck(ByteString stateRoot, boolean usable, long timeMs) {}
+
+  private final ReplicaContext context;
+  private final ReplicaSet replicas;
+  private final Map<Integer, FileCheck> fileChecksByObject = new HashMap<>();
+
+  UnlistedSources(ReplicaContext context, ReplicaSet replicas) {
+    this.context = context;
+    this.replicas = replicas;
+  }
+
+  void sendOffers() {
+    for (int object = 0; object < context.cluster.getObjectCount(); object++) {
+      Group group = context.clusterState.getGroup(object);
+      if (group.getCandidatesCount() > 0
+          && !Views.hasQuorum(group.getView())
+          && Views.findByHost(group.getView().getMembersList(), context.localHost) == null
+          && !isFormerMember(group)
+          && (hasLoadedState(object, group) || hasStateFile(object, group))) {
+        for (int host : ReplicaRole.listOtherHosts(group.getCandidatesList(), context.localHost)) {
+          context.outbox.sendTransfer(host, TransferMessage.newBuilder().addOfferedObjects(object));
+        }
+      }
+    }
+  }
+
+  void acceptOffer(int host, int object) {
+    Roster roster = context.clusterState.getRoster();
+    for (Replica copy : replicas.getCopies(object)) {
+      if (roster.isActiveHost(host) && RetirementPolicy.mayBeOnlySource(copy)) {
+        copy.role.offeredSources.addOffer(host, roster.getDomainOf(host), context.getNowMs());
+        copy.loader.addSources();
+      }
+    }
+  }
+
+  /** Creates a retired copy from the state file, if {@code host} needs it and no copy has it. */
+  void openRequestedFile(int host, ChunkRequest request) {
+    int object = request.getObject();
+    if (!context.cluster.isKnownObject(object)) {
+      return;
+    }
+    Group group = context.clusterState.getGroup(object);
+    if (Views.isPlacedOn(group, host)
+        && (!Views.hasQuorum(group.getView()) || isFormerMember(group))
+        && replicas.getCopies(object).stream().noneMatch(copy -> coversCheckpoint(copy, group))
+        && hasStateFile(object, group)
+        // A copy can be evicted only when it has a snapshot, so files are loaded one at a time.
+        && replicas.listCopies().stream().noneMatch(UnlistedSources::isLoadingFile)) {
+      Checkpoint checkpoint = Views.getLastUndisputed(group);
+      // A file with a damaged later chunk is not read again until the next check.
+      recordFileCheck(object, checkpoint.getStateRoot(), /* usable= */ false);
+      replicas.createRetiredCopy(object, checkpoint);
+    }
+  }
+
+  private boolean isFormerMember(Group group) {
+    return Views.findByHost(group.getFormerMembersList(), context.localHost) != null;
+  }
+
+  private boolean hasLoadedState(int object, Group group) {
+    return replicas.getCopies(object).stream()
+        .anyMatch(copy -> copy.checkpoints.isAgreed(Views.getLastUndisputed(group)));
+  }
+
+  /** Returns the result of the last check of the file, and starts the next one if it is due. */
+  private boolean hasStateFile(int object, Group group) {
+    Checkpoint checkpoint = Views.getLastUndisputed(group);
+    ByteString root = checkpoint.getStateRoot();
+    if ((checkpoint.getHeight() > 0 && !checkpoint.getRestored())
+        || ObjectState.EMPTY.hasRoot(root)) {
+      return false;
+    }
+    if (fileChecksByObject.get(object) instanceof FileCheck check
+        && check.stateRoot().equals(root)
+        && context.getNowMs() - check.timeMs() < FILE_CHECK_INTERVAL_MS) {
+      return check.usable();
+    }
+    recordFileCheck(object, root, /* usable= */ false);
+    context.environment.compute(
+        () -> context.initialStates.hasState(object, root),
+        usable -> recordFileCheck(object, root, usable));
+    return false;
+  }
+
+  private void recordFileCheck(int object, ByteString stateRoot, boolean usable) {
+    fileChecksByObject.put(object, new FileCheck(stateRoot, usable, context.getNowMs()));
+  }
+
+  private static boolean coversCheckpoint(Replica copy, Group group) {
+    return !RetirementPolicy.lacksState(copy)
+        && copy.execution.getExecutedHeight() >= Views.getLastUndisputed(group).getHeight();
+  }
+
+  private static boolean isLoadingFile(Replica copy) {
+    return copy.role.isRetired()
+        && copy.snapshots.getManifest() == null
+        && !copy.execution.hasState()
+        && !RetirementPolicy.lacksState(copy);
+  }
+}
