@@ -90,6 +90,11 @@ final class ChangeFiles {
                 + Digests.formatHex(action.getSetService().getJarDigest()));
       }
     }
+    if (change.hasPreviousRetentionMs()) {
+      lines.add(
+          "  previous_retention_ms: entries that expired over %d ms ago are deleted; this must be the retention in force"
+              .formatted(change.getPreviousRetentionMs()));
+    }
     if (change.getAllowStall()) {
       lines.add("  allow_stall: the cluster may stop until the added or moved hosts have started");
     }

@@ -34,6 +34,7 @@ final class ChangePrepareCommand implements Callable<Integer> {
   boolean allowsStall;
 
   @Mixin ChangeChecks checks;
+  @Mixin ServiceOptions services;
 
   @CommandLine.Parameters(
       paramLabel = "FILE",
@@ -58,6 +59,9 @@ final class ChangePrepareCommand implements Callable<Integer> {
               .setAllowStall(allowsStall)
               .build();
       change = checks.addAllowedLoss(change, current.standing());
+      change =
+          PreviousRetention.addToChange(
+              change, current.standing(), services.createCatalog(genesis.file), checks.force);
       checks.checkChange(client, history, change);
       ChangeFiles.writeUnsignedChange(changeFile, change, output);
       return CordonCommand.EXIT_SUCCESS;

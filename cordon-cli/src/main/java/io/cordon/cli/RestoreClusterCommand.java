@@ -65,8 +65,7 @@ final class RestoreClusterCommand implements Callable<Integer> {
     adoptConfig(spec, source, newest);
     ServiceSpec savedService = spec.getService();
     UnaryOperator<ObjectState> migration =
-        state ->
-            StateMigration.migrateState(state, savedService, newest.getStatement().getLogTimeMs());
+        state -> StateMigration.migrateBackupState(state, savedService, newest);
     spec.setService(savedService.withCurrentRevision());
     List<Integer> objects = IntStream.range(0, source.getObjectCount()).boxed().toList();
     BackupReport report = new BackupReport(output, objects);

@@ -104,7 +104,8 @@ public final class BatchExecutor {
       this.service = service;
       usedUnits =
           state.applyRetention(
-              ExpiryHorizon.findRetentionMs(service, clients.getConfig().getService()));
+              ExpiryHorizon.findRetentionMs(service, clients.getConfig().getService()),
+              ExpiryHorizon.getMinHorizonMs(clients.getConfig()));
     }
 
     Result.Builder executeRequest(SignedRequest signedRequest, ByteString digest, int index) {

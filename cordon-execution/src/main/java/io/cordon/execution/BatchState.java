@@ -33,7 +33,7 @@ final class BatchState {
    * Advances the {@link ExpiryHorizon} before the first request, and returns the units that it
    * used.
    */
-  long applyRetention(OptionalLong retentionMs) {
+  long applyRetention(OptionalLong retentionMs, long minHorizonMs) {
     if (retentionMs.isEmpty()) {
       return 0;
     }
@@ -41,6 +41,7 @@ final class BatchState {
     horizonMs =
         Math.max(
             ExpiryHorizon.decodeHorizonMs(stored.entry()), logTimeMs - retentionMs.getAsLong());
+    horizonMs = Math.max(horizonMs, minHorizonMs);
     putEntry(ExpiryHorizon.KEY, ExpiryHorizon.encodeHorizon(horizonMs));
     return (long) stored.proofBytes() + TrieNode.PAGE_BYTES;
   }

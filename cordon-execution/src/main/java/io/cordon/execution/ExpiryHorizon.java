@@ -2,6 +2,7 @@ package io.cordon.execution;
 
 import com.google.protobuf.ByteString;
 import io.cordon.api.Service;
+import io.cordon.protocol.proto.ExecutionConfig;
 import io.cordon.protocol.proto.ServiceVersion;
 import java.nio.ByteBuffer;
 import java.util.Map;
@@ -32,6 +33,22 @@ public final class ExpiryHorizon {
       ServiceCall.rethrowLocalFailure(e);
       return OptionalLong.of(Long.MAX_VALUE);
     }
+  }
+
+  static long getMinHorizonMs(ExecutionConfig config) {
+    return config.getMinHorizonMs() == 0 ? Long.MIN_VALUE : config.getMinHorizonMs();
+  }
+
+  /**
+   * Stores the horizon of {@code config} in a state that will be read without that configuration.
+   */
+  public static ObjectState storeMinHorizon(ObjectState state, ExecutionConfig config) {
+    BatchState batch = new BatchState(state, /* logTimeMs= */ Long.MIN_VALUE);
+    if (decodeHorizonMs(batch.findEntry(KEY).entry()) >= getMinHorizonMs(config)) {
+      return state;
+    }
+    batch.putEntry(KEY, encodeHorizon(config.getMinHorizonMs()));
+    return batch.commitWrites();
   }
 
   static long decodeHorizonMs(Entry entry) {

@@ -43,7 +43,7 @@ public final class ServiceEntries {
   public ServiceEntries(ObjectState state, long logTimeMs, OptionalLong retentionMs) {
     this.state = state;
     BatchState batch = new BatchState(state, logTimeMs);
-    batch.applyRetention(retentionMs);
+    batch.applyRetention(retentionMs, /* minHorizonMs= */ Long.MIN_VALUE);
     horizonMs = batch.getHorizonMs();
   }
 

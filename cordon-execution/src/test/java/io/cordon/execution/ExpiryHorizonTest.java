@@ -2,7 +2,9 @@ package io.cordon.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cordon.protocol.ClientDirectory;
 import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.proto.ExecutionConfig;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
@@ -65,6 +67,32 @@ class ExpiryHorizonTest {
       }
       assertThat(harness.state.getEntryCount()).isEqualTo(expectedCount);
     }
+  }
+
+  @Test
+  void aLongerRetentionRevivesNothingBelowTheHorizonOfTheConfiguration() {
+    setMinHorizon(EXPIRY_MS - 1);
+    assertThat(countVisibleEntries(10_000, 50_000)).isEqualTo(ENTRY_COUNT);
+    setMinHorizon(EXPIRY_MS);
+    assertThat(countVisibleEntries(10_001, 50_000)).isZero();
+  }
+
+  @Test
+  void aRestoredStateKeepsTheHorizonOfItsConfiguration() {
+    assertThat(ExpiryHorizon.storeMinHorizon(harness.state, createConfig(0)))
+        .isSameAs(harness.state);
+    harness.state = ExpiryHorizon.storeMinHorizon(harness.state, createConfig(EXPIRY_MS - 1));
+    assertThat(countVisibleEntries(10_000, 50_000)).isEqualTo(ENTRY_COUNT);
+    harness.state = ExpiryHorizon.storeMinHorizon(harness.state, createConfig(EXPIRY_MS));
+    assertThat(countVisibleEntries(10_001, 50_000)).isZero();
+  }
+
+  private void setMinHorizon(long horizonMs) {
+    harness.clients = new ClientDirectory(harness.cluster.getGenesis(), createConfig(horizonMs));
+  }
+
+  private ExecutionConfig createConfig(long horizonMs) {
+    return harness.clients.getConfig().toBuilder().setMinHorizonMs(horizonMs).build();
   }
 
   private static ObjectState buildState(long expiresAtMs) {

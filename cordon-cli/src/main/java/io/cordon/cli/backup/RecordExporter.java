@@ -90,7 +90,7 @@ public final class RecordExporter {
   private void exportObject(int object, ObjectState state) throws IOException {
     ServiceEntries entries =
         new ServiceEntries(
-            StateMigration.migrateState(state, service, snapshot.getStatement().getLogTimeMs()),
+            StateMigration.migrateBackupState(state, service, snapshot),
             snapshot.getStatement().getLogTimeMs(),
             retentionMs);
     Set<ByteString> exportedKeyHashes = new HashSet<>();

@@ -1,6 +1,7 @@
 package io.cordon.cli.backup;
 
 import io.cordon.cli.setup.ServiceSpec;
+import io.cordon.execution.ExpiryHorizon;
 import io.cordon.execution.ObjectState;
 import io.cordon.execution.ServiceEntries;
 import io.cordon.prescriptions.ExpiryMigration;
@@ -10,13 +11,22 @@ import io.cordon.prescriptions.PrescriptionService;
 public final class StateMigration {
   private StateMigration() {}
 
+  /** Converts a state of the backup whose newest cluster state is {@code snapshot}. */
+  public static ObjectState migrateBackupState(
+      ObjectState state, ServiceSpec service, CertifiedSnapshot snapshot) {
+    return migrateState(
+        ExpiryHorizon.storeMinHorizon(state, snapshot.reader().getConfig()),
+        service,
+        snapshot.getStatement().getLogTimeMs());
+  }
+
   /**
    * Corrects the expiry times of the entries that revision 0 wrote. In a state of a later revision
    * it only raises them, which repairs the times that the restore of release 0.2.0 computed.
    *
    * @param service the version under which {@code state} was saved at {@code logTimeMs}
    */
-  public static ObjectState migrateState(ObjectState state, ServiceSpec service, long logTimeMs) {
+  static ObjectState migrateState(ObjectState state, ServiceSpec service, long logTimeMs) {
     if (service.jar() != null || !service.version().getName().equals(PrescriptionService.NAME)) {
       return state;
     }

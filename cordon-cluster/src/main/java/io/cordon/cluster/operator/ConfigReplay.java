@@ -16,6 +16,7 @@ public final class ConfigReplay {
   private final Map<Integer, Client> clients = new TreeMap<>();
   private ServiceVersion service;
   private long version;
+  private long minHorizonMs;
 
   public ConfigReplay(ClusterIdentity cluster) {
     service = cluster.getInitialConfig().getService();
@@ -42,12 +43,16 @@ public final class ConfigReplay {
     service = newService;
     clients.putAll(newClients);
     version++;
+    minHorizonMs =
+        OperatorChanges.computeMinHorizonMs(
+            minHorizonMs, outcome.getChange().getChange(), record.getLogTimeMs());
     return true;
   }
 
   public ExecutionConfig buildConfig() {
     return ExecutionConfig.newBuilder()
         .setVersion(version)
+        .setMinHorizonMs(minHorizonMs)
         .setService(service)
         .addAllClientOverrides(clients.values())
         .build();

@@ -16,6 +16,7 @@ import io.cordon.protocol.proto.Cause;
 import io.cordon.protocol.proto.ChangeFragment;
 import io.cordon.protocol.proto.ExecutionConfig;
 import io.cordon.protocol.proto.ManagementRecord;
+import io.cordon.protocol.proto.OperatorChange;
 import io.cordon.protocol.proto.OperatorChangeOutcome;
 import io.cordon.protocol.proto.OperatorPolicy;
 import io.cordon.protocol.proto.OperatorSignature;
@@ -121,7 +122,7 @@ public final class OperatorChanges {
     SignedOperatorChange.Builder change =
         Messages.parseMessage(SignedOperatorChange.parser(), encoding).toBuilder();
     if (change.hasChange() && !state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)) {
-      change.getChangeBuilder().clearAllowLossOfObjects();
+      change.getChangeBuilder().clearAllowLossOfObjects().clearPreviousRetentionMs();
     }
     return change.build();
   }
@@ -143,11 +144,21 @@ public final class OperatorChanges {
     }
     state.addRecord(ManagementRecord.newBuilder().setOperatorChange(outcome));
     if (plan != null) {
-      applyPlan(plan);
+      applyPlan(plan, change.getChange());
     }
   }
 
-  private void applyPlan(OperatorPlan plan) {
+  /**
+   * Returns the horizon of the configuration that {@code change} creates. An idle object stores no
+   * horizon, so a longer retention would otherwise revive its deleted entries.
+   */
+  static long computeMinHorizonMs(long previousHorizonMs, OperatorChange change, long logTimeMs) {
+    return change.hasPreviousRetentionMs()
+        ? Math.max(previousHorizonMs, logTimeMs - Math.max(0, change.getPreviousRetentionMs()))
+        : previousHorizonMs;
+  }
+
+  private void applyPlan(OperatorPlan plan, OperatorChange change) {
     state.operators.setPolicy(plan.policy).setProtocolVersion(plan.protocolVersion);
     if (plan.confirmedTimeMs != 0) {
       state.operators.setConfirmedTimeMs(plan.confirmedTimeMs);
@@ -168,7 +179,12 @@ public final class OperatorChanges {
         });
     ExecutionConfig config = plan.buildConfig(state.configs.getCurrent());
     if (!config.equals(state.configs.getCurrent())) {
-      state.configs.addConfig(config.toBuilder().setVersion(config.getVersion() + 1).build());
+      state.configs.addConfig(
+          config.toBuilder()
+              .setVersion(config.getVersion() + 1)
+              .setMinHorizonMs(
+                  computeMinHorizonMs(config.getMinHorizonMs(), change, state.getLogTimeMs()))
+              .build());
       state.changes.update.addConfigs(state.configs.getCurrent());
       state.progress.setLastConfigChangeLogTimeMs(state.getLogTimeMs());
       discardUnusedConfigs();

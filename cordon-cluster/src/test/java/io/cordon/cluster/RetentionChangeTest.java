@@ -1,0 +1,56 @@
+package io.cordon.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cordon.cluster.operator.ConfigReplay;
+import io.cordon.fixtures.TestCluster;
+import io.cordon.protocol.proto.ExecutionConfig;
+import io.cordon.protocol.proto.ManagementRecord;
+import io.cordon.protocol.proto.OperatorChange;
+import io.cordon.protocol.proto.ServiceVersion;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RetentionChangeTest {
+  private LogDriver driver = new LogDriver(TestCluster.newBuilder());
+
+  @Test
+  void theConfigurationKeepsTheHighestHorizonOfAllReplacedVersions() {
+    assertThat(new ChangeDriver(driver).applyChange(createChange(100))).isEmpty();
+    long horizonMs =
+        driver.records.stream()
+                .filter(ManagementRecord::hasOperatorChange)
+                .findFirst()
+                .orElseThrow()
+                .getLogTimeMs()
+            - 100;
+    assertThat(new ChangeDriver(driver).applyChange(createChange(Long.MAX_VALUE))).isEmpty();
+    assertThat(getConfig().getVersion()).isEqualTo(2);
+    assertThat(getConfig().getMinHorizonMs()).isPositive().isEqualTo(horizonMs);
+    ConfigReplay replay = new ConfigReplay(driver.cluster.getIdentity());
+    driver.records.forEach(replay::applyRecord);
+    assertThat(replay.buildConfig()).isEqualTo(getConfig());
+  }
+
+  @Test
+  void protocolVersion2IgnoresSuchAChangeLikeABuildThatDiscardsTheField() {
+    driver = new LogDriver(TestCluster.newBuilder().setProtocolVersion(2));
+    ChangeDriver changes = new ChangeDriver(driver);
+    changes.submitChange(changes.signChange(List.of(0, 1), createChange(100)));
+    assertThat(driver.clusterState.getStanding().getOperatorSequence()).isZero();
+  }
+
+  private ExecutionConfig getConfig() {
+    return driver.clusterState.getClients().getConfig();
+  }
+
+  private OperatorChange.Builder createChange(long previousRetentionMs) {
+    OperatorChange.Builder change =
+        OperatorChange.newBuilder().setPreviousRetentionMs(previousRetentionMs);
+    ServiceVersion service = getConfig().getService();
+    change
+        .addActionsBuilder()
+        .setSetService(service.toBuilder().setRevision(service.getRevision() + 1));
+    return change;
+  }
+}
