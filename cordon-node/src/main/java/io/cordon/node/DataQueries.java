@@ -100,9 +100,7 @@ final class DataQueries {
   }
 
   private HostStatus prepareRecovery(int object) {
-    HostStatus.Builder status = HostStatus.newBuilder();
-    replicas.prepareRecovery(object).ifPresent(status::addReplicas);
-    return status.build();
+    return HostStatus.newBuilder().addAllReplicas(replicas.prepareRecovery(object)).build();
   }
 
   private record Credentials(

@@ -43,7 +43,6 @@ import io.cordon.replica.proto.TransferMessage;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
@@ -239,8 +238,8 @@ public final class ReplicaHost {
   }
 
   /** Fences the host's member of {@code object} if that has failed, and returns its results. */
-  public Optional<ReplicaStatus> prepareRecovery(int object) {
-    return Optional.ofNullable(replicas.findMember(object)).map(Replica::prepareRecovery);
+  public List<ReplicaStatus> prepareRecovery(int object) {
+    return replicas.getCopies(object).stream().map(Replica::prepareRecovery).toList();
   }
 
   public List<ReplicaStatus> getStatuses() {

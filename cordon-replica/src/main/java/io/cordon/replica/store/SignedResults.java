@@ -81,7 +81,8 @@ public final class SignedResults {
     return record.build();
   }
 
-  private static ByteString hashHeader(ResultHeader header) {
+  /** The digests are compared with other hosts' {@code ReplicaStatus.result_digests}. */
+  public static ByteString hashHeader(ResultHeader header) {
     return Digests.computeDigest(Purpose.RESULT_HEADER, header);
   }
 }

@@ -172,7 +172,7 @@ class ServiceFaultTest {
 
   /** A downtime of 10 s convicts the members, so that their copies are retired or take new ids. */
   @ParameterizedTest
-  @ValueSource(longs = {0})
+  @ValueSource(longs = {0, 10_000})
   void restartedMembersStillRuleOutAReceipt(long downtimeMs) {
     simulation =
         createSimulation(Limits.DEFAULT_PARAMETERS.toBuilder().setPurgatoryMs(4_000), 7, 4);
