@@ -20,26 +20,44 @@ final class ActiveCodec {
 
   private final CordonClient client;
   private final ServiceCatalog catalog;
-  private volatile List<VersionedCodec> codecs;
+  private volatile List<VersionedCodec> codecs = List.of();
 
   ActiveCodec(CordonClient client, ServiceCatalog catalog) {
     this.client = client;
     this.catalog = catalog;
-    VersionedCodec active =
-        fetchActiveCodec()
-            .or(() -> findCodec(catalog, client.getCluster().getGenesis().getService()))
-            .orElseThrow(
-                () ->
-                    new IllegalArgumentException(
-                        "no jar with a ServiceCodec of the active service version is available; give --service-jar"));
-    codecs = orderCodecs(active);
+    refreshCodec();
+    if (listCodecs(catalog, getGenesisVersion()).isEmpty()) {
+      throw createMissingJarError();
+    }
   }
 
+  /** Without a jar there is nothing to choose from, so the cluster is not queried. */
   void refreshCodec() {
-    codecs = orderCodecs(fetchActiveCodec().orElse(getCodecs().getFirst()));
+    ServiceVersion version = getGenesisVersion();
+    try {
+      if (!catalog.listJars().isEmpty()) {
+        version = client.fetchStatus(QUERY_TIMEOUT_MS).getStanding().getService();
+      }
+    } catch (IOException e) {
+      // The genesis version may be so old that the active one misreads its payloads.
+      List<VersionedCodec> available = listCodecs(catalog, version);
+      if (codecs.isEmpty() && available.size() == 1) {
+        codecs = available;
+      }
+      return;
+    }
+    codecs =
+        orderCodecs(
+            findCodec(catalog, version)
+                .or(() -> codecs.stream().findFirst())
+                .or(() -> findCodec(catalog, getGenesisVersion()))
+                .orElseThrow(ActiveCodec::createMissingJarError));
   }
 
-  /** Returns the codec to encode with, and then those of the other available versions. */
+  /**
+   * Returns the codec to encode with, and then those of the other available versions. It is empty
+   * while there are several and no standby has answered.
+   */
   List<VersionedCodec> getCodecs() {
     return codecs;
   }
@@ -59,7 +77,7 @@ final class ActiveCodec {
   private List<VersionedCodec> orderCodecs(VersionedCodec active) {
     return Stream.concat(
             Stream.of(active),
-            listCodecs(catalog, client.getCluster().getGenesis().getService()).stream()
+            listCodecs(catalog, getGenesisVersion()).stream()
                 .filter(other -> !other.jarDigest().equals(active.jarDigest())))
         .toList();
   }
@@ -71,15 +89,12 @@ final class ActiveCodec {
         .map(codec -> new VersionedCodec(codec, version.getJarDigest()));
   }
 
-  /** Without a jar there is nothing to choose from, so the cluster is not queried. */
-  private Optional<VersionedCodec> fetchActiveCodec() {
-    try {
-      return catalog.listJars().isEmpty()
-          ? Optional.empty()
-          : findCodec(catalog, client.fetchStatus(QUERY_TIMEOUT_MS).getStanding().getService());
-    } catch (IOException e) {
-      // Requests report an unreachable cluster themselves.
-      return Optional.empty();
-    }
+  private ServiceVersion getGenesisVersion() {
+    return client.getCluster().getGenesis().getService();
+  }
+
+  private static IllegalArgumentException createMissingJarError() {
+    return new IllegalArgumentException(
+        "no jar with a ServiceCodec of the active service version is available; give --service-jar");
   }
 }

@@ -75,6 +75,10 @@ final class RequestCommand implements Callable<Integer> {
                 settings.timeoutMs(), idempotencyKey, settings.retentionMs());
     try (CordonClient client = genesis.connectClient()) {
       ActiveCodec codec = new ActiveCodec(client, services.createCatalog(genesis.file));
+      if (codec.getCodecs().isEmpty()) {
+        return printProblem(
+            Problem.UNAVAILABLE, "Refused, not executed", Gateway.UNKNOWN_VERSION_REASON);
+      }
       GatewayBackend backend = GatewayBackend.createForClient(client);
       ClientKey key = client.loadKey(keyFile);
       JsonRequest.Reply reply =

@@ -30,6 +30,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -43,6 +44,9 @@ import org.slf4j.LoggerFactory;
 public final class Gateway implements AutoCloseable {
   static final int MAX_BODY_BYTES = HttpServer.MAX_BODY_BYTES;
   static final int MAX_IDEMPOTENCY_KEY_LENGTH = 255;
+
+  public static final String UNKNOWN_VERSION_REASON =
+      "not sent: no standby has reported the active service version";
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Gateway.class);
   private static final int MAX_CONNECTIONS = 16_384;
@@ -88,8 +92,8 @@ public final class Gateway implements AutoCloseable {
   private ByteBuffer encodedEpochFile = ByteBuffer.allocate(0);
 
   /**
-   * Starts serving on {@code address}. {@code codecs} has the active version first, and does not
-   * block.
+   * Starts serving on {@code address}. {@code codecs} has the active version first, or none while
+   * that is unknown, and does not block.
    */
   public Gateway(
       InetSocketAddress address,
@@ -243,6 +247,7 @@ public final class Gateway implements AutoCloseable {
       case "/readyz" ->
           backend
               .findNotReadyReason(access.callers().listKeys())
+              .or(() -> Optional.of(UNKNOWN_VERSION_REASON).filter(_ -> codecs.get().isEmpty()))
               .map(reason -> createProblem(Problem.UNAVAILABLE, reason))
               .orElseGet(Gateway::createHealthResponse);
       default -> createHealthResponse();
@@ -287,10 +292,14 @@ public final class Gateway implements AutoCloseable {
       return completeWithProblem(
           Problem.REQUEST_TOO_LARGE, "the limit is " + MAX_BODY_BYTES + " bytes");
     }
+    List<VersionedCodec> versions = codecs.get();
+    if (versions.isEmpty()) {
+      return completeWithProblem(Problem.UNAVAILABLE, UNKNOWN_VERSION_REASON);
+    }
     JsonRequest request;
     try {
       RequestOptions options = readOptions(headers.getAll("Idempotency-Key"));
-      request = new JsonRequest(Json.parseObject(body), codecs.get(), options);
+      request = new JsonRequest(Json.parseObject(body), versions, options);
     } catch (IllegalArgumentException e) {
       return completeWithProblem(Problem.INVALID_REQUEST, String.valueOf(e.getMessage()));
     }

@@ -103,6 +103,13 @@ class RequestEncodingTest extends GatewayFixture {
         .containsOnly(RequestOptions.createIdempotent(0, key, 0).requestId());
   }
 
+  @Test
+  void nothingIsSentUntilTheActiveVersionIsKnown() throws Exception {
+    codecs = List.of();
+    assertProblem(sendPost(BODY), 503, false);
+    assertProblem(sendGet("/readyz"), 503, false);
+  }
+
   private String fetchStatus(String... header) throws Exception {
     return parseBody(sendPost(BODY, header), 200).at("/result/status").asText();
   }
