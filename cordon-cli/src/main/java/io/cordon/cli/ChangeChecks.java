@@ -6,6 +6,7 @@ import io.cordon.client.History;
 import io.cordon.client.VerifiedState;
 import io.cordon.cluster.operator.ChangeContext;
 import io.cordon.cluster.operator.ChangeContext.ObjectStatus;
+import io.cordon.cluster.operator.RetiredKeys;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.Roster;
@@ -60,6 +61,7 @@ final class ChangeChecks {
   void checkChange(CordonClient client, History history, OperatorChange change) throws IOException {
     Map<Integer, HostStatus> statuses = client.queryHosts(HOST_TIMEOUT_MS);
     try {
+      RetiredKeys.checkChange(client.getCluster().getGenesis(), change);
       ChangeContext context = createContext(history, statuses);
       context.validateChange(
           isAllowedLossSigned(context.standing()) ? change : addAllowedLoss(change));

@@ -82,7 +82,7 @@ final class RestoreObjectsCommand implements Callable<Integer> {
         output.printProgress(
             "The restore discards %d later heights. Before submitting, copy %s into %s/ of every host directory."
                 .formatted(
-                    height - backup.getHeight(),
+                    Math.max(0, height - backup.getHeight()),
                     StateFile.getPath(backupDirectory, object),
                     HostDirectory.INITIAL_STATE_DIRECTORY_NAME));
         change

@@ -80,6 +80,7 @@ final class SpecCommand {
             initial,
             state.getRoster(),
             state.getStanding().getOperators(),
+            state.getStanding().getService(),
             CertifiedSpec.computeReplicaCounts(initial, history.records()),
             List.of());
       }

@@ -12,11 +12,13 @@ import java.util.Set;
  */
 public record CertifiedKeys(OperatorPolicy operators, Set<ByteString> retiredKeys) {
   /**
-   * Refuses a spec with a retired key. Unless {@code hasNewOperators}, it also refuses other
-   * operators, and gives a spec that names none the old cluster's.
+   * Refuses a spec with a retired key, and passes those keys on to its genesis. Unless {@code
+   * hasNewOperators}, it also refuses other operators, and gives a spec that names none the old
+   * cluster's.
    */
   public void applyToSpec(ClusterSpec spec, boolean hasNewOperators) {
     checkNoRetiredKey(spec);
+    spec.retiredKeys = List.copyOf(retiredKeys);
     if (hasNewOperators) {
       return;
     }

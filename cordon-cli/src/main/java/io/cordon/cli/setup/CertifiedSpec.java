@@ -8,6 +8,7 @@ import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.ObjectSpec;
 import io.cordon.protocol.proto.OperatorAction;
 import io.cordon.protocol.proto.OperatorPolicy;
+import io.cordon.protocol.proto.ServiceVersion;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.LinkedHashMap;
@@ -15,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.yaml.snakeyaml.DumperOptions;
 import org.yaml.snakeyaml.Yaml;
@@ -30,6 +32,7 @@ public record CertifiedSpec(
     Genesis genesis,
     Roster roster,
     OperatorPolicy operators,
+    ServiceVersion service,
     List<Integer> replicaCounts,
     List<Integer> pendingExclusions) {
   /** Returns a spec that keeps every current key. Excluded domains are left out. */
@@ -47,6 +50,9 @@ public record CertifiedSpec(
             .map(domain -> roster.getDomain(domain).getName())
             .toList());
     spec.put("operators", describeOperators());
+    if (service.getJarDigest().isEmpty()) {
+      spec.put("service", describeService());
+    }
     spec.put("parameters", describeParameters());
     spec.put("domains", listTrustedDomains().stream().map(this::describeDomain).toList());
     DumperOptions options = new DumperOptions();
@@ -81,6 +87,7 @@ public record CertifiedSpec(
   public CertifiedKeys collectKeys() {
     Set<ByteString> retiredKeys = new LinkedHashSet<>(genesis.getOperators().getPublicKeysList());
     operators.getPublicKeysList().forEach(retiredKeys::remove);
+    retiredKeys.addAll(genesis.getRetiredKeysList());
     for (int host = 0; host < roster.getHostCount(); host++) {
       if (!roster.isActiveHost(host) || pendingExclusions.contains(roster.getDomainOf(host))) {
         retiredKeys.add(roster.getHost(host).getPublicKey());
@@ -96,6 +103,14 @@ public record CertifiedSpec(
         "public_keys",
         operators.getPublicKeysList().stream().map(CertifiedSpec::formatKey).toList());
     return fields;
+  }
+
+  private Map<String, Object> describeService() {
+    Map<String, String> settings = new LinkedHashMap<>();
+    service
+        .getSettingsList()
+        .forEach(setting -> settings.put(setting.getName(), setting.getValue()));
+    return new TreeMap<>(Map.of("name", service.getName(), "settings", settings));
   }
 
   private Map<String, Object> describeParameters() {

@@ -58,6 +58,7 @@ public final class ClusterSpec {
   List<ByteString> initialStateRoots = List.of();
   long minLogTimeMs;
   long confirmedTimeMs;
+  List<ByteString> retiredKeys = List.of();
 
   /** 0 selects 1 for a domain of fewer than 3 hosts, and otherwise 3. */
   int standbyCount;

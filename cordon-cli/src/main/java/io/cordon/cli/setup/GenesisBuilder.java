@@ -66,6 +66,7 @@ public final class GenesisBuilder {
             .setName(spec.name)
             .setMinLogTimeMs(spec.minLogTimeMs)
             .setConfirmedTimeMs(spec.confirmedTimeMs)
+            .addAllRetiredKeys(spec.retiredKeys)
             .setSeed(Digests.computeDigest(Purpose.PLACEMENT, seedText))
             .setParameters(spec.parameters)
             .setMembership(builder.buildMembership(objects))

@@ -1,20 +1,27 @@
 package io.cordon.cli.setup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cordon.cli.backup.BackupDirectory;
 import io.cordon.cli.backup.CertifiedSnapshot;
 import io.cordon.cluster.SnapshotReader;
+import io.cordon.cluster.operator.RetiredKeys;
 import io.cordon.cluster.proto.StateRecord;
 import io.cordon.manager.ClusterFiles;
 import io.cordon.protocol.ClusterIdentity;
+import io.cordon.protocol.crypto.Ed25519;
+import io.cordon.protocol.proto.Host;
 import io.cordon.protocol.proto.ManagementRecord;
+import io.cordon.protocol.proto.OperatorChange;
 import io.cordon.protocol.proto.StateProof;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class CertifiedSpecTest {
   private static final Path GENESIS = Path.of("../test-vectors/release-0.1.0/genesis.json");
@@ -55,6 +62,32 @@ class CertifiedSpecTest {
             CertifiedSpec.computeReplicaCounts(
                 cluster.getGenesis(), List.of(createResize(7, ""), createResize(9, "refused"))))
         .containsExactly(7, otherCount);
+  }
+
+  @Test
+  void theNextClusterKeepsTheServiceSettingsAndRefusesTheRetiredKeys(@TempDir Path directory)
+      throws IOException {
+    state
+        .getConfigsBuilder(state.getConfigsCount() - 1)
+        .getServiceBuilder()
+        .clearSettings()
+        .addSettingsBuilder()
+        .setName("record_retention_ms")
+        .setValue("5");
+    ClusterSpec spec =
+        SpecReader.readSpec(
+            Files.writeString(directory.resolve("spec.yaml"), describeCluster().formatYaml()));
+    assertThat(spec.getService().findRetentionMs()).hasValue(5);
+
+    describeCluster().collectKeys().applyToSpec(spec, /* hasNewOperators= */ false);
+    cluster = new ClusterIdentity(GenesisBuilder.buildGenesis(spec).genesis(), Ed25519.INSTANCE);
+    Host excluded = state.getMembership().getHosts(4);
+    state.setMembership(cluster.getGenesis().getMembership());
+    assertThat(describeCluster().collectKeys().retiredKeys()).contains(excluded.getPublicKey());
+    OperatorChange.Builder change = OperatorChange.newBuilder();
+    change.addActionsBuilder().getAddHostBuilder().setHost(excluded);
+    assertThatThrownBy(() -> RetiredKeys.checkChange(cluster.getGenesis(), change.build()))
+        .hasMessageContaining("d04-h00 public_key was retired");
   }
 
   private CertifiedSpec describeCluster() {

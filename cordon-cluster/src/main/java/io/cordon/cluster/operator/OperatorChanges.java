@@ -138,6 +138,7 @@ public final class OperatorChanges {
     OperatorChangeOutcome.Builder outcome = OperatorChangeOutcome.newBuilder().setChange(change);
     OperatorPlan plan = null;
     try {
+      RetiredKeys.checkChange(state.cluster.getGenesis(), change.getChange());
       plan = ChangeContext.createContext(state).createPlan(change.getChange());
     } catch (InvalidMessageException e) {
       outcome.setError(String.valueOf(e.getMessage()));
