@@ -5,6 +5,7 @@ import io.cordon.simulator.checks.InvariantViolation;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,13 @@ import org.jspecify.annotations.Nullable;
  */
 public record RunResult(
     long seed, @Nullable Throwable failure, long fingerprint, SortedMap<String, Long> counts) {
+  /** Returns the result of this run, which passed, followed by {@code next}. */
+  RunResult appendResult(RunResult next) {
+    SortedMap<String, Long> totals = new TreeMap<>(counts);
+    next.counts.forEach((name, count) -> totals.merge(name, count, Long::sum));
+    return new RunResult(seed, next.failure, fingerprint ^ next.fingerprint, totals);
+  }
+
   /** Returns the broken invariant or the location of the exception, or "" if the seed passed. */
   public String getFailureKind() {
     if (failure == null) {

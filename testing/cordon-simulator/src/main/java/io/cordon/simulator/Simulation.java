@@ -46,6 +46,7 @@ public final class Simulation {
   private static final long POLL_INTERVAL_MS = 250;
   private static final long PROGRESS_TIMEOUT_MS = 60_000;
   private static final long READ_TIMEOUT_MS = 30_000;
+  private static final int SEEDS_PER_DURABILITY_RUN = 4;
 
   /** Where events are free, a faster flood would only cost time. */
   static final long DEFAULT_FLOOD_INTERVAL_MS = 200;
@@ -98,7 +99,10 @@ public final class Simulation {
             Behaviors.getNames().stream()
                 .filter(name -> !Behaviors.COSTLY_NAMES.contains(name))
                 .toList());
-    return new Simulation(scenario, traceOptions).runScenario();
+    RunResult result = new Simulation(scenario, traceOptions).runScenario();
+    return result.failure() == null && seed % SEEDS_PER_DURABILITY_RUN == 0
+        ? result.appendResult(new DurabilitySimulation(seed, traceOptions).runScenario())
+        : result;
   }
 
   public List<Commit> listCommits() {

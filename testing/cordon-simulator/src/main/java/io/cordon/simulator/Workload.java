@@ -28,6 +28,7 @@ final class Workload {
   private static final long TIMEOUT_MS = 5_000;
   private static final long DEADLINE_MS = 10_000;
   private static final long RETRY_DELAY_MS = 200;
+  static final long MAX_RESUBMISSION_DELAY_MS = 2 * DEADLINE_MS;
 
   /** A load with a shorter mean gap is steady, because idle periods would dominate its rate. */
   private static final long MIN_INTERMITTENT_GAP_US = 30_000;
@@ -167,7 +168,7 @@ final class Workload {
         });
     if (duplicated) {
       scheduler.scheduleMs(
-          RandomChoices.drawLogUniform(random, 1, 2 * DEADLINE_MS),
+          RandomChoices.drawLogUniform(random, 1, MAX_RESUBMISSION_DELAY_MS),
           () -> submitRequest(request, outcome -> {}));
     }
   }

@@ -29,6 +29,8 @@ class SimulationTest {
       assertThat(output.toString()).contains("faults." + kind.name().toLowerCase(Locale.ROOT));
     }
     assertThat(output.toString()).contains("view_change", "purgatory_change", "membership_change");
+    assertThat(output.toString())
+        .contains("faults.changes_during_outage", "faults.crash_after_join", "faults.one_survivor");
   }
 
   @Test

@@ -32,6 +32,9 @@ public final class BoundsChecker {
               Map.entry("replica_unanswered_calls", 4_000L),
               Map.entry("replica_waiting_headers", 4_000L)));
 
+  /** The limits on copies and their records are for this many objects, and scale above it. */
+  private static final int BASE_OBJECT_COUNT = 12;
+
   private BoundsChecker() {}
 
   /** Returns the number of keys of {@code table} in both stores of {@code host}. */
@@ -41,24 +44,30 @@ public final class BoundsChecker {
   }
 
   /** Reading a gauge that no longer exists throws, so a rename cannot disable its check. */
-  static void checkBounds(SimulatedHost host) {
+  static void checkBounds(SimulatedHost host, int objectCount) {
+    long copyFactor = Math.ceilDiv(objectCount, BASE_OBJECT_COUNT);
     RecordedMetrics metrics = host.getEnvironment().getMetrics();
     boolean standby = host.getHandler(Node.class).getStatus().getStandby();
     GAUGE_LIMITS.forEach(
         (name, limit) -> {
           if (standby || name.startsWith("replica_")) {
-            checkSize(host, name, metrics.getValue(name), limit);
+            checkSize(
+                host,
+                name,
+                metrics.getValue(name),
+                name.equals("replica_copies") ? copyFactor * limit : limit);
           }
         });
     for (Table table : Table.values()) {
-      checkSize(host, table.name(), countKeys(host, table), getKeyLimit(table));
+      checkSize(host, table.name(), countKeys(host, table), getKeyLimit(table, copyFactor));
     }
   }
 
-  private static long getKeyLimit(Table table) {
+  private static long getKeyLimit(Table table, long copyFactor) {
     return switch (table) {
       case CONSENSUS_STATE, STORE_OWNER, CONSENSUS_SNAPSHOTS -> 1;
-      case CONSENSUS_EPOCHS, EVIDENCE, LISTED_EVIDENCE, REPLICA_STATE, REPLICA_SNAPSHOTS -> 100;
+      case CONSENSUS_EPOCHS, EVIDENCE, LISTED_EVIDENCE -> 100;
+      case REPLICA_STATE, REPLICA_SNAPSHOTS -> 100 * copyFactor;
       case CONSENSUS_BLOCKS, MANAGEMENT_HISTORY -> 2_500;
       case REPLICA_BATCHES, REPLICA_ORDER -> 5_000;
     };

@@ -153,7 +153,10 @@ public final class InvariantMonitor {
             () -> {
               cluster.getHosts().stream()
                   .filter(host -> host.isRunning() && isCorrectDomain(host.getDomain()))
-                  .forEach(BoundsChecker::checkBounds);
+                  .forEach(
+                      host ->
+                          BoundsChecker.checkBounds(
+                              host, cluster.getTestCluster().getIdentity().getObjectCount()));
               scheduleBoundsCheck();
             });
   }
