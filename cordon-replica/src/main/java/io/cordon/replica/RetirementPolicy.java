@@ -41,9 +41,10 @@ final class RetirementPolicy {
     if (lacksHistory(copy, stallMs)) {
       return "no peer supplies the history up to the certified checkpoint";
     }
-    // A new copy can lack the same jar or configuration, so only a reused one is replaced for that.
+    // A new copy can lack the same jar or configuration, so any but a reused one is replaced only
+    // to bound its history.
     boolean reused = !copy.role.isUnused() && !copy.role.getRecord().getMaySign();
-    if (cannotExecute(copy, stallMs) && (reused || copy.execution.isFaulted())) {
+    if (cannotExecute(copy, reused || copy.execution.isFaulted() ? stallMs : ABANDON_AFTER_MS)) {
       return "it cannot execute a height that a certified checkpoint covers";
     }
     return null;

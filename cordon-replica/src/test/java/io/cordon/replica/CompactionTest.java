@@ -46,6 +46,21 @@ class CompactionTest {
   }
 
   @Test
+  void candidateWithoutTheServiceKeepsABoundedHistory() {
+    ReplicaHarness harness = new ReplicaHarness(4);
+    harness.runLoad(0, 1_500);
+    TestHost host = harness.getHost(5).getHandler(TestHost.class);
+    host.serviceInstalled = false;
+    harness.group.addCandidate(5);
+    while (harness.getTimeMs() < 5 * RetirementPolicy.ABANDON_AFTER_MS / 2) {
+      harness.incrementCounter(0);
+      harness.cluster.runForMs(400);
+    }
+    assertThat(harness.getHost(5).getLogStorage().listKeys(Table.REPLICA_ORDER))
+        .hasSizeLessThan(harness.group.entries.size() / 2);
+  }
+
+  @Test
   void memberSignsAgainAfterALogSyncThatOutlastsTheRetention() {
     ReplicaHarness harness = new ReplicaHarness(4);
     harness.runLoad(0, 500);

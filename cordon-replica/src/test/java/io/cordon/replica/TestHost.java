@@ -23,6 +23,7 @@ final class TestHost implements EventHandler {
   /** The host has missed an update, so the next one is full. */
   boolean needsFullUpdate = true;
 
+  boolean serviceInstalled = true;
   long stateMemoryBytes = Long.MAX_VALUE;
 
   private final LocalClusterState clusterState;
@@ -41,7 +42,12 @@ final class TestHost implements EventHandler {
             context.signer(),
             new HangingEnvironment(context.environment()));
     replicas =
-        new ReplicaHost(wrapped, clusterState, _ -> Optional.of(service), initialStates, outputs);
+        new ReplicaHost(
+            wrapped,
+            clusterState,
+            _ -> serviceInstalled ? Optional.of(service) : Optional.empty(),
+            initialStates,
+            outputs);
   }
 
   void applyUpdate(ClusterUpdate update) {
