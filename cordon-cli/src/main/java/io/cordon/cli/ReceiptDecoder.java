@@ -125,15 +125,26 @@ final class ReceiptDecoder {
         () -> report.put("request_payload", encodeBase64(request.getPayload())));
     if (response != null) {
       ObjectNode signedPart = response.deepCopy();
+      boolean encodable = true;
       if (annotation.isEmpty() && signedPart.get("request") instanceof ObjectNode fields) {
         ObjectNode retained = fields.deepCopy().retain(signedFields.orElse(Map.of()).keySet());
         report.put("unsigned_field_count", fields.size() - retained.size());
-        // Gateways of revision 0 repeated request fields that they did not send.
-        if (cluster.getGenesis().getService().getRevision() == 0 && signedFields.isPresent()) {
-          signedPart.set("request", retained);
+        // Gateways of revision 0 repeated request fields that they did not send, and encoded later
+        // operations as invalid.
+        if (cluster.getGenesis().getService().getRevision() == 0) {
+          encodable =
+              signedFields.isPresent()
+                  || !cluster.getGenesis().getService().getJarDigest().isEmpty();
+          if (signedFields.isPresent()) {
+            signedPart.set("request", retained);
+          }
         }
       }
-      ReceiptJson.checkResponse(codec, signedPart, record, roster);
+      if (encodable) {
+        ReceiptJson.checkResponse(codec, signedPart, record, roster);
+      } else {
+        ReceiptJson.checkResult(codec, response, record, roster);
+      }
     }
     return ReceiptJson.addResult(report, codec, record.getReceipt().getReceipt(), roster);
   }

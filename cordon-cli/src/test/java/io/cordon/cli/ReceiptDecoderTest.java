@@ -14,6 +14,8 @@ import io.cordon.fixtures.TestCluster;
 import io.cordon.gateway.Json;
 import io.cordon.gateway.ReceiptJson;
 import io.cordon.gateway.VersionedCodec;
+import io.cordon.prescriptions.Field;
+import io.cordon.prescriptions.Status;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.proto.Request;
 import java.util.List;
@@ -94,6 +96,36 @@ class ReceiptDecoderTest {
     assertThat(report.at("/result/version").asInt()).isEqualTo(1);
     assertThat(RecordChecker.describeReport(report))
         .anyMatch(line -> line.contains("may have been edited"));
+  }
+
+  @Test
+  void aRevision0ResponseToAnOperationThatWasAddedLaterVerifies() throws InvalidMessageException {
+    TestCluster oldCluster = TestCluster.newBuilder().setServiceRevision(0).build();
+    ScriptedAuthority oldAuthority = new ScriptedAuthority(oldCluster);
+    ServiceCodec codec = ServiceCodec.loadCodec("prescriptions");
+    Request request =
+        Request.newBuilder()
+            .setPayload(ByteString.copyFrom(codec.encodeRequest(Map.of("op", "unknown")).payload()))
+            .build();
+    ByteString result =
+        ByteString.copyFrom(
+            new byte[] {1, (byte) Status.INVALID_ARGUMENT.ordinal(), (byte) Field.OP.ordinal()});
+    Outcome.Certified outcome =
+        new Outcome.Certified(
+            oldCluster.signRequest(request),
+            oldAuthority.createReceipt(request, result),
+            VerifiedState.verifyState(
+                oldCluster.getIdentity(), null, false, oldAuthority.certifyState(1)));
+    ObjectNode fields = Json.createObject().put("op", "history").put("prescription_id", "RX-1");
+    ObjectNode response =
+        Json.parseObject(Json.encodeTree(ReceiptJson.formatResponse(codec, fields, outcome, true)));
+
+    ObjectNode report =
+        new ReceiptDecoder(
+                oldCluster.getIdentity(), outcome.toRecord(), oldCluster.getRoster(), response)
+            .describeReceipt(List.of(new VersionedCodec(codec, ByteString.EMPTY)));
+
+    assertThat(report.path("unsigned_field_count").asInt()).isEqualTo(2);
   }
 
   private ObjectNode describeRecord(Outcome.Certified outcome, VersionedCodec... codecs)

@@ -189,6 +189,7 @@ public final class CordonClient implements AutoCloseable {
         client -> idsByPublicKey.putIfAbsent(client.getPublicKey(), client.getId());
     cluster.getGenesis().getClientsList().forEach(indexClient);
     boolean historyFetched = false;
+    boolean revocationsRefreshed = false;
     Map<Path, ClientKey> keys = new LinkedHashMap<>();
     for (Path file : files) {
       KeyFile key = KeyFile.readKey(file);
@@ -197,10 +198,21 @@ public final class CordonClient implements AutoCloseable {
         continue;
       }
       ByteString publicKey = Ed25519.INSTANCE.derivePublicKey(key.privateKey());
-      if (!historyFetched && !idsByPublicKey.containsKey(publicKey)) {
+      boolean validSinceGenesis = false;
+      if (!historyFetched && idsByPublicKey.get(publicKey) instanceof Integer genesisId) {
+        ClientKey genesisKey = createKey(genesisId, key.privateKey());
+        validSinceGenesis =
+            !(revocationsRefreshed
+                ? revocations.isKnownAsRevoked(genesisKey)
+                : revocations.isRevoked(genesisKey));
+        revocationsRefreshed = true;
+      }
+      if (!historyFetched && !validSinceGenesis) {
         History history = queries.fetchOperatorChanges(new Deadline(KEY_LOOKUP_TIMEOUT_MS));
         revocations.adoptHistory(history);
+        idsByPublicKey.clear();
         history.listKeyHolders(cluster.getGenesis()).forEach(indexClient);
+        cluster.getGenesis().getClientsList().forEach(indexClient);
         historyFetched = true;
       }
       Integer clientId = idsByPublicKey.get(publicKey);

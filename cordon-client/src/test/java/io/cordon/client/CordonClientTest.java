@@ -92,6 +92,16 @@ class CordonClientTest {
   }
 
   @Test
+  void aGenesisKeyThatMovedToAnotherClientLoadsAsThatClient(@TempDir Path directory)
+      throws IOException {
+    putClientKey(/* clientId= */ 0, /* keyIndex= */ 7);
+    putClientKey(/* clientId= */ 1, /* keyIndex= */ 0);
+    Path file = directory.resolve("moved.key");
+    new KeyFile(TestCluster.getClientKey(0)).writeKey(file);
+    assertThat(client.loadKey(file).clientId()).isEqualTo(1);
+  }
+
+  @Test
   void queriesAndAnUnstartedLoopUseTheRosterThatAnotherLoopTracked() throws Exception {
     assertThat(sendRequest(1)).isInstanceOf(Outcome.Certified.class);
     for (int host = 0; host < ScriptedManagers.HOST_COUNT; host += 2) {

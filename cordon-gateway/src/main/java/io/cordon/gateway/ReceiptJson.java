@@ -55,7 +55,15 @@ public final class ReceiptJson {
             .isPresent()) {
       throw new InvalidMessageException("'request' is not the request that the receipt certifies");
     }
-    ObjectNode formatted = formatResponse(codec, request, record, roster, /* withRecord= */ true);
+    checkResult(codec, response, record, roster);
+  }
+
+  /** As {@link #checkResponse}, for every field but the request. */
+  public static void checkResult(
+      ServiceCodec codec, ObjectNode response, VerifiableRecord record, Roster roster)
+      throws InvalidMessageException {
+    ObjectNode formatted =
+        formatResponse(codec, Json.createObject(), record, roster, /* withRecord= */ true);
     // Parsing gives both sides the same node types for numbers.
     ObjectNode expected = Json.parseObject(Json.encodeTree(formatted));
     for (String field : List.of("result", "receipt")) {

@@ -78,6 +78,14 @@ public final class ReceiptAuditor {
   private final ClientEnvironment environment;
   private final Supplier<Roster> roster;
   private final LinkedHashMap<ByteString, Audit> auditsByDigest = new LinkedHashMap<>();
+
+  /**
+   * Unconfirmed audits after their last query. A stalled log can delay an exclusion without limit.
+   */
+  private final LinkedHashMap<ByteString, Audit> expiredAudits = new LinkedHashMap<>();
+
+  private int expiredReceiptCount;
+  private long lastCheckedEpoch;
   private Consumer<RevokedReceipt> listener = _ -> {};
   private boolean timerRunning;
 
@@ -183,7 +191,7 @@ public final class ReceiptAuditor {
   }
 
   private void startTimer() {
-    if (!timerRunning && !auditsByDigest.isEmpty()) {
+    if (!timerRunning && !(auditsByDigest.isEmpty() && expiredAudits.isEmpty())) {
       timerRunning = true;
       environment.schedule(
           INTERVAL_MS,
@@ -197,6 +205,7 @@ public final class ReceiptAuditor {
 
   private void sweepAudits(boolean queryAll) {
     long nowMs = environment.getMonotonicTimeMs();
+    reopenAudits();
     Map<Integer, List<HeaderReference>> queries = new TreeMap<>();
     List<RevokedReceipt> revoked = new ArrayList<>();
     for (var entries = auditsByDigest.entrySet().iterator(); entries.hasNext(); ) {
@@ -206,12 +215,15 @@ public final class ReceiptAuditor {
       if (audit.signersExcluded) {
         revoked.addAll(audit.receipts);
       }
-      if (audit.signersExcluded || ageMs > LIFETIME_MS || audit.unconfirmedHosts.isEmpty()) {
+      if (audit.signersExcluded || audit.unconfirmedHosts.isEmpty()) {
         entries.remove();
         continue;
       }
       audit.signersExcluded = areSignersExcluded(audit.sample);
-      if (queryAll || audit.signersExcluded || nowMs >= audit.nextQueryMs) {
+      if (!audit.signersExcluded && ageMs > LIFETIME_MS) {
+        retainExpiredAudit(entry.getKey(), audit);
+        entries.remove();
+      } else if (queryAll || audit.signersExcluded || nowMs >= audit.nextQueryMs) {
         audit.nextQueryMs = nowMs + ageMs / 2;
         ResultHeader header = audit.sample.getHeader();
         HeaderReference reference =
@@ -227,6 +239,35 @@ public final class ReceiptAuditor {
     }
     queries.forEach(this::sendQueries);
     revoked.forEach(listener);
+  }
+
+  private void retainExpiredAudit(ByteString digest, Audit audit) {
+    expiredReceiptCount += audit.receipts.size();
+    if (expiredAudits.put(digest, audit) instanceof Audit earlier) {
+      audit.receipts.addAll(earlier.receipts);
+    }
+    while (expiredReceiptCount > MAX_AUDITS) {
+      expiredReceiptCount -= expiredAudits.pollFirstEntry().getValue().receipts.size();
+    }
+  }
+
+  /** Gives each expired audit whose signers are now excluded its last query. */
+  private void reopenAudits() {
+    if (roster.get().getEpoch() == lastCheckedEpoch) {
+      return;
+    }
+    lastCheckedEpoch = roster.get().getEpoch();
+    for (var entries = expiredAudits.entrySet().iterator(); entries.hasNext(); ) {
+      Map.Entry<ByteString, Audit> entry = entries.next();
+      Audit audit = entry.getValue();
+      if (areSignersExcluded(audit.sample)) {
+        expiredReceiptCount -= audit.receipts.size();
+        if (auditsByDigest.put(entry.getKey(), audit) instanceof Audit later) {
+          audit.receipts.addAll(later.receipts);
+        }
+        entries.remove();
+      }
+    }
   }
 
   private boolean areSignersExcluded(Receipt receipt) {

@@ -61,6 +61,17 @@ class ReceiptAuditorTest {
   }
 
   @Test
+  void anUnconfirmedReceiptIsRevokedByAnExclusionLongAfterItsAudit() {
+    hosts.auditBehaviors.put(6, ReceiptAuditorTest::contestHeaders);
+    hosts.runRequest();
+    hosts.scheduler.runForMs(120_000);
+    excludeDomains(0, 4);
+    assertThat(revoked).isEmpty();
+    excludeDomains(4, 5);
+    assertThat(revoked).hasSize(1);
+  }
+
+  @Test
   void aConfirmedReceiptOutlastsTheExclusionOfItsSigners() {
     hosts.runRequest();
     hosts.scheduler.runForMs(1_000);
