@@ -286,6 +286,19 @@ class OperatorChangesTest {
   }
 
   @Test
+  void theConfigurationOfASettledEntryIsKeptWhileTheFeedSuppliesThatEntry() {
+    for (int i = 0; i < 12; i++) {
+      applyChange(
+          OperatorAction.newBuilder()
+              .setPutClient(Client.newBuilder().setId(100 + i).setRevoked(true)));
+      driver.orderBatch(0);
+      driver.runFor(3_000);
+    }
+    assertThat(driver.machine.createFullUpdate().getGroups(0).getEntriesList())
+        .isEqualTo(driver.entries);
+  }
+
+  @Test
   void anAddedDomainTakesItsShareOfLeadingRanksButNoPinnedOne() throws InvalidMessageException {
     Genesis.Builder genesis =
         TestCluster.newBuilder().setDomains(9, 1).setObjects(1, 5).build().getGenesis().toBuilder()

@@ -278,6 +278,11 @@ final class Replica implements ExecutionPipeline.Listener {
         && checkpoints.isAgreed(latest);
   }
 
+  boolean isHostInPurgatory() {
+    return context.clusterState.getStanding().getPurgatoryList().stream()
+        .anyMatch(entry -> entry.getHost() == context.localHost);
+  }
+
   ReplicaStatus getStatus() {
     return ReplicaStatus.newBuilder()
         .setObject(role.getObject())

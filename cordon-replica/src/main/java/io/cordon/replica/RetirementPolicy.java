@@ -67,13 +67,15 @@ final class RetirementPolicy {
   /**
    * The rule for every deletion: returns whether other hosts hold every certified write of the
    * copy. That is known only if a view without the copy has certified a later checkpoint, the group
-   * still has a quorum, and the copy does not dispute that checkpoint.
+   * still has a quorum, and the copy does not dispute that checkpoint. A host that was convicted
+   * can be applying old commits, until it sees its release from purgatory.
    */
   static boolean isDeletable(Replica copy) {
     ReplicaRole role = copy.role;
     return isEmpty(copy)
         || (role.isSuccessor(role.getLatestCheckpoint())
             && !mayBeOnlySource(copy)
+            && !copy.isHostInPurgatory()
             && (role.hasVoidOrigin() || copy.checkpoints.getFirstDisputed() == null));
   }
 

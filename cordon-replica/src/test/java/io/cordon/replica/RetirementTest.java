@@ -7,7 +7,10 @@ import io.cordon.execution.StateChunk;
 import io.cordon.fixtures.SimulatedNetwork;
 import io.cordon.fixtures.SimulatedStorage;
 import io.cordon.protocol.Messages;
+import io.cordon.protocol.proto.ClusterUpdate;
+import io.cordon.protocol.proto.PurgatoryEntry;
 import io.cordon.protocol.proto.ReplicaStatus;
+import io.cordon.protocol.proto.Standing;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.Table;
 import io.cordon.replica.proto.TransferMessage;
@@ -89,6 +92,20 @@ class RetirementTest {
     harness.cluster.runForMs(RetirementPolicy.ABANDON_AFTER_MS + 5_000);
 
     assertThat(listCopies()).hasSize(objectCount);
+  }
+
+  /** A standby that returns applies old commits, whose members may have lost their disks since. */
+  @Test
+  void aConvictedHostKeepsItsCopyUntilItsFeedShowsItsReturn() {
+    harness.runLoad(0, 1_500);
+    applyStanding(Standing.newBuilder().addPurgatory(PurgatoryEntry.newBuilder().setHost(HOST)));
+    harness.removeMember(HOST);
+    harness.runLoad(0, 3_000);
+    assertThat(listCopies()).hasSize(1);
+
+    applyStanding(Standing.newBuilder());
+
+    harness.waitUntil(() -> listCopies().isEmpty(), 500);
   }
 
   @Test
@@ -189,6 +206,15 @@ class RetirementTest {
   private void rebuildGroup() {
     IntStream.range(5, 9).forEach(harness.group::addCandidate);
     IntStream.range(5, 9).forEach(host -> harness.waitForJoin(host, 5_000));
+  }
+
+  private void applyStanding(Standing.Builder standing) {
+    ClusterUpdate update =
+        ClusterUpdate.newBuilder()
+            .setLogTimeMs(harness.cluster.getScheduler().getWallTimeMs())
+            .setStanding(standing)
+            .build();
+    harness.getHost(HOST).getHandler(TestHost.class).applyUpdate(update);
   }
 
   private void restartHost() {
