@@ -54,6 +54,17 @@ public final class ObjectState {
     return rootNode.byteCount;
   }
 
+  /** Returns the size of the deduplication table, or 0 if the whole state is one page. */
+  public long getStoredResultBytes() {
+    return rootNode instanceof Branch root ? root.right.byteCount : 0;
+  }
+
+  /** Returns whether a batch at {@code logTimeMs} would find a stored result to purge. */
+  public boolean hasPurgeableResult(long logTimeMs) {
+    return rootNode instanceof Branch root
+        && root.right.minExpiryMs < logTimeMs - BatchState.PURGE_DELAY_MS;
+  }
+
   /**
    * Returns the value that a service without a retention reads for {@code key} at {@code
    * logTimeMs}.

@@ -61,6 +61,7 @@ final class RequestIntake {
 
   private final ReplicaContext context;
   private final ReplicaSet replicas;
+  private final StoredResultLimit storedResults;
   private final LruCache<Integer, ClientRate> rates = new LruCache<>(MAX_TRACKED_ITEMS);
   private final LruCache<Copy, CopyCount> copyCounts = new LruCache<>(MAX_TRACKED_ITEMS);
   private final LruCache<ByteString, Long> chargedSignatures = new LruCache<>(MAX_TRACKED_ITEMS);
@@ -69,6 +70,7 @@ final class RequestIntake {
   RequestIntake(ReplicaContext context, ReplicaSet replicas) {
     this.context = context;
     this.replicas = replicas;
+    storedResults = new StoredResultLimit(context, replicas);
   }
 
   void acceptCall(ClientCall call) {
@@ -116,6 +118,11 @@ final class RequestIntake {
       return RATE_LIMITED;
     }
     Replica replica = replicas.findMember(call.getObject());
+    if (replica != null && !storedResults.admitsRequest(replica, call.request.getRequest())) {
+      return new Rejection(
+          RefusalReason.REFUSAL_REASON_UNAVAILABLE,
+          "the object's stored results exceed their share of the host's memory");
+    }
     return replica == null ? Proposer.NOT_MEMBER : replica.proposer.checkAdmission(call);
   }
 
