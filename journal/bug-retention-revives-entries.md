@@ -1,0 +1,17 @@
+# A longer retention revived deleted entries
+
+**Found** by two models, testing. Prescriptions that a retention of 0 had deleted were `FOUND` after it was raised. So were the expired entries of
+a jar whose next version declared a retention.
+
+**Cause.** Only a batch under a declared retention stored the horizon.
+
+**Fix.** The configuration has `min_horizon_ms`. The log runs no service code, so `change prepare` puts the retention in force into the signed
+change, and the log subtracts it from the time at which it applies the change. Exports and restores move that horizon into each state.
+
+**Rejected without a trial.** An empty batch for each object before the change would make idle objects need the old jar, so undoing a forced
+change to a missing jar would stop them. Storing a horizon in every batch changes every service's roots, and misses idle objects.
+
+**Tests.** `ExpiryHorizonTest.aLongerRetentionRevivesNothingBelowTheHorizonOfTheConfiguration` fails without the rule; `RetentionChangeTest` and
+`PreviousRetentionTest` cover the log and the command. The finders' three reproduction runs exit 0.
+
+**Cost.** It needs protocol version 3. `change prepare` needs the active jar for `set_service`; with `--force` and without that jar, the old behaviour remains.
