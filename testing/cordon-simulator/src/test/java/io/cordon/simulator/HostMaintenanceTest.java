@@ -71,6 +71,8 @@ class HostMaintenanceTest {
         4,
         3,
         () -> {
+          // The first blocks are then pruned, so new standbys start from a snapshot.
+          simulation.runForMs(45_000);
           for (int hostIndex = 1; hostIndex <= 2; hostIndex++) {
             setAllStandbys(hostIndex);
             simulation.runForMs(20_000);

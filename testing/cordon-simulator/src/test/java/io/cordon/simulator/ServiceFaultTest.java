@@ -217,7 +217,7 @@ class ServiceFaultTest {
               FaultyServices.Mode.OUT_OF_MEMORY, 0, startTimeMs, startTimeMs + 4_000);
           simulation.faultyServices.setHostStartTimeMs(
               view.getMembers(0).getHost(), startTimeMs - 1_500);
-          simulation.runForMs(1_500);
+          runWithRequest(1_500);
           long signedHeight = simulation.getClusterState().getHead(0).getHeight();
           simulation.runForMs(3_000);
 
