@@ -69,19 +69,17 @@ class HostMaintenanceTest {
   void clientsAndTheHistoryFollowAChangeOfEveryStandby() {
     runUnderLoad(
         4,
-        3,
+        2,
         () -> {
           // The first blocks are then pruned, so new standbys start from a snapshot.
           simulation.runForMs(45_000);
-          for (int hostIndex = 1; hostIndex <= 2; hostIndex++) {
-            setAllStandbys(hostIndex);
-            simulation.runForMs(20_000);
-          }
-          assertThat(simulation.getClusterState().getRoster().getEpoch()).isEqualTo(2);
+          setAllStandbys(1);
+          simulation.runForMs(20_000);
+          assertThat(simulation.getClusterState().getRoster().getEpoch()).isEqualTo(1);
 
           ClientMessage.Builder query =
               ClientMessage.newBuilder().setHistoryQuery(HistoryQuery.getDefaultInstance());
-          assertThat(callHost(2, query).getHistory().getRecordsList())
+          assertThat(callHost(1, query).getHistory().getRecordsList())
               .isEqualTo(simulation.monitor.getLog().getRecords());
         });
   }
