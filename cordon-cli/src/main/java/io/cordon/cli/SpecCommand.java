@@ -80,6 +80,7 @@ final class SpecCommand {
             initial,
             state.getRoster(),
             state.getStanding().getOperators(),
+            /* formerOperatorKeys= */ List.of(),
             state.getStanding().getService(),
             CertifiedSpec.computeReplicaCounts(initial, history.records()),
             List.of());

@@ -276,7 +276,7 @@ class BackupIT {
             runCommand(command, cluster.genesis, changeFile, cluster.root.resolve("auditor.key"))
                 .assertExitCode(1)
                 .error())
-        .contains("does not have the backup role", "no member of object 0 answered");
+        .contains("does not have the backup role", "no host with a copy of object 0 answered");
     assertThat(
             runCommand(command, cluster.genesis, changeFile, cluster.root.resolve("backup.key"))
                 .assertExitCode(1)

@@ -101,6 +101,14 @@ class RestoreInputsTest {
         .isEqualTo(expected.getObjectsList());
   }
 
+  @Test
+  void hostsWithGeneratedKeysAreAccepted() {
+    runCommand(
+            "restore records --domains 4 --objects 2 --replicas 4 --output %s %s",
+            outputDirectory, exportFile)
+        .assertExitCode(0);
+  }
+
   private CommandResult runRestore(String command, String specText) throws IOException {
     return runCommand(
         "restore "

@@ -63,6 +63,10 @@ public final class SnapshotReader {
     return record.getMembership();
   }
 
+  public List<ByteString> listFormerOperatorKeys() {
+    return record.getOperators().getFormerKeysList();
+  }
+
   public OperatorPolicy getOperators() {
     return record.getOperators().getPolicy();
   }

@@ -65,6 +65,7 @@ public record CertifiedSnapshot(StateProof proof, SnapshotReader reader) {
         genesis,
         new Roster(reader.getMembership()),
         reader.getOperators(),
+        reader.listFormerOperatorKeys(),
         reader.getConfig().getService(),
         IntStream.range(0, genesis.getObjectsCount()).mapToObj(reader::getTargetCount).toList(),
         reader.listPendingExclusions());

@@ -34,7 +34,7 @@ public record CertifiedKeys(OperatorPolicy operators, Set<ByteString> retiredKey
   private void checkNoRetiredKey(ClusterSpec spec) {
     List<String> owners = new ArrayList<>();
     spec.hosts.stream()
-        .filter(host -> retiredKeys.contains(host.publicKey()))
+        .filter(host -> host.publicKey() != null && retiredKeys.contains(host.publicKey()))
         .forEach(host -> owners.add("host " + host.name()));
     for (int index = 0; index < spec.operatorPublicKeys.size(); index++) {
       if (retiredKeys.contains(spec.operatorPublicKeys.get(index))) {

@@ -32,6 +32,7 @@ public record CertifiedSpec(
     Genesis genesis,
     Roster roster,
     OperatorPolicy operators,
+    List<ByteString> formerOperatorKeys,
     ServiceVersion service,
     List<Integer> replicaCounts,
     List<Integer> pendingExclusions) {
@@ -88,6 +89,7 @@ public record CertifiedSpec(
     Set<ByteString> retiredKeys = new LinkedHashSet<>(genesis.getOperators().getPublicKeysList());
     operators.getPublicKeysList().forEach(retiredKeys::remove);
     retiredKeys.addAll(genesis.getRetiredKeysList());
+    retiredKeys.addAll(formerOperatorKeys);
     for (int host = 0; host < roster.getHostCount(); host++) {
       if (!roster.isActiveHost(host) || pendingExclusions.contains(roster.getDomainOf(host))) {
         retiredKeys.add(roster.getHost(host).getPublicKey());

@@ -3,6 +3,7 @@ package io.cordon.cli.setup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.cordon.cli.backup.BackupDirectory;
 import io.cordon.cli.backup.CertifiedSnapshot;
 import io.cordon.cluster.SnapshotReader;
@@ -88,6 +89,13 @@ class CertifiedSpecTest {
     change.addActionsBuilder().getAddHostBuilder().setHost(excluded);
     assertThatThrownBy(() -> RetiredKeys.checkChange(cluster.getGenesis(), change.build()))
         .hasMessageContaining("d04-h00 public_key was retired");
+  }
+
+  @Test
+  void aFormerOperatorKeyThatIsNotInTheGenesisIsRetired() {
+    ByteString key = ByteString.copyFromUtf8("former");
+    state.getOperatorsBuilder().addFormerKeys(key);
+    assertThat(describeCluster().collectKeys().retiredKeys()).contains(key);
   }
 
   private CertifiedSpec describeCluster() {

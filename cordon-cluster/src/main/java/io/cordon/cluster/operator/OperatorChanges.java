@@ -21,12 +21,16 @@ import io.cordon.protocol.proto.OperatorChangeOutcome;
 import io.cordon.protocol.proto.OperatorPolicy;
 import io.cordon.protocol.proto.OperatorSignature;
 import io.cordon.protocol.proto.SignedOperatorChange;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 
 /** Verifies operator changes and applies them, whole or not at all. */
 public final class OperatorChanges {
+  /** Bounds the cluster state: 32 KiB, or 64 replacements of the largest policy. */
+  private static final int MAX_FORMER_KEYS = 1024;
 
   private final ClusterState state;
   private final Epochs epochs;
@@ -159,7 +163,21 @@ public final class OperatorChanges {
         : previousHorizonMs;
   }
 
+  /** A restore, which has the state but not the history, refuses these keys. */
+  private void recordFormerKeys(OperatorPolicy newPolicy) {
+    List<ByteString> keys = new ArrayList<>(state.operators.getFormerKeysList());
+    keys.addAll(state.operators.getPolicy().getPublicKeysList());
+    keys.removeAll(newPolicy.getPublicKeysList());
+    state
+        .operators
+        .clearFormerKeys()
+        .addAllFormerKeys(keys.subList(Math.max(0, keys.size() - MAX_FORMER_KEYS), keys.size()));
+  }
+
   private void applyPlan(OperatorPlan plan, OperatorChange change) {
+    if (state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)) {
+      recordFormerKeys(plan.policy);
+    }
     state.operators.setPolicy(plan.policy).setProtocolVersion(plan.protocolVersion);
     if (plan.confirmedTimeMs != 0) {
       state.operators.setConfirmedTimeMs(plan.confirmedTimeMs);
