@@ -92,7 +92,9 @@ public final class ClientCore {
     checker = new ReceiptChecker(environment, verifier, tracker.floors);
     this.session = session;
     tagger = new RequestTagger(session, environment);
-    auditor = new ReceiptAuditor(environment, tracker::getRoster);
+    auditor =
+        new ReceiptAuditor(
+            environment, tracker::getRoster, () -> tracker.findStaleReason() == null);
   }
 
   /** Starts following the certified state. It is the first event. */

@@ -21,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -56,7 +57,12 @@ public final class ReceiptAuditor {
     /** The first send of a request of the header, which precedes every signature. */
     final long requestedAtMs;
 
-    final long receivedAtMs;
+    /** The receipt's arrival, or the end of the last stall. */
+    long receivedAtMs;
+
+    /** The log stalled during the audit, so a member may have been unable to dispute the header. */
+    boolean interrupted;
+
     final List<Integer> unconfirmedHosts = new ArrayList<>(2);
     final List<RevokedReceipt> receipts = new ArrayList<>(1);
     long nextQueryMs;
@@ -77,6 +83,7 @@ public final class ReceiptAuditor {
 
   private final ClientEnvironment environment;
   private final Supplier<Roster> roster;
+  private final BooleanSupplier isLogRunning;
   private final LinkedHashMap<ByteString, Audit> auditsByDigest = new LinkedHashMap<>();
 
   /**
@@ -86,10 +93,13 @@ public final class ReceiptAuditor {
 
   private int expiredReceiptCount;
   private long lastCheckedEpoch;
+  private boolean stalled;
   private Consumer<RevokedReceipt> listener = _ -> {};
   private boolean timerRunning;
 
-  ReceiptAuditor(ClientEnvironment environment, Supplier<Roster> roster) {
+  ReceiptAuditor(
+      ClientEnvironment environment, Supplier<Roster> roster, BooleanSupplier isLogRunning) {
+    this.isLogRunning = isLogRunning;
     this.environment = environment;
     this.roster = roster;
   }
@@ -211,6 +221,11 @@ public final class ReceiptAuditor {
     for (var entries = auditsByDigest.entrySet().iterator(); entries.hasNext(); ) {
       Map.Entry<ByteString, Audit> entry = entries.next();
       Audit audit = entry.getValue();
+      if (audit.interrupted && !stalled) {
+        audit.receivedAtMs = nowMs;
+        audit.nextQueryMs = nowMs;
+      }
+      audit.interrupted = stalled;
       long ageMs = nowMs - audit.receivedAtMs;
       if (audit.signersExcluded) {
         revoked.addAll(audit.receipts);
@@ -251,16 +266,18 @@ public final class ReceiptAuditor {
     }
   }
 
-  /** Gives each expired audit whose signers are now excluded its last query. */
+  /** Resumes each expired audit whose signers are now excluded, or whose stall has ended. */
   private void reopenAudits() {
-    if (roster.get().getEpoch() == lastCheckedEpoch) {
+    boolean wasStalled = stalled;
+    stalled = !isLogRunning.getAsBoolean();
+    if (stalled == wasStalled && roster.get().getEpoch() == lastCheckedEpoch) {
       return;
     }
     lastCheckedEpoch = roster.get().getEpoch();
     for (var entries = expiredAudits.entrySet().iterator(); entries.hasNext(); ) {
       Map.Entry<ByteString, Audit> entry = entries.next();
       Audit audit = entry.getValue();
-      if (areSignersExcluded(audit.sample)) {
+      if ((audit.interrupted && !stalled) || areSignersExcluded(audit.sample)) {
         expiredReceiptCount -= audit.receipts.size();
         if (auditsByDigest.put(entry.getKey(), audit) instanceof Audit later) {
           audit.receipts.addAll(later.receipts);

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Hosts 0 to 4 sign every receipt, and hosts 5 and 6 are the other members. */
 class ReceiptAuditorTest {
@@ -69,6 +70,19 @@ class ReceiptAuditorTest {
     assertThat(revoked).isEmpty();
     excludeDomains(4, 5);
     assertThat(revoked).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {27_000, 120_000})
+  void anAuditStartsAgainAfterAStallOfTheLog(long stallMs) {
+    hosts.auditBehaviors.put(6, ReceiptAuditorTest::contestHeaders);
+    hosts.runRequest();
+    IntStream.range(0, 13).forEach(host -> hosts.stateBehaviors.put(host, () -> null));
+    hosts.scheduler.runForMs(stallMs);
+    hosts.stateBehaviors.clear();
+    hosts.samples.clear();
+    hosts.scheduler.runForMs(120_000);
+    assertThat(hosts.samples).hasSizeBetween(6, 12);
   }
 
   @Test
