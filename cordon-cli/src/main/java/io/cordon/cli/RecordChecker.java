@@ -173,7 +173,7 @@ public final class RecordChecker {
       return null;
     }
     try {
-      return Json.parseObject(file.toByteArray());
+      return Json.parseResponse(file.toByteArray());
     } catch (IllegalArgumentException e) {
       throw new InvalidMessageException(
           "neither a record nor a gateway response: %s", String.valueOf(e.getMessage()));

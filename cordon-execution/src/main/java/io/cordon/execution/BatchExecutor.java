@@ -85,6 +85,7 @@ public final class BatchExecutor {
         resultsTree,
         header,
         run.usedUnits,
+        run.newRequestCount,
         List.copyOf(run.failures));
   }
 
@@ -96,6 +97,7 @@ public final class BatchExecutor {
     private final Service service;
     private final List<String> failures = new ArrayList<>();
     private long usedUnits;
+    private int newRequestCount;
 
     BatchRun(ObjectState startState, OrderEntry entry, ClientDirectory clients, Service service) {
       this.state = new BatchState(startState, entry.getLogTimeMs());
@@ -144,6 +146,7 @@ public final class BatchExecutor {
         if (expiresAtMs > stored.expiresAtMs()) {
           // Otherwise a replay of this copy could execute after the entry expires.
           state.putEntry(key, new Entry(stored.value(), expiresAtMs));
+          newRequestCount++;
         }
         return answerDuplicate(stored, payloadHash, index);
       }
@@ -159,6 +162,7 @@ public final class BatchExecutor {
               cluster.getObjectCount(),
               state.getHorizonMs());
       Result.Builder result = setPosition(call.invokeService(service, request.getPayload()), index);
+      newRequestCount++;
       usedUnits += call.getUsedUnits();
       call.describeFailure().ifPresent(failures::add);
       state.putEntry(

@@ -11,6 +11,8 @@ import java.util.List;
  * @param results one for each request of the batch, in order
  * @param resultsTree gives the paths from the results to the header's results root
  * @param usedUnits the work done, as {@link ExecutionLimits} measures it
+ * @param newRequestCount the requests that stored a result or extended its expiry, which no
+ *     replayed copy does
  * @param failures the class and location of each exception of the service, for this host's log
  */
 public record ExecutedBatch(
@@ -19,4 +21,5 @@ public record ExecutedBatch(
     MerkleTree resultsTree,
     ResultHeader header,
     long usedUnits,
+    int newRequestCount,
     List<String> failures) {}

@@ -42,6 +42,17 @@ public final class Json {
           .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
 
   private static final ObjectReader TREE_READER = MAPPER.readerFor(JsonNode.class);
+  private static final ObjectReader RESPONSE_READER =
+      TREE_READER.with(
+          MAPPER
+              .getFactory()
+              .rebuild()
+              .streamReadConstraints(
+                  StreamReadConstraints.builder()
+                      .maxNestingDepth(2 * MAX_NESTING_DEPTH)
+                      .maxNumberLength(2 * StreamReadConstraints.DEFAULT_MAX_NUM_LEN)
+                      .build())
+              .build());
   private static final ObjectReader UNTYPED_READER = MAPPER.readerFor(Object.class);
 
   private Json() {}
@@ -53,6 +64,14 @@ public final class Json {
    */
   public static ObjectNode parseObject(byte[] bytes) {
     return parseValue(bytes, TREE_READER, ObjectNode.class);
+  }
+
+  /**
+   * As {@link #parseObject}, with room for the echo of a request, which is one level deeper and may
+   * have longer numbers.
+   */
+  public static ObjectNode parseResponse(byte[] bytes) {
+    return parseValue(bytes, RESPONSE_READER, ObjectNode.class);
   }
 
   /** As {@link #parseObject}, into mutable maps and lists. */

@@ -65,7 +65,7 @@ public final class ReceiptJson {
     ObjectNode formatted =
         formatResponse(codec, Json.createObject(), record, roster, /* withRecord= */ true);
     // Parsing gives both sides the same node types for numbers.
-    ObjectNode expected = Json.parseObject(Json.encodeTree(formatted));
+    ObjectNode expected = Json.parseResponse(Json.encodeTree(formatted));
     for (String field : List.of("result", "receipt")) {
       if (!expected.path(field).equals(response.path(field))) {
         throw new InvalidMessageException("'%s' differs from what the receipt certifies", field);

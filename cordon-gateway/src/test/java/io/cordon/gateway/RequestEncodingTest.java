@@ -110,6 +110,14 @@ class RequestEncodingTest extends GatewayFixture {
     assertProblem(sendGet("/readyz"), 503, false);
   }
 
+  @Test
+  void aResponseToARequestAtTheParserLimitsVerifies() throws Exception {
+    for (String value : List.of("[".repeat(31) + "]".repeat(31), "1".repeat(998) + "e9")) {
+      String response = sendPost("{\"note\":" + value + "}").body();
+      verifyResponse(Json.parseResponse(response.getBytes(StandardCharsets.UTF_8)));
+    }
+  }
+
   private String fetchStatus(String... header) throws Exception {
     return parseBody(sendPost(BODY, header), 200).at("/result/status").asText();
   }

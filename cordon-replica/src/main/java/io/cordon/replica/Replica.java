@@ -15,7 +15,6 @@ import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.Parameters;
 import io.cordon.protocol.proto.ReplicaStatus;
 import io.cordon.protocol.proto.ResultHeader;
-import io.cordon.protocol.proto.ResultStatus;
 import io.cordon.protocol.proto.SignedHeader;
 import io.cordon.protocol.runtime.StorageKey;
 import io.cordon.replica.dispute.CheckpointDispute;
@@ -220,13 +219,7 @@ final class Replica implements ExecutionPipeline.Listener {
     checkpoints.recordExecuted(entry, executed.state());
     proposer.recordExecuted(entry, executed);
     if (batches.findBatch(entry.getBatchDigest()) instanceof StoredBatch stored) {
-      boolean redundant =
-          executed.results().stream()
-              .noneMatch(
-                  result ->
-                      result.getHeight() == entry.getHeight()
-                          && result.getStatus() == ResultStatus.RESULT_STATUS_EXECUTED);
-      proposer.chargeBatch(stored, redundant);
+      proposer.chargeBatch(stored, /* redundant= */ executed.newRequestCount() == 0);
     }
   }
 
