@@ -52,6 +52,8 @@ select_jvm_options() {
     backup | export | restore | verify) JVM_OPTIONS=(-XX:+UseG1GC) ;;
     *) JVM_OPTIONS=(-XX:+UseSerialGC -XX:TieredStopAtLevel=1) ;;
   esac
+  # Commands that execute a service must see the same exception messages as managers.
+  JVM_OPTIONS+=(-XX:-OmitStackTraceInFastThrow -XX:+ShowCodeDetailsInExceptionMessages)
 }
 
 # Prints the jars of directory $1 in a fixed order, which an ahead-of-time cache depends on.

@@ -73,7 +73,8 @@ public final class DeterminismCheck {
     ServiceVersion.Builder version =
         ServiceVersion.newBuilder()
             .setName(jar.getService().getName())
-            .setJarDigest(jar.getDigest());
+            .setJarDigest(jar.getDigest())
+            .setContainmentVersion(ServiceJar.CONTAINMENT_VERSION);
     settings.forEach((name, value) -> version.addSettingsBuilder().setName(name).setValue(value));
     ServiceSpec spec = new ServiceSpec(version.build(), jar);
     spec.validateSettings();

@@ -43,7 +43,7 @@ final class ServiceOptions {
     ServiceCatalog catalog =
         new ServiceCatalog(genesisFile.resolveSibling(ServiceCatalog.DIRECTORY_NAME));
     for (Path file : jarFiles) {
-      catalog.addJar(ServiceJar.readJar(file));
+      catalog.addJar(ServiceJar.openJar(file));
     }
     return catalog;
   }

@@ -33,13 +33,24 @@ class ServiceCheckTest {
   }
 
   @Test
-  void theDefaultTimeZoneIsDetected() throws IOException {
+  void aSystemPropertyIsDetected() throws IOException {
     assertThat(
-            checkService("java.util.TimeZone.getDefault().getRawOffset()", "")
+            checkService("System.getProperty(\"user.language\").hashCode()", "")
                 .assertExitCode(1)
                 .output())
         .contains("another JVM")
         .doesNotContain("reverse order");
+  }
+
+  @Test
+  void staticFieldsSeeNeitherTheHostsTimeZoneNorItsLocale() throws IOException {
+    checkService(
+            "OFFSET_MS + TEXT.hashCode()",
+            """
+            static final int OFFSET_MS = java.util.TimeZone.getDefault().getRawOffset();
+            static final String TEXT = String.format("%.1f", 0.5) + "id".toUpperCase();
+            """)
+        .assertExitCode(0);
   }
 
   @ParameterizedTest

@@ -22,7 +22,7 @@ public final class ServiceFailures {
   }
 
   /** Returns {@code thrown} and its causes. */
-  static List<Throwable> listCauses(@Nullable Throwable thrown) {
+  public static List<Throwable> listCauses(@Nullable Throwable thrown) {
     List<Throwable> causes = new ArrayList<>();
     for (Throwable cause = thrown;
         cause != null && causes.size() < MAX_CAUSE_DEPTH;

@@ -1,9 +1,14 @@
 package io.cordon.manager;
 
 import io.cordon.transport.IoLoop;
+import io.netty.util.concurrent.EventExecutor;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a host's events on the thread that polls its sockets. Netty logs the exception of a task and
@@ -11,6 +16,7 @@ import java.util.concurrent.RejectedExecutionException;
  */
 final class EventLoop implements Executor {
   private final IoLoop ioLoop;
+  private final ProcessHalt halt = new ProcessHalt();
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
 
   EventLoop(IoLoop ioLoop) {
@@ -29,7 +35,33 @@ final class EventLoop implements Executor {
 
   /** Stops events because of {@code cause}. It is thread-safe. */
   void reportCrash(Throwable cause) {
-    termination.completeExceptionally(cause);
+    try {
+      termination.completeExceptionally(cause);
+    } catch (Throwable _) {
+      // The heap is exhausted, so no other thread would learn of the crash.
+      halt.haltProcess(1);
+    }
+  }
+
+  /** Waits until events stop, and returns the cause if it is a crash. */
+  @Nullable Throwable awaitCrash() throws InterruptedException {
+    while (true) {
+      try {
+        termination.get(1, TimeUnit.SECONDS);
+        return null;
+      } catch (ExecutionException e) {
+        return e.getCause();
+      } catch (TimeoutException _) {
+        // Netty only logs an error that ends its thread.
+        if (ioLoop.getExecutor().isShutdown()) {
+          reportCrash(new IllegalStateException("the event loop's thread has ended"));
+        }
+      }
+    }
+  }
+
+  boolean isCurrentThread() {
+    return ((EventExecutor) ioLoop.getExecutor()).inEventLoop();
   }
 
   /** Runs {@code event} now. The caller is on the loop's thread. */

@@ -24,7 +24,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -88,23 +87,37 @@ public final class Manager implements AutoCloseable {
         SystemdNotifier.notifyReady();
         WarmUpThread.startThread(directory.getCluster(), directory.getConfig().host());
       }
-      try {
-        manager.getTermination().join();
-      } catch (CompletionException e) {
-        if (e.getCause() instanceof HistoryConflictException conflict) {
-          LOG.atError()
-              .addKeyValue("reason", conflict.getMessage())
-              .addKeyValue(
-                  "action",
-                  "keep the data directory, and see Conflicting histories in docs/runbook.md")
-              .log("manager halted: conflicting histories");
-          Runtime.getRuntime().halt(EXIT_HISTORY_CONFLICT);
-        }
-        LOG.error("manager crashed", e.getCause());
-        Runtime.getRuntime().halt(1);
-      }
+      haltOnCrash(manager.loop);
     }
     LOG.info("manager stopped");
+  }
+
+  /** Returns only if events stop normally. Waiting and logging can fail for lack of memory. */
+  static void haltOnCrash(EventLoop loop) {
+    ProcessHalt halt = new ProcessHalt();
+    int exitStatus = 1;
+    try {
+      Throwable cause = loop.awaitCrash();
+      if (cause == null) {
+        exitStatus = 0;
+      } else if (cause instanceof HistoryConflictException) {
+        exitStatus = EXIT_HISTORY_CONFLICT;
+        LOG.atError()
+            .addKeyValue("reason", cause.getMessage())
+            .addKeyValue(
+                "action",
+                "keep the data directory, and see Conflicting histories in docs/runbook.md")
+            .log("manager halted: conflicting histories");
+      } else {
+        LOG.error("manager crashed", cause);
+      }
+    } catch (InterruptedException e) {
+      LOG.error("manager crashed", e);
+    } finally {
+      if (exitStatus != 0) {
+        halt.haltProcess(exitStatus);
+      }
+    }
   }
 
   /** Starts a manager inside the calling process. It returns after the handler's first event. */
@@ -142,7 +155,8 @@ public final class Manager implements AutoCloseable {
   private void startHost(HandlerFactory factory) throws IOException {
     ManagerConfig config = directory.getConfig();
     ClusterIdentity cluster = directory.getCluster();
-    ServiceResolver services = new ServiceCatalog(directory.getServiceDirectory());
+    ServiceResolver services =
+        new ServiceCatalog(directory.getServiceDirectory(), () -> !loop.isCurrentThread());
     if (services.findService(cluster.getGenesis().getService()).isEmpty()) {
       LOG.atWarn()
           .addKeyValue("service", cluster.getGenesis().getService().getName())

@@ -11,16 +11,14 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
-import java.time.ZoneOffset;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TimeZone;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,7 +26,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Finds service versions by digest among the jars of a directory, and those without a digest on the
- * class path. File names do not matter, and a jar that is added later is found without a restart.
+ * class path. File names do not matter, and a jar that is added later is found without a restart. A
+ * jar's code runs only once its service or codec is requested.
  */
 public final class ServiceCatalog implements ServiceResolver {
   /** The directory of jars, in a host directory and next to a client's genesis file. */
@@ -40,6 +39,7 @@ public final class ServiceCatalog implements ServiceResolver {
   private record FileVersion(long byteCount, FileTime modifiedTime) {}
 
   private final @Nullable Path directory;
+  private final BooleanSupplier mayBlock;
   private final ServiceResolver builtInServices = new ClassPathServiceResolver();
   private final Map<ByteString, ServiceJar> jarsByDigest = new ConcurrentHashMap<>();
   private final Map<Path, FileVersion> scannedFiles = new HashMap<>();
@@ -47,16 +47,16 @@ public final class ServiceCatalog implements ServiceResolver {
 
   /** The directory may be null or absent. */
   public ServiceCatalog(@Nullable Path directory) {
-    this.directory = directory;
+    this(directory, () -> true);
   }
 
-  /**
-   * Also fixes the JVM's locale and time zone. JDK methods such as {@code String.format} read them,
-   * so a host with other defaults would sign evidence against its domain.
-   */
+  /** {@code mayBlock} tells whether the calling thread may wait for a service to be loaded. */
+  public ServiceCatalog(@Nullable Path directory, BooleanSupplier mayBlock) {
+    this.directory = directory;
+    this.mayBlock = mayBlock;
+  }
+
   public void addJar(ServiceJar jar) {
-    Locale.setDefault(Locale.US);
-    TimeZone.setDefault(TimeZone.getTimeZone(ZoneOffset.UTC));
     jarsByDigest.putIfAbsent(jar.getDigest(), jar);
   }
 
@@ -64,7 +64,7 @@ public final class ServiceCatalog implements ServiceResolver {
   public Optional<Service> findService(ServiceVersion version) {
     return version.getJarDigest().isEmpty()
         ? builtInServices.findService(version)
-        : findJar(version).map(ServiceJar::getService);
+        : findJar(version).map(jar -> jar.getService(version.getContainmentVersion()));
   }
 
   @Override
@@ -77,7 +77,11 @@ public final class ServiceCatalog implements ServiceResolver {
       scanDirectory();
     }
     return Optional.ofNullable(jarsByDigest.get(version.getJarDigest()))
-        .filter(jar -> jar.getService().getName().equals(version.getName()));
+        .filter(
+            jar ->
+                jar.findService(version.getContainmentVersion(), mayBlock.getAsBoolean())
+                    .filter(service -> version.getName().equals(service.getName()))
+                    .isPresent());
   }
 
   public Optional<ServiceCodec> findCodec(ServiceVersion version) {
@@ -116,7 +120,7 @@ public final class ServiceCatalog implements ServiceResolver {
     try {
       FileVersion version = new FileVersion(Files.size(file), Files.getLastModifiedTime(file));
       if (!version.equals(scannedFiles.put(file, version))) {
-        addJar(ServiceJar.readJar(file));
+        addJar(ServiceJar.openJar(file));
       }
     } catch (IOException e) {
       LOG.atWarn().addKeyValue("reason", e.getMessage()).log("ignoring a service jar");

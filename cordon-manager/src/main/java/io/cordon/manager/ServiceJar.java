@@ -16,12 +16,16 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.TimeZone;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.jspecify.annotations.Nullable;
@@ -32,28 +36,37 @@ import org.jspecify.annotations.Nullable;
  * another version nor this host's libraries can affect a result. This is not a sandbox.
  */
 public final class ServiceJar {
+  /** The newest value of a service version's {@code containment_version}. */
+  public static final int CONTAINMENT_VERSION = 1;
+
   private static final int MAX_BYTES = 128 << 20;
   private static final String API_PREFIX = Service.class.getPackageName() + ".";
 
   private final Path file;
   private final ByteString digest;
-  private final List<Service> services;
-  private final List<ServiceCodec> codecs;
+  private final Map<String, byte[]> entries;
 
-  private ServiceJar(Path file, byte[] content) throws IOException, ReflectiveOperationException {
+  /** Each containment version has its own class loader and instance. */
+  private final Map<Integer, JarLoad<Service>> serviceLoads = new ConcurrentHashMap<>();
+
+  private @Nullable JarLoad<List<ServiceCodec>> codecLoad;
+
+  private ServiceJar(Path file, byte[] content) throws IOException {
     this.file = file;
     digest = ByteString.copyFrom(Digests.createSha256().digest(content));
-    Map<String, byte[]> entries = readEntries(content);
-    Loader loader = new Loader(entries, /* instrumented= */ true);
-    services =
-        CallMeter.meterCall(() -> loader.createProviders(Service.class)).stream()
-            .<Service>map(MeteredService::new)
-            .toList();
-    codecs = new Loader(entries, /* instrumented= */ false).createProviders(ServiceCodec.class);
+    entries = readEntries(content);
   }
 
-  /** Loads the jar in a new class loader, and instantiates its services and codecs. */
+  /** Reads the jar, and instantiates its codecs and its service under the newest rules. */
   public static ServiceJar readJar(Path file) throws InvalidFileException {
+    ServiceJar jar = openJar(file);
+    jar.startServiceLoad(CONTAINMENT_VERSION).awaitResult();
+    jar.startCodecLoad().awaitResult();
+    return jar;
+  }
+
+  /** Reads the jar, and runs none of its code. */
+  public static ServiceJar openJar(Path file) throws InvalidFileException {
     if (!Files.isRegularFile(file)) {
       throw new InvalidFileException(file, "does not exist or is not a regular file");
     }
@@ -63,16 +76,15 @@ public final class ServiceJar {
         throw new IOException("it is larger than " + MAX_BYTES + " bytes");
       }
       jar = new ServiceJar(file, Files.readAllBytes(file));
-    } catch (IOException | ReflectiveOperationException | Error | RuntimeException e) {
-      throw new InvalidFileException(
-          file,
-          "cannot be loaded as a service jar: " + Objects.requireNonNullElse(e.getCause(), e));
+    } catch (IOException | OutOfMemoryError | RuntimeException e) {
+      throw JarLoad.createError(file, e.toString());
     }
-    if (jar.services.size() != 1) {
+    int serviceCount = jar.listProviderNames(Service.class).size();
+    if (serviceCount != 1) {
       throw new InvalidFileException(
           file,
           "names %d classes in META-INF/services/%s, expected 1"
-              .formatted(jar.services.size(), Service.class.getName()));
+              .formatted(serviceCount, Service.class.getName()));
     }
     return jar;
   }
@@ -95,13 +107,97 @@ public final class ServiceJar {
   }
 
   public Service getService() {
-    return services.getFirst();
+    return getService(CONTAINMENT_VERSION);
+  }
+
+  /** Throws {@link IllegalArgumentException} if the service cannot be instantiated. */
+  public Service getService(int containmentVersion) {
+    try {
+      return startServiceLoad(containmentVersion).awaitResult();
+    } catch (InvalidFileException e) {
+      throw new IllegalArgumentException(e.getMessage(), e);
+    }
+  }
+
+  Optional<Service> findService(int containmentVersion, boolean mayBlock) {
+    return startServiceLoad(containmentVersion).findResult(mayBlock);
   }
 
   public Optional<ServiceCodec> findCodec() {
-    return codecs.stream()
-        .filter(codec -> codec.getServiceName().equals(getService().getName()))
+    // The service's name is the same in every version, so an existing instance comes first.
+    return Stream.concat(serviceLoads.keySet().stream(), Stream.of(CONTAINMENT_VERSION, 0))
+        .flatMap(version -> findService(version, /* mayBlock= */ true).stream())
+        .findFirst()
+        .flatMap(service -> findCodec(service.getName()));
+  }
+
+  private Optional<ServiceCodec> findCodec(String serviceName) {
+    return startCodecLoad().findResult(/* mayBlock= */ true).orElse(List.of()).stream()
+        .filter(codec -> codec.getServiceName().equals(serviceName))
         .findFirst();
+  }
+
+  private JarLoad<Service> startServiceLoad(int containmentVersion) {
+    return serviceLoads.computeIfAbsent(
+        containmentVersion, _ -> new JarLoad<>(file, () -> createService(containmentVersion)));
+  }
+
+  private synchronized JarLoad<List<ServiceCodec>> startCodecLoad() {
+    if (codecLoad == null) {
+      codecLoad = new JarLoad<>(file, this::createCodecs);
+    }
+    return codecLoad;
+  }
+
+  private Service createService(int containmentVersion) throws ReflectiveOperationException {
+    if (Integer.compareUnsigned(containmentVersion, CONTAINMENT_VERSION) > 0) {
+      throw new IllegalArgumentException(
+          "containment_version is %d, limit %d".formatted(containmentVersion, CONTAINMENT_VERSION));
+    }
+    // Under version 0, replicas agree on what a process's first jar read from the hosts' defaults.
+    if (containmentVersion > 0) {
+      setJvmDefaults();
+    }
+    try {
+      return new MeteredService(
+          new Loader(entries, new ClassInstrumenter(entries, containmentVersion)),
+          listProviderNames(Service.class).getFirst(),
+          containmentVersion);
+    } finally {
+      setJvmDefaults();
+    }
+  }
+
+  private List<ServiceCodec> createCodecs() throws ReflectiveOperationException {
+    Loader loader = new Loader(entries, null);
+    List<ServiceCodec> codecs = new ArrayList<>();
+    for (String name : listProviderNames(ServiceCodec.class)) {
+      codecs.add(
+          loader.loadClass(name).asSubclass(ServiceCodec.class).getConstructor().newInstance());
+    }
+    return codecs;
+  }
+
+  /**
+   * JDK methods such as {@code String.format} read the locale and the time zone, so a host with
+   * other defaults would sign evidence against its domain.
+   */
+  private static void setJvmDefaults() {
+    Locale.setDefault(Locale.US);
+    TimeZone.setDefault(TimeZone.getTimeZone(ZoneOffset.UTC));
+  }
+
+  /**
+   * {@link java.util.ServiceLoader} reads provider files through URLs, which entries in memory
+   * lack.
+   */
+  private List<String> listProviderNames(Class<?> type) {
+    byte[] content = entries.getOrDefault("META-INF/services/" + type.getName(), new byte[0]);
+    return new String(content, UTF_8)
+        .lines()
+        .map(line -> line.replaceFirst("#.*", "").strip())
+        .filter(name -> !name.isEmpty())
+        .toList();
   }
 
   private static Map<String, byte[]> readEntries(byte[] content) throws IOException {
@@ -125,15 +221,15 @@ public final class ServiceJar {
 
     private final @Nullable ClassInstrumenter instrumenter;
 
-    Loader(Map<String, byte[]> entries, boolean instrumented) {
+    Loader(Map<String, byte[]> entries, @Nullable ClassInstrumenter instrumenter) {
       super(getPlatformClassLoader());
-      instrumenter = instrumented ? new ClassInstrumenter(this::getResourceAsStream) : null;
+      this.instrumenter = instrumenter;
       this.entries = entries;
     }
 
     @Override
     protected Class<?> findClass(String name) throws ClassNotFoundException {
-      if (name.startsWith(API_PREFIX) || name.equals(CallMeter.class.getName())) {
+      if (name.startsWith(API_PREFIX) || ClassInstrumenter.RUNTIME_CLASS_NAMES.contains(name)) {
         return CallMeter.class.getClassLoader().loadClass(name);
       }
       byte[] bytes = entries.get(name.replace('.', '/') + ".class");
@@ -148,22 +244,6 @@ public final class ServiceJar {
     public @Nullable InputStream getResourceAsStream(String name) {
       byte[] bytes = entries.get(name);
       return bytes == null ? null : new ByteArrayInputStream(bytes);
-    }
-
-    /**
-     * {@link java.util.ServiceLoader} reads provider files through URLs, which entries in memory
-     * lack.
-     */
-    <T> List<T> createProviders(Class<T> type) throws ReflectiveOperationException {
-      byte[] file = entries.getOrDefault("META-INF/services/" + type.getName(), new byte[0]);
-      List<T> providers = new ArrayList<>();
-      for (String line : new String(file, UTF_8).lines().toList()) {
-        String name = line.replaceFirst("#.*", "").strip();
-        if (!name.isEmpty()) {
-          providers.add(loadClass(name).asSubclass(type).getConstructor().newInstance());
-        }
-      }
-      return providers;
     }
   }
 }

@@ -239,6 +239,9 @@ public final class ChangeReader {
           "the service is '%s', but the stored data is that of '%s'"
               .formatted(version.getName(), active.getName()));
     }
+    if (current.standing().getProtocolVersion() < Limits.PROTOCOL_VERSION_3) {
+      version = version.toBuilder().clearContainmentVersion().build();
+    }
     change.addActionsBuilder().setSetService(version);
   }
 }

@@ -60,6 +60,9 @@ public record ServiceSpec(ServiceVersion version, @Nullable ServiceJar jar) {
   /** Selects the newest rules of the jar, or of this build for a service on the class path. */
   public ServiceSpec withCurrentRevision() {
     ServiceVersion.Builder current = version.toBuilder();
+    if (jar != null) {
+      current.setContainmentVersion(ServiceJar.CONTAINMENT_VERSION);
+    }
     for (Service service :
         jar != null ? List.of(jar.getService()) : ServiceLoader.load(Service.class)) {
       if (service.getName().equals(version.getName())) {
@@ -75,7 +78,7 @@ public record ServiceSpec(ServiceVersion version, @Nullable ServiceJar jar) {
 
   public Service getService() {
     return jar != null
-        ? jar.getService()
+        ? jar.getService(version.getContainmentVersion())
         : new ClassPathServiceResolver()
             .findService(version)
             .orElseThrow(

@@ -48,6 +48,9 @@ public final class GenesisValidator {
     validateMembership(genesis.getMembership());
     validateOperators(genesis.getOperators());
     validateService(genesis.getService());
+    if (genesis.getFormatVersion() < 3) {
+      checkRange("service containment_version", genesis.getService().getContainmentVersion(), 0, 0);
+    }
     checkRange("object count", genesis.getObjectsCount(), 1, Limits.MAX_OBJECTS);
     Roster roster = new Roster(genesis.getMembership());
     for (int object = 0; object < genesis.getObjectsCount(); object++) {

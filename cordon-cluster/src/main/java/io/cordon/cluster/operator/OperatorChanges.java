@@ -16,6 +16,7 @@ import io.cordon.protocol.proto.Cause;
 import io.cordon.protocol.proto.ChangeFragment;
 import io.cordon.protocol.proto.ExecutionConfig;
 import io.cordon.protocol.proto.ManagementRecord;
+import io.cordon.protocol.proto.OperatorAction;
 import io.cordon.protocol.proto.OperatorChange;
 import io.cordon.protocol.proto.OperatorChangeOutcome;
 import io.cordon.protocol.proto.OperatorPolicy;
@@ -127,6 +128,11 @@ public final class OperatorChanges {
         Messages.parseMessage(SignedOperatorChange.parser(), encoding).toBuilder();
     if (change.hasChange() && !state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)) {
       change.getChangeBuilder().clearAllowLossOfObjects().clearPreviousRetentionMs();
+      for (OperatorAction.Builder action : change.getChangeBuilder().getActionsBuilderList()) {
+        if (action.hasSetService()) {
+          action.getSetServiceBuilder().clearContainmentVersion();
+        }
+      }
     }
     return change.build();
   }

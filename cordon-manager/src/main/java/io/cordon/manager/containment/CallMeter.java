@@ -1,6 +1,7 @@
 package io.cordon.manager.containment;
 
 import com.sun.management.ThreadMXBean;
+import io.cordon.execution.ServiceFailures;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -9,13 +10,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * Measures one call into a service jar, whose instrumented classes call the static methods.
  *
- * <p>A <em>step</em> is a method entry, a backward jump, a switch or an array element that is
- * allocated. The count depends on the bytecode alone, so exceeding it is a result. Allocated bytes
- * depend on the JVM, so exceeding them is a failure of this host.
+ * <p>A <em>step</em> is a method entry, a backward jump, a switch, an element of a stream or an
+ * array element that is allocated. Steps and call depth depend on the bytecode alone, so exceeding
+ * them is a result. Allocated bytes and stack bytes depend on the JVM, so exceeding them is a
+ * failure of this host.
  */
 public final class CallMeter {
   /** Decides results, so it is part of the protocol. */
   static final long MAX_STEPS = 1 << 23;
+
+  /** Decides results too. With the JDK's frames between them, these frames fit a 1 MiB stack. */
+  static final int MAX_DEPTH = 400;
 
   private static final long MAX_ALLOCATED_BYTES =
       Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 4);
@@ -24,58 +29,109 @@ public final class CallMeter {
       ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
   private static final ScopedValue<CallMeter> CURRENT = ScopedValue.newInstance();
 
-  /** The remaining steps of the callers of the class initializers that are running. */
-  private final Deque<Long> suspendedSteps = new ArrayDeque<>();
+  private record SuspendedCaller(long remainingSteps, int depth, boolean depthExceeded) {}
 
+  /** The callers of the class initializers that are running. */
+  private final Deque<SuspendedCaller> suspendedCallers = new ArrayDeque<>();
+
+  private final ClassFailures classFailures;
   private final long startAllocatedBytes = THREADS.getCurrentThreadAllocatedBytes();
   private long remainingSteps = MAX_STEPS;
+  private int depth;
+  private boolean depthExceeded;
   private int callCount;
-  private @Nullable OutOfMemoryError allocationError;
+  private @Nullable Error hostFailure;
 
-  private CallMeter() {}
+  private CallMeter(ClassFailures classFailures) {
+    this.classFailures = classFailures;
+  }
 
   /** Runs {@code call}. An exceeded limit is thrown even if the service has caught it. */
-  public static <T, X extends Throwable> T meterCall(ScopedValue.CallableOp<T, X> call) throws X {
-    CallMeter meter = new CallMeter();
+  static <T, X extends Throwable> T meterCall(
+      ClassFailures classFailures, ScopedValue.CallableOp<T, X> call) throws X {
+    CallMeter meter = new CallMeter(classFailures);
     try {
       T result = ScopedValue.where(CURRENT, meter).call(call);
-      meter.checkSteps();
+      meter.checkLimits();
       return result;
     } finally {
-      meter.checkAllocation();
+      meter.checkHostFailure();
     }
   }
 
   public static void countSteps(int stepCount) {
-    if (!CURRENT.isBound()) {
-      return;
+    if (CURRENT.isBound()) {
+      CURRENT.get().addSteps(stepCount);
     }
-    CallMeter meter = CURRENT.get();
-    meter.remainingSteps -= Math.max(0, stepCount);
-    if (++meter.callCount % CALLS_PER_ALLOCATION_CHECK == 0
-        && THREADS.getCurrentThreadAllocatedBytes() - meter.startAllocatedBytes
-            > MAX_ALLOCATED_BYTES) {
-      meter.allocationError =
-          new OutOfMemoryError("one call allocated more than " + MAX_ALLOCATED_BYTES + " bytes");
-    }
-    meter.checkAllocation();
-    meter.checkSteps();
   }
 
-  /** An initializer runs in a different request on each host, so it has steps of its own. */
+  /** Counts {@code arrayCount} arrays of {@code length} elements, and returns the product. */
+  public static int countDimension(int arrayCount, int length) {
+    int elementCount = Math.clamp((long) arrayCount * length, 0, Integer.MAX_VALUE);
+    countSteps(elementCount);
+    return elementCount;
+  }
+
+  /** Counts a step and a frame, and returns the frame's depth. */
+  public static int enterMethod() {
+    if (!CURRENT.isBound()) {
+      return 0;
+    }
+    CallMeter meter = CURRENT.get();
+    meter.depthExceeded |= meter.depth >= MAX_DEPTH;
+    meter.addSteps(1);
+    return ++meter.depth;
+  }
+
+  public static void exitMethod(int frameDepth) {
+    if (CURRENT.isBound()) {
+      CURRENT.get().depth = frameDepth - 1;
+    }
+  }
+
+  /** Precedes an exception handler, and returns what the handler receives for {@code thrown}. */
+  public static Throwable enterHandler(Throwable thrown, int frameDepth) {
+    if (!CURRENT.isBound()) {
+      return thrown;
+    }
+    CURRENT.get().depth = frameDepth;
+    recordHostFailure(thrown);
+    return CURRENT.get().classFailures.removeHostDetails(thrown);
+  }
+
+  /** An initializer runs in a different request on each host, so it has limits of its own. */
   public static void enterInitializer() {
     if (CURRENT.isBound()) {
       CallMeter meter = CURRENT.get();
-      meter.suspendedSteps.push(meter.remainingSteps);
+      meter.suspendedCallers.push(
+          new SuspendedCaller(meter.remainingSteps, meter.depth, meter.depthExceeded));
       meter.remainingSteps = MAX_STEPS;
+      meter.depth = 0;
+      meter.depthExceeded = false;
     }
   }
 
+  /** A class must not keep what its initializer computed after catching a failure of this host. */
   public static void exitInitializer() {
     if (CURRENT.isBound()) {
-      CallMeter meter = CURRENT.get();
-      meter.remainingSteps = meter.suspendedSteps.pop();
+      CURRENT.get().checkHostFailure();
+      CURRENT.get().resumeCaller();
     }
+  }
+
+  /** Ends the initializer of {@code className}, and returns what it throws for {@code thrown}. */
+  public static Throwable failInitializer(Throwable thrown, String className) {
+    if (!CURRENT.isBound()) {
+      return thrown;
+    }
+    CallMeter meter = CURRENT.get();
+    recordHostFailure(thrown);
+    meter.resumeCaller();
+    meter.checkHostFailure();
+    return ServiceFailures.listCauses(thrown).stream()
+            .anyMatch(meter.classFailures::isLocalLinkageError)
+        ? thrown
+        : meter.classFailures.recordInitializerFailure(className, thrown);
   }
 
   /** Precedes each call of a method in {@link ForbiddenCalls}. */
@@ -83,15 +139,65 @@ public final class CallMeter {
     throw new ForbiddenCallException(method);
   }
 
-  private void checkSteps() {
+  static void refuseOutsideInitializer(String method) {
+    if (!CURRENT.isBound() || CURRENT.get().suspendedCallers.isEmpty()) {
+      refuseCall(method);
+    }
+  }
+
+  /** Makes the current call end without a result, if {@code thrown} depends on this host. */
+  static void recordHostFailure(Throwable thrown) {
+    CallMeter meter = CURRENT.get();
+    if (meter.hostFailure != null) {
+      return;
+    }
+    // The heap or the stack may be exhausted, so this case needs neither.
+    if (thrown instanceof VirtualMachineError error && !(thrown instanceof DepthLimitError)) {
+      meter.hostFailure = error;
+      return;
+    }
+    for (Throwable cause : ServiceFailures.listCauses(thrown)) {
+      if ((cause instanceof VirtualMachineError && !(cause instanceof DepthLimitError))
+          || meter.classFailures.isLocalInitializerFailure(cause)) {
+        meter.hostFailure = (Error) cause;
+      }
+    }
+  }
+
+  private void resumeCaller() {
+    SuspendedCaller caller = suspendedCallers.pop();
+    remainingSteps = caller.remainingSteps();
+    depth = caller.depth();
+    depthExceeded = caller.depthExceeded();
+  }
+
+  private void addSteps(int stepCount) {
+    remainingSteps -= Math.max(0, stepCount);
+    if (++callCount % CALLS_PER_ALLOCATION_CHECK == 0
+        && THREADS.getCurrentThreadAllocatedBytes() - startAllocatedBytes > MAX_ALLOCATED_BYTES) {
+      hostFailure =
+          new OutOfMemoryError("one call allocated more than " + MAX_ALLOCATED_BYTES + " bytes");
+    }
+    checkHostFailure();
+    checkLimits();
+  }
+
+  private void checkLimits() {
+    if (depthExceeded) {
+      throw new DepthLimitError();
+    }
     if (remainingSteps < 0) {
       throw new StepLimitError();
     }
   }
 
-  private void checkAllocation() {
-    if (allocationError != null) {
-      throw allocationError;
+  private void checkHostFailure() {
+    if (hostFailure instanceof StackOverflowError) {
+      // Execution would make a result of the StackOverflowError itself.
+      throw new InternalError("the stack overflowed below call depth " + MAX_DEPTH, hostFailure);
+    }
+    if (hostFailure != null) {
+      throw hostFailure;
     }
   }
 
@@ -101,6 +207,15 @@ public final class CallMeter {
 
     StepLimitError() {
       super("one call exceeded " + MAX_STEPS + " steps");
+    }
+  }
+
+  /** A stack overflow that occurs at the same instruction on every host. */
+  private static final class DepthLimitError extends StackOverflowError {
+    private static final long serialVersionUID = 1;
+
+    DepthLimitError() {
+      super("the call depth exceeded " + MAX_DEPTH);
     }
   }
 

@@ -1,61 +1,59 @@
 package io.cordon.manager.containment;
 
 import io.cordon.api.Service;
-import java.io.InputStream;
+import java.io.ByteArrayInputStream;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassHierarchyResolver;
 import java.lang.classfile.ClassHierarchyResolver.ClassHierarchyInfo;
 import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
-import java.lang.classfile.CodeModel;
 import java.lang.classfile.Label;
-import java.lang.classfile.MethodModel;
+import java.lang.classfile.attribute.CodeAttribute;
 import java.lang.classfile.instruction.BranchInstruction;
+import java.lang.classfile.instruction.ExceptionCatch;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LabelTarget;
 import java.lang.classfile.instruction.LookupSwitchInstruction;
+import java.lang.classfile.instruction.NewMultiArrayInstruction;
 import java.lang.classfile.instruction.NewPrimitiveArrayInstruction;
 import java.lang.classfile.instruction.NewReferenceArrayInstruction;
 import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.classfile.instruction.TableSwitchInstruction;
 import java.lang.constant.ClassDesc;
-import java.lang.constant.ConstantDesc;
 import java.lang.constant.ConstantDescs;
-import java.lang.constant.DirectMethodHandleDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
-import java.util.function.Function;
-import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Inserts the calls of {@link CallMeter} into the classes of one jar, and replaces {@link Math}
- * with {@link StrictMath}.
+ * Inserts the calls of {@link CallMeter} into the classes of one jar. The inserted code decides
+ * results, so the rules of a released containment version never change.
  */
 public final class ClassInstrumenter {
+  /** The classes of the manager that instrumented code refers to. */
+  public static final Set<String> RUNTIME_CLASS_NAMES =
+      Set.of(CallMeter.class.getName(), JdkCalls.class.getName());
+
   private static final ClassDesc METER = ClassDesc.of(CallMeter.class.getName());
-  private static final MethodTypeDesc TAKES_INT =
-      MethodTypeDesc.of(ConstantDescs.CD_void, ConstantDescs.CD_int);
-  private static final MethodTypeDesc TAKES_STRING =
-      MethodTypeDesc.of(ConstantDescs.CD_void, ConstantDescs.CD_String);
-
-  private static final ClassDesc STRICT_MATH = ClassDesc.of(StrictMath.class.getName());
-
-  /** The functions of {@link Math} whose results vary with the processor and the compiler. */
-  private static final Pattern APPROXIMATE_FUNCTIONS =
-      Pattern.compile("a?(sin|cos|tan)h?|atan2|exp(m1)?|log(10|1p)?|cbrt|pow|hypot");
 
   private final ClassFile classFile;
+  private final CallInstrumenter calls;
+  private final int containmentVersion;
 
-  /** {@code resources} gives the jar's entry of a name, or null. */
-  public ClassInstrumenter(Function<String, @Nullable InputStream> resources) {
+  /** {@code entries} has the jar's entries by name. */
+  public ClassInstrumenter(Map<String, byte[]> entries, int containmentVersion) {
+    this.containmentVersion = containmentVersion;
+    calls = new CallInstrumenter(entries, containmentVersion);
     // Stack maps need superclasses. A class that the jar lacks must fail only when it is reached.
     ClassHierarchyResolver resolver =
         ClassHierarchyResolver.ofResourceParsing(
-                type -> resources.apply(getInternalName(type) + ".class"))
+                type ->
+                    entries.get(getInternalName(type) + ".class") instanceof byte[] bytes
+                        ? new ByteArrayInputStream(bytes)
+                        : null)
             .orElse(ClassHierarchyResolver.ofClassLoading(Service.class.getClassLoader()))
             .orElse(_ -> ClassHierarchyInfo.ofClass(ConstantDescs.CD_Object));
     classFile = ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(resolver));
@@ -66,7 +64,7 @@ public final class ClassInstrumenter {
         classFile.parse(bytes),
         ClassTransform.transformingMethods(
             (method, element) -> {
-              if (element instanceof CodeModel code) {
+              if (element instanceof CodeAttribute code) {
                 method.withCode(builder -> instrumentCode(builder, code));
               } else {
                 method.with(element);
@@ -74,14 +72,17 @@ public final class ClassInstrumenter {
             }));
   }
 
-  private static void instrumentCode(CodeBuilder builder, CodeModel code) {
-    MethodModel method = code.parent().orElseThrow();
-    boolean initializer = method.methodName().equalsString(ConstantDescs.CLASS_INIT_NAME);
-    if (initializer) {
-      builder.invokestatic(METER, "enterInitializer", ConstantDescs.MTD_void);
-    } else {
-      countStep(builder);
-    }
+  private void instrumentCode(CodeBuilder builder, CodeAttribute code) {
+    String superclass =
+        code.parent()
+            .orElseThrow()
+            .parent()
+            .orElseThrow()
+            .superclass()
+            .orElseThrow()
+            .asInternalName();
+    FrameInstrumenter frame = new FrameInstrumenter(builder, code, containmentVersion);
+    frame.emitEntry();
     Set<Label> earlierLabels = new HashSet<>();
     for (CodeElement element : code) {
       switch (element) {
@@ -90,57 +91,43 @@ public final class ClassInstrumenter {
             countStep(builder);
         case TableSwitchInstruction _, LookupSwitchInstruction _ -> countStep(builder);
         case NewPrimitiveArrayInstruction _, NewReferenceArrayInstruction _ ->
-            builder.dup().invokestatic(METER, "countSteps", TAKES_INT);
-        case ReturnInstruction _ when initializer ->
-            builder.invokestatic(METER, "exitInitializer", ConstantDescs.MTD_void);
-        case InvokeInstruction call ->
-            refuseIfForbidden(
-                builder,
-                call.owner().asInternalName(),
-                call.name().stringValue(),
-                call.type().stringValue());
-        case InvokeDynamicInstruction call -> checkMethodReferences(builder, call);
+            callMeter(builder.dup(), "countSteps", "(I)V");
+        case NewMultiArrayInstruction array when containmentVersion > 0 ->
+            countDimensions(builder, array.dimensions(), frame.getFirstFreeSlot());
+        case ReturnInstruction _ -> frame.emitExit();
         default -> {}
       }
-      if (element instanceof InvokeInstruction call && isPlatformMath(call)) {
-        builder.invokestatic(STRICT_MATH, call.name().stringValue(), call.typeSymbol());
-      } else {
-        builder.with(element);
+      switch (element) {
+        case InvokeInstruction call -> calls.emitCall(builder, call, superclass);
+        case InvokeDynamicInstruction call -> calls.emitDynamicCall(builder, call);
+        case ExceptionCatch entry -> builder.with(frame.redirectHandler(entry));
+        default -> builder.with(element);
       }
     }
+    frame.emitHandlers();
   }
 
-  private static boolean isPlatformMath(InvokeInstruction call) {
-    return call.owner().name().equalsString("java/lang/Math")
-        && APPROXIMATE_FUNCTIONS.matcher(call.name().stringValue()).matches();
-  }
-
-  private static void countStep(CodeBuilder builder) {
-    builder.iconst_1().invokestatic(METER, "countSteps", TAKES_INT);
-  }
-
-  private static void checkMethodReferences(CodeBuilder builder, InvokeDynamicInstruction call) {
-    for (ConstantDesc argument : call.bootstrapArgs()) {
-      if (argument instanceof DirectMethodHandleDesc handle) {
-        refuseIfForbidden(
-            builder,
-            getInternalName(handle.owner()),
-            handle.methodName(),
-            handle.lookupDescriptor());
-      }
+  /** Counts the elements for the lengths on the operand stack, and leaves the lengths there. */
+  private static void countDimensions(CodeBuilder builder, int dimensionCount, int firstSlot) {
+    for (int i = dimensionCount - 1; i >= 0; i--) {
+      builder.istore(firstSlot + i);
     }
-  }
-
-  private static void refuseIfForbidden(
-      CodeBuilder builder, String owner, String name, String descriptor) {
-    if (ForbiddenCalls.isForbidden(owner, name, descriptor)) {
-      builder
-          .loadConstant(owner.replace('/', '.') + "." + name)
-          .invokestatic(METER, "refuseCall", TAKES_STRING);
+    builder.iconst_1();
+    for (int i = 0; i < dimensionCount; i++) {
+      callMeter(builder.iload(firstSlot + i).dup_x1(), "countDimension", "(II)I");
     }
+    builder.pop();
   }
 
-  private static String getInternalName(ClassDesc type) {
+  static void countStep(CodeBuilder builder) {
+    callMeter(builder.iconst_1(), "countSteps", "(I)V");
+  }
+
+  static void callMeter(CodeBuilder builder, String methodName, String descriptor) {
+    builder.invokestatic(METER, methodName, MethodTypeDesc.ofDescriptor(descriptor));
+  }
+
+  static String getInternalName(ClassDesc type) {
     String descriptor = type.descriptorString();
     return descriptor.substring(1, descriptor.length() - 1);
   }

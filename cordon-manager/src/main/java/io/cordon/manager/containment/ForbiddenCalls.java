@@ -25,10 +25,31 @@ final class ForbiddenCalls {
               "java/util/concurrent/(Executors|ThreadLocalRandom|TimeUnit.sleep|locks/LockSupport)",
               "java/security/SecureRandom"));
 
+  /** The methods that containment version 1 adds. */
+  private static final Pattern VERSION_1_METHODS =
+      Pattern.compile(
+          String.join(
+              "|",
+              "java/[^.]*[.]parallelStream[(]",
+              "java/util/(stream/[A-Za-z]*Stream|Arrays)[.]parallel",
+              "java/util/stream/Gatherers.mapConcurrent",
+              "java/util/Timer[.]",
+              "java/util/concurrent/Completion(Stage|Service).([A-Za-z]+Async|submit)",
+              "java/util/concurrent/CompletableFuture.[A-Za-z]+(Async|Timeout|Executor)[(]",
+              "java/util/concurrent/(ForkJoin|Recursive|CountedCompleter|StructuredTaskScope)",
+              "java/util/concurrent/((Scheduled)?ThreadPoolExecutor|SubmissionPublisher)",
+              "java/lang/ref/Cleaner.create",
+              "java/lang/management/ManagementFactory",
+              "java/time/chrono/[A-Za-z]*Chronology.dateNow",
+              "java/util/random/RandomGenerator([$][A-Za-z]+)?[.](of|getDefault)[(]",
+              "java/util/random/RandomGeneratorFactory.create[(][)]",
+              "java/(io/Print(Stream|Writer)|util/(Formatter|zip/ZipFile|jar/JarFile)).<init>[(]Ljava/lang/String;"));
+
   private ForbiddenCalls() {}
 
-  /** {@code owner} is a class's internal name. */
-  static boolean isForbidden(String owner, String name, String descriptor) {
-    return METHODS.matcher(owner + "." + name + descriptor).lookingAt();
+  /** {@code method} is the owner's internal name, a dot, the method's name and its descriptor. */
+  static boolean isForbidden(String method, int containmentVersion) {
+    return METHODS.matcher(method).lookingAt()
+        || (containmentVersion > 0 && VERSION_1_METHODS.matcher(method).lookingAt());
   }
 }

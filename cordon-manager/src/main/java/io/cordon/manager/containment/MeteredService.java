@@ -5,23 +5,33 @@ import io.cordon.api.Service;
 import io.cordon.api.ServiceContext;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.regex.Pattern;
 
 /** Runs the instrumented service of a jar under a {@link CallMeter}. */
-public record MeteredService(Service service) implements Service {
-  /** The message of a failed resolution, for a class that only the jar could have supplied. */
-  private static final Pattern BUNDLED_CLASS_NAME =
-      Pattern.compile("(?!(javax?|jdk|sun|com/sun|io/cordon/api)/)\\S+");
+public final class MeteredService implements Service {
+  private final ClassFailures classFailures = new ClassFailures();
+  private final ClassLoader loader;
+  private final int containmentVersion;
+  private final Service service;
+  private final String name;
+
+  /** Instantiates {@code className}. {@code loader} instruments for {@code containmentVersion}. */
+  public MeteredService(ClassLoader loader, String className, int containmentVersion)
+      throws ReflectiveOperationException {
+    this.loader = loader;
+    this.containmentVersion = containmentVersion;
+    service = callJar(() -> createInstance(loader.loadClass(className)));
+    name = callJar(service::getName);
+  }
 
   @Override
   public String getName() {
-    return service.getName();
+    return name;
   }
 
   @Override
   public byte[] execute(ServiceContext context, byte[] payload) {
     try {
-      return CallMeter.meterCall(() -> service.execute(context, payload));
+      return callJar(() -> service.execute(context, payload));
     } catch (CallMeter.StepLimitError e) {
       try {
         // The whole budget is charged, which bounds the number of such requests in a batch.
@@ -30,38 +40,71 @@ public record MeteredService(Service service) implements Service {
         // The context remembers it, and the error has the location in the service.
       }
       throw e;
-    } catch (NoClassDefFoundError e) {
-      if (e.getMessage() == null || !BUNDLED_CLASS_NAME.matcher(e.getMessage()).matches()) {
-        throw e;
-      }
-      throw new MissingClassException(e);
     }
   }
 
   @Override
   public OptionalLong getRetentionMs(Map<String, String> settings) {
-    return CallMeter.meterCall(() -> service.getRetentionMs(settings));
+    return callJar(() -> service.getRetentionMs(settings));
   }
 
   @Override
   public int getRevision() {
-    return CallMeter.meterCall(service::getRevision);
+    return callJar(service::getRevision);
   }
 
   @Override
   public void validateSettings(Map<String, String> settings) {
-    service.validateSettings(settings);
+    callJar(
+        () -> {
+          service.validateSettings(settings);
+          return settings;
+        });
+  }
+
+  /** The constructor runs once in a process, so the rules of class initializers apply to it. */
+  private static Service createInstance(Class<?> type) throws ReflectiveOperationException {
+    CallMeter.enterInitializer();
+    return type.asSubclass(Service.class).getConstructor().newInstance();
+  }
+
+  private <T, X extends Throwable> T callJar(ScopedValue.CallableOp<T, X> call) throws X {
+    try {
+      return CallMeter.<T, X>meterCall(
+          classFailures, containmentVersion == 0 ? call : () -> isolateCall(call));
+    } catch (NoClassDefFoundError e) {
+      if (classFailures.findJarDefect(e) instanceof String defect) {
+        throw new MissingClassException(defect, e);
+      }
+      throw e;
+    }
+  }
+
+  /** The JDK looks providers up in the context class loader, which must not be the manager's. */
+  private <T, X extends Throwable> T isolateCall(ScopedValue.CallableOp<T, X> call) throws X {
+    Thread thread = Thread.currentThread();
+    ClassLoader previousLoader = thread.getContextClassLoader();
+    thread.setContextClassLoader(loader);
+    try {
+      return call.call();
+    } catch (Throwable thrown) {
+      CallMeter.recordHostFailure(thrown);
+      throw thrown;
+    } finally {
+      thread.setContextClassLoader(previousLoader);
+    }
   }
 
   /**
-   * Every host has the same jar, so a class that it lacks is a result. The error is not the cause
-   * of this exception, because execution treats a {@link LinkageError} as a failure of the host.
+   * Every host has the same jar, so a class that it lacks or cannot initialize is a result. The
+   * error is not the cause of this exception, because execution treats a {@link LinkageError} as a
+   * failure of the host.
    */
   private static final class MissingClassException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    MissingClassException(NoClassDefFoundError error) {
-      super("the jar lacks " + error.getMessage());
+    MissingClassException(String defect, NoClassDefFoundError error) {
+      super(defect);
       setStackTrace(error.getStackTrace());
     }
   }

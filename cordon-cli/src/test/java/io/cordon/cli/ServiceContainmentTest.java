@@ -1,0 +1,266 @@
+package io.cordon.cli;
+
+import static io.cordon.protocol.proto.ResultStatus.RESULT_STATUS_BUDGET_EXCEEDED;
+import static io.cordon.protocol.proto.ResultStatus.RESULT_STATUS_EXECUTED;
+import static io.cordon.protocol.proto.ResultStatus.RESULT_STATUS_SERVICE_FAILED;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import com.google.protobuf.ByteString;
+import com.sun.management.ThreadMXBean;
+import io.cordon.execution.ObjectState;
+import io.cordon.execution.OfflineObject;
+import io.cordon.fixtures.ExpectedFailure;
+import io.cordon.manager.ServiceCatalog;
+import io.cordon.manager.ServiceJar;
+import io.cordon.protocol.proto.Client;
+import io.cordon.protocol.proto.Result;
+import io.cordon.protocol.proto.ServiceVersion;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ServiceContainmentTest {
+  @TempDir Path directory;
+  private Path jar;
+  private ServiceVersion version;
+  private ServiceCatalog catalog;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "java.util.Calendar.getInstance();",
+        "new java.util.GregorianCalendar();",
+        "new java.util.GregorianCalendar() {};",
+        "java.util.function.Supplier<?> clock = java.util.Calendar::getInstance;",
+        "class Worker extends Thread {} new Worker().start();",
+        "java.util.concurrent.CompletableFuture.supplyAsync(() -> 1).join();",
+        "java.util.List.of(1).parallelStream().count();",
+        "java.util.stream.IntStream.range(0, 9).parallel().sum();",
+        "java.util.stream.StreamSupport.stream(java.util.List.of(1).spliterator(), true);",
+        "class Chain { int walk(int n) { return n == 0 ? 0 : walk(n - 1); } } new Chain().walk(400);"
+      })
+  void aRejectionAppliesFromContainmentVersion1(String statement) throws IOException {
+    installJar(statement, "");
+    assertThat(executeRequest(1).getStatus()).isEqualTo(RESULT_STATUS_SERVICE_FAILED);
+    assertThat(executeRequest(0).getStatus()).isEqualTo(RESULT_STATUS_EXECUTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "byte[][][] cube = new byte[210][210][210];",
+        "java.util.stream.IntStream.range(0, 9_000_000).sum();",
+        "java.util.Collections.nCopies(9_000_000, 1);"
+      })
+  void elementsAreStepsFromContainmentVersion1(String statement) throws IOException {
+    installJar(statement, "");
+    assertThat(executeRequest(1).getStatus()).isEqualTo(RESULT_STATUS_BUDGET_EXCEEDED);
+    assertThat(executeRequest(0).getStatus()).isEqualTo(RESULT_STATUS_EXECUTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "class Job extends Thread { public void start() {} } new Job().start();",
+        "new java.util.GregorianCalendar(2020, 1, 1);",
+        "long[][][] cube = new long[2][3][4]; cube[1][2][3] = 1 / (cube.length == 2 ? 1 : 0);",
+        "var stream = java.util.stream.IntStream.of(1); stream.sequential(); stream.sum();",
+        "for (int i = 0; i < 999; i++) try { divide(0); } catch (ArithmeticException | Error e) {}",
+        "synchronized (name) { try { divide(0); } catch (Exception e) {} finally { divide(1); } }",
+        "java.util.function.DoubleUnaryOperator exp = Math::exp; for (double x = 0; x < 9; x += 0.01)"
+            + " divide(exp.applyAsDouble(x) == StrictMath.exp(x) ? 1 : 0);",
+        "divide(java.util.ServiceLoader.load(Service.class).findFirst().isEmpty() ? 1 : 0);",
+        "class Seed { static long value = System.nanoTime() + System.getenv().size() + Runtime.getRuntime().availableProcessors()"
+            + " + new java.util.GregorianCalendar().getTimeInMillis(); } divide(Seed.value == 1 ? 1 : 0);"
+      })
+  void deterministicCodeExecutes(String statement) throws IOException {
+    installJar(statement, "static int divide(int divisor) { return 1 / divisor; }");
+    assertThat(executeRequest(1).getStatus()).isEqualTo(RESULT_STATUS_EXECUTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "java.util.Optional.of(name).map(next -> computeStep(next));",
+        "java.util.stream.Stream.of(1).flatMap(_ -> java.util.stream.Stream.of(1).map(_ -> computeStep(name))).toList();",
+        "record Link(java.util.List<Object> next) {} Link link = new Link(new java.util.ArrayList<>());"
+            + " link.next().add(link); link.toString();",
+        "try { computeStep(name); } catch (StackOverflowError e) {}"
+      })
+  void recursionReachesTheDepthLimitBeforeTheInterpretersStackEnds(String statement)
+      throws IOException, InterruptedException {
+    installJar(statement, "");
+    DeterminismCheck check =
+        new DeterminismCheck(jar, CounterJars.EXAMPLE.resolve("requests.jsonl"), Map.of());
+    assertThat(check.listFailures()).hasSize(5).allMatch(line -> line.contains("DepthLimitError"));
+    assertThat(check.listDifferences()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "var list = new java.util.ArrayList<Object>(); list.add(list); list.hashCode();",
+        "new StringBuilder(Integer.MAX_VALUE);"
+      })
+  void aCaughtFailureOfTheHostGivesNoResult(String statement) throws IOException {
+    installJar("try { " + statement + " } catch (Throwable e) {}", "");
+    assertThatThrownBy(() -> executeRequest(1)).isInstanceOf(VirtualMachineError.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void anInitializerThatLacksAClassRejectsEveryRequest(int containmentVersion) throws IOException {
+    installJar(
+        "new Report();",
+        """
+        static class Missing {}
+        static class Table { static Object value = new Missing(); }
+        static class Report extends Table {}
+        """);
+    Result first = executeRequest(containmentVersion);
+    assertThat(first.getStatus()).isEqualTo(RESULT_STATUS_SERVICE_FAILED);
+    assertThat(executeRequest(containmentVersion)).isEqualTo(first);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"new Report();", "String text = (String) (Object) new CounterService();"})
+  void aCaughtFailureIsTheSameAtEveryUseAndInEveryClassLoader(String statement) throws IOException {
+    installJar(
+        "try { "
+            + statement
+            + " } catch (Throwable e) { return (\"\" + e + e.getCause()).hashCode(); }",
+        """
+        static class Table { static int value = Integer.parseInt("x"); }
+        static class Report extends Table {}
+        """);
+    Result first = executeRequest(1);
+    assertThat(first.getStatus()).isEqualTo(RESULT_STATUS_EXECUTED);
+    assertThat(executeRequest(1)).isEqualTo(first);
+    catalog = new ServiceCatalog(directory);
+    assertThat(executeRequest(1)).isEqualTo(first);
+  }
+
+  @Test
+  void anInitializerThatLacksMemoryNeverGivesAResult() throws IOException {
+    installJar(
+        "try { new Table(); } catch (Throwable e) {}",
+        "static class Table { static Object value = new StringBuilder(Integer.MAX_VALUE); }");
+    assertThatThrownBy(() -> executeRequest(1)).isInstanceOf(OutOfMemoryError.class);
+    assertThatThrownBy(() -> executeRequest(1)).isInstanceOf(NoClassDefFoundError.class);
+  }
+
+  @Test
+  void aMissingClassIsAResultUnlessTheJdkHasItsPackage() throws IOException {
+    installJar("if (name != null) throw new NoClassDefFoundError(new String(name));", "");
+    for (String name :
+        new String[] {"javax/xml/bind/JAXB", "javax/inject/Named", "com/sun/jna/Native"}) {
+      assertThat(executeRequest(1, name).getStatus()).isEqualTo(RESULT_STATUS_SERVICE_FAILED);
+    }
+    assertThat(
+            ModuleLayer.boot().modules().stream()
+                .flatMap(module -> module.getPackages().stream())
+                .filter(name -> name.matches("(javax|com[.]sun)[.].*")))
+        .isNotEmpty()
+        .allSatisfy(
+            name ->
+                assertThatThrownBy(() -> executeRequest(1, name.replace('.', '/') + "/A"))
+                    .isInstanceOf(NoClassDefFoundError.class));
+  }
+
+  @Test
+  void aStreamStopsAtTheAllocationLimit() throws IOException {
+    installJar(
+        "java.util.stream.IntStream.range(0, 30_000).mapToObj(ByteBuffer::allocate).forEach(ByteBuffer::clear);",
+        "");
+    assertThatThrownBy(() -> executeRequest(1)).hasMessageContaining("one call allocated");
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "the JDK's classes are not instrumented, so one of its calls can fill the heap",
+      messagePattern = "allocated bytes")
+  void aSingleJdkCallStopsAtTheAllocationLimit() throws IOException {
+    installJar("\"x\".repeat(400_000_000);", "");
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+    var _ = catchThrowable(() -> executeRequest(1));
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes)
+        .as("allocated bytes")
+        .isLessThan(300_000_000);
+  }
+
+  @Test
+  @Timeout(value = 15, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aBlockedInitializerDelaysOnlyCallersThatMayBlock() throws IOException {
+    Semaphore permit = new Semaphore(0);
+    AtomicBoolean mayBlock = new AtomicBoolean();
+    System.getProperties().put("initializer.permit", permit);
+    try {
+      installJar(
+          "",
+          """
+          static {
+            ((java.util.concurrent.Semaphore) System.getProperties().get("initializer.permit"))
+                .acquireUninterruptibly();
+          }
+          """);
+      catalog = new ServiceCatalog(directory, mayBlock::get);
+      assertThat(catalog.listJarDigests()).containsExactly(version.getJarDigest());
+      assertThat(catalog.findService(version)).isEmpty();
+      permit.release();
+      mayBlock.set(true);
+      assertThat(catalog.findService(version)).isPresent();
+    } finally {
+      System.getProperties().remove("initializer.permit");
+    }
+  }
+
+  @Test
+  void aLaterContainmentVersionIsNotAvailable() throws IOException {
+    installJar("", "");
+    assertThat(catalog.findService(version.toBuilder().setContainmentVersion(2).build())).isEmpty();
+  }
+
+  private void installJar(String statement, String declarations) throws IOException {
+    jar =
+        CounterJars.buildJar(
+            directory.resolve("counter.jar"),
+            "computeStep(name)",
+            declarations + " static long computeStep(byte[] name) { " + statement + " return 1; }");
+    try (FileSystem entries = FileSystems.newFileSystem(jar)) {
+      Files.deleteIfExists(entries.getPath("example/CounterService$Missing.class"));
+    }
+    version =
+        ServiceVersion.newBuilder()
+            .setName("counter")
+            .setJarDigest(ServiceJar.openJar(jar).getDigest())
+            .build();
+    catalog = new ServiceCatalog(directory);
+  }
+
+  private Result executeRequest(int containmentVersion) {
+    return executeRequest(containmentVersion, "tickets");
+  }
+
+  private Result executeRequest(int containmentVersion, String payload) {
+    ServiceVersion selected = version.toBuilder().setContainmentVersion(containmentVersion).build();
+    return new OfflineObject(ObjectState.EMPTY)
+        .executeCall(
+            catalog.findService(selected).orElseThrow(),
+            new OfflineObject.Call(
+                selected, Client.getDefaultInstance(), 0, 1, 1, ByteString.copyFromUtf8(payload)));
+  }
+}

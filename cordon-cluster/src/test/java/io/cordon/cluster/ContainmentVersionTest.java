@@ -1,0 +1,25 @@
+package io.cordon.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cordon.fixtures.TestCluster;
+import io.cordon.protocol.proto.OperatorChange;
+import io.cordon.protocol.proto.ServiceVersion;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ContainmentVersionTest {
+  @ParameterizedTest
+  @CsvSource({"2, 0", "3, 1"})
+  void onlyProtocolVersion3ActivatesAContainmentVersion(int protocolVersion, int expected) {
+    LogDriver driver = new LogDriver(TestCluster.newBuilder().setProtocolVersion(protocolVersion));
+    ServiceVersion service = driver.clusterState.getStanding().getService();
+    OperatorChange.Builder change = OperatorChange.newBuilder();
+    change.addActionsBuilder().setSetService(service.toBuilder().setContainmentVersion(1));
+    ChangeDriver changes = new ChangeDriver(driver);
+    changes.submitChange(changes.signChange(List.of(0, 1), change));
+    assertThat(driver.clusterState.getClients().getConfig().getService().getContainmentVersion())
+        .isEqualTo(expected);
+  }
+}

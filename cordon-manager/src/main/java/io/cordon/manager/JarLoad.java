@@ -1,0 +1,67 @@
+package io.cordon.manager;
+
+import io.cordon.protocol.files.InvalidFileException;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Instantiates classes of a jar on a thread of its own, because their initializers may not return.
+ * All callers share one deadline. A load that ends after it is still used from then on.
+ */
+final class JarLoad<T> {
+  private static final Logger LOG = LoggerFactory.getLogger(JarLoad.class);
+  private static final long TIMEOUT_SECONDS = 20;
+
+  private final Path file;
+  private final FutureTask<T> task;
+  private final long deadlineNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(TIMEOUT_SECONDS);
+  private final AtomicBoolean failureLogged = new AtomicBoolean();
+
+  JarLoad(Path file, Callable<T> factory) {
+    this.file = file;
+    task = new FutureTask<>(factory);
+    Thread.ofPlatform().name("cordon-jar-load").daemon().start(task);
+  }
+
+  T awaitResult() throws InvalidFileException {
+    try {
+      return task.get(deadlineNs - System.nanoTime(), TimeUnit.NANOSECONDS);
+    } catch (ExecutionException e) {
+      Throwable thrown = Objects.requireNonNullElse(e.getCause(), e);
+      throw createError(file, Objects.requireNonNullElse(thrown.getCause(), thrown).toString());
+    } catch (TimeoutException e) {
+      throw createError(file, "its initializers did not return within " + TIMEOUT_SECONDS + " s");
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw createError(file, e.toString());
+    }
+  }
+
+  /** Returns nothing if the load has failed or is still running. */
+  Optional<T> findResult(boolean mayBlock) {
+    if (!mayBlock && !task.isDone() && System.nanoTime() - deadlineNs < 0) {
+      return Optional.empty();
+    }
+    try {
+      return Optional.of(awaitResult());
+    } catch (InvalidFileException e) {
+      if (!failureLogged.getAndSet(true)) {
+        LOG.atWarn().addKeyValue("reason", e.getMessage()).log("ignoring a service jar");
+      }
+      return Optional.empty();
+    }
+  }
+
+  static InvalidFileException createError(Path file, String reason) {
+    return new InvalidFileException(file, "cannot be loaded as a service jar: " + reason);
+  }
+}

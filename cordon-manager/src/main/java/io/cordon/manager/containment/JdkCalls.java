@@ -1,0 +1,68 @@
+package io.cordon.manager.containment;
+
+import java.util.Calendar;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.BaseStream;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What instrumented classes call instead of, or after, some methods of the JDK. Common libraries
+ * read the clock or the environment in class initializers, so those get constants.
+ */
+public final class JdkCalls {
+  private JdkCalls() {}
+
+  public static long readClock() {
+    CallMeter.refuseOutsideInitializer("the clocks of java.lang.System");
+    return 0;
+  }
+
+  public static Map<String, String> readEnvironment() {
+    CallMeter.refuseOutsideInitializer("java.lang.System.getenv");
+    return Map.of();
+  }
+
+  public static @Nullable String readEnvironment(String name) {
+    return readEnvironment().get(name);
+  }
+
+  public static int countProcessors(Runtime unusedRuntime) {
+    CallMeter.refuseOutsideInitializer("java.lang.Runtime.availableProcessors");
+    return 1;
+  }
+
+  /** Follows the creation of a calendar with the current time. */
+  public static void resetCalendar(Calendar calendar) {
+    CallMeter.refuseOutsideInitializer("java.util.Calendar with the current time");
+    calendar.setTimeInMillis(0);
+  }
+
+  /** The list takes no memory, but one JDK call that copies it would fill the heap. */
+  public static <T> List<T> createCopies(int copyCount, T element) {
+    CallMeter.countSteps(copyCount);
+    return Collections.nCopies(copyCount, element);
+  }
+
+  /** Counts a step for each element, because a pipeline can run without any code of the jar. */
+  public static @Nullable BaseStream<?, ?> meterStream(@Nullable BaseStream<?, ?> source) {
+    if (source == null || source.getClass().getClassLoader() != null) {
+      return source;
+    }
+    if (source.isParallel()) {
+      CallMeter.refuseCall("a parallel stream");
+    }
+    return switch (source) {
+      case Stream<?> stream -> stream.peek(_ -> CallMeter.countSteps(1));
+      case IntStream stream -> stream.peek(_ -> CallMeter.countSteps(1));
+      case LongStream stream -> stream.peek(_ -> CallMeter.countSteps(1));
+      case DoubleStream stream -> stream.peek(_ -> CallMeter.countSteps(1));
+      default -> source;
+    };
+  }
+}
