@@ -1,11 +1,13 @@
-# The steps of the upgrade from 0.1.0 lost writes or did not start
+# The upgrade from 0.1.0 did not start with a configured data directory
 
-**Found** by a model that followed them with the real 0.1.0 build.
+**Found** by a model that followed the steps with the real 0.1.0 build. With `data_directory` set, the hosts reported lost state.
 
-| effect | cause | new step |
-|---|---|---|
-| With the operator's clock 5 s behind, the backup lacked the last writes | The `backup` of 0.1.0 compares log time with the wall clock | Wait until the last writes are in a certified state |
-| With `data_directory` set, every domain reported lost state | Only the new `data/` has the marker of a first start | Move that directory to the configured path |
+**Cause.** Only the new `data/` has the marker of a first start, and the steps left it unused.
 
-**Test.** The first cause is in a released build and the second in the text, so no unit test shows them, and the finder's reproduction scripts, which have the
-old steps, cannot pass. Copies with the new steps exit 0. With a wait of three checkpoint intervals, 5 of 5 backups were complete.
+**Fix.** Step 4 moves that directory to the configured path.
+
+**Test.** The mistake was in the text, so no unit test shows it, and the finder's reproduction script, which has the old steps, cannot pass.
+A copy with the new step exits 0.
+
+**A precaution.** By reading, the `backup` of 0.1.0 compares log time with the wall clock, so a clock that is behind could miss the last writes.
+None of the finder's 35 trials did. Step 1 now waits until those writes are in a certified state.
