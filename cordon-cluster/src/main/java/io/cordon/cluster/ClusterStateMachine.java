@@ -286,6 +286,10 @@ public final class ClusterStateMachine {
     return state.operators.getConfirmedTimeMs();
   }
 
+  public int getProtocolVersion() {
+    return state.operators.getProtocolVersion();
+  }
+
   /** Returns the last committed clock report of {@code domain}. */
   public boolean isClockAhead(int domain) {
     return domain < state.domains.size() && state.domains.get(domain).getClockAhead();

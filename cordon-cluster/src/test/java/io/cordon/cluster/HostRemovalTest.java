@@ -18,9 +18,15 @@ class HostRemovalTest {
   private LogDriver driver = LogDriver.startGroup(4, 2, 4);
 
   @ParameterizedTest
-  @CsvSource({"4, false, true", "4, true, true", "3, false, true", "2, false, false"})
+  @CsvSource({
+    "4, false, only standbys store the log.*",
+    "4, true, only standbys store the log.*",
+    "3, false, only standbys store the log.*",
+    "2, true, 2 domains would lose a majority of their standbys.*",
+    "1, false, ''"
+  })
   void moreThanFDomainsMustKeepAHostThatStoresTheLog(
-      int replacedCount, boolean allowsStall, boolean refused) {
+      int replacedCount, boolean allowsStall, String errorPattern) {
     Roster roster = driver.clusterState.getRoster();
     OperatorChange.Builder change = OperatorChange.newBuilder().setAllowStall(allowsStall);
     for (int domain = 0; domain < replacedCount; domain++) {
@@ -33,7 +39,7 @@ class HostRemovalTest {
       change.addActionsBuilder().setRemoveHost(roster.getHost(hosts.getFirst()).getName());
     }
 
-    assertThat(applyChange(change)).matches(refused ? "only standbys store the log.*" : "");
+    assertThat(applyChange(change)).matches(errorPattern);
   }
 
   @Test

@@ -29,6 +29,9 @@ public interface LogApplication {
     return 0;
   }
 
+  /** Returns the protocol version that is active after the last applied commit. */
+  int getProtocolVersion();
+
   /**
    * Returns the state after the commit that was just applied. It is called if that commit asked for
    * a checkpoint, or if none has for several hundred rounds or many megabytes.

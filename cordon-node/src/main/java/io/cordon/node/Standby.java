@@ -148,6 +148,9 @@ final class Standby implements LogApplication {
     if (!isListed()) {
       log.observeLogTime(update.getLogTimeMs());
       downtime.compareClock(update.getLogTimeMs());
+      if (!clusterState.getRoster().isStandby(context.host())) {
+        log.recordObserverRole(update.getLogTimeMs());
+      }
     }
   }
 
@@ -256,6 +259,11 @@ final class Standby implements LogApplication {
     feed.publishUpdate(effects.update());
     downtime.compareClock(commit.logTimeMs());
     return new CommitOutcome(effects.checkpoint(), effects.nextMembership());
+  }
+
+  @Override
+  public int getProtocolVersion() {
+    return stateMachine.getProtocolVersion();
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.cordon.cluster.operator;
 
 import io.cordon.cluster.operator.ChangeContext.ObjectStatus;
+import io.cordon.protocol.EpochTransition;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
@@ -26,6 +27,7 @@ record RemovalChecks(ChangeContext context, Roster roster) {
     }
 
     checks.validateLogHolders();
+    checks.validateDepartingDomains();
     for (ObjectStatus status : context.objects()) {
       int object = status.view().getObject();
       if (!plan.restoredRoots.containsKey(object)
@@ -54,6 +56,18 @@ record RemovalChecks(ChangeContext context, Roster roster) {
       throw new InvalidMessageException(
           "only standbys store the log, and %d running domains would keep a host that is a standby now, expected at least %d; apply set_standbys first, and remove the hosts in a later change",
           holderCount, requiredCount);
+    }
+  }
+
+  /**
+   * Whichever Q domains run, f + 1 of those that attest the epoch's end must keep its last commit.
+   */
+  private void validateDepartingDomains() throws InvalidMessageException {
+    EpochTransition transition = new EpochTransition(context.roster(), roster);
+    if (transition.countDepartingDomains() > transition.getMaxDepartingCount()) {
+      throw new InvalidMessageException(
+          "%d domains would lose a majority of their standbys, limit %d for one change; split the change, or apply set_standbys first",
+          transition.countDepartingDomains(), transition.getMaxDepartingCount());
     }
   }
 

@@ -230,6 +230,11 @@ public final class Peers {
         .toList();
   }
 
+  /** Returns whether the recently heard validators and this domain are Q domains. */
+  public boolean reachesQuorum() {
+    return listUnreachableDomains().size() <= log.getChain().getRoster().getMaxFaulty();
+  }
+
   /** Returns the recently heard peers whose claimed progress satisfies {@code condition}. */
   List<Peer> findPeers(Predicate<Progress> condition) {
     List<Peer> matches = new ArrayList<>();

@@ -113,6 +113,11 @@ public final class ConsensusLog {
     log.getClock().observeLogTime(logTimeMs);
   }
 
+  /** Reports that this host is not a standby after the commit with {@code logTimeMs}. */
+  public void recordObserverRole(long logTimeMs) {
+    failover.acceptor.recordObserverRole(logTimeMs);
+  }
+
   public BlockForecast forecastBlocks() {
     Validator validator = failover.getValidator();
     return validator == null ? BlockForecast.IDLE : validator.forecastBlocks();

@@ -71,7 +71,7 @@ final class Failover {
   private final LogApplication application;
   private final LocalLog log;
   private final Peers peers;
-  private final Acceptor acceptor;
+  final Acceptor acceptor;
   private final LongConsumer takeoverCounter;
   private final LagMonitor lagMonitor = new LagMonitor();
   private List<Integer> standbys = List.of();
@@ -86,6 +86,9 @@ final class Failover {
 
   /** The latest Replicate message of the promised ballot, or 0 before the first. */
   private long replicateSequence;
+
+  /** The election age in the latest Prepare of the promised ballot. */
+  private long electionAgeMs;
 
   private long highestBallot;
   private int validatorSilentTicks;
@@ -140,7 +143,8 @@ final class Failover {
     resumePermitted &= !isRecovered();
     acceptor.onTick();
     lagMonitor.recordTick(
-        validator != null && LagMonitor.isLagging(log, peers, context.domain()),
+        validator != null
+            && LagMonitor.isLagging(log, peers, validator.replicator, context.domain()),
         environment.getMonotonicTimeMs());
     validatorSilentTicks = Math.min(validatorSilentTicks + 1, ELECTION_TIMEOUT_TICKS);
     if (validator != null) {
@@ -185,6 +189,8 @@ final class Failover {
       return;
     }
     followBallot(host, prepare.getBallot());
+    electionAgeMs = prepare.getElectionAgeMs();
+    resetElectionTimer();
     sendDurableState();
   }
 
@@ -285,9 +291,11 @@ final class Failover {
   private void sendDurableState() {
     ConsensusMessage.Builder message = ConsensusMessage.newBuilder();
     if (replicateSequence > 0) {
-      message.setAcknowledgement(acceptor.createAcknowledgement(replicateSequence));
+      message.setAcknowledgement(
+          acceptor.createAcknowledgement(replicateSequence).toBuilder()
+              .setReachesQuorum(peers.reachesQuorum()));
     } else {
-      Promise promise = acceptor.createPromise(acceptor.getPromisedBallot());
+      Promise promise = acceptor.createPromise(acceptor.getPromisedBallot(), electionAgeMs);
       if (promise == null) {
         return;
       }
@@ -305,20 +313,25 @@ final class Failover {
             Math.min(environment.getWallTimeMs(), MAX_BALLOT_TIME_MS));
     highestBallot =
         counter << BALLOT_RANDOM_BITS | environment.getRandom().nextInt(1 << BALLOT_RANDOM_BITS);
-    election = new Election(highestBallot, standbys.size(), environment.getMonotonicTimeMs());
+    election =
+        new Election(
+            highestBallot, standbys.size(), failedElectionCount, environment.getMonotonicTimeMs());
     continueElection(election);
   }
 
   private void continueElection(Election current) {
-    if (current.isExpired(environment.getMonotonicTimeMs())) {
+    long nowMs = environment.getMonotonicTimeMs();
+    if (current.isExpired(nowMs)) {
       abandonElection();
       return;
     }
+    current.discardExpiredPromises(nowMs);
     Prepare prepare =
         Prepare.newBuilder()
             .setStandbyEpoch(acceptor.getStandbyEpoch())
             .setBallot(current.getBallot())
             .setRecovered(isRecovered())
+            .setElectionAgeMs(current.getAgeMs(nowMs))
             .build();
     for (int host : standbys) {
       if (host != context.host() && !current.hasPromise(host)) {
@@ -339,7 +352,7 @@ final class Failover {
       acceptor.promiseBallot(current.getBallot());
       ballotHost = NO_HOST;
     }
-    Promise own = acceptor.createPromise(current.getBallot());
+    Promise own = acceptor.createPromise(current.getBallot(), current.getAgeMs(nowMs));
     if (own == null) {
       return;
     }

@@ -3,6 +3,7 @@ package io.cordon.consensus.host;
 import io.cordon.consensus.commit.Committer;
 import io.cordon.consensus.exchange.Peers;
 import io.cordon.consensus.log.LocalLog;
+import io.cordon.consensus.paxos.Replicator;
 
 /** Decides when a lagging validator resigns. See journal/slow-validator.md. */
 final class LagMonitor {
@@ -32,9 +33,11 @@ final class LagMonitor {
 
   /**
    * A backlog in the sockets also delays the other domains' progress reports. The lag then shows
-   * only in a follower's progress, or in the age of the last committed block of {@code domain}.
+   * only in a follower's progress, or in the age of the last committed block of {@code domain}. If
+   * the log stalls because the validator is cut off, no host is ahead, but the other validators
+   * then send their announcements to its followers.
    */
-  static boolean isLagging(LocalLog log, Peers peers, int domain) {
+  static boolean isLagging(LocalLog log, Peers peers, Replicator replicator, int domain) {
     Committer committer = log.getCurrent().committer;
     // A new domain's validator can still be applying an epoch that lacks the domain.
     boolean inEpoch = domain < committer.getDag().getRoster().getDomainCount();
@@ -42,6 +45,7 @@ final class LagMonitor {
         inEpoch ? committer.getCommittedRound() - committer.getTipRound(domain) : 0;
     boolean advancing = log.getProgressAgeMs() < LAG_TIMEOUT_MS / 2;
     return (advancing && ownBlockLagRounds > MAX_OWN_BLOCK_LAG_ROUNDS)
+        || (!advancing && !peers.reachesQuorum() && replicator.hasFollowerReachingQuorum())
         || peers.isBehindOwnStandby(MAX_LAG_ROUNDS)
         || peers.isBehindByRounds(MAX_LAG_ROUNDS);
   }

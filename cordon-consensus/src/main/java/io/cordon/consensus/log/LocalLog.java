@@ -13,9 +13,9 @@ import io.cordon.consensus.intake.EarlyBlocks;
 import io.cordon.consensus.proto.ConsensusState;
 import io.cordon.consensus.proto.Progress;
 import io.cordon.consensus.proto.Snapshot;
-import io.cordon.protocol.Certificates;
 import io.cordon.protocol.EpochChain;
 import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.CommitCertificate;
 import io.cordon.protocol.proto.EpochChange;
@@ -190,6 +190,11 @@ public final class LocalLog implements BlockIntake.Listener {
             changes,
             senderDomain == context.domain() ? null : context.cluster().createSanctionIdentity());
     if (longer.getChanges().size() > chain.getChanges().size()) {
+      // Before version 3, a correct host can end an epoch with any f + 1 attestations.
+      if (senderDomain != context.domain()
+          && application.getProtocolVersion() >= Limits.PROTOCOL_VERSION_3) {
+        EpochChanges.checkAttesters(longer, chain.getRoster().getEpoch());
+      }
       replaceChain(longer);
       advanceLog();
     }
@@ -291,8 +296,12 @@ public final class LocalLog implements BlockIntake.Listener {
       return;
     }
     CommitCertificate unverified = checkpoint.buildCertificate();
-    application.onCertified(unverified);
     Membership nextMembership = checkpoint.nextMembership;
+    // Operators stop a removed host once its removal is certified, so that waits for the epoch's
+    // end.
+    if (nextMembership == null) {
+      application.onCertified(unverified);
+    }
     if (nextMembership != null && listener.isFollowing()) {
       context
           .environment()
@@ -327,27 +336,13 @@ public final class LocalLog implements BlockIntake.Listener {
     if (chain.getRoster().getEpoch() != last.state.getEpoch()) {
       return false;
     }
-    try {
-      appendEpochChange(
-          Certificates.minimizeCertificate(
-              context.cluster().createSanctionIdentity(),
-              chain.getRoster(),
-              last.buildCertificate()),
-          nextMembership);
-      return true;
-    } catch (InvalidMessageException _) {
-      return false;
+    EpochChain longer =
+        EpochChanges.tryAppendChange(
+            context.cluster(), chain, last.buildCertificate(), nextMembership);
+    if (longer != null) {
+      replaceChain(longer);
     }
-  }
-
-  private void appendEpochChange(CommitCertificate certificate, Membership membership) {
-    EpochChange change =
-        EpochChange.newBuilder().setCertificate(certificate).setMembership(membership).build();
-    try {
-      replaceChain(chain.appendTrusted(change));
-    } catch (InvalidMessageException e) {
-      throw new IllegalStateException("the application's next membership is invalid", e);
-    }
+    return longer != null;
   }
 
   private void replaceChain(EpochChain longer) {

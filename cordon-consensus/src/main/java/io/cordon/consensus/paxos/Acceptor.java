@@ -40,6 +40,7 @@ public final class Acceptor {
   private final Runnable onDurable;
   private final long incarnation;
   private final long startMs;
+  private final long startWallTimeMs;
   private int pendingSyncCount;
   private int stuckTickCount;
   private AcceptorRecord state;
@@ -56,6 +57,7 @@ public final class Acceptor {
     this.onDurable = onDurable;
     this.incarnation = environment.getRandom().nextLong();
     this.startMs = environment.getMonotonicTimeMs();
+    this.startWallTimeMs = environment.getWallTimeMs();
     ByteString record = storage.get(RECORD_KEY);
     this.state =
         record == null
@@ -88,6 +90,17 @@ public final class Acceptor {
     }
   }
 
+  /**
+   * Reports that this host was not a standby at {@code logTimeMs}. If that is after the loss of its
+   * disk, it has lost no proposal of any later list of standbys. An earlier commit proves nothing,
+   * because it can come from a host that has missed this one's promotion.
+   */
+  public void recordObserverRole(long logTimeMs) {
+    if (logTimeMs >= startWallTimeMs) {
+      clearDiskLost();
+    }
+  }
+
   /** Refuses all lower ballots from now on. */
   public void promiseBallot(long ballot) {
     checkInvariant(ballot >= getPromisedBallot(), "ballot %d is below the promise", ballot);
@@ -99,12 +112,13 @@ public final class Acceptor {
   }
 
   /** Returns the promise for {@code ballot}, if it is durable and still the highest. */
-  public @Nullable Promise createPromise(long ballot) {
+  public @Nullable Promise createPromise(long ballot, long electionAgeMs) {
     if (ballot != getPromisedBallot() || ballot != durable.getPromisedBallot()) {
       return null;
     }
     return Promise.newBuilder()
         .setBallot(ballot)
+        .setElectionAgeMs(electionAgeMs)
         .setAccepted(state.getAccepted())
         .setIncarnation(incarnation)
         .setRecovered(recovered)
@@ -148,7 +162,7 @@ public final class Acceptor {
         .setProposalNumber(accepted.getBallot() == getPromisedBallot() ? accepted.getNumber() : 0)
         .setIncarnation(incarnation)
         .setRecovered(recovered)
-        .setAdmissible(environment.getMonotonicTimeMs() - startMs >= Election.MAX_DURATION_MS)
+        .setAdmissible(environment.getMonotonicTimeMs() - startMs >= Election.MAX_PROMISE_AGE_MS)
         .build();
   }
 
@@ -226,9 +240,13 @@ public final class Acceptor {
     if (admission != null && !isLater(admission, durable.getAccepted())) {
       admission = null;
       recovered = true;
-      if (state.getDiskLost()) {
-        saveState(state.toBuilder().clearDiskLost());
-      }
+      clearDiskLost();
+    }
+  }
+
+  private void clearDiskLost() {
+    if (state.getDiskLost()) {
+      saveState(state.toBuilder().clearDiskLost());
     }
   }
 }

@@ -11,10 +11,13 @@ import org.jspecify.annotations.Nullable;
 /** Collects the promises for one ballot. */
 public final class Election {
   /**
-   * A promise is unusable after this time. A restarted standby, which may have forgotten a promise,
-   * waits as long before it can be admitted.
+   * A promise is unusable this long after the Prepare that it answers. A restarted standby, which
+   * may have forgotten a promise, waits as long before it can be admitted.
    */
-  static final int MAX_DURATION_MS = 1_000;
+  static final int MAX_PROMISE_AGE_MS = 1_000;
+
+  /** It doubles with each failed election, because an election takes two syncs in sequence. */
+  private static final long MIN_TIMEOUT_MS = 1_000;
 
   /** Time for further standbys to answer before a majority settles for a cold start. */
   private static final int COLD_START_DELAY_MS = 100;
@@ -38,13 +41,26 @@ public final class Election {
   private final long ballot;
   private final int standbyCount;
   private final long startMs;
+  private final long timeoutMs;
   private final Map<Integer, Promise> promises = new TreeMap<>();
   private long majorityTimeMs;
 
-  public Election(long ballot, int standbyCount, long nowMs) {
+  public Election(long ballot, int standbyCount, int failedElectionCount, long nowMs) {
     this.ballot = ballot;
     this.standbyCount = standbyCount;
     this.startMs = nowMs;
+    this.timeoutMs = MIN_TIMEOUT_MS << failedElectionCount;
+  }
+
+  public long getAgeMs(long nowMs) {
+    return nowMs - startMs;
+  }
+
+  /** A standby whose promise is discarded gets another Prepare, and answers it without a sync. */
+  public void discardExpiredPromises(long nowMs) {
+    promises
+        .values()
+        .removeIf(promise -> getAgeMs(nowMs) - promise.getElectionAgeMs() >= MAX_PROMISE_AGE_MS);
   }
 
   public void addPromise(int host, Promise promise, long nowMs) {
@@ -66,10 +82,11 @@ public final class Election {
 
   /** A lone standby has no competitor, so a slow disk need not restart its election. */
   public boolean isExpired(long nowMs) {
-    return standbyCount > 1 && nowMs - startMs >= MAX_DURATION_MS;
+    return standbyCount > 1 && nowMs - startMs >= timeoutMs;
   }
 
   public @Nullable Result tryFinish(long nowMs) {
+    discardExpiredPromises(nowMs);
     int majority = Quorums.getMajority(standbyCount);
     if (promises.size() < majority || isExpired(nowMs)) {
       return null;

@@ -229,6 +229,15 @@ public final class Replicator {
     return countFollowers(eligible) - (eligible.test(local) ? 1 : 0) >= majority;
   }
 
+  /** Returns whether a follower has recently reported that {@link Peers#reachesQuorum} holds. */
+  public boolean hasFollowerReachingQuorum() {
+    return followers.values().stream()
+        .anyMatch(
+            follower ->
+                follower.latest.getReachesQuorum()
+                    && follower.silentTickCount < Peers.SILENCE_MS / Peers.TICK_MS);
+  }
+
   public boolean isProposalOutstanding() {
     return !chosen;
   }

@@ -9,6 +9,7 @@ import io.cordon.consensus.Commit;
 import io.cordon.consensus.CommitOutcome;
 import io.cordon.consensus.LogApplication;
 import io.cordon.protocol.EpochChain;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Purpose;
@@ -76,6 +77,11 @@ final class TestHost implements EventHandler, LogApplication {
   @Override
   public HostStatus getStatus() {
     throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public int getProtocolVersion() {
+    return Limits.MAX_PROTOCOL_VERSION;
   }
 
   @Override

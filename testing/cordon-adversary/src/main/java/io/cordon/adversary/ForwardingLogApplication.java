@@ -68,6 +68,11 @@ public abstract class ForwardingLogApplication implements LogApplication {
   }
 
   @Override
+  public int getProtocolVersion() {
+    return delegate.getProtocolVersion();
+  }
+
+  @Override
   public long getConfirmedTimeMs() {
     return delegate.getConfirmedTimeMs();
   }

@@ -1,0 +1,43 @@
+package io.cordon.consensus.log;
+
+import io.cordon.protocol.ClusterIdentity;
+import io.cordon.protocol.EpochChain;
+import io.cordon.protocol.EpochTransition;
+import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.Roster;
+import io.cordon.protocol.proto.CommitCertificate;
+import io.cordon.protocol.proto.EpochChange;
+import io.cordon.protocol.proto.Membership;
+import org.jspecify.annotations.Nullable;
+
+/** Applies {@link EpochTransition} to the epoch changes that a host creates or receives. */
+final class EpochChanges {
+  private EpochChanges() {}
+
+  /** Returns {@code chain} with {@code next}, or null if {@code unverified} is insufficient. */
+  static @Nullable EpochChain tryAppendChange(
+      ClusterIdentity cluster, EpochChain chain, CommitCertificate unverified, Membership next) {
+    EpochChange.Builder change = EpochChange.newBuilder().setMembership(next);
+    try {
+      change.setCertificate(
+          new EpochTransition(chain.getRoster(), new Roster(next))
+              .minimizeCertificate(cluster.createSanctionIdentity(), unverified));
+    } catch (InvalidMessageException _) {
+      return null;
+    }
+    try {
+      return chain.appendTrusted(change.build());
+    } catch (InvalidMessageException e) {
+      throw new IllegalStateException("the application's next membership is invalid", e);
+    }
+  }
+
+  /** Checks the attesters of the changes in {@code chain} after {@code knownEpoch}. */
+  static void checkAttesters(EpochChain chain, long knownEpoch) throws InvalidMessageException {
+    for (EpochChange change : chain.getChangesAfter(knownEpoch)) {
+      long epoch = change.getMembership().getEpoch();
+      new EpochTransition(chain.getRoster(epoch - 1), chain.getRoster(epoch))
+          .checkAttesters(change.getCertificate());
+    }
+  }
+}
