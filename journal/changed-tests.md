@@ -230,3 +230,12 @@ Added cases and edits that follow a signature are not listed.
 
 The reviewer changed two itself, which have had no second reading. `ProbeTest.aHeaderOfAViewBeforeARestart…` takes a height in place of a view, with the same two
 cases. `withhold-data` selects receivers by domain, because it withheld no block with three hosts a domain.
+
+## Two checks that depended on the schedule
+
+Syncing a result before it is signed shifted every simulated schedule, and two tests failed without a broken promise.
+
+| test | why it was wrong | replacement |
+|---|---|---|
+| `AttackTest`, `covert-fork`, seed 2 | It required a withheld header in every run. Headers go only to the proposer, and the liars were excluded 0.66 s after their fork, before a correct member had proposed. | Eight seeds in place of four, the earlier ones included. Every run must withhold a receipt and exclude the liars, and at least four must withhold headers. |
+| `FuzzTest`, peers, seed 1 | A compromised standby halted on the report of another standby of its domain, as designed. The oracle allowed that only on domain-local channels, but this report uses `CONSENSUS`. | That one stop is allowed, and only for a compromised host. |

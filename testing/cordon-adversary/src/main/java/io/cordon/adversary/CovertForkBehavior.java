@@ -48,6 +48,8 @@ record CovertForkBehavior(AttackContext attack) implements Behavior {
     long logTimeMs = getLogTimeMs(reply.getReceipt().getHeader());
     if (!reply.hasReceipt() || logTimeMs < getForkTimeMs() || isDiverged(logTimeMs)) {
       next.accept(message);
+    } else {
+      attack.countAction("receipts_withheld", 1);
     }
   }
 

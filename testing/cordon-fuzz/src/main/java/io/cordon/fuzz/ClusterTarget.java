@@ -61,7 +61,7 @@ record ClusterTarget(List<Channel> channels) implements FuzzTarget {
     simulation.addBehavior(context -> new FuzzBehavior(campaign, context, cluster));
 
     RunResult result = simulation.runScenario();
-    if (channels.getFirst().isDomainLocal() && isStopOfCompromisedHost(result, isCompromised)) {
+    if (isStopOfCompromisedHost(result, isCompromised)) {
       counters.accept("stopped_by_own_domain");
     } else if (result.failure() != null) {
       throw new IllegalStateException(
@@ -79,9 +79,12 @@ record ClusterTarget(List<Channel> channels) implements FuzzTarget {
    * deliberately, when a certificate or a timeline shows that its state is not the log's. Any other
    * stop is a finding.
    */
-  private static boolean isStopOfCompromisedHost(RunResult result, IntPredicate isCompromised) {
+  private boolean isStopOfCompromisedHost(RunResult result, IntPredicate isCompromised) {
     return result.failure() instanceof HostFailureException failure
-        && failure.getCause() instanceof HistoryConflictException
+        && failure.getCause() instanceof HistoryConflictException conflict
+        // The report that a standby of the own domain halts arrives on CONSENSUS.
+        && (channels.getFirst().isDomainLocal()
+            || String.valueOf(conflict.getMessage()).startsWith("standby host"))
         && isCompromised.test(failure.getHost());
   }
 
