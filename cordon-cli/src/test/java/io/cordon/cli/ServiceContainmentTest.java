@@ -50,7 +50,7 @@ class ServiceContainmentTest {
         "java.util.List.of(1).parallelStream().count();",
         "java.util.stream.IntStream.range(0, 9).parallel().sum();",
         "java.util.stream.StreamSupport.stream(java.util.List.of(1).spliterator(), true);",
-        "class Chain { int walk(int n) { return n == 0 ? 0 : walk(n - 1); } } new Chain().walk(400);"
+        "class Chain { int walk(int n) { return n == 0 ? 0 : walk(n - 1); } } new Chain().walk(256);"
       })
   void aRejectionAppliesFromContainmentVersion1(String statement) throws IOException {
     installJar(statement, "");

@@ -76,7 +76,11 @@ class ManagerJvmTest {
     public static void main(String[] arguments) throws InterruptedException {
       try {
         EventLoop loop = new EventLoop(new IoLoop("test-loop"));
-        Thread.sleep(1); // Links the method while there is memory.
+        // These calls link both methods while there is memory.
+        EventLoop stoppedLoop = new EventLoop(new IoLoop("stopped-loop"));
+        stoppedLoop.stopEvents();
+        Manager.haltOnCrash(stoppedLoop);
+        Thread.sleep(1);
         loop.schedule(
             200,
             () -> {

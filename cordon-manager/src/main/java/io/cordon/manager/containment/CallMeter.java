@@ -20,7 +20,7 @@ public final class CallMeter {
   static final long MAX_STEPS = 1 << 23;
 
   /** Decides results too. With the JDK's frames between them, these frames fit a 1 MiB stack. */
-  static final int MAX_DEPTH = 400;
+  static final int MAX_DEPTH = 256;
 
   private static final long MAX_ALLOCATED_BYTES =
       Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 4);

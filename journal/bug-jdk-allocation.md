@@ -1,0 +1,23 @@
+# Allocation inside the JDK crashed managers
+
+A model found this by testing real processes. A stream that collected 100 million numbers filled the heap, and another thread's `OutOfMemoryError` ended a manager.
+
+## Cause
+
+The meter ran only in the jar's code, and the pipeline had none.
+
+## Fix
+
+From [containment version](containment-versions.md) 1, each element of a stream's source or of `Collections.nCopies` is a step, so both limits apply.
+
+This is partial. One JDK call, such as `String.repeat`, can still allocate without a limit. A thread cannot be stopped from outside, so the general fix
+is a process for the service, which was not attempted.
+
+## Test
+
+`ServiceContainmentTest.aStreamStopsAtTheAllocationLimit` fails without the fix. `aSingleJdkCallStopsAtTheAllocationLimit` is an expected failure.
+The finder's reproduction script passes: the object stops, and no manager exits.
+
+## Cost
+
+A stream of more than 8,388,608 elements is rejected.
