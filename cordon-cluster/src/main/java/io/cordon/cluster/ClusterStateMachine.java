@@ -178,7 +178,7 @@ public final class ClusterStateMachine {
     progress.setCommitIndex(index);
     long gapMs = logTimeMs - progress.getLogTimeMs();
     suspicion.advanceTime(logTimeMs, blocks);
-    restarts.recordCommit(gapMs, startsTimeline);
+    restarts.recordCommit(gapMs, startsTimeline, blocks);
     for (int i = 0; i < blocks.size(); i++) {
       if (state.roster.isActiveDomain(blocks.get(i).domain())) {
         applyBlock(i, blocks.get(i));
@@ -246,10 +246,15 @@ public final class ClusterStateMachine {
                         && candidate.getJoin().getCheckpointHeight() == height);
   }
 
-  /** Returns whether {@code domain} has a member or candidate of {@code object}. */
+  /**
+   * Returns whether {@code domain} has a member, a candidate or a former member of {@code object}.
+   */
   public boolean hasReplicaIn(int object, int domain) {
     GroupState group = state.groups.get(object);
-    return group.findMemberInDomain(domain) != null || group.findCandidateInDomain(domain) != null;
+    return group.findMemberInDomain(domain) != null
+        || group.findCandidateInDomain(domain) != null
+        || group.formerMembers.stream()
+            .anyMatch(former -> former.getMember().getDomain() == domain);
   }
 
   StaleItems getStaleItems() {

@@ -58,6 +58,38 @@ class CorroborationTest {
     assertThat(driver.clusterState.getStanding().getExclusionAlarm()).isTrue();
   }
 
+  @Test
+  void orderEvidenceFromBeforeARestartOfMoreThanFDomainsExcludesNobody() {
+    List.of(1, 2, 3).forEach(this::restartDomain);
+    commitOrderCorroborations(/* view= */ 0);
+    assertThat(isActiveDomain(0)).isTrue();
+
+    commitOrderCorroborations(driver.clusterState.getGroup(0).getView().getNumber());
+    assertThat(isActiveDomain(0)).isFalse();
+  }
+
+  @Test
+  void restartsOfFDomainsVoidNoEvidence() {
+    restartDomain(1);
+    driver.runFor(1_000);
+    List.of(0, 6, 0, 6, 0, 6).forEach(this::restartDomain);
+    commitOrderCorroborations(/* view= */ 0);
+    assertThat(isActiveDomain(0)).isFalse();
+  }
+
+  private void restartDomain(int domain) {
+    driver.bootIds.put(domain, driver.logTimeMs);
+    driver.applyCommit();
+  }
+
+  private void commitOrderCorroborations(long view) {
+    for (int domain = 1; domain <= 3; domain++) {
+      driver.addCorroborations(List.of(domain), /* accusedHost= */ 0);
+      driver.getPayload(domain).getCorroborationsBuilder(0).setOrderView(view);
+    }
+    driver.runFor(1_000);
+  }
+
   private void commitCorroborations(List<Integer> domains, int accusedDomain) {
     driver.addCorroborations(
         domains, driver.clusterState.getRoster().getStandbys(accusedDomain).getFirst());

@@ -76,6 +76,7 @@ public final class LogDriver {
   final Set<Integer> lyingDomains = new HashSet<>();
 
   final Map<Integer, Long> roundLags = new HashMap<>();
+  final Map<Integer, Long> bootIds = new HashMap<>();
   final List<DomainBlock> extraBlocks = new ArrayList<>();
 
   /** Returns false for a candidate that sends no join. */
@@ -273,7 +274,12 @@ public final class LogDriver {
         long round = commitIndex - roundLags.getOrDefault(domain, 0L);
         blocks.add(
             new DomainBlock(
-                domain, round, logTimeMs, false, getPayload(domain).build().toByteString()));
+                domain,
+                round,
+                logTimeMs,
+                false,
+                getPayload(domain).build().toByteString(),
+                bootIds.getOrDefault(domain, 1L)));
       }
     }
     payloads.clear();

@@ -77,7 +77,9 @@ final class Accuser {
 
   void submitAccusation(Evidence evidence) {
     Roster roster = context.getRoster();
-    Corroboration.Builder claim = EvidenceVerifier.createClaim(evidence, roster);
+    Corroboration.Builder claim =
+        ClaimCheck.clearInactiveFields(
+            EvidenceVerifier.createClaim(evidence, roster), context.clusterState().getStanding());
     int host = claim.getAccusedHost();
     if (!roster.isKnownHost(host)
         || evidence.getSerializedSize() > EvidenceLimits.MAX_EVIDENCE_BYTES) {
@@ -86,7 +88,9 @@ final class Accuser {
       return;
     }
 
-    if (roster.isActiveHost(host) && !isAccusing(roster.getDomainOf(host))) {
+    if (roster.isActiveHost(host)
+        && !context.isObsolete(claim.build())
+        && !isAccusing(roster.getDomainOf(host))) {
       addAccusation(claim, evidence);
     }
     if (evidence.hasWrongExecution()) {
@@ -223,13 +227,15 @@ final class Accuser {
 
   private boolean isSettled(Corroboration claim) {
     if (!claim.hasWrongRoot()) {
-      return Subject.isSettled(claim, context.getRoster());
+      return context.isObsolete(claim);
     }
     WrongRoot wrongRoot = claim.getWrongRoot();
     Group group = context.clusterState().getGroup(wrongRoot.getObject());
     int host = context.host().host();
     // Without a replica the checkpoints are not current, and after a restart they can be older.
-    boolean hasReplica = Views.isPlacedOn(group, host);
+    boolean hasReplica =
+        Views.isPlacedOn(group, host)
+            || Views.findByHost(group.getFormerMembersList(), host) != null;
     return !hasReplica
         || (context.clusterState().getHead(wrongRoot.getObject()).getHeight()
                 >= wrongRoot.getHeight()

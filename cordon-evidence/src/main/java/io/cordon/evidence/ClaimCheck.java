@@ -5,13 +5,12 @@ import io.cordon.evidence.proto.ClaimedEvidence;
 import io.cordon.evidence.proto.OfferStatus;
 import io.cordon.protocol.EpochChain;
 import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Corroboration;
 import io.cordon.protocol.proto.Evidence;
-import io.cordon.protocol.proto.SignedHeader;
 import io.cordon.protocol.proto.Standing;
-import java.util.List;
 
 /**
  * The outcome of comparing delivered evidence with its claim.
@@ -35,8 +34,8 @@ record ClaimCheck(OfferStatus status, boolean isHostile, ByteString evidence, lo
           && evidence.getWrongExecution().getExpectedHeaderDigest().isEmpty()) {
         throw new InvalidMessageException("evidence has no expected_header_digest");
       }
-      if (listOrderHeaders(evidence).stream()
-          .anyMatch(signed -> Views.mayPrecedeRollback(standing, signed.getHeader().getView()))) {
+      Corroboration.Builder expected = EvidenceVerifier.createClaim(evidence, chain.getRoster());
+      if (expected.hasOrderView() && Views.mayPrecedeRollback(standing, expected.getOrderView())) {
         return createFailure(OfferStatus.OFFER_STATUS_REJECTED, false, meter);
       }
       Verdict verdict = verifier.verifyEvidence(evidence, chain, meter);
@@ -45,7 +44,7 @@ record ClaimCheck(OfferStatus status, boolean isHostile, ByteString evidence, lo
               .clearEvidenceDigest()
               .clearWrongRoot()
               .build()
-              .equals(EvidenceVerifier.createClaim(evidence, chain.getRoster()).build())
+              .equals(clearInactiveFields(expected, standing).build())
           || (claim.hasWrongRoot() && !claim.getWrongRoot().equals(verdict.wrongRoot()))) {
         return createFailure(OfferStatus.OFFER_STATUS_REJECTED, false, meter);
       }
@@ -58,18 +57,11 @@ record ClaimCheck(OfferStatus status, boolean isHostile, ByteString evidence, lo
     }
   }
 
-  /**
-   * Returns the headers that are evidence only if the log has not forked since they were signed.
-   */
-  private static List<SignedHeader> listOrderHeaders(Evidence evidence) {
-    return switch (evidence.getKindCase()) {
-      case ORDER_CONTRADICTION -> List.of(evidence.getOrderContradiction().getHeader());
-      case CONFLICTING_HEADERS ->
-          List.of(
-              evidence.getConflictingHeaders().getFirst(),
-              evidence.getConflictingHeaders().getSecond());
-      case TWIN_BLOCKS, WRONG_EXECUTION, KIND_NOT_SET -> List.of();
-    };
+  /** A host of protocol version 2 drops the view, so its replies would name another claim. */
+  static Corroboration.Builder clearInactiveFields(Corroboration.Builder claim, Standing standing) {
+    return standing.getProtocolVersion() < Limits.PROTOCOL_VERSION_3
+        ? claim.clearOrderView()
+        : claim;
   }
 
   private static ClaimCheck createFailure(OfferStatus status, boolean isHostile, WorkMeter meter) {

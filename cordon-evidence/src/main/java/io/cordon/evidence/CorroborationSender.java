@@ -83,7 +83,7 @@ final class CorroborationSender {
 
   void startCorroboration(ClaimedEvidence content, int accusingDomain) {
     Corroboration claim = content.getClaim();
-    if (!hasSubject(claim) && !Subject.isSettled(claim, context.getRoster())) {
+    if (!hasSubject(claim) && !context.isObsolete(claim)) {
       Task task = new Task(content, accusingDomain, context.getNowMs());
       tasks.put(getSubject(claim), task);
       runAttempt(task, FIRST_RETRY_MS);
@@ -108,7 +108,7 @@ final class CorroborationSender {
 
   /** Repeats at once what a new validator or epoch may have lost. */
   void resubmitClaims() {
-    tasks.values().removeIf(task -> Subject.isSettled(task.claim, context.getRoster()));
+    tasks.values().removeIf(task -> context.isObsolete(task.claim));
     // New standbys must store the evidence first. Its holders and accusers start the task again.
     tasks.values().removeIf(task -> task.storeRequest.isEmpty() && !isStoredByMajority(task));
     submitClaims(

@@ -55,7 +55,9 @@ final class EvidenceArchive {
     Roster roster = context.getRoster();
     for (Corroboration claim : exclusions.listClaims()) {
       int host = claim.getAccusedHost();
-      if (roster.isActiveHost(host) && !accuser.isAccusing(roster.getDomainOf(host))) {
+      if (roster.isActiveHost(host)
+          && !context.isObsolete(claim)
+          && !accuser.isAccusing(roster.getDomainOf(host))) {
         accuser.submitAccusation(
             Messages.parseTrusted(Evidence.parser(), exclusions.readEvidence(claim).getEvidence()));
       }
@@ -71,7 +73,7 @@ final class EvidenceArchive {
     EvidenceStore store = claim.hasWrongRoot() ? wrongRoots : exclusions;
     Storage storage = store.selectStorage(content);
     if (!roster.isKnownHost(claim.getAccusedHost())
-        || Subject.isSettled(claim, roster)
+        || context.isObsolete(claim)
         || !storage.isWritable()) {
       return;
     }
@@ -120,7 +122,7 @@ final class EvidenceArchive {
   private long countOpenClaims(int domain) {
     List<Integer> hosts = context.getRoster().getActiveHosts(domain);
     return exclusions.listClaims().stream()
-        .filter(claim -> hosts.contains(claim.getAccusedHost()))
+        .filter(claim -> hosts.contains(claim.getAccusedHost()) && !context.isObsolete(claim))
         .count();
   }
 

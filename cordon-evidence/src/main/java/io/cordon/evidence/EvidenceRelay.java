@@ -37,6 +37,7 @@ public final class EvidenceRelay {
   private final VerificationQueue queue;
   private final Map<Integer, TokenBucket> messageBudgets = new HashMap<>();
   private long handledEpoch = -1;
+  private long handledRestartView;
 
   /**
    * Creates the relay of one host.
@@ -125,10 +126,13 @@ public final class EvidenceRelay {
   /** Reacts to an update that the view has already applied. */
   public void onUpdate(ClusterUpdate update) {
     boolean isNewEpoch = context.getRoster().getEpoch() != handledEpoch;
-    if (isNewEpoch || update.getGroupsCount() > 0) {
+    long restartView = context.clusterState().getStanding().getRestartView();
+    boolean isRestart = restartView != handledRestartView;
+    if (isNewEpoch || isRestart || update.getGroupsCount() > 0) {
       accuser.removeSettledAccusations();
     }
-    if (isNewEpoch) {
+    if (isNewEpoch || isRestart) {
+      handledRestartView = restartView;
       handledEpoch = context.getRoster().getEpoch();
       sender.resubmitClaims();
       archive.deleteUnlistedEvidence();

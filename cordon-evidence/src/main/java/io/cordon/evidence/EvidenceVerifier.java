@@ -106,7 +106,27 @@ public final class EvidenceVerifier {
     if (!signers.getFirst().equals(signers.getLast())) {
       claim.setSecondHost(signers.getLast());
     }
+    listOrderViews(evidence).stream().min(Long::compareUnsigned).ifPresent(claim::setOrderView);
     return claim;
+  }
+
+  /** Returns the views of the statements that conflict only if they are of one history. */
+  private static List<Long> listOrderViews(Evidence evidence) {
+    OrderContradiction contradiction = evidence.getOrderContradiction();
+    ConflictingHeaders conflict = evidence.getConflictingHeaders();
+    return switch (evidence.getKindCase()) {
+      case ORDER_CONTRADICTION ->
+          List.of(
+              contradiction.getHeader().getHeader().getView(),
+              contradiction.getEntriesCount() == 0
+                  ? 0
+                  : contradiction.getEntriesList().getLast().getView());
+      case CONFLICTING_HEADERS ->
+          List.of(
+              conflict.getFirst().getHeader().getView(),
+              conflict.getSecond().getHeader().getView());
+      case TWIN_BLOCKS, WRONG_EXECUTION, KIND_NOT_SET -> List.of();
+    };
   }
 
   /** Checks that a host of the block's domain signed a block that includes the record. */

@@ -5,6 +5,8 @@ import io.cordon.evidence.proto.RelayMessage;
 import io.cordon.protocol.EpochChain;
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Roster;
+import io.cordon.protocol.Views;
+import io.cordon.protocol.proto.Corroboration;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.Environment;
 import io.cordon.protocol.runtime.HostContext;
@@ -30,6 +32,13 @@ record RelayContext(
 
   Roster getRoster() {
     return clusterState.getRoster();
+  }
+
+  /** Returns whether the log would ignore every further corroboration of {@code claim}. */
+  boolean isObsolete(Corroboration claim) {
+    return Subject.isSettled(claim, getRoster())
+        || (claim.hasOrderView()
+            && Views.mayPrecedeRollback(clusterState.getStanding(), claim.getOrderView()));
   }
 
   long getNowMs() {

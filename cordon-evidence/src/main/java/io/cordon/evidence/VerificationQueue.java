@@ -70,7 +70,7 @@ final class VerificationQueue {
     Corroboration claim = offer.getClaim();
     Roster roster = context.getRoster();
     if (!roster.isKnownHost(claim.getAccusedHost())
-        || Subject.isSettled(claim, roster)
+        || context.isObsolete(claim)
         || offer.getEvidenceBytes() <= 0
         || offer.getEvidenceBytes() > EvidenceLimits.MAX_EVIDENCE_BYTES) {
       return;
@@ -227,7 +227,7 @@ final class VerificationQueue {
 
   private boolean isNeeded(AccusingDomain.Turn turn, AccusingDomain source) {
     Corroboration claim = turn.offer.getClaim();
-    return !Subject.isSettled(claim, context.getRoster())
+    return !context.isObsolete(claim)
         && !sender.hasSubject(claim)
         && sender.hasCapacity(turn.offer, source.domain);
   }

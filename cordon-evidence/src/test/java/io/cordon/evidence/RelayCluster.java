@@ -5,6 +5,7 @@ import io.cordon.fixtures.SimulatedCluster;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.EpochChain;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.ClusterUpdate;
@@ -39,6 +40,7 @@ final class RelayCluster {
 
   boolean isLogStalled;
   boolean hasExclusionAlarm;
+  long restartView;
   EpochChain chain;
   long sentBytes;
   private final List<GroupUpdate> groups = new ArrayList<>();
@@ -76,7 +78,11 @@ final class RelayCluster {
       ClusterUpdate update =
           ClusterUpdate.newBuilder()
               .setMembership(chain.getRoster().getMembership())
-              .setStanding(Standing.newBuilder().setExclusionAlarm(hasExclusionAlarm))
+              .setStanding(
+                  Standing.newBuilder()
+                      .setExclusionAlarm(hasExclusionAlarm)
+                      .setProtocolVersion(Limits.MAX_PROTOCOL_VERSION)
+                      .setRestartView(restartView))
               .addAllGroups(groups)
               .build();
       clusterState.applyUpdate(update);

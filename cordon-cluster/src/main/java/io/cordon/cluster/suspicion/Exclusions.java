@@ -6,12 +6,14 @@ import io.cordon.cluster.state.ClusterState;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.Quorums;
 import io.cordon.protocol.Roster;
+import io.cordon.protocol.Views;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.proto.Cause;
 import io.cordon.protocol.proto.Corroboration;
 import io.cordon.protocol.proto.Corroborator;
 import io.cordon.protocol.proto.Exclusion;
 import io.cordon.protocol.proto.Membership;
+import io.cordon.protocol.proto.Standing;
 
 /** Excludes a domain once f + 1 domains, so at least one correct one, have verified evidence. */
 public final class Exclusions {
@@ -32,7 +34,8 @@ public final class Exclusions {
       return;
     }
     boolean isVersion3 = state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3);
-    if (isVersion3 && domain == state.roster.getDomainOf(host)) {
+    if (isVersion3
+        && (domain == state.roster.getDomainOf(host) || maySpanRollback(corroboration))) {
       return;
     }
     DomainRecord.Builder accused = state.domains.get(state.roster.getDomainOf(host));
@@ -55,6 +58,17 @@ public final class Exclusions {
       }
       state.changes.accusationsChanged = true;
     }
+  }
+
+  /** A domain can have verified the evidence before it saw the commit that shows the restart. */
+  private boolean maySpanRollback(Corroboration corroboration) {
+    return corroboration.hasOrderView()
+        && Views.mayPrecedeRollback(
+            Standing.newBuilder()
+                .setTimeUnconfirmed(state.progress.getTimeUnconfirmed())
+                .setRestartView(state.progress.getRestartView())
+                .build(),
+            corroboration.getOrderView());
   }
 
   /**

@@ -1,7 +1,11 @@
 package io.cordon.cluster.suspicion;
 
+import io.cordon.cluster.proto.DomainRecord;
 import io.cordon.cluster.proto.ProgressRecord;
 import io.cordon.cluster.state.ClusterState;
+import io.cordon.cluster.state.DomainBlock;
+import io.cordon.protocol.Limits;
+import java.util.List;
 
 /**
  * Separates the views before a possible rollback from those after it.
@@ -11,8 +15,15 @@ import io.cordon.cluster.state.ClusterState;
  * every object gets a view whose number is the log time. That exceeds every view number of the lost
  * history, which had at most one view a commit, and headers of lower views are no evidence about
  * the order.
+ *
+ * <p>Log time shows no stall if the clocks were rolled back too. But the Q blocks of a round after
+ * a fork include those of f + 1 restarted domains, so their boot ids change within a few commits.
+ * From protocol version 3, that is the only sign.
  */
 public final class Restarts {
+  /** Three rounds, and the delay of blocks that miss their round's commit. */
+  private static final int RESTART_WINDOW_COMMITS = 8;
+
   private final ClusterState state;
 
   public Restarts(ClusterState state) {
@@ -20,7 +31,11 @@ public final class Restarts {
   }
 
   /** Takes a commit whose log time is {@code gapMs} after that of the previous one. */
-  public void recordCommit(long gapMs, boolean startsTimeline) {
+  public void recordCommit(long gapMs, boolean startsTimeline, List<DomainBlock> blocks) {
+    if (state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)) {
+      blocks.forEach(this::recordBootId);
+      return;
+    }
     ProgressRecord.Builder progress = state.progress;
     boolean endsStall = gapMs >= state.timeouts.stallMs;
     if (progress.getCommitIndex() == 1 || !(endsStall || startsTimeline)) {
@@ -36,6 +51,28 @@ public final class Restarts {
     }
     if (state.getActiveMs()
         < Math.min(progress.getRecentStallExpiryMs(), progress.getRecentTimelineExpiryMs())) {
+      renumberViews();
+    }
+  }
+
+  private void recordBootId(DomainBlock block) {
+    if (!state.roster.isActiveDomain(block.domain())) {
+      return;
+    }
+    DomainRecord.Builder domain = state.domains.get(block.domain());
+    long previousId = domain.getBootId();
+    domain.setBootId(block.bootId());
+    if (previousId == 0 || previousId == block.bootId()) {
+      return;
+    }
+    long commitIndex = state.progress.getCommitIndex();
+    domain.setRestartExpiryCommitIndex(commitIndex + RESTART_WINDOW_COMMITS);
+    if (state.domains.stream()
+            .filter(other -> commitIndex <= other.getRestartExpiryCommitIndex())
+            .count()
+        > state.roster.getMaxFaulty()) {
+      // Each renumbering needs its own restart of a correct domain.
+      state.domains.forEach(DomainRecord.Builder::clearRestartExpiryCommitIndex);
       renumberViews();
     }
   }

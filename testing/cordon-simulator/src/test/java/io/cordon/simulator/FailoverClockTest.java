@@ -2,7 +2,6 @@ package io.cordon.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.node.Node;
@@ -52,9 +51,6 @@ class FailoverClockTest {
 
   /** A rollback of all disks can be as short. */
   @Test
-  @ExpectedFailure(
-      reason = "a rollback without a gap in log time lets old receipts frame their signers",
-      messagePattern = "restart_view")
   void aClusterRestartWithoutDowntimeRenumbersTheViews() {
     runUnderLoad(
         1,
@@ -64,6 +60,24 @@ class FailoverClockTest {
           assertThat(simulation.getClusterState().getStanding().getRestartView())
               .as("restart_view")
               .isGreaterThan(logTimeMs);
+        });
+  }
+
+  @Test
+  void successiveFailoversAndAnEpochChangeDoNotRenumberTheViews() {
+    runUnderLoad(
+        4,
+        () -> {
+          for (int domain = 0; domain < DOMAIN_COUNT; domain++) {
+            findValidator(domain).restart();
+            simulation.runForMs(3_000);
+          }
+          String hostName = simulation.getClusterState().getRoster().getHost(3).getName();
+          simulation.faults.sendOperatorChange(
+              OperatorAction.newBuilder().setRemoveHost(hostName).build());
+          simulation.runForMs(4_000);
+          assertThat(simulation.getClusterState().getRoster().getEpoch()).isOne();
+          assertThat(simulation.getClusterState().getStanding().getRestartView()).isZero();
         });
   }
 

@@ -149,7 +149,14 @@ public final class ReferenceLog {
     List<DomainBlock> blocks =
         commit.blocks().stream()
             .map(
-                b -> new DomainBlock(b.domain(), b.round(), b.timestampMs(), b.twin(), b.payload()))
+                b ->
+                    new DomainBlock(
+                        b.domain(),
+                        b.round(),
+                        b.timestampMs(),
+                        b.twin(),
+                        b.payload(),
+                        b.signedHeader().getHeader().getBootId()))
             .toList();
     CommitEffects effects =
         stateMachine.applyCommit(
