@@ -60,9 +60,10 @@ class ExclusionTest {
   @Test
   void aRefutedCheckpointIsVoidedWithItsDescendantsAndTheMembersBuiltFromThem() {
     Checkpoint start = driver.getLatestCheckpoint(0);
-    // A candidate can join from the wrong checkpoint only before a correct member has reported.
+    // A candidate can join from the wrong checkpoint only if no correct member reports for 20 s.
     driver.stallingDomains.addAll(driver.getMemberDomains(0).subList(5, 7));
     Checkpoint wrong = certifyWrongCheckpoint();
+    driver.runFor(20_000);
     driver
         .getPayload(members.get(5).getDomain())
         .addResignedReplicaIds(members.get(5).getReplicaId());

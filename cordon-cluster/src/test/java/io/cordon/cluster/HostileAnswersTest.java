@@ -87,6 +87,8 @@ class HostileAnswersTest {
     driver.stallingDomains.addAll(outsiders);
     driver.stallingDomains.add(hostile.getDomain());
     orderCheckpoints(4);
+    // Until then the checkpoints are unconfirmed, whatever the complaints.
+    driver.runFor(20_000);
     driver.addComplaints(hostile, 11);
     driver.runFor(200);
     assertThat(driver.clusterState.getGroup(0).getCheckpointsList()).contains(start);

@@ -63,13 +63,20 @@ public final class Views {
     return group.getReportedHeights(members.indexOf(findByReplicaId(members, replicaId)));
   }
 
-  /** Returns the newest listed checkpoint below every disputed height. A new copy starts there. */
+  /**
+   * Returns the newest listed checkpoint below every disputed or unconfirmed one. A new copy starts
+   * there.
+   */
   public static Checkpoint getLastUndisputed(Group group) {
     return group.getCheckpointsList().reversed().stream()
         .filter(
             item ->
                 group.getDisputedHeightsCount() == 0
                     || item.getHeight() < group.getDisputedHeights(0))
+        .filter(
+            item ->
+                group.getFirstUnconfirmedHeight() == 0
+                    || item.getHeight() < group.getFirstUnconfirmedHeight())
         .findFirst()
         .orElse(group.getCheckpoints(0));
   }

@@ -20,6 +20,7 @@ import io.cordon.protocol.proto.CheckpointReport;
 import io.cordon.protocol.proto.CheckpointVoided;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.WrongRoot;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -109,6 +110,10 @@ public final class Checkpoints {
             CertifiedCheckpoint.newBuilder()
                 .setCheckpoint(
                     pending.getCheckpoint().toBuilder().setStateRoot(report.getStateRoot())));
+        if (state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)
+            && group.getQuorum() <= state.roster.getMaxFaulty()) {
+          pending.setRefutationEndMs(state.getActiveMs() + state.timeouts.disputeMs);
+        }
         group.chain.discardBatchesUpTo(
             Math.min(height, group.chain.getHeight() - Ordering.MAX_UNCERTIFIED_HEIGHTS));
         state.changes.markGroupChanged(group);
@@ -117,6 +122,7 @@ public final class Checkpoints {
     if (group.checkpoints.certified.get(height) instanceof CertifiedCheckpoint.Builder certified) {
       memberCounts.putIfAbsent(certified.getCheckpoint().getStateRoot(), 0);
     }
+    updateUnconfirmed(group, pending);
     boolean disputed = memberCounts.size() > 1;
     if (disputed != (pending.getDisputeEndMs() != 0)) {
       pending
@@ -124,6 +130,36 @@ public final class Checkpoints {
           .setDisputeEndMs(disputed ? state.getActiveMs() + state.timeouts.disputeMs : 0);
       state.changes.markGroupChanged(group);
     }
+  }
+
+  /**
+   * A root that at most f domains report can be a captured group's, and the member that has not
+   * reported it can be the only correct one. Its removal must not make that root final.
+   */
+  private void updateUnconfirmed(GroupState group, PendingCheckpoint.Builder pending) {
+    boolean unconfirmed =
+        state.getActiveMs() < pending.getRefutationEndMs() && lacksConfirmation(group, pending);
+    if (unconfirmed != pending.getUnconfirmed()) {
+      pending.setUnconfirmed(unconfirmed);
+      state.changes.markGroupChanged(group);
+    }
+  }
+
+  private boolean lacksConfirmation(GroupState group, PendingCheckpoint.Builder pending) {
+    Checkpoint checkpoint = pending.getCheckpoint();
+    BitSet reportingDomains = new BitSet();
+    for (RootReport report : pending.getReportsList()) {
+      reportingDomains.set(report.getDomain(), state.roster.isActiveDomain(report.getDomain()));
+    }
+
+    return reportingDomains.cardinality() <= state.roster.getMaxFaulty()
+        && (group.members.stream()
+                .anyMatch(member -> member.reportedHeight < checkpoint.getHeight())
+            || group.formerMembers.stream()
+                .anyMatch(
+                    former ->
+                        former.getView() >= checkpoint.getView()
+                            && former.getReportedHeight() < checkpoint.getHeight()));
   }
 
   /** Counts a domain's corroboration of a proof that one certified root does not follow another. */
@@ -158,13 +194,22 @@ public final class Checkpoints {
     }
   }
 
-  /** Settles the certified checkpoints below the first that is incomplete or in dispute. */
+  /**
+   * Settles the certified checkpoints below the first that is incomplete, unconfirmed or disputed.
+   */
   public void settleCheckpoints(GroupState group) {
     advanceDisputes(group);
+    for (PendingCheckpoint.Builder pending : group.checkpoints.pending.values()) {
+      if (state.getActiveMs() >= pending.getRefutationEndMs()) {
+        updateUnconfirmed(group, pending);
+      }
+    }
     for (PendingCheckpoint.Builder pending : List.copyOf(group.checkpoints.pending.values())) {
       long height = pending.getCheckpoint().getHeight();
       countReports(group, pending);
-      if (state.getActiveMs() < pending.getDisputeEndMs() || !isComplete(group, height)) {
+      if (state.getActiveMs() < pending.getDisputeEndMs()
+          || pending.getUnconfirmed()
+          || !isComplete(group, height)) {
         return;
       }
       if (group.checkpoints.certified.containsKey(height)) {

@@ -82,6 +82,10 @@ public final class ViewChanges {
         FormerMember.newBuilder()
             .setMember(member.member)
             .setView(group.getView().getNumber())
+            .setReportedHeight(
+                state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)
+                    ? member.reportedHeight
+                    : 0)
             .build());
     state
         .changes
@@ -186,6 +190,10 @@ public final class ViewChanges {
         "object %d has more than %d members",
         group.object,
         replicaCount);
+    if (replicaCount < previous.getReplicaCount()
+        && state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)) {
+      recordShrink(group);
+    }
     View.Builder view =
         View.newBuilder()
             .setObject(group.object)
@@ -205,6 +213,16 @@ public final class ViewChanges {
     state.addRecord(
         ManagementRecord.newBuilder()
             .setViewChange(ViewChange.newBuilder().setView(view).addAllRemovals(removals)));
+  }
+
+  private static void recordShrink(GroupState group) {
+    boolean isEarlierUnsettled =
+        group.placement.getShrinkHeight() > group.checkpoints.getSettled().getHeight();
+    int earlierQuorum = isEarlierUnsettled ? group.placement.getQuorumBeforeShrink() : 0;
+    group
+        .placement
+        .setShrinkHeight(group.chain.getHeight())
+        .setQuorumBeforeShrink(Math.max(group.getQuorum(), earlierQuorum));
   }
 
   private void recordCandidate(GroupState group, Member candidate, boolean cancelled) {

@@ -81,8 +81,12 @@ public final class CheckpointSet {
   }
 
   long getLastUndisputedHeight() {
-    List<Long> disputed = listDisputedHeights();
-    return (disputed.isEmpty() ? certified : certified.headMap(disputed.getFirst())).lastKey();
+    for (PendingCheckpoint.Builder item : pending.values()) {
+      if (item.getDisputeEndMs() != 0 || item.getUnconfirmed()) {
+        return certified.headMap(item.getCheckpoint().getHeight()).lastKey();
+      }
+    }
+    return certified.lastKey();
   }
 
   /** Returns the root that the replica reported for a pending height, or null. */
@@ -136,6 +140,10 @@ public final class CheckpointSet {
   }
 
   void addDisputes(Group.Builder group) {
+    pending.values().stream()
+        .filter(PendingCheckpoint.Builder::getUnconfirmed)
+        .findFirst()
+        .ifPresent(item -> group.setFirstUnconfirmedHeight(item.getCheckpoint().getHeight()));
     for (long height : listDisputedHeights()) {
       group.addDisputedHeights(height);
       if (findStepDemand(height) instanceof PendingCheckpoint.Builder item) {
