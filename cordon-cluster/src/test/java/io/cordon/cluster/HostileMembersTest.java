@@ -3,6 +3,7 @@ package io.cordon.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.OperatorChange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -87,6 +88,37 @@ class HostileMembersTest {
         30_000);
     claimLostBatch(log, height);
     assertThat(log.entries).allMatch(entry -> entry.getAbandonedHeight() == 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 500})
+  void aClaimDoesNotCountAfterItsExpiry(long lifetimeMs) {
+    long height = orderUncertifiedBatch(driver, members.subList(0, 5));
+    excludeMembers(driver, members.subList(0, 5));
+    for (Member member : members.subList(5, 7)) {
+      driver
+          .getPayload(member.getDomain())
+          .addMissingBatchesBuilder()
+          .setReplicaId(member.getReplicaId())
+          .setHeight(height)
+          .setExpiryMs(driver.clusterState.getActiveTimeMs() + lifetimeMs);
+      driver.runFor(lifetimeMs);
+    }
+    driver.applyCommit();
+    assertThat(driver.entries).allMatch(entry -> entry.getAbandonedHeight() == 0);
+  }
+
+  @Test
+  void shrinkingAGroupDoesNotMakeItsEarlierViewCaptured() {
+    long height = orderUncertifiedBatch(driver, members);
+    OperatorChange.Builder change = OperatorChange.newBuilder();
+    change.addActionsBuilder().getSetReplicaCountBuilder().setReplicaCount(5);
+    assertThat(new ChangeDriver(driver).applyChange(change)).isEmpty();
+    driver.runUntil(() -> driver.getMembers(0).size() == 5, 5_000);
+    List<Member> correct = driver.getMembers(0).subList(0, 3);
+    excludeMembers(driver, members.stream().filter(member -> !correct.contains(member)).toList());
+    claimLostBatch(driver, height);
+    assertThat(driver.entries).allMatch(entry -> entry.getAbandonedHeight() == 0);
   }
 
   private static long orderUncertifiedBatch(LogDriver log, List<Member> voters) {

@@ -74,6 +74,7 @@ final class Replica implements ExecutionPipeline.Listener {
   private final ReplicaContext context;
   private final Voter voter;
   private final RecoveryFence fence;
+  private final MissingBatchClaims missingBatchClaims;
   private final SignedResults signedResults;
   private final OverdueReports overdueReports;
   private final JoinRequester joiner;
@@ -84,7 +85,12 @@ final class Replica implements ExecutionPipeline.Listener {
   private int tickCount;
 
   /** Opens the copy from its snapshot, or from its origin if it has none. */
-  Replica(ReplicaContext context, ReplicaRole role, List<StorageKey> batchKeys) {
+  Replica(
+      ReplicaContext context,
+      ReplicaRole role,
+      List<StorageKey> batchKeys,
+      MissingBatchClaims missingBatchClaims) {
+    this.missingBatchClaims = missingBatchClaims;
     this.context = context;
     this.role = role;
     snapshots = new SnapshotStore(context, role);
@@ -110,7 +116,9 @@ final class Replica implements ExecutionPipeline.Listener {
     loader = new BaseStateLoader(context, role, snapshots, base, this::startExecution);
     voter = new Voter(context, role, batches, execution);
     proposer = new Proposer(context, role, batches, execution, voter);
-    fetcher = new HistoryFetcher(context, role, order, batches);
+    fetcher =
+        new HistoryFetcher(
+            context, role, order, batches, height -> missingBatchClaims.submitClaim(this, height));
     reporter = new CheckpointReporter(context, role, order, base);
     ProbeAdapter adapter = new ProbeAdapter(context, this, voter);
     responder = new Responder(context.probes, adapter);
@@ -293,6 +301,7 @@ final class Replica implements ExecutionPipeline.Listener {
     OrderLog.Position position = order.getPosition(height);
     return position.signable
         && role.canSign(position.entry)
+        && missingBatchClaims.allowsSigning(this, height)
         && (fence.allowsSigning(height) || signedResults.isSigned(height));
   }
 

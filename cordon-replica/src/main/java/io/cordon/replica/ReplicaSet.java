@@ -34,6 +34,7 @@ final class ReplicaSet {
 
   private final ReplicaContext context;
   private final ReplicaStorage storage;
+  private final MissingBatchClaims missingBatchClaims;
 
   /** Each list is immutable, and the oldest copy comes first. */
   private final TreeMap<Integer, List<Replica>> copiesByObject = new TreeMap<>();
@@ -50,6 +51,7 @@ final class ReplicaSet {
   ReplicaSet(ReplicaContext context) {
     this.context = context;
     storage = new ReplicaStorage(context.environment);
+    missingBatchClaims = new MissingBatchClaims(context, this::getCopies);
   }
 
   void recoverCopies() {
@@ -288,7 +290,7 @@ final class ReplicaSet {
   }
 
   private Replica openCopy(ReplicaRole role, List<StorageKey> batchKeys) {
-    Replica copy = new Replica(context, role, batchKeys);
+    Replica copy = new Replica(context, role, batchKeys, missingBatchClaims);
     List<Replica> copies = new ArrayList<>(getCopies(role.getObject()));
     copies.add(copy);
     copiesByObject.put(role.getObject(), List.copyOf(copies));

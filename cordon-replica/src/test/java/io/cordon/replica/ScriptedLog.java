@@ -6,6 +6,7 @@ import io.cordon.fixtures.SimulatedCluster;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.ClusterIdentity;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.Attestation;
@@ -16,6 +17,7 @@ import io.cordon.protocol.proto.CommitCertificate;
 import io.cordon.protocol.proto.CommitStatement;
 import io.cordon.protocol.proto.ExecutionConfig;
 import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.Membership;
 import io.cordon.protocol.proto.OrderHead;
 import io.cordon.protocol.proto.OrderQuery;
 import io.cordon.protocol.proto.OrderStatus;
@@ -47,6 +49,9 @@ public final class ScriptedLog {
   public long roundIntervalMs = 20;
   boolean halted;
   long restartView;
+
+  /** If set, every commit announces it, under the newest protocol version. */
+  Membership membership;
 
   /** Partial updates name no group, as those of an idle object do not. */
   boolean omitsGroups;
@@ -159,6 +164,12 @@ public final class ScriptedLog {
             .setActiveTimeMs(logTimeMs);
     if (restartView != 0) {
       update.getStandingBuilder().setRestartView(restartView);
+    }
+    if (membership != null) {
+      update
+          .setMembership(membership)
+          .getStandingBuilder()
+          .setProtocolVersion(Limits.MAX_PROTOCOL_VERSION);
     }
     ClusterUpdate.Builder full = update.clone().setFull(true);
     full.addConfigs(identity.getInitialConfig());

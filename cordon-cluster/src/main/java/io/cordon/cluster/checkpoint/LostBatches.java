@@ -10,6 +10,7 @@ import io.cordon.cluster.state.ClusterState;
 import io.cordon.cluster.state.GroupState;
 import io.cordon.cluster.state.MemberState;
 import io.cordon.cluster.state.OrderedBatch;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.Cause;
 import io.cordon.protocol.proto.Domain;
 import io.cordon.protocol.proto.Member;
@@ -47,10 +48,10 @@ public final class LostBatches {
       return;
     }
     if (group.findMember(replicaId, domain) instanceof MemberState member) {
-      countLackingHost(member.host, group, missing.getHeight());
+      countLackingHost(member.host, group, missing);
     } else if (group.findCandidate(replicaId, domain)
         instanceof CandidateRecord.Builder candidate) {
-      countLackingHost(candidate.getMember().getHost(), group, missing.getHeight());
+      countLackingHost(candidate.getMember().getHost(), group, missing);
       if (state.getActiveMs() < group.lostBatch.getExpiryMs()
           && group.lostBatch.getLackingHostsList().contains(candidate.getMember().getHost())) {
         // No other host of the domain can make this statement.
@@ -59,9 +60,15 @@ public final class LostBatches {
     }
   }
 
-  private void countLackingHost(int host, GroupState group, long height) {
+  private void countLackingHost(int host, GroupState group, MissingBatch missing) {
+    long height = missing.getHeight();
+    long expiryMs =
+        state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3) && missing.getExpiryMs() != 0
+            ? missing.getExpiryMs()
+            : Long.MAX_VALUE;
     OrderedBatch ordered = group.chain.findByHeight(height);
     if (ordered == null
+        || state.getActiveMs() >= expiryMs
         || ordered.voterMask != 0
         || !group.chain.needsBatch(ordered)
         || group.checkpoints.certified.lowerKey(height) == null) {
@@ -79,6 +86,8 @@ public final class LostBatches {
             .count();
     if (signers.stream().noneMatch(signer -> signer.getHost() == host)
         || excludedVoterCount < group.getQuorum()
+        || (height <= group.placement.getShrinkHeight()
+            && excludedVoterCount < group.placement.getQuorumBeforeShrink())
         || mayHaveEvictedSigner(group, view)) {
       return;
     }
@@ -88,7 +97,7 @@ public final class LostBatches {
       claims.clear().setHeight(height).setExpiryMs(state.getActiveMs() + state.timeouts.stallMs);
     }
     if (height == claims.getHeight() && !claims.getLackingHostsList().contains(host)) {
-      claims.addLackingHosts(host);
+      claims.addLackingHosts(host).setExpiryMs(Math.min(claims.getExpiryMs(), expiryMs));
       if (signers.stream()
           .allMatch(
               signer ->

@@ -4,6 +4,7 @@ import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Checkpoint;
 import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.MissingBatch;
 import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.SigningFence;
 import io.cordon.protocol.proto.View;
@@ -159,6 +160,12 @@ public final class ReplicaRole {
 
   void setFirstRecordedHeight(long height) {
     record = record.toBuilder().setFirstRecordedHeight(height).build();
+    writeRecord();
+  }
+
+  /** Stores {@code claims}. The caller syncs the log storage before it submits one. */
+  public void setMissingBatches(List<MissingBatch> claims) {
+    record = record.toBuilder().clearMissingBatches().addAllMissingBatches(claims).build();
     writeRecord();
   }
 

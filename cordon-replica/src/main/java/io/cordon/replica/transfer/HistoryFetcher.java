@@ -14,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongConsumer;
 
 /**
  * Fetches the entries and ordered batches that one copy lacks. Each request goes to the peer that
@@ -40,6 +41,7 @@ public final class HistoryFetcher {
   private final ReplicaRole role;
   private final OrderLog order;
   private final BatchStore batches;
+  private final LongConsumer claimMissing;
   private final Map<ByteString, Attempt> attempts = new HashMap<>();
   private int preferredHost = -1;
   private int rotation;
@@ -52,7 +54,12 @@ public final class HistoryFetcher {
   private long firstMissingHeight = Long.MAX_VALUE;
 
   public HistoryFetcher(
-      ReplicaContext context, ReplicaRole role, OrderLog order, BatchStore batches) {
+      ReplicaContext context,
+      ReplicaRole role,
+      OrderLog order,
+      BatchStore batches,
+      LongConsumer claimMissing) {
+    this.claimMissing = claimMissing;
     this.context = context;
     this.role = role;
     this.order = order;
@@ -162,12 +169,7 @@ public final class HistoryFetcher {
       request.addBatchDigests(missing.getKey());
       if (nowMs >= attempt.claimAtMs && index == 1 && (role.isMember() || role.isCandidate())) {
         attempt.claimAtMs = nowMs + context.feed.getRepeatIntervalMs(CLAIM_DELAY_MS);
-        context
-            .outbox
-            .getPayload()
-            .addMissingBatchesBuilder()
-            .setReplicaId(role.getReplicaId())
-            .setHeight(missing.getValue());
+        claimMissing.accept(missing.getValue());
       }
     }
   }
