@@ -96,8 +96,9 @@ final class EvidenceRepair {
     }
     RandomGenerator random = environment.getRandom();
     ByteString digest = missingDigests.get(random.nextInt(missingDigests.size()));
-    if (relay.findEvidence(digest) != null) {
-      missingDigests.remove(digest);
+    if (relay.findEvidence(digest) instanceof Evidence evidence) {
+      // The relay may have it only as a wrong root, which it can evict.
+      onEvidence(evidence.toByteString());
       return;
     }
     // A former standby still has its copies.
