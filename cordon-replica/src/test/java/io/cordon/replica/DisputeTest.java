@@ -57,6 +57,20 @@ class DisputeTest {
   }
 
   @Test
+  void aCandidateProvesAReceiptThroughoutTheAuditWindow() {
+    harness.log.filter = (_, payload) -> payload.getJoinsCount() == 0;
+    harness.group.addCandidate(7);
+    harness.runLoad(0, 6_500);
+    SignedHeader wrong =
+        harness.signHeader(6, getNextHeader().setResultsRoot(WRONG_DIGEST).build());
+    harness.runLoad(0, Limits.AUDIT_WINDOW_MS - 500);
+
+    harness.sendSample(7, createReceipt(wrong), /* processId= */ 0);
+
+    assertAccused(7, 6, Evidence.KindCase.WRONG_EXECUTION);
+  }
+
+  @Test
   void wrongHeaderInAClientSampleIsProven() {
     harness.runLoad(0, 500);
     SignedHeader wrong =

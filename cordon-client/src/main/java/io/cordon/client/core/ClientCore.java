@@ -94,7 +94,10 @@ public final class ClientCore {
     tagger = new RequestTagger(session, environment);
     auditor =
         new ReceiptAuditor(
-            environment, tracker::getRoster, () -> tracker.findStaleReason() == null);
+            environment,
+            tracker::getRoster,
+            tracker::getState,
+            () -> tracker.findStaleReason() == null);
   }
 
   /** Starts following the certified state. It is the first event. */

@@ -24,6 +24,8 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Has every accepted receipt confirmed by the members that did not sign it. A correct member signs
@@ -64,6 +66,16 @@ public final class ReceiptAuditor {
     boolean interrupted;
 
     final List<Integer> unconfirmedHosts = new ArrayList<>(2);
+
+    /** The signers and all hosts that have been asked. */
+    final BitSet knownHosts = new BitSet();
+
+    /** Members that joined later. One that started above the height can never confirm it. */
+    final List<Integer> successorHosts = new ArrayList<>();
+
+    /** The members that the view lacked, for each of which a successor must confirm. */
+    int vacancyCount;
+
     final List<RevokedReceipt> receipts = new ArrayList<>(1);
     long nextQueryMs;
 
@@ -79,10 +91,29 @@ public final class ReceiptAuditor {
       receivedAtMs = nowMs;
       nextQueryMs = nowMs + INTERVAL_MS / 2;
     }
+
+    boolean isConfirmed() {
+      return unconfirmedHosts.isEmpty() && vacancyCount <= 0;
+    }
+
+    void recordConfirmation(int host) {
+      unconfirmedHosts.remove(Integer.valueOf(host));
+      vacancyCount -= successorHosts.remove(Integer.valueOf(host)) ? 1 : 0;
+    }
+
+    void addUnknownHosts(View view, List<Integer> hosts) {
+      for (Member member : view.getMembersList()) {
+        if (!knownHosts.get(member.getHost())) {
+          knownHosts.set(member.getHost());
+          hosts.add(member.getHost());
+        }
+      }
+    }
   }
 
   private final ClientEnvironment environment;
   private final Supplier<Roster> roster;
+  private final Supplier<@Nullable VerifiedState> latestState;
   private final BooleanSupplier isLogRunning;
   private final LinkedHashMap<ByteString, Audit> auditsByDigest = new LinkedHashMap<>();
 
@@ -98,7 +129,11 @@ public final class ReceiptAuditor {
   private boolean timerRunning;
 
   ReceiptAuditor(
-      ClientEnvironment environment, Supplier<Roster> roster, BooleanSupplier isLogRunning) {
+      ClientEnvironment environment,
+      Supplier<Roster> roster,
+      Supplier<@Nullable VerifiedState> latestState,
+      BooleanSupplier isLogRunning) {
+    this.latestState = latestState;
     this.isLogRunning = isLogRunning;
     this.environment = environment;
     this.roster = roster;
@@ -131,10 +166,11 @@ public final class ReceiptAuditor {
 
   void onResult(int host, AuditResult result) {
     for (ByteString digest : result.getConfirmedDigestsList()) {
-      if (auditsByDigest.get(digest) instanceof Audit audit
-          && audit.unconfirmedHosts.remove(Integer.valueOf(host))
-          && audit.unconfirmedHosts.isEmpty()) {
-        auditsByDigest.remove(digest);
+      if (auditsByDigest.get(digest) instanceof Audit audit) {
+        audit.recordConfirmation(host);
+        if (audit.isConfirmed()) {
+          auditsByDigest.remove(digest);
+        }
       }
     }
     int sampleCount = 0;
@@ -183,19 +219,16 @@ public final class ReceiptAuditor {
 
   private Audit createAudit(VerifiedState state, Receipt receipt, long requestedAtMs) {
     Audit audit = new Audit(receipt, requestedAtMs, environment.getMonotonicTimeMs());
-    BitSet knownHosts = new BitSet();
-    receipt.getSignaturesList().forEach(signature -> knownHosts.set(signature.getHost()));
+    receipt.getSignaturesList().forEach(signature -> audit.knownHosts.set(signature.getHost()));
     List<View> views = state.getObjectViews(receipt.getHeader().getObject()).getViewsList();
     for (View view : views) {
       if (view.getNumber() == receipt.getHeader().getView()
           || view.getNumber() == views.getLast().getNumber()) {
-        for (Member member : view.getMembersList()) {
-          if (!knownHosts.get(member.getHost())) {
-            knownHosts.set(member.getHost());
-            audit.unconfirmedHosts.add(member.getHost());
-          }
-        }
+        audit.addUnknownHosts(view, audit.unconfirmedHosts);
       }
+    }
+    if (receipt.getSignaturesCount() <= roster.get().getMaxFaulty()) {
+      audit.vacancyCount = views.getLast().getReplicaCount() - audit.knownHosts.cardinality();
     }
     return audit;
   }
@@ -230,7 +263,7 @@ public final class ReceiptAuditor {
       if (audit.signersExcluded) {
         revoked.addAll(audit.receipts);
       }
-      if (audit.signersExcluded || audit.unconfirmedHosts.isEmpty()) {
+      if (audit.signersExcluded || audit.isConfirmed()) {
         entries.remove();
         continue;
       }
@@ -247,7 +280,13 @@ public final class ReceiptAuditor {
                 .setHeight(header.getHeight())
                 .setHeaderDigest(entry.getKey())
                 .build();
-        audit.queriedHosts = List.copyOf(audit.unconfirmedHosts);
+        if (latestState.get() instanceof VerifiedState state) {
+          audit.addUnknownHosts(
+              state.getObjectViews(header.getObject()).getViewsList().getLast(),
+              audit.successorHosts);
+        }
+        audit.queriedHosts =
+            Stream.concat(audit.unconfirmedHosts.stream(), audit.successorHosts.stream()).toList();
         audit.queriedHosts.forEach(
             host -> queries.computeIfAbsent(host, _ -> new ArrayList<>()).add(reference));
       }

@@ -32,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HeaderDisputes {
   private static final long RETRY_INTERVAL_MS = 500;
+
+  /** In active time, because a proof about the order needs further commits. */
   private static final long DISPUTE_LIFETIME_MS = 8_000;
 
   private enum Kind {
@@ -50,12 +52,14 @@ public final class HeaderDisputes {
   private static final class Dispute {
     final SignedHeader header;
     final long createdAtMs;
+    final long expiryActiveMs;
     int attemptCount;
 
     /** No entry below this height marks the header. */
     long markerHeight;
 
-    Dispute(SignedHeader header, long nowMs, long markerHeight) {
+    Dispute(SignedHeader header, long nowMs, long activeMs, long markerHeight) {
+      this.expiryActiveMs = activeMs + DISPUTE_LIFETIME_MS;
       this.header = header;
       this.createdAtMs = nowMs;
       this.markerHeight = markerHeight;
@@ -103,7 +107,7 @@ public final class HeaderDisputes {
         .removeIf(
             dispute ->
                 !context.canAccuse(dispute.header.getSignature().getHost())
-                    || context.getNowMs() - dispute.createdAtMs > DISPUTE_LIFETIME_MS
+                    || context.clusterState.getActiveTimeMs() > dispute.expiryActiveMs
                     || classifyHeader(dispute.header) == null);
     disputes.values().forEach(this::advanceDispute);
   }
@@ -261,7 +265,12 @@ public final class HeaderDisputes {
       if (!valid) {
         context.metrics.rejectedItems.accept(1);
       } else if (findNewKey(header) instanceof Key key) {
-        Dispute dispute = new Dispute(header, context.getNowMs(), order.getLastHeight() + 1);
+        Dispute dispute =
+            new Dispute(
+                header,
+                context.getNowMs(),
+                context.clusterState.getActiveTimeMs(),
+                order.getLastHeight() + 1);
         disputes.put(key, dispute);
         advanceDispute(dispute);
       }

@@ -135,7 +135,7 @@ public final class CheckpointTracker {
    * ones.
    */
   public void retainAuditedStates(long nowMs) {
-    if (role.isMember()
+    if ((role.isMember() || role.isCandidate())
         && (auditSamples.isEmpty() || nowMs - auditSamples.getLast().timeMs() >= SAMPLE_INTERVAL_MS)
         && states.ceilingKey(role.getGroup().getCheckpoints(0).getHeight())
             instanceof Long height) {

@@ -4,13 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.adversary.ForgeReceiptBehavior;
 import io.cordon.adversary.ForgeReceiptBehavior.Forgery;
+import io.cordon.client.RevokedReceipt;
 import io.cordon.fixtures.SimulatedHost;
+import io.cordon.protocol.Views;
+import io.cordon.protocol.proto.Group;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Three of an object's four members are hostile. */
@@ -45,10 +49,79 @@ class CapturedGroupTest {
         });
   }
 
-  private static void assertDetected(Forgery forgery, BiConsumer<Simulation, SimulatedHost> fault) {
+  @ParameterizedTest
+  @EnumSource(names = {"RESULT_ONLY", "PREVIOUS_ROOT", "ORDER_HASH"})
+  void theSpareProvesAReceiptWhoseCorrectMemberNeverAnswers(Forgery forgery) {
+    List<RevokedReceipt> revoked =
+        runForgery(
+            forgery,
+            /* isExclusionLate= */ true,
+            (simulation, correctHost) -> {
+              correctHost.crash();
+              correctHost.eraseDisk();
+              simulation.runForMs(20_000);
+              correctHost.restart();
+            });
+    // The liars' right receipts that the member never confirmed are revoked too.
+    assertThat(revoked).isNotEmpty();
+  }
+
+  /** No certified head covers the height until the log resumes, and the audit has ended by then. */
+  @Test
+  void aWrongOrderIsProvenAfterALongStallOfTheLog() {
+    List<RevokedReceipt> revoked =
+        runForgery(
+            Forgery.ORDER_HASH,
+            /* isExclusionLate= */ true,
+            (simulation, _) -> {
+              Group group = simulation.getClusterState().getGroup(0);
+              List<SimulatedHost> outsiders =
+                  simulation.cluster.getHosts().stream()
+                      .filter(host -> !Views.isPlacedOn(group, host.getIndex()))
+                      .toList();
+              outsiders.forEach(SimulatedHost::pause);
+              simulation.runForMs(45_000);
+              outsiders.forEach(SimulatedHost::resume);
+            });
+    assertThat(revoked).isNotEmpty();
+  }
+
+  /** An even seed has a spare, which pauses too. */
+  @ParameterizedTest
+  @CsvSource({"1, 8000", "2, 11000", "3, 14000"})
+  void aForgedStateDoesNotOutlastAPauseOfEveryCorrectCopy(long seed, long pauseMs) {
     CoreLogging.disableLogging();
     Scenario scenario =
+        new Attack("covert-fork", 10, 1, 4, List.of(3), false, seed).createScenario();
+    Simulation simulation = new Simulation(scenario, TraceOptions.SILENT);
+    runAttack(
+        simulation,
+        scenario,
+        () -> {
+          simulation.runForMs(2_000);
+          Group group = simulation.getClusterState().getGroup(0);
+          List<SimulatedHost> holders =
+              simulation.cluster.getHosts().stream()
+                  .filter(host -> Views.isPlacedOn(group, host.getIndex()))
+                  .filter(host -> !scenario.compromisedDomains().contains(host.getDomain()))
+                  .toList();
+          holders.forEach(SimulatedHost::pause);
+          simulation.runForMs(pauseMs);
+          holders.forEach(SimulatedHost::resume);
+        });
+  }
+
+  private static void assertDetected(Forgery forgery, BiConsumer<Simulation, SimulatedHost> fault) {
+    assertThat(runForgery(forgery, /* isExclusionLate= */ false, fault)).hasSize(1);
+  }
+
+  private static List<RevokedReceipt> runForgery(
+      Forgery forgery, boolean isExclusionLate, BiConsumer<Simulation, SimulatedHost> fault) {
+    CoreLogging.disableLogging();
+    // An even seed has a spare.
+    Scenario scenario =
         LongStream.range(1, 100)
+            .map(index -> isExclusionLate ? 12 * index : index)
             .mapToObj(
                 seed ->
                     new Attack("forge-receipt", 10, 1, 4, List.of(3), false, seed).createScenario())
@@ -61,6 +134,24 @@ class CapturedGroupTest {
     LongSupplier forgedCount =
         () ->
             simulation.attackCounters.getCounts().getOrDefault("forge-receipt.receipts_forged", 0L);
+    runAttack(
+        simulation,
+        scenario,
+        () -> {
+          assertThat(simulation.cluster.runUntil(() -> forgedCount.getAsLong() > 0, 10_000))
+              .isTrue();
+          fault.accept(
+              simulation,
+              simulation.cluster.getHost(
+                  scenario.cluster().getGenesis().getObjects(0).getPinnedDomains(3)));
+        });
+    // Each liar forges once, so another can follow before a late exclusion.
+    assertThat(forgedCount.getAsLong()).isBetween(1L, isExclusionLate ? 3L : 1L);
+    return simulation.workload.revokedReceipts;
+  }
+
+  /** Checks that the liars are excluded, and that the final state is that of the order. */
+  private static void runAttack(Simulation simulation, Scenario scenario, Runnable fault) {
     RunResult result =
         simulation.runScenario(
             () -> {
@@ -69,12 +160,7 @@ class CapturedGroupTest {
               simulation.workload.startLoad(scenario.requestsPerSecond());
               simulation.runForMs(2_000);
               scenario.compromisedDomains().forEach(simulation::compromiseDomain);
-              assertThat(simulation.cluster.runUntil(() -> forgedCount.getAsLong() > 0, 10_000))
-                  .isTrue();
-              fault.accept(
-                  simulation,
-                  simulation.cluster.getHost(
-                      scenario.cluster().getGenesis().getObjects(0).getPinnedDomains(3)));
+              fault.run();
               simulation.runForMs(8_000);
               simulation.waitUntilServing("the exclusions", /* outage= */ false);
               simulation.workload.stopLoad();
@@ -84,8 +170,6 @@ class CapturedGroupTest {
             });
 
     assertThat(result.failure()).isNull();
-    assertThat(forgedCount.getAsLong()).isOne();
     assertThat(result.counts()).containsEntry("excluded_domains", 3L);
-    assertThat(simulation.workload.revokedReceipts).hasSize(1);
   }
 }
