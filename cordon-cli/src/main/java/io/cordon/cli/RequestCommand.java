@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -64,7 +65,7 @@ final class RequestCommand implements Callable<Integer> {
   @Mixin OutputOptions output;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     ObjectNode request = Json.parseObject(readInput());
     checkReceiptFile();
     Gateway.Settings settings = timing.getSettings();
@@ -75,9 +76,16 @@ final class RequestCommand implements Callable<Integer> {
                 settings.timeoutMs(), idempotencyKey, settings.retentionMs());
     try (CordonClient client = genesis.connectClient()) {
       ActiveCodec codec = new ActiveCodec(client, services.createCatalog(genesis.file));
-      if (codec.getCodecs().isEmpty()) {
-        return printProblem(
-            Problem.UNAVAILABLE, "Refused, not executed", Gateway.UNKNOWN_VERSION_REASON);
+      while (codec.getCodecs().isEmpty()) {
+        if (options.timeoutMs() <= Gateway.VERSION_POLL_INTERVAL_MS) {
+          return printProblem(
+              Problem.UNAVAILABLE, "Refused, not executed", Gateway.UNKNOWN_VERSION_REASON);
+        }
+        long startNs = System.nanoTime();
+        Thread.sleep(Gateway.VERSION_POLL_INTERVAL_MS);
+        codec.refreshCodec();
+        options =
+            options.subtractTimeout(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs));
       }
       GatewayBackend backend = GatewayBackend.createForClient(client);
       ClientKey key = client.loadKey(keyFile);

@@ -32,6 +32,10 @@ public record RequestOptions(
     this(timeoutMs, null, 0);
   }
 
+  public RequestOptions subtractTimeout(long elapsedMs) {
+    return new RequestOptions(timeoutMs - elapsedMs, requestId, retentionMs, annotation);
+  }
+
   /** Returns options under which requests with equal {@code idempotencyKey} execute once. */
   public static RequestOptions createIdempotent(
       long timeoutMs, String idempotencyKey, int retentionMs) {

@@ -33,6 +33,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -47,6 +48,8 @@ public final class Gateway implements AutoCloseable {
 
   public static final String UNKNOWN_VERSION_REASON =
       "not sent: no standby has reported the active service version";
+
+  public static final long VERSION_POLL_INTERVAL_MS = 500;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Gateway.class);
   private static final int MAX_CONNECTIONS = 16_384;
@@ -292,18 +295,36 @@ public final class Gateway implements AutoCloseable {
       return completeWithProblem(
           Problem.REQUEST_TOO_LARGE, "the limit is " + MAX_BODY_BYTES + " bytes");
     }
-    List<VersionedCodec> versions = codecs.get();
-    if (versions.isEmpty()) {
-      return completeWithProblem(Problem.UNAVAILABLE, UNKNOWN_VERSION_REASON);
-    }
-    JsonRequest request;
+    RequestOptions options;
     try {
-      RequestOptions options = readOptions(headers.getAll("Idempotency-Key"));
-      request = new JsonRequest(Json.parseObject(body), versions, options);
+      options = readOptions(headers.getAll("Idempotency-Key"));
     } catch (IllegalArgumentException e) {
       return completeWithProblem(Problem.INVALID_REQUEST, String.valueOf(e.getMessage()));
     }
     boolean minimal = headers.getAll("Prefer").stream().anyMatch(MINIMAL_PREFERENCE.asPredicate());
+    return submitBody(key, exchange, options, minimal);
+  }
+
+  /** Waits within the request's timeout until the active version is known. */
+  private CompletableFuture<FullHttpResponse> submitBody(
+      ClientKey key, HttpServer.Exchange exchange, RequestOptions options, boolean minimal) {
+    List<VersionedCodec> versions = codecs.get();
+    if (versions.isEmpty()) {
+      RequestOptions remaining = options.subtractTimeout(VERSION_POLL_INTERVAL_MS);
+      return remaining.timeoutMs() <= 0
+          ? completeWithProblem(Problem.UNAVAILABLE, UNKNOWN_VERSION_REASON)
+          : CompletableFuture.completedFuture(exchange)
+              .thenComposeAsync(
+                  _ -> submitBody(key, exchange, remaining, minimal),
+                  CompletableFuture.delayedExecutor(
+                      VERSION_POLL_INTERVAL_MS, TimeUnit.MILLISECONDS, exchange.loop()));
+    }
+    JsonRequest request;
+    try {
+      request = new JsonRequest(Json.parseObject(exchange.body()), versions, options);
+    } catch (IllegalArgumentException e) {
+      return completeWithProblem(Problem.INVALID_REQUEST, String.valueOf(e.getMessage()));
+    }
     return request
         .submitRequest(backend, key)
         .thenApplyAsync(reply -> formatOutcome(request.getEcho(), reply, minimal), exchange.loop());
