@@ -2,6 +2,7 @@ package io.cordon.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.OperatorChange;
 import java.util.ArrayList;
@@ -110,13 +111,15 @@ class HostileMembersTest {
 
   @Test
   void shrinkingAGroupDoesNotMakeItsEarlierViewCaptured() {
-    long height = orderUncertifiedBatch(driver, members);
+    long height = orderUncertifiedBatch(driver, members.subList(2, 7));
     OperatorChange.Builder change = OperatorChange.newBuilder();
     change.addActionsBuilder().getSetReplicaCountBuilder().setReplicaCount(5);
     assertThat(new ChangeDriver(driver).applyChange(change)).isEmpty();
     driver.runUntil(() -> driver.getMembers(0).size() == 5, 5_000);
-    List<Member> correct = driver.getMembers(0).subList(0, 3);
-    excludeMembers(driver, members.stream().filter(member -> !correct.contains(member)).toList());
+    int correctVoterHost = members.get(5).getHost();
+    excludeMembers(driver, Stream.of(2, 3, 4, 6).map(members::get).toList());
+    driver.runUntil(
+        () -> Views.isPlacedOn(driver.clusterState.getGroup(0), correctVoterHost), 30_000);
     claimLostBatch(driver, height);
     assertThat(driver.entries).allMatch(entry -> entry.getAbandonedHeight() == 0);
   }

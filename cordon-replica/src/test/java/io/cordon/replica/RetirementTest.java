@@ -58,6 +58,25 @@ class RetirementTest {
   }
 
   @Test
+  void aHostDoesNotClaimToLackABatchThatItsRetiredCopyHolds() {
+    splitStateAndLastBatch();
+    harness
+        .cluster
+        .getNetwork()
+        .addFilter(
+            (_, _, channel, frame) ->
+                channel != Channel.TRANSFER
+                    || Messages.parseTrusted(TransferMessage.parser(), frame).getBatchesCount()
+                        == 0);
+
+    harness.group.addCandidate(HOST);
+    harness.cluster.runForMs(3_000);
+
+    assertThat(harness.listPayloads(HOST))
+        .allMatch(payload -> payload.getMissingBatchesCount() == 0);
+  }
+
+  @Test
   void aCandidateGetsABatchFromItsOwnHostsRetiredCopy() {
     splitStateAndLastBatch();
     harness

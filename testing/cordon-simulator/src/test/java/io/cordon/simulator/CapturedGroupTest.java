@@ -8,6 +8,8 @@ import io.cordon.client.RevokedReceipt;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Group;
+import io.cordon.protocol.runtime.StorageKey;
+import io.cordon.protocol.runtime.Table;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
@@ -109,6 +111,18 @@ class CapturedGroupTest {
           simulation.runForMs(pauseMs);
           holders.forEach(SimulatedHost::resume);
         });
+  }
+
+  @Test
+  void everyCorrectStandbyStoresListedEvidenceOutsideTheRelay() {
+    CoreLogging.disableLogging();
+    Scenario scenario = new Attack("covert-fork", 10, 1, 4, List.of(3), false, 1).createScenario();
+    Simulation simulation = new Simulation(scenario, TraceOptions.SILENT);
+    runAttack(simulation, scenario, () -> simulation.runForMs(10_000));
+    StorageKey key = new StorageKey(Table.LISTED_EVIDENCE, 0, 0);
+    assertThat(simulation.cluster.getHosts())
+        .filteredOn(host -> !scenario.compromisedDomains().contains(host.getDomain()))
+        .allMatch(host -> host.getEnvironment().getSnapshotStorage().get(key) != null);
   }
 
   private static void assertDetected(Forgery forgery, BiConsumer<Simulation, SimulatedHost> fault) {
