@@ -31,8 +31,10 @@ public final class TokenBucket {
   }
 
   public boolean hasTokens(long tokenCount, long nowMs) {
-    milliTokens =
-        Math.min(capacityMilliTokens, milliTokens + (nowMs - lastRefillMs) * tokensPerSecond);
+    // Time beyond that which fills the bucket could overflow the product.
+    long fillTimeMs = Math.ceilDiv(capacityMilliTokens - milliTokens, Math.max(tokensPerSecond, 1));
+    long elapsedMs = Math.min(nowMs - lastRefillMs, fillTimeMs);
+    milliTokens = Math.min(capacityMilliTokens, milliTokens + elapsedMs * tokensPerSecond);
     lastRefillMs = nowMs;
     return milliTokens >= tokenCount * MS_PER_SECOND;
   }
