@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.EpochChain;
 import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.CertifiedState;
@@ -24,6 +25,12 @@ import org.jspecify.annotations.Nullable;
 public final class VerifiedState {
   /** Allowance for the commit and attestation of a state, and for clock differences. */
   private static final long CERTIFICATION_DELAY_MS = 1_000;
+
+  /**
+   * A checkpoint waits up to one round for its commit, whose log time is three rounds old, and one
+   * for its attestations. The allowance above covers these with the default idle round.
+   */
+  private static final long CERTIFICATION_ROUNDS = 5;
 
   private final EpochChain chain;
   private final CommitCertificate certificate;
@@ -116,8 +123,15 @@ public final class VerifiedState {
 
   /** Returns false if a running log would have certified a later state by {@code wallTimeMs}. */
   public boolean isRecent(Parameters parameters, long wallTimeMs) {
+    long extraRoundMs =
+        Math.max(
+            0,
+            parameters.getIdleRoundIntervalMs()
+                - Limits.DEFAULT_PARAMETERS.getIdleRoundIntervalMs());
     return wallTimeMs - getLogTimeMs()
-        <= parameters.getCheckpointIntervalMs() + CERTIFICATION_DELAY_MS;
+        <= parameters.getCheckpointIntervalMs()
+            + CERTIFICATION_DELAY_MS
+            + CERTIFICATION_ROUNDS * extraRoundMs;
   }
 
   public EpochChain getChain() {

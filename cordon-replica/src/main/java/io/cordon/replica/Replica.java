@@ -348,7 +348,7 @@ final class Replica implements ExecutionPipeline.Listener {
   private @Nullable OrderEntry findOverdueEntry() {
     Parameters parameters = context.cluster.getParameters();
     long timeoutMs =
-        2L * (parameters.getCheckpointIntervalMs() + parameters.getSuspicionTimeoutMs());
+        2L * parameters.getCheckpointIntervalMs() + 2L * parameters.getSuspicionTimeoutMs();
     return order.findPosition(role.getLatestCheckpoint().getHeight() + 1)
                 instanceof OrderLog.Position first
             && context.clusterState.getLogTimeMs() - first.entry.getLogTimeMs() > timeoutMs
