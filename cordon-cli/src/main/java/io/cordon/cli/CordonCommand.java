@@ -67,14 +67,16 @@ public final class CordonCommand {
   public static void main(String[] arguments) {
     // Generated names and printed numbers must not depend on the user's locale.
     Locale.setDefault(Locale.ROOT);
-    if (arguments.length > 0 && arguments[0].equals("manager")) {
+    boolean isManager = arguments.length > 0 && arguments[0].equals("manager");
+    if (isManager) {
       BackgroundPriority.lowerPriority();
     }
     try {
       System.exit(createCommandLine().execute(arguments));
     } catch (NativeProvider.LoadingError e) {
       System.err.println("error: " + e.getMessage());
-      System.exit(EXIT_USAGE);
+      // The temporary directory may only be full, and a manager is not restarted after EXIT_USAGE.
+      System.exit(isManager ? EXIT_FAILURE : EXIT_USAGE);
     }
   }
 

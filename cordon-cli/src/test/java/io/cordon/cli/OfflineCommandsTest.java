@@ -149,6 +149,16 @@ class OfflineCommandsTest {
   }
 
   @Test
+  void aManagerThatCannotWriteItsTemporaryDirectoryExitsWithARestartableStatus() throws Exception {
+    runCommand("init --domains 5 --output %s", directory).assertExitCode(0);
+    assertThat(
+            runInNewJvm("-Djava.io.tmpdir=genesis.json", "manager --config hosts/d00-h00")
+                .assertExitCode(1)
+                .output())
+        .contains("noexec");
+  }
+
+  @Test
   void signingWarnsOfAKeyThatIsNotAGenesisOperators() throws IOException {
     runCommand("init --domains 5 --output %s", directory).assertExitCode(0);
     Path change =

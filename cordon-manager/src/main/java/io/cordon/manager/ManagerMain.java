@@ -23,7 +23,7 @@ public final class ManagerMain {
       System.exit(e instanceof InvalidFileException ? 2 : 1);
     } catch (NativeProvider.LoadingError e) {
       System.err.println("error: " + e.getMessage());
-      System.exit(2);
+      System.exit(1);
     }
   }
 }
