@@ -32,9 +32,9 @@ final class KeygenCommand implements Callable<Integer> {
 
     ByteString privateKey = Ed25519.generatePrivateKey();
     new KeyFile(privateKey).writeKey(keyFile);
-    String publicKey =
-        Base64.getEncoder()
-            .encodeToString(Ed25519.INSTANCE.derivePublicKey(privateKey).toByteArray());
+    ByteString publicKeyBytes = Ed25519.INSTANCE.derivePublicKey(privateKey);
+    new UnusedKeyMarker(keyFile, publicKeyBytes).createMarker();
+    String publicKey = Base64.getEncoder().encodeToString(publicKeyBytes.toByteArray());
     output.printReport(Json.createObject().put("public_key", publicKey), List.of(publicKey));
     return CordonCommand.EXIT_SUCCESS;
   }

@@ -2,10 +2,12 @@ package io.cordon.manager;
 
 import com.google.protobuf.ByteString;
 import io.cordon.protocol.ClusterIdentity;
+import io.cordon.protocol.EpochChain;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.crypto.Signer;
 import io.cordon.protocol.files.DurableFiles;
+import io.cordon.protocol.files.EpochFile;
 import io.cordon.protocol.files.GenesisFile;
 import io.cordon.protocol.files.InvalidFileException;
 import io.cordon.protocol.files.KeyFile;
@@ -47,23 +49,41 @@ public final class HostDirectory {
   /** Writes all but {@code host.key}, for a host that generates its own key. */
   public static void createWithoutKey(Path directory, String hostName, Path genesisFile)
       throws IOException {
-    DataDirectory.provisionDirectory(directory.resolve(ManagerConfig.DEFAULT_DATA_DIRECTORY));
-    DurableFiles.syncPath(Files.copy(genesisFile, directory.resolve(GenesisFile.FILE_NAME)));
-    DurableFiles.syncWithParent(
-        Files.writeString(
-            directory.resolve(ManagerConfig.FILE_NAME), ManagerConfig.formatDefaultFile(hostName)));
+    provisionData(directory);
+    writeConfiguration(directory, genesisFile, ManagerConfig.formatDefaultFile(hostName));
   }
 
-  /** Writes the directory of a host that operators have added to {@code roster} after genesis. */
-  public static void createForAddedHost(
-      Path directory, Roster roster, int host, ByteString privateKey, Path genesisFile)
+  /**
+   * Writes the directory of {@code host} in the last epoch of {@code chain}. Without {@link
+   * #provisionData}, the host starts as one that has lost its disk.
+   */
+  public static void createWithoutData(
+      Path directory, EpochChain chain, int host, ByteString privateKey, Path genesisFile)
       throws IOException {
-    Host entry = roster.getHost(host);
-    createDirectory(directory, entry.getName(), privateKey, genesisFile);
-    DurableFiles.syncPath(
-        Files.writeString(
-            directory.resolve(ManagerConfig.FILE_NAME),
-            ManagerConfig.formatAddedHostFile(host, entry)));
+    Host entry = chain.getRoster().getHost(host);
+    Roster genesisRoster = chain.getPrefix(0).getRoster();
+    new KeyFile(privateKey).writeKey(directory.resolve(KEY_FILE_NAME));
+    writeConfiguration(
+        directory,
+        genesisFile,
+        genesisRoster.isKnownHost(host) && genesisRoster.getHost(host).equals(entry)
+            ? ManagerConfig.formatDefaultFile(entry.getName())
+            : ManagerConfig.formatAddedHostFile(host, entry));
+    if (!chain.getChanges().isEmpty()) {
+      EpochFile.writeEpochs(chain, directory.resolve(GenesisFile.FILE_NAME));
+    }
+  }
+
+  /** Creates the data directory of a host whose key has never run a manager. */
+  public static void provisionData(Path directory) throws IOException {
+    DataDirectory.provisionDirectory(directory.resolve(ManagerConfig.DEFAULT_DATA_DIRECTORY));
+  }
+
+  private static void writeConfiguration(Path directory, Path genesisFile, String settings)
+      throws IOException {
+    DurableFiles.syncPath(Files.copy(genesisFile, directory.resolve(GenesisFile.FILE_NAME)));
+    DurableFiles.syncWithParent(
+        Files.writeString(directory.resolve(ManagerConfig.FILE_NAME), settings));
   }
 
   /** Reads and cross-checks the three files. It does not touch the data directory. */

@@ -207,6 +207,7 @@ public final class Manager implements AutoCloseable {
         () -> {
           handler = factory.createHandler(context, services);
           handler.start();
+          requireNonNull(data).acknowledgeLoss();
           transport.startAccepting();
           LoopMonitor.startMonitoring(environment, workers);
           onStarted(stores.log().getOrigin());

@@ -11,6 +11,7 @@ import io.cordon.protocol.runtime.StorageKey;
 import io.cordon.protocol.runtime.Table;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,6 +37,7 @@ public final class DataDirectory implements Closeable {
   private static final String LOCK_FILE = "lock";
   private static final String FIRST_START_FILE = "first-start";
   private static final String STORES_DIRECTORY = "stores";
+  private static final String LOSS_FILE = "lost";
   private static final StorageKey OWNER_KEY = new StorageKey(Table.STORE_OWNER, 0, 0);
 
   /** Closing any descriptor of a file drops a process's POSIX lock, so it is opened only once. */
@@ -103,7 +105,9 @@ public final class DataDirectory implements Closeable {
           Files.exists(directory.resolve(FIRST_START_FILE))
               ? Storage.Origin.FIRST_START
               : Storage.Origin.LOST;
-      createStores();
+      createStores(origin);
+    } else if (Files.exists(directory.resolve(STORES_DIRECTORY).resolve(LOSS_FILE))) {
+      origin = Storage.Origin.LOST;
     }
     Files.deleteIfExists(directory.resolve(FIRST_START_FILE));
     DurableFiles.syncPath(directory);
@@ -117,7 +121,7 @@ public final class DataDirectory implements Closeable {
           .addKeyValue("moved_to", target)
           .addKeyValue("reason", e.getMessage())
           .log("starting with empty stores");
-      createStores();
+      createStores(Storage.Origin.LOST);
       recoverStores(Storage.Origin.LOST, context);
     }
     for (WriteAheadLog store : openLogs) {
@@ -131,6 +135,28 @@ public final class DataDirectory implements Closeable {
       store.startThreads();
     }
     return new Stores(openLogs.getFirst(), openLogs.getLast());
+  }
+
+  /**
+   * Stops reporting the origin {@code LOST} at later starts, once the log store's writes so far are
+   * durable. Call it on the event loop, after the host has written what it must remember of the
+   * loss.
+   */
+  public void acknowledgeLoss() {
+    Storage log = openLogs.getFirst();
+    if (log.getOrigin() == Storage.Origin.LOST) {
+      log.sync(this::deleteLossFile);
+    }
+  }
+
+  private void deleteLossFile() {
+    Path stores = directory.resolve(STORES_DIRECTORY);
+    try {
+      Files.delete(stores.resolve(LOSS_FILE));
+      DurableFiles.syncPath(stores);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Flushes and closes the stores, and releases the lock. */
@@ -163,10 +189,13 @@ public final class DataDirectory implements Closeable {
   }
 
   /** One rename makes both stores appear, so a crash cannot leave a half-created pair. */
-  private void createStores() throws IOException {
+  private void createStores(Storage.Origin origin) throws IOException {
     Path staging = directory.resolve(STORES_DIRECTORY + ".new");
     for (LogOptions options : List.of(LogOptions.LOG, LogOptions.SNAPSHOTS)) {
       WriteAheadLog.createStore(staging.resolve(options.name()), ChannelFile::new);
+    }
+    if (origin == Storage.Origin.LOST) {
+      DurableFiles.syncPath(Files.write(staging.resolve(LOSS_FILE), new byte[0]));
     }
     DurableFiles.syncPath(staging);
     Files.move(staging, directory.resolve(STORES_DIRECTORY), StandardCopyOption.ATOMIC_MOVE);

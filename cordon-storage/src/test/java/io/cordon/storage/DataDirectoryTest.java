@@ -42,6 +42,16 @@ class DataDirectoryTest {
   }
 
   @Test
+  void anInterruptedStartReportsTheLossAgain() throws IOException {
+    TestLoop loop = new TestLoop();
+    try (DataDirectory data = DataDirectory.lockDirectory(directory)) {
+      data.openStores("host 0", loop, loop);
+    }
+    startAndWrite(Origin.LOST);
+    startAndWrite(Origin.EXISTING);
+  }
+
+  @Test
   void lockingWithoutOpeningKeepsFirstStart() throws IOException {
     DataDirectory.provisionDirectory(directory);
     DataDirectory.lockDirectory(directory).close();
@@ -134,6 +144,10 @@ class DataDirectoryTest {
             .isEqualTo(expectedOrigin == Origin.EXISTING ? VALUE : null);
         storage.put(createKey(0), VALUE);
       }
+      data.acknowledgeLoss();
+      loop.syncStorage(stores.log());
+    } catch (InterruptedException e) {
+      throw new AssertionError(e);
     }
   }
 }

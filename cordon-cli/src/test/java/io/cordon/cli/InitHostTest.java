@@ -1,0 +1,77 @@
+package io.cordon.cli;
+
+import static io.cordon.cli.CommandResult.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cordon.client.VerifiedState;
+import io.cordon.fixtures.ScriptedAuthority;
+import io.cordon.fixtures.TestCluster;
+import io.cordon.manager.HostDirectory;
+import io.cordon.protocol.crypto.Ed25519;
+import io.cordon.protocol.files.EpochFile;
+import io.cordon.protocol.files.GenesisFile;
+import io.cordon.protocol.files.KeyFile;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class InitHostTest {
+  @TempDir private Path directory;
+
+  @Test
+  void onlyTheFirstDirectoryOfANewKeyIsAFirstStart() throws IOException {
+    String publicKey =
+        runCommand("keygen --output %s/host.key", directory).assertExitCode(0).output().strip();
+    Path spec =
+        Files.writeString(
+            directory.resolve("spec.yaml"),
+            "{objects: 1, replicas: 1, domains: [{name: a, hosts: [{name: h, address: 127.0.0.1, port: %d, public_key: '%s'}]}]}"
+                .formatted(findUnusedPort(), publicKey));
+    runCommand("init --spec %s --output %s/cluster", spec, directory).assertExitCode(0);
+    Path genesis = directory.resolve("cluster/genesis.json");
+
+    assertThat(initializeHost(genesis, "new", "").resolve("data/first-start")).exists();
+    assertThat(initializeHost(genesis, "rebuilt", "").resolve("data/first-start")).doesNotExist();
+    assertThat(initializeHost(genesis, "forced", " --first-start").resolve("data/first-start"))
+        .exists();
+  }
+
+  @Test
+  void aMovedGenesisHostGetsItsCurrentPortAndTheEpochs() throws Exception {
+    TestCluster cluster = TestCluster.newBuilder().setScheme(Ed25519.INSTANCE).build();
+    Path genesis = directory.resolve(GenesisFile.FILE_NAME);
+    GenesisFile.writeGenesis(genesis, cluster.getGenesis());
+    new KeyFile(TestCluster.getHostKey(1)).writeKey(directory.resolve("host.key"));
+    ScriptedAuthority authority = new ScriptedAuthority(cluster);
+    authority.moveHost(1, 4_321, 1);
+    EpochFile.writeEpochs(
+        VerifiedState.verifyState(cluster.getIdentity(), null, false, authority.certifyState(2))
+            .getChain(),
+        genesis);
+
+    Path host = initializeHost(genesis, "host", " --first-start");
+
+    assertThat(HostDirectory.readDirectory(host).getConfig().port()).isEqualTo(4_321);
+    assertThat(host.resolve(EpochFile.FILE_NAME)).exists();
+  }
+
+  private Path initializeHost(Path genesis, String name, String options) {
+    Path output = directory.resolve(name);
+    runCommand(
+            "init-host --genesis %s --key %s/host.key --output %s" + options,
+            genesis,
+            directory,
+            output)
+        .assertExitCode(0);
+    return output;
+  }
+
+  private static int findUnusedPort() throws IOException {
+    try (ServerSocket socket = new ServerSocket(0)) {
+      return socket.getLocalPort();
+    }
+  }
+}
