@@ -5,9 +5,10 @@ has, and returned 200.
 
 **Cause.** `ActiveCodec` fell back to the genesis version when no standby answered.
 
-**Fix.** With more than one version available, nothing is encoded until a certified state names the active one. Requests and
-`/readyz` get 503 until then. If the active version's jar is absent, the last codec or that of the genesis file is still used.
+**Fix.** With more than one version available, nothing is encoded until a certified state names the active one. Requests wait for
+that within their timeout, and `/readyz` is 503. A first version refused them at once, which failed requests that could have been
+served. If the active version's jar is absent, the last codec or that of the genesis file is still used.
 
 **Test.** `ActiveCodecTest` failed before the fix. The finder's reproduction script exits 0.
 
-**Cost.** Such a gateway serves only after its next refresh, which runs every 2 s. `cordon request` is refused instead of waiting.
+**Cost.** Such a gateway serves only after its next refresh, which runs every 2 s.

@@ -5,7 +5,8 @@ rejected the saved response.
 
 **Cause.** `verify` encoded the request with a codec that knows the operation.
 
-**Fix.** For an invalid payload of revision 0, it checks the result and reports all request fields as unsigned.
+**Fix.** For an invalid payload of revision 0, it checks the result and reports all request fields as unsigned. It also parses
+responses with higher limits than requests, because an echo is one level deeper.
 
 **Test.** `ReceiptDecoderTest.aRevision0ResponseToAnOperationThatWasAddedLaterVerifies` failed before the fix. The finder's
 reproduction script exits 0.

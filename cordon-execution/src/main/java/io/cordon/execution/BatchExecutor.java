@@ -86,6 +86,7 @@ public final class BatchExecutor {
         header,
         run.usedUnits,
         run.newRequestCount,
+        List.copyOf(run.repeats),
         List.copyOf(run.failures));
   }
 
@@ -96,6 +97,7 @@ public final class BatchExecutor {
     private final ClientDirectory clients;
     private final Service service;
     private final List<String> failures = new ArrayList<>();
+    private final List<Request> repeats = new ArrayList<>();
     private long usedUnits;
     private int newRequestCount;
 
@@ -146,7 +148,10 @@ public final class BatchExecutor {
         if (expiresAtMs > stored.expiresAtMs()) {
           // Otherwise a replay of this copy could execute after the entry expires.
           state.putEntry(key, new Entry(stored.value(), expiresAtMs));
-          newRequestCount++;
+        }
+        if (expiresAtMs != stored.expiresAtMs()
+            && request.getDeadlineMs() >= entry.getLogTimeMs()) {
+          repeats.add(request);
         }
         return answerDuplicate(stored, payloadHash, index);
       }

@@ -1,6 +1,7 @@
 package io.cordon.execution;
 
 import io.cordon.protocol.crypto.MerkleTree;
+import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.Result;
 import io.cordon.protocol.proto.ResultHeader;
 import java.util.List;
@@ -11,8 +12,8 @@ import java.util.List;
  * @param results one for each request of the batch, in order
  * @param resultsTree gives the paths from the results to the header's results root
  * @param usedUnits the work done, as {@link ExecutionLimits} measures it
- * @param newRequestCount the requests that stored a result or extended its expiry, which no
- *     replayed copy does
+ * @param newRequestCount the calls of the service
+ * @param repeats the unexpired requests whose id has also been signed with another expiry
  * @param failures the class and location of each exception of the service, for this host's log
  */
 public record ExecutedBatch(
@@ -22,4 +23,5 @@ public record ExecutedBatch(
     ResultHeader header,
     long usedUnits,
     int newRequestCount,
+    List<Request> repeats,
     List<String> failures) {}

@@ -5,21 +5,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.cordon.protocol.proto.Request;
 import io.cordon.replica.host.InitialStateSource;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RepeatedRequestsTest {
-  @Test
-  void newlySignedRepeatsDelayAnotherClientNoMoreThanNewRequestsDo() {
-    assertThat(measureLatencyMs(/* repeated= */ true))
-        .isLessThanOrEqualTo(2 * measureLatencyMs(/* repeated= */ false));
+  @ParameterizedTest
+  @ValueSource(ints = {10, -10})
+  void newlySignedRepeatsDelayAnotherClientNoMoreThanNewRequestsDo(int deadlineStepMs) {
+    assertThat(measureLatencyMs(/* repeated= */ true, deadlineStepMs))
+        .isLessThanOrEqualTo(2 * measureLatencyMs(/* repeated= */ false, deadlineStepMs));
   }
 
-  private static long measureLatencyMs(boolean repeated) {
+  private static long measureLatencyMs(boolean repeated, int deadlineStepMs) {
     ReplicaHarness harness =
         new ReplicaHarness(ReplicaHarness.createBuilder(4), _ -> InitialStateSource.NONE, 1);
+    long firstDeadlineMs = harness.createRequest(0, 0, "").getRequest().getDeadlineMs();
     for (int index = 0; index < 100; index++) {
       Request.Builder request =
           harness.createRequest(0, 0, "x".repeat(15_000)).getRequest().toBuilder();
+      request.setDeadlineMs(firstDeadlineMs + index * deadlineStepMs);
       if (repeated) {
         request.setRequestId(ByteString.copyFromUtf8("key"));
       }

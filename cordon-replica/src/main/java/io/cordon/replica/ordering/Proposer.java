@@ -76,6 +76,7 @@ public final class Proposer {
   private final Voter voter;
   private final VoteWaitPolicy voteWaits;
   private final RedundancyCharges redundancy = new RedundancyCharges();
+  private final RecentRepeats repeats = new RecentRepeats();
   private final CallQueue calls = new CallQueue();
   private final Map<ByteString, PendingBatch> pendingBatches = new LinkedHashMap<>();
   private final Map<ByteString, PendingBatch> unorderedBatches = new LinkedHashMap<>();
@@ -83,6 +84,7 @@ public final class Proposer {
   private long lastProposalMs;
   private long lastExpiryMs;
   private boolean proposalScheduled;
+  private boolean lastBatchHadNewRequest;
 
   /**
    * For {@link #CONGESTED_ORDER_ROUNDS}, every batch has taken that many to be ordered, where five
@@ -153,6 +155,7 @@ public final class Proposer {
   /** A batch that is ordered again after a checkpoint has covered it executes a second time. */
   public void recordExecuted(OrderEntry entry, ExecutedBatch executed) {
     recordOrdered(entry);
+    lastBatchHadNewRequest = repeats.countNewRequests(executed, entry.getLogTimeMs()) > 0;
     voteWaits.recordExecuted(
         entry.getAuthenticated(), executed.results().size(), context.getNowMs());
     if (pendingBatches.get(entry.getBatchDigest()) instanceof PendingBatch pending) {
@@ -237,9 +240,10 @@ public final class Proposer {
 
   /**
    * Slows the proposer of a batch that only repeated requests, as replays and useless hedges do.
+   * Call it after {@link #recordExecuted}, which exempts newly signed repeats.
    */
   public void chargeBatch(StoredBatch stored, boolean redundant) {
-    if (!redundant) {
+    if (!redundant || lastBatchHadNewRequest) {
       redundancy.recordUsefulBatch(stored.sizeKib);
       return;
     }
