@@ -1,6 +1,7 @@
 package io.cordon.prescriptions;
 
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Computes the current expiry times of the entries that revision 0 stored in one object. Their
@@ -11,12 +12,8 @@ public final class ExpiryMigration {
 
   /** Receives every visible value of the object before the first {@link #findExpiryMs}. */
   public void addValue(byte[] value) {
-    BinaryReader reader = BinaryReader.openStoredValue(value);
-    if (reader.hasHistory() ? reader.readPrescriptionId().isEmpty() : isClaim(value)) {
-      return;
-    }
-    PrescriptionRecord record = PrescriptionRecord.decodeRecord("", value);
-    if (record.claimCount > record.listedClaimCount) {
+    if (findPrescription(value) instanceof PrescriptionRecord record
+        && record.claimCount > record.listedClaimCount) {
       claimExpiryMs = OptionalLong.of(Math.max(claimExpiryMs.orElse(0), record.expiresAtMs));
     }
   }
@@ -29,9 +26,24 @@ public final class ExpiryMigration {
     if (BinaryReader.openStoredValue(value).hasHistory()) {
       return OptionalLong.empty();
     }
-    return isClaim(value)
-        ? claimExpiryMs
-        : OptionalLong.of(PrescriptionRecord.decodeRecord("", value).expiresAtMs);
+    if (findPrescription(value) instanceof PrescriptionRecord record) {
+      return OptionalLong.of(record.expiresAtMs);
+    }
+    return isClaim(value) ? claimExpiryMs : OptionalLong.empty();
+  }
+
+  /** Returns the prescription in a stored value, or null for any other kind of value. */
+  static @Nullable PrescriptionRecord findPrescription(byte[] value) {
+    BinaryReader reader = BinaryReader.openStoredValue(value);
+    if (reader.hasHistory() ? reader.readPrescriptionId().isEmpty() : isClaim(value)) {
+      return null;
+    }
+    try {
+      return PrescriptionRecord.decodeRecord("", value);
+    } catch (IllegalArgumentException _) {
+      // An index entry of ClaimHistory has the same format version as the values of revision 0.
+      return null;
+    }
   }
 
   /** Classifies a value of revision 0, which has no type tag. */

@@ -37,7 +37,10 @@ final class PrescriptionExport {
       return new TreeMap<>(
           Map.of("reversed", claim.isReversed(), "fill_number", claim.fillNumber()));
     }
-    Map<String, Object> json = formatRecord(PrescriptionRecord.decodeRecord("", value));
+    if (!(ExpiryMigration.findPrescription(value) instanceof PrescriptionRecord record)) {
+      return Map.of();
+    }
+    Map<String, Object> json = formatRecord(record);
     json.remove(Field.PRESCRIPTION_ID.getJsonName());
     return json;
   }

@@ -94,6 +94,21 @@ class StateMigrationTest {
     assertThat(authorizeClaim("REVERSED")).containsEntry("status", "APPROVED");
   }
 
+  @Test
+  void theIndexOfAHistoryWithSeveralPagesIsUnchangedAndExportable() {
+    upgradeState(1);
+    for (int index = 0; index < 120; index++) {
+      executeRequest("reverse", Map.of("claim_id", "C-" + index));
+    }
+    assertThat(executeRequest("history", Map.of())).containsEntry("page_count", 3);
+    assertThat(StateMigration.migrateState(state, service, logTimeMs).getRoot())
+        .isEqualTo(state.getRoot());
+    assertThat(listEntries())
+        .filteredOn(entry -> !service.getCodec().describeValue(entry.value()).isEmpty())
+        .as("values of revision 0")
+        .hasSize(2);
+  }
+
   private void upgradeState(int retentionYears) {
     state = StateMigration.migrateState(state, createService(0, retentionYears), logTimeMs);
     service = createService(1, retentionYears);
