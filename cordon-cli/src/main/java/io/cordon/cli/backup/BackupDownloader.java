@@ -124,7 +124,7 @@ public final class BackupDownloader {
             calls.callAllHosts(
                 listSourceHosts(roster), host -> hosts.fetchStateOffers(host, object)),
             settled,
-            /* prefersSettled= */ options.sourceNames().isEmpty(),
+            /* trustsHosts= */ !options.sourceNames().isEmpty(),
             snapshot.reader().listGroupHosts(object),
             roster);
     if (offers.isEmpty()) {

@@ -22,14 +22,15 @@ final class OfferRanking {
   private OfferRanking() {}
 
   /**
-   * The settled checkpoint comes first if {@code prefersSettled}. Later states follow: the newest
-   * that a majority of the group's up-to-date domains offer, so that a minority cannot win by
-   * claiming a great height. Older states come last, the newest first.
+   * If {@code trustsHosts}, the newest state comes first. Otherwise the settled checkpoint does.
+   * Later states follow: the newest that a majority of the group's up-to-date domains offer, so
+   * that a minority cannot win by claiming a great height. Older states come last, the newest
+   * first.
    */
   static List<RankedOffer> rankOffers(
       Map<Integer, StateOffers> offersByHost,
       StateOffer settled,
-      boolean prefersSettled,
+      boolean trustsHosts,
       List<Integer> groupHosts,
       Roster roster) {
     Map<StateOffer, List<Integer>> hostsByOffer = new LinkedHashMap<>();
@@ -43,7 +44,9 @@ final class OfferRanking {
               continue;
             }
             hostsByOffer.computeIfAbsent(offer, _ -> new ArrayList<>()).add(host);
-            if (offer.getHeight() > settled.getHeight() && groupHosts.contains(host)) {
+            if (!trustsHosts
+                && offer.getHeight() > settled.getHeight()
+                && groupHosts.contains(host)) {
               votesByOffer
                   .computeIfAbsent(offer, _ -> new HashSet<>())
                   .add(roster.getDomainOf(host));
@@ -55,7 +58,7 @@ final class OfferRanking {
     return hostsByOffer.keySet().stream()
         .sorted(
             Comparator.<StateOffer, Boolean>comparing(
-                    offer -> prefersSettled && offer.equals(settled))
+                    offer -> !trustsHosts && offer.equals(settled))
                 .thenComparingInt(
                     offer -> Math.min(majority, votesByOffer.getOrDefault(offer, Set.of()).size()))
                 .thenComparingLong(StateOffer::getHeight)

@@ -104,6 +104,16 @@ class BackupDownloaderTest {
     assertThat(downloadObject(true, "d00-h00").getHeight()).isEqualTo(12);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 6})
+  void laggingNamedSourcesDoNotHideTheNewestState(int newestHost) throws Exception {
+    storeStates(0, SETTLED_HEIGHT, 20, 21);
+    storeStates(1, SETTLED_HEIGHT, 20, 22);
+    storeStates(newestHost, SETTLED_HEIGHT, 20, 25);
+    assertThat(downloadObject(true, "d00-h00", "d01-h00", "d02-h00", "d06-h00").getHeight())
+        .isEqualTo(25);
+  }
+
   @Test
   void anObjectWithoutACopyFails() {
     assertThatThrownBy(() -> downloadObject(true))
