@@ -2,6 +2,7 @@ package io.cordon.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.proto.OperatorAction;
 import io.cordon.protocol.proto.OperatorChange;
@@ -66,6 +67,17 @@ class CorroborationTest {
 
     commitOrderCorroborations(driver.clusterState.getGroup(0).getView().getNumber());
     assertThat(isActiveDomain(0)).isFalse();
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "if clocks are rolled back too, a restart in the lost history has the higher views",
+      messagePattern = "the signer is active")
+  void aLostHistoryThatRestartedAtALaterLogTimeExcludesNobody() {
+    long lostRestartView = driver.logTimeMs + 60_000;
+    List.of(1, 2, 3).forEach(this::restartDomain);
+    commitOrderCorroborations(lostRestartView);
+    assertThat(isActiveDomain(0)).as("the signer is active").isTrue();
   }
 
   @Test
