@@ -237,5 +237,5 @@ Syncing a result before it is signed shifted every simulated schedule, and two t
 
 | test | why it was wrong | replacement |
 |---|---|---|
-| `AttackTest`, `covert-fork`, seed 2 | It required a withheld header in every run. Headers go only to the proposer, and the liars were excluded 0.66 s after their fork, before a correct member had proposed. | Eight seeds in place of four, the earlier ones included. Every run must withhold a receipt and exclude the liars, and at least four must withhold headers. |
+| `AttackTest`, `covert-fork`, seed 2 | It required a withheld header in every run. Headers go only to the proposer, and the liars were excluded 0.66 s after their fork, before a correct member had proposed. | Eight seeds in place of four, the earlier ones included. Every run must withhold a header or receipt and exclude the liars, and at least four must withhold headers. |
 | `FuzzTest`, peers, seed 1 | A compromised standby halted on the report of another standby of its domain, as designed. The oracle allowed that only on domain-local channels, but this report uses `CONSENSUS`. | That one stop is allowed, and only for a compromised host. |

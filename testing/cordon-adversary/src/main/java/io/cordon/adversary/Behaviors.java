@@ -31,7 +31,7 @@ public final class Behaviors {
           defineBehavior("forge-receipt", ForgeReceiptBehavior::new, "replies_inspected"),
           defineBehavior("fork", ForkBehavior::new, "writes_discarded", "batch_variants"),
           defineBehavior(
-              "covert-fork", CovertForkBehavior::new, "writes_discarded", "receipts_withheld"),
+              "covert-fork", CovertForkBehavior::new, "writes_discarded", "results_withheld"),
           defineBehavior(
               "withhold-replies",
               attack -> new WithholdRepliesBehavior(attack, Tactic.DELAY_OR_IGNORE),

@@ -31,7 +31,9 @@ record CovertForkBehavior(AttackContext attack) implements Behavior {
     if (channel == Channel.REPLICA
         && attack.isCorrectHost(host)
         && attack.getView().getLogTimeMs() >= getForkTimeMs()) {
-      attack.countAction("headers_withheld", Frames.parseReplicaMessage(message).getHeadersCount());
+      int headerCount = Frames.parseReplicaMessage(message).getHeadersCount();
+      attack.countAction("headers_withheld", headerCount);
+      attack.countAction("results_withheld", headerCount);
       next.acceptMessage(
           host,
           channel,
@@ -49,7 +51,7 @@ record CovertForkBehavior(AttackContext attack) implements Behavior {
     if (!reply.hasReceipt() || logTimeMs < getForkTimeMs() || isDiverged(logTimeMs)) {
       next.accept(message);
     } else {
-      attack.countAction("receipts_withheld", 1);
+      attack.countAction("results_withheld", 1);
     }
   }
 
