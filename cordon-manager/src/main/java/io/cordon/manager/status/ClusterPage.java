@@ -208,8 +208,7 @@ final class ClusterPage {
                     ? ""
                     : "; candidates: " + model.formatHosts(group.getCandidatesList()));
     String text = Integer.toString(view.getObject());
-    addCell(
-        text, PageModel.classifyView(view), tooltip, PageModel.createObjectLink(view.getObject()));
+    addCell(text, model.classifyView(view), tooltip, PageModel.createObjectLink(view.getObject()));
   }
 
   private void addCell(String text, String state, String tooltip, HtmlWriter.Link link) {

@@ -95,7 +95,7 @@ final class DetailPages {
         .formatted(
             view.getMembersCount(),
             view.getReplicaCount(),
-            Views.hasQuorum(view) ? "" : ", no quorum");
+            model.hasReachableQuorum(view) ? "" : ", no quorum");
   }
 
   private Stream<PlacedReplica> listReplicas(Group group) {

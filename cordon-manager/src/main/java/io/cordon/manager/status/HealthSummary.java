@@ -13,10 +13,25 @@ final class HealthSummary {
   /** Clients repeat a refused attempt elsewhere, so a smaller share fails few requests. */
   private static final int DEGRADED_FAILURE_PERCENT = 5;
 
-  private static final int NOT_SERVING_FAILURE_PERCENT = 50;
+  private static final int SEVERE_FAILURE_PERCENT = 50;
 
-  /** {@code state} is the style class. */
-  private record Finding(String state, String text) {}
+  /** In descending order. One host's failed attempts do not show whether their retries succeed. */
+  private enum Severity {
+    NOT_SERVING("failed", "Not serving. "),
+    ATTEMPTS_FAILING("failed", "Attempts fail here, and clients may retry elsewhere. "),
+    DEGRADED("degraded", "Serving. "),
+    HEALTHY("healthy", "Serving. ");
+
+    final String styleClass;
+    final String verdict;
+
+    Severity(String styleClass, String verdict) {
+      this.styleClass = styleClass;
+      this.verdict = verdict;
+    }
+  }
+
+  private record Finding(Severity severity, String text) {}
 
   private final PageModel model;
   private final ClusterOverview overview;
@@ -29,18 +44,24 @@ final class HealthSummary {
     checkObjects();
     checkRequests();
     checkHost();
-    findings.sort(Comparator.comparing(finding -> !finding.state().equals("failed")));
+    findings.sort(Comparator.comparing(Finding::severity));
   }
 
   /** The most severe finding is the banner. */
   void writeSummary(HtmlWriter html) {
     Finding banner =
         findings.isEmpty()
-            ? new Finding("healthy", "Every object has all its members.")
+            ? new Finding(Severity.HEALTHY, "Every object has all its members.")
             : findings.getFirst();
-    String verdict = banner.state().equals("failed") ? "Not serving. " : "Serving. ";
     html.addText(
-        "p", verdict + banner.text(), "id", "health", "class", banner.state(), "role", "status");
+        "p",
+        banner.severity().verdict + banner.text(),
+        "id",
+        "health",
+        "class",
+        banner.severity().styleClass,
+        "role",
+        "status");
     html.addElement(
         "div",
         () ->
@@ -62,19 +83,25 @@ final class HealthSummary {
         model.roster.getActiveDomains().size() - missingDomains.size() - model.roster.getQuorum();
     if (overview.isStalled()) {
       addFinding(
-          "failed",
+          Severity.NOT_SERVING,
           "No commit has reached this host for %d s: the log is stalled, or this host is cut off.%s Below is its last known state."
               .formatted(overview.commitAgeMs() / 1_000, missing));
-    } else if (toleratedCount <= 0) {
-      addFinding("degraded", "The failure of one more domain would stop the log." + missing);
+    } else if (toleratedCount < 0) {
+      addFinding(Severity.NOT_SERVING, "Too few domains take part in the log." + missing);
+    } else if (toleratedCount == 0) {
+      addFinding(Severity.DEGRADED, "The failure of one more domain would stop the log." + missing);
     } else if (!missingDomains.isEmpty()) {
       addFinding(
-          "degraded",
+          Severity.DEGRADED,
           "Further domain failures that the log tolerates: " + toleratedCount + "." + missing);
+    }
+    if (overview.standing().getTimeUnconfirmed()) {
+      addFinding(
+          Severity.NOT_SERVING, "Objects refuse requests: " + Limits.UNCONFIRMED_TIME_REASON);
     }
     if (overview.standing().getExclusionAlarm()) {
       addFinding(
-          "degraded",
+          Severity.DEGRADED,
           "Alarm: automatic exclusions are at their limit, and a further one is proven.");
     }
   }
@@ -82,11 +109,12 @@ final class HealthSummary {
   private void checkObjects() {
     long failedCount = model.countObjects("failed");
     if (failedCount > 0) {
-      addFinding("failed", "Objects without a quorum, which refuse requests: " + failedCount);
+      addFinding(
+          Severity.NOT_SERVING, "Objects without a quorum, which refuse requests: " + failedCount);
     }
     long degradedCount = model.countObjects("degraded");
     if (degradedCount > 0) {
-      addFinding("degraded", "Objects that lack a member: " + degradedCount);
+      addFinding(Severity.DEGRADED, "Objects that lack a member: " + degradedCount);
     }
   }
 
@@ -95,7 +123,7 @@ final class HealthSummary {
     long percent = 100 * requests.failedCount() / Math.max(1, requests.requestCount());
     if (percent >= DEGRADED_FAILURE_PERCENT) {
       addFinding(
-          percent >= NOT_SERVING_FAILURE_PERCENT ? "failed" : "degraded",
+          percent >= SEVERE_FAILURE_PERCENT ? Severity.ATTEMPTS_FAILING : Severity.DEGRADED,
           "%d%% of the %d requests to this host in the last %d s failed."
               .formatted(percent, requests.requestCount(), requests.durationMs() / 1_000));
     }
@@ -104,17 +132,17 @@ final class HealthSummary {
   private void checkHost() {
     HostStatus status = overview.status();
     if (!status.getNotReadyReason().isEmpty()) {
-      addFinding("degraded", "This host is not ready: " + status.getNotReadyReason());
+      addFinding(Severity.DEGRADED, "This host is not ready: " + status.getNotReadyReason());
     }
     if (Math.abs(status.getClockOffsetMs()) > Limits.CLOCK_WARNING_OFFSET_MS) {
       addFinding(
-          "degraded",
+          Severity.DEGRADED,
           "This host's clock differs from log time by %d s."
               .formatted(status.getClockOffsetMs() / 1_000));
     }
   }
 
-  private void addFinding(String state, String text) {
-    findings.add(new Finding(state, text));
+  private void addFinding(Severity severity, String text) {
+    findings.add(new Finding(severity, text));
   }
 }

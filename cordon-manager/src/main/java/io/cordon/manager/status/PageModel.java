@@ -49,8 +49,18 @@ final class PageModel {
             + " and %d more".formatted(names.size() - MAX_LISTED_NAMES);
   }
 
-  static String classifyView(View view) {
-    if (!Views.hasQuorum(view)) {
+  /** A view keeps unreachable members until they are convicted, which a grace period delays. */
+  boolean hasReachableQuorum(View view) {
+    return view.getMembersList().stream()
+            .filter(
+                member -> !overview.missingDomains().contains(roster.getDomainOf(member.getHost())))
+            .filter(member -> !overview.standing().getDownHostsList().contains(member.getHost()))
+            .count()
+        >= Views.getQuorum(view);
+  }
+
+  String classifyView(View view) {
+    if (!hasReachableQuorum(view)) {
       return "failed";
     }
     return view.getMembersCount() < view.getReplicaCount() ? "degraded" : "healthy";

@@ -1,0 +1,64 @@
+package io.cordon.manager.status;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cordon.fixtures.TestCluster;
+import io.cordon.node.ClusterOverview;
+import io.cordon.protocol.proto.Group;
+import io.cordon.protocol.proto.HostStatus;
+import io.cordon.protocol.proto.Standing;
+import io.cordon.protocol.proto.View;
+import io.cordon.protocol.runtime.DurationHistogram;
+import io.cordon.replica.RequestSummary;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Seven domains, and one group in the first five. */
+class HealthSummaryTest {
+  private final Standing.Builder standing = Standing.newBuilder();
+
+  @Test
+  void unreachableMembersDoNotCountTowardAQuorum() {
+    assertThat(renderPage(List.of(0), 0)).contains(">Serving. ", "0 without a quorum");
+    assertThat(renderPage(List.of(0, 1), 0)).contains(">Not serving. ", "1 without a quorum");
+    standing.addDownHosts(1);
+    assertThat(renderPage(List.of(0), 0)).contains(">Not serving. ", "1 without a quorum");
+  }
+
+  @Test
+  void logWithoutAQuorumIsReportedBeforeTheStall() {
+    assertThat(renderPage(List.of(5, 6), 0)).contains(">Serving. ");
+    assertThat(renderPage(List.of(4, 5, 6), 0)).contains(">Not serving. Too few domains");
+  }
+
+  @Test
+  void failedAttemptsAloneAreNoOutage() {
+    assertThat(renderPage(List.of(), 60)).contains("60% of the 100").doesNotContain("Not serving");
+  }
+
+  @Test
+  void unconfirmedTimeIsAnOutage() {
+    standing.setTimeUnconfirmed(true);
+    assertThat(renderPage(List.of(), 0)).contains(">Not serving. ");
+  }
+
+  private String renderPage(List<Integer> missingDomains, int failedCount) {
+    View.Builder view = View.newBuilder().setReplicaCount(5);
+    IntStream.range(0, 5).forEach(host -> view.addMembersBuilder().setHost(host).setDomain(host));
+    ClusterOverview overview =
+        new ClusterOverview(
+            TestCluster.newBuilder().setDomains(7, 1).build().getRoster(),
+            standing.build(),
+            List.of(Group.newBuilder().setView(view).build()),
+            HostStatus.getDefaultInstance(),
+            /* commitAgeMs= */ 20,
+            /* activeTimeMs= */ 1_000,
+            missingDomains,
+            new RequestSummary(10_000, 100, failedCount, Map.of(), new DurationHistogram()),
+            List.of(),
+            List.of());
+    return new StatusPage("cluster", "host").renderPage(overview, "/").orElseThrow();
+  }
+}
