@@ -55,6 +55,7 @@ public final class HistoryAuditor {
   private final Set<Long> joinedReplicaIds = new HashSet<>();
   private final Set<Long> startedInPurgatory = new HashSet<>();
   private final BitSet purgatory = new BitSet();
+  private final BitSet drainingHosts = new BitSet();
   private final BitSet reportedHosts = new BitSet();
   private final BitSet reportedDomains = new BitSet();
   private Roster roster;
@@ -92,6 +93,9 @@ public final class HistoryAuditor {
         PurgatoryChange change = record.getPurgatoryChange();
         change.getHostsList().forEach(host -> purgatory.set(host, change.getEntered()));
       }
+      case DRAIN_CHANGE ->
+          drainingHosts.set(
+              record.getDrainChange().getHost(), record.getDrainChange().getDraining());
       case MEMBERSHIP_CHANGE -> applyMembership(record.getMembershipChange().getMembership());
       default -> {}
     }
@@ -255,12 +259,12 @@ public final class HistoryAuditor {
     BitSet spareDomains = new BitSet();
     for (int host = 0; host < loads.length; host++) {
       boolean hasCapacity = loads[host] < roster.getHost(host).getCapacity();
-      if (hasCapacity && roster.isActiveHost(host) && !purgatory.get(host)) {
+      if (hasCapacity && roster.isActiveHost(host) && acceptsReplicas(host)) {
         spareDomains.set(roster.getDomainOf(host));
       }
     }
     for (Candidate candidate : candidates.values()) {
-      if (candidate.object() == object && !purgatory.get(candidate.host())) {
+      if (candidate.object() == object && acceptsReplicas(candidate.host())) {
         spareDomains.set(roster.getDomainOf(candidate.host()));
       }
     }
@@ -268,6 +272,10 @@ public final class HistoryAuditor {
       spareDomains.clear(roster.getDomainOf(member.getHost()));
     }
     return spareDomains;
+  }
+
+  private boolean acceptsReplicas(int host) {
+    return !purgatory.get(host) && !drainingHosts.get(host);
   }
 
   private String getDomainName(int domain) {

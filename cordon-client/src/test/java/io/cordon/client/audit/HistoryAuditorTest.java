@@ -53,6 +53,17 @@ class HistoryAuditorTest {
   }
 
   @Test
+  void aDrainedDomainIsNoSpareUntilItsDrainEnds() {
+    addDrain(500, 8, true);
+    addDrain(500, 9, true);
+    addPurgatory(1_000, true, 6, 7);
+    addView(1_000, 0, 2, 4);
+    addDrain(60_000, 9, false);
+    assertThat(listPromises(90_000)).isEmpty();
+    assertThat(listPromises(90_001)).containsExactly("P4");
+  }
+
+  @Test
   void anOnlySpareThatNeverBecomesReadyIsNamedAndExcusesNoLaterSpareDomain() {
     addPurgatory(1_000, true, 6, 7);
     addView(1_000, 0, 2, 4);
@@ -150,6 +161,10 @@ class HistoryAuditorTest {
         timeMs,
         record ->
             record.getPurgatoryChangeBuilder().setEntered(entered).addAllHosts(List.of(hosts)));
+  }
+
+  private void addDrain(long timeMs, int host, boolean draining) {
+    addRecord(timeMs, record -> record.getDrainChangeBuilder().setHost(host).setDraining(draining));
   }
 
   private void addExclusion(int domain, int... corroborators) {

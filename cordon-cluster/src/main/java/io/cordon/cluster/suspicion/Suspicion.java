@@ -11,9 +11,12 @@ import io.cordon.cluster.state.DomainBlock;
 import io.cordon.cluster.state.GroupState;
 import io.cordon.cluster.state.MemberState;
 import io.cordon.cluster.state.Timeouts;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.Cause;
+import io.cordon.protocol.proto.DrainChange;
 import io.cordon.protocol.proto.DrainRequest;
 import io.cordon.protocol.proto.HostReport;
+import io.cordon.protocol.proto.ManagementRecord;
 import java.util.List;
 
 /** Keeps active time, and finds silent domains and hosts. */
@@ -115,6 +118,14 @@ public final class Suspicion {
           .setDrainedByOperator(request.getByOperator())
           .setNextDrainChangeMs(state.getActiveMs() + timeouts.suspicionMs);
       state.changes.markStandingChanged();
+      if (state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)) {
+        state.addRecord(
+            ManagementRecord.newBuilder()
+                .setDrainChange(
+                    DrainChange.newBuilder()
+                        .setHost(request.getHost())
+                        .setDraining(request.getDraining())));
+      }
       if (request.getDraining()) {
         Penalties.recordDrain(state, request.getHost());
       }
