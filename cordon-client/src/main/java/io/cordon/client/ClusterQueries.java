@@ -1,14 +1,10 @@
 package io.cordon.client;
 
-import com.google.protobuf.ByteString;
 import io.cordon.client.core.LogTimeEstimator;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.InvalidMessageException;
-import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.ClientMessage;
-import io.cordon.protocol.proto.HistoryPage;
-import io.cordon.protocol.proto.HistoryQuery;
 import io.cordon.protocol.proto.Host;
 import io.cordon.protocol.proto.HostQuery;
 import io.cordon.protocol.proto.HostStatus;
@@ -16,9 +12,9 @@ import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.ManagerMessage;
 import io.cordon.protocol.proto.ManagerMessage.ReplyCase;
 import io.cordon.protocol.proto.Parameters;
+import io.cordon.protocol.proto.RefusalReason;
 import io.cordon.protocol.proto.Standing;
 import io.cordon.protocol.proto.StateQuery;
-import io.cordon.protocol.proto.StateSummary;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.ArrayDeque;
@@ -55,14 +51,15 @@ final class ClusterQueries {
   /** After a recent state, slower standbys get this long to offer a newer one. */
   private static final long STRAGGLER_WAIT_MS = 200;
 
-  private static final long MAX_HISTORY_BYTES = 1L << 30;
-  private static final int HISTORY_SOURCES_PER_TIMEOUT = 4;
+  /** A standby refills the budget for one history page in 63 ms. */
+  private static final long RATE_LIMIT_RETRY_MS = 100;
 
   private final ClusterIdentity cluster;
   private final LogTimeEstimator logTime;
   private final HostCaller caller;
   private volatile @Nullable VerifiedState newestState;
   private volatile @Nullable VerifiedState newestDetailedState;
+  private volatile @Nullable History knownOperatorChanges;
 
   ClusterQueries(ClusterIdentity cluster, LogTimeEstimator logTime, HostCaller caller) {
     this.logTime = logTime;
@@ -111,7 +108,7 @@ final class ClusterQueries {
   VerifiedState fetchState(Deadline deadline) throws IOException {
     Deque<Integer> unasked = new ArrayDeque<>(shuffleStandbys());
     VerifiedState known = newestState;
-    StateQuery query = VerifiedState.createQuery(known, true);
+    StateQuery query = VerifiedState.createQuery(cluster, known, true);
     BlockingQueue<Reply> replies = new LinkedBlockingQueue<>();
     long startNs = System.nanoTime();
     Deadline endDeadline = deadline;
@@ -156,32 +153,23 @@ final class ClusterQueries {
   }
 
   History fetchHistory(Deadline deadline) throws IOException {
-    return fetchHistory(deadline, _ -> true);
+    return fetchHistory(deadline, /* known= */ null, _ -> true);
   }
 
-  /** Verifies all records and keeps few: each epoch's record has a complete membership. */
+  /** Verifies the records since the previous call, and keeps only operator changes. */
   History fetchOperatorChanges(Deadline deadline) throws IOException {
-    return fetchHistory(deadline, ManagementRecord::hasOperatorChange);
+    History history =
+        fetchHistory(deadline, knownOperatorChanges, ManagementRecord::hasOperatorChange);
+    knownOperatorChanges = history;
+    return history;
   }
 
-  private History fetchHistory(Deadline deadline, Predicate<ManagementRecord> filter)
+  private History fetchHistory(
+      Deadline deadline, @Nullable History known, Predicate<ManagementRecord> filter)
       throws IOException {
     VerifiedState state = fetchState(deadline);
-    long sourceTimeoutMs = deadline.getRemainingMs() / HISTORY_SOURCES_PER_TIMEOUT;
-    String lastError = "timeout";
-    for (int host : shuffleStandbys()) {
-      if (deadline.hasPassed()) {
-        break;
-      }
-      try {
-        StateSummary summary = state.getStatement().getSummary();
-        return new History(
-            state, downloadRecords(host, summary, filter, deadline.limitTo(sourceTimeoutMs)));
-      } catch (InvalidMessageException e) {
-        lastError = describeError(host, e);
-      }
-    }
-    throw new IOException("no standby returned the certified history; last error: " + lastError);
+    return new History(
+        state, new HistoryDownload(this, cluster, state, known, filter).downloadRecords(deadline));
   }
 
   Map<Integer, HostStatus> queryHosts(Deadline deadline) throws IOException {
@@ -234,13 +222,27 @@ final class ClusterQueries {
       ReplyCase expectedReply,
       Deadline deadline,
       BlockingQueue<Reply> replies) {
-    long timeoutMs = deadline.limitTo(CALL_TIMEOUT_MS).getRemainingMs();
+    Deadline callDeadline = deadline.limitTo(CALL_TIMEOUT_MS);
+    // A retry runs on another thread, and builders are not thread-safe.
+    ClientMessage repeatedCall = call.build();
     caller
-        .callHost(host, getRoster().getHost(host), call, timeoutMs)
+        .callHost(host, getRoster().getHost(host), call, callDeadline.getRemainingMs())
         .whenComplete(
             (message, failure) -> {
               if (failure != null) {
                 replies.add(new Reply(host, null, "unreachable or no reply in time"));
+              } else if (message.getRefusal().getReason()
+                      == RefusalReason.REFUSAL_REASON_RATE_LIMITED
+                  && callDeadline.getRemainingMs() > 2 * RATE_LIMIT_RETRY_MS) {
+                CompletableFuture.delayedExecutor(RATE_LIMIT_RETRY_MS, TimeUnit.MILLISECONDS)
+                    .execute(
+                        () ->
+                            startCall(
+                                host,
+                                repeatedCall.toBuilder(),
+                                expectedReply,
+                                callDeadline,
+                                replies));
               } else if (message.getReplyCase() != expectedReply) {
                 replies.add(new Reply(host, null, Refusals.describeReply(message)));
               } else {
@@ -266,39 +268,5 @@ final class ClusterQueries {
   private static VerifiedState selectNewerState(
       @Nullable VerifiedState current, VerifiedState state) {
     return current == null || current.isOlderThan(state.getStatement()) ? state : current;
-  }
-
-  private List<ManagementRecord> downloadRecords(
-      int host, StateSummary summary, Predicate<ManagementRecord> filter, Deadline deadline)
-      throws InvalidMessageException, InterruptedIOException {
-    List<ManagementRecord> records = new ArrayList<>();
-    ByteString digest = cluster.getClusterId();
-    long byteCount = 0;
-    long recordCount = 0;
-    while (recordCount < summary.getHistoryLength()) {
-      ClientMessage.Builder query =
-          ClientMessage.newBuilder()
-              .setHistoryQuery(HistoryQuery.newBuilder().setFirstSequence(recordCount));
-      HistoryPage page = callHost(host, query, ReplyCase.HISTORY, deadline).getHistory();
-      byteCount += page.getSerializedSize();
-      if (page.getRecordsCount() == 0 || byteCount > MAX_HISTORY_BYTES) {
-        throw new InvalidMessageException(
-            "history ends after %d of %d records and %d bytes",
-            recordCount, summary.getHistoryLength(), byteCount);
-      }
-      for (ManagementRecord record : page.getRecordsList()) {
-        if (recordCount < summary.getHistoryLength()) {
-          recordCount++;
-          if (filter.test(record)) {
-            records.add(record);
-          }
-          digest = MessageDigests.extendHistory(digest, record);
-        }
-      }
-    }
-    if (!digest.equals(summary.getHistoryDigest())) {
-      throw new InvalidMessageException("history does not match the certified history_digest");
-    }
-    return List.copyOf(records);
   }
 }

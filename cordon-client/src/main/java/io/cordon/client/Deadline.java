@@ -26,6 +26,11 @@ final class Deadline {
     return new Deadline(Math.min(timeoutMs, getRemainingMs()));
   }
 
+  /** Returns a deadline that is {@code durationMs} later than this one, or than now. */
+  Deadline extendBy(long durationMs) {
+    return new Deadline(getRemainingMs() + durationMs);
+  }
+
   void sleepUpTo(long durationMs) throws InterruptedIOException {
     try {
       Thread.sleep(Math.min(durationMs, getRemainingMs()));

@@ -59,12 +59,11 @@ public final class MaintenanceCalls {
   }
 
   /** Returns a standby's latest certified cluster state. The caller verifies it. */
-  public StateProof fetchStateProof(int host, ClientKey backupKey) throws IOException {
-    return callHost(
-            host,
-            signBackupQuery(host, backupKey, BackupRequest.newBuilder()),
-            ReplyCase.STATE_PROOF)
-        .getStateProof();
+  public StateProof fetchStateProof(int host, ClientKey backupKey, long knownEpoch)
+      throws IOException {
+    ClientMessage.Builder call = signBackupQuery(host, backupKey, BackupRequest.newBuilder());
+    call.getBackupQueryBuilder().setKnownEpoch(knownEpoch);
+    return callHost(host, call, ReplyCase.STATE_PROOF).getStateProof();
   }
 
   /** Returns a chunk of a checkpoint's state from a member. The caller verifies it. */

@@ -50,16 +50,24 @@ public final class VerifiedState {
   }
 
   /** Returns the query whose reply omits what {@code known} already has. */
-  public static StateQuery createQuery(@Nullable VerifiedState known, boolean detailed) {
-    StateQuery.Builder query = StateQuery.newBuilder().setDetailed(detailed);
+  public static StateQuery createQuery(
+      ClusterIdentity cluster, @Nullable VerifiedState known, boolean detailed) {
+    StateQuery.Builder query =
+        StateQuery.newBuilder()
+            .setDetailed(detailed)
+            .setAcceptsDeltas(true)
+            .setKnownEpoch(getKnownChain(cluster, known).getRoster().getEpoch());
     if (known != null) {
-      query.setKnownEpoch(known.getRoster().getEpoch());
       query.setKnownViewsRoot(known.views.getRoot());
     }
     return query.build();
   }
 
-  /** Verifies the reply to {@code createQuery(known, detailed)}. */
+  private static EpochChain getKnownChain(ClusterIdentity cluster, @Nullable VerifiedState known) {
+    return known == null ? cluster.getKnownChain() : known.chain;
+  }
+
+  /** Verifies the reply to {@code createQuery(cluster, known, detailed)}. */
   public static VerifiedState verifyState(
       ClusterIdentity cluster,
       @Nullable VerifiedState known,
@@ -67,7 +75,9 @@ public final class VerifiedState {
       CertifiedState reply)
       throws InvalidMessageException {
     EpochChain chain =
-        (known == null ? cluster.getKnownChain() : known.chain).extendChain(reply.getEpochsList());
+        getKnownChain(cluster, known)
+            .extendChain(reply.getEpochsList())
+            .applyDeltas(reply.getEpochDeltasList());
     CommitStatement statement = reply.getCertificate().getStatement();
     checkLatestEpoch(chain, statement);
     CommitCertificate certificate =

@@ -53,13 +53,14 @@ final class CertifiedStateCache {
     if (latest == null) {
       return null;
     }
-    return omitUnrequestedParts(latest, query)
-        .addAllEpochs(chain.getChangesAfter(query.getKnownEpoch()))
+    return selectRequestedParts(latest, query, chain)
         .setAgeMs(currentLogTimeMs - latest.getCertificate().getStatement().getLogTimeMs())
         .build();
   }
 
-  static CertifiedState.Builder omitUnrequestedParts(CertifiedState state, StateQuery query) {
+  /** Takes the epochs from {@code chain}; {@code state} has none. */
+  static CertifiedState.Builder selectRequestedParts(
+      CertifiedState state, StateQuery query, EpochChain chain) {
     CertifiedState.Builder answer = state.toBuilder();
     StateSummary summary = state.getCertificate().getStatement().getSummary();
     if (query.getKnownViewsRoot().equals(summary.getViewsRoot())) {
@@ -68,16 +69,18 @@ final class CertifiedStateCache {
     if (!query.getDetailed()) {
       answer.clearHeads().clearStanding();
     }
-    return answer;
+    return query.getAcceptsDeltas()
+        ? answer.addAllEpochDeltas(chain.getDeltasAfter(query.getKnownEpoch()))
+        : answer.addAllEpochs(chain.getChangesAfter(query.getKnownEpoch()));
   }
 
   /** Returns null if no snapshot is certified yet. */
-  @Nullable StateProof findStateProof(EpochChain chain) {
+  @Nullable StateProof findStateProof(EpochChain chain, long knownEpoch) {
     return latest == null
         ? null
         : StateProof.newBuilder()
             .setFormatVersion(Limits.STATE_PROOF_FORMAT_VERSION)
-            .addAllEpochs(chain.getChanges())
+            .addAllEpochs(chain.getChangesAfter(knownEpoch))
             .setCertificate(latest.getCertificate())
             .setClusterState(latestEncoding)
             .build();

@@ -85,7 +85,7 @@ final class DataQueries {
               .setStateOffers(replicas.listStateOffers(request.getOfferedObject())));
     } else if (!request.hasChunk()) {
       replier.accept(
-          standby.findStateProof() instanceof StateProof proof
+          standby.findStateProof(query.getKnownEpoch()) instanceof StateProof proof
               ? ManagerMessage.newBuilder().setStateProof(proof)
               : createRefusal(
                   RefusalReason.REFUSAL_REASON_UNAVAILABLE, "no commit is certified yet"));

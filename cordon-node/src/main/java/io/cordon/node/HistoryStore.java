@@ -2,15 +2,21 @@ package io.cordon.node;
 
 import com.google.protobuf.ByteString;
 import io.cordon.node.proto.LinkedRecord;
+import io.cordon.protocol.EpochChain;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Messages;
+import io.cordon.protocol.proto.HistoryPage;
+import io.cordon.protocol.proto.HistoryQuery;
 import io.cordon.protocol.proto.ManagementRecord;
+import io.cordon.protocol.proto.Membership;
 import io.cordon.protocol.runtime.Storage;
 import io.cordon.protocol.runtime.StorageKey;
 import io.cordon.protocol.runtime.Table;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * A standby's copy of the management history. A standby that skips commits with a snapshot lacks
@@ -19,7 +25,14 @@ import java.util.List;
 final class HistoryStore {
   private static final int MAX_PAGE_BYTES = 256 << 10;
 
+  /** Bounds the time that one query spends on memberships that it reads for the first time. */
+  private static final int MAX_READ_BYTES = 4 * MAX_PAGE_BYTES;
+
   private final Storage storage;
+
+  /** By sequence, the record of each epoch with its membership reduced to the epoch field. */
+  private final Map<Long, LinkedRecord> reducedRecords = new HashMap<>();
+
   private ByteString headDigest;
 
   /** All records from this sequence on are stored. */
@@ -89,6 +102,62 @@ final class HistoryStore {
       page.add(Messages.parseTrusted(LinkedRecord.parser(), value));
     }
     return page;
+  }
+
+  /** Answers a client. All values of {@code query} are untrusted. */
+  HistoryPage answerQuery(HistoryQuery query, EpochChain chain) {
+    HistoryPage.Builder page = HistoryPage.newBuilder();
+    if (query.getEndSequence() == 0) {
+      readPage(query.getFirstSequence(), 1).forEach(linked -> page.addRecords(linked.getRecord()));
+      return page.build();
+    }
+    List<ManagementRecord> records = new ArrayList<>();
+    int pageBytes = 0;
+    int readBytes = 0;
+    long sequence = query.getEndSequence();
+    while (sequence > query.getFirstSequence()
+        && pageBytes < MAX_PAGE_BYTES
+        && readBytes < MAX_READ_BYTES) {
+      sequence--;
+      LinkedRecord linked = reducedRecords.get(sequence);
+      if (linked == null || getMembership(linked).getEpoch() > query.getKnownEpoch()) {
+        ByteString value = storage.get(createKey(sequence));
+        if (value == null) {
+          break;
+        }
+        readBytes += value.size();
+        linked =
+            reduceRecord(
+                Messages.parseTrusted(LinkedRecord.parser(), value), query.getKnownEpoch(), chain);
+      }
+      pageBytes += linked.getSerializedSize();
+      records.add(linked.getRecord());
+      page.setPreviousDigest(linked.getPreviousDigest());
+    }
+    return page.addAllRecords(records.reversed()).build();
+  }
+
+  /** Omits a membership that the client can take from its epoch chain. */
+  private LinkedRecord reduceRecord(LinkedRecord linked, long knownEpoch, EpochChain chain) {
+    Membership membership = getMembership(linked);
+    long epoch = membership.getEpoch();
+    if (epoch == 0
+        || epoch > Math.min(knownEpoch, chain.getRoster().getEpoch())
+        || !membership.equals(chain.getChanges().get((int) epoch - 1).getMembership())) {
+      return linked;
+    }
+    LinkedRecord.Builder builder = linked.toBuilder();
+    builder
+        .getRecordBuilder()
+        .getMembershipChangeBuilder()
+        .setMembership(Membership.newBuilder().setEpoch(epoch));
+    LinkedRecord reduced = builder.build();
+    reducedRecords.put(linked.getRecord().getSequence(), reduced);
+    return reduced;
+  }
+
+  private static Membership getMembership(LinkedRecord linked) {
+    return linked.getRecord().getMembershipChange().getMembership();
   }
 
   private void storeRecord(LinkedRecord linked) {

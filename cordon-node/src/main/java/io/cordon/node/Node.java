@@ -108,7 +108,7 @@ public final class Node implements EventHandler {
         new QueryHandler(
             context,
             standby,
-            new StateRelay(context.environment(), feed),
+            new StateRelay(context.environment(), feed, standby::getChain),
             dataQueries,
             drain,
             this::getStatus,
@@ -352,8 +352,10 @@ public final class Node implements EventHandler {
               .build();
       context.environment().getNetwork().send(host, Channel.FEED, reply.toByteString());
     } else if (message.hasStateRequest()) {
+      // Every host follows the epoch chain itself.
       CertifiedState state =
-          standby.findCertifiedState(StateQuery.newBuilder().setDetailed(true).build());
+          standby.findCertifiedState(
+              StateQuery.newBuilder().setKnownEpoch(Long.MAX_VALUE).setDetailed(true).build());
       if (state != null) {
         ByteString reply = FeedMessage.newBuilder().setState(state).build().toByteString();
         context.environment().getNetwork().send(host, Channel.FEED, reply);

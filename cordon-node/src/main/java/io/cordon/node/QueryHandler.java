@@ -5,13 +5,13 @@ import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.proto.CertifiedState;
 import io.cordon.protocol.proto.ClientMessage;
 import io.cordon.protocol.proto.DrainCommand;
-import io.cordon.protocol.proto.HistoryPage;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.ManagerMessage;
 import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.proto.Refusal;
 import io.cordon.protocol.proto.RefusalReason;
 import io.cordon.protocol.proto.SignedOperatorChange;
+import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.ClientConnection;
 import io.cordon.protocol.runtime.HostContext;
 import java.util.List;
@@ -66,13 +66,12 @@ final class QueryHandler {
         if (call.hasBackupQuery()) {
           // A refusal is small, and only an authorized client gets more, so no size is charged.
           dataQueries.answerBackupQuery(
-              call.getBackupQuery(),
-              answer -> connection.send(answer.setCallId(call.getCallId()).build().toByteString()));
+              call.getBackupQuery(), answer -> connection.send(encodeReply(call, answer)));
           return;
         }
         Consumer<ManagerMessage.Builder> replier =
             answer -> {
-              ByteString reply = answer.setCallId(call.getCallId()).build().toByteString();
+              ByteString reply = encodeReply(call, answer);
               budget.chargeReply(
                   sourceId, reply.size(), context.environment().getMonotonicTimeMs());
               connection.send(reply);
@@ -92,6 +91,19 @@ final class QueryHandler {
             .setCallId(call.getCallId())
             .build()
             .toByteString());
+  }
+
+  /** Replaces a reply that the transport would drop with a refusal that names the limit. */
+  static ByteString encodeReply(ClientMessage call, ManagerMessage.Builder answer) {
+    ManagerMessage reply = answer.setCallId(call.getCallId()).build();
+    int maxBytes = Channel.CLIENT.getMaxMessageBytes();
+    if (reply.getSerializedSize() <= maxBytes) {
+      return reply.toByteString();
+    }
+    String detail =
+        "the reply has %d bytes, expected at most %d"
+            .formatted(reply.getSerializedSize(), maxBytes);
+    return encodeReply(call, createRefusal(RefusalReason.REFUSAL_REASON_UNAVAILABLE, detail));
   }
 
   private ManagerMessage.Builder createReply(ClientMessage call) {
@@ -116,11 +128,7 @@ final class QueryHandler {
             ? reply.setState(state)
             : createRefusal(RefusalReason.REFUSAL_REASON_UNAVAILABLE, "no commit is certified yet");
       }
-      case HISTORY_QUERY ->
-          reply.setHistory(
-              HistoryPage.newBuilder()
-                  .addAllRecords(standby.readHistory(call.getHistoryQuery().getFirstSequence())));
-
+      case HISTORY_QUERY -> reply.setHistory(standby.answerHistoryQuery(call.getHistoryQuery()));
       case OPERATOR_CHANGE -> submitOperatorChange(call.getOperatorChange());
       default -> createRefusal(RefusalReason.REFUSAL_REASON_INVALID, "the call type is unknown");
     };

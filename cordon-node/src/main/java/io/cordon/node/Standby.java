@@ -30,6 +30,8 @@ import io.cordon.protocol.proto.ClusterUpdate;
 import io.cordon.protocol.proto.CommitCertificate;
 import io.cordon.protocol.proto.Evidence;
 import io.cordon.protocol.proto.GroupTransition;
+import io.cordon.protocol.proto.HistoryPage;
+import io.cordon.protocol.proto.HistoryQuery;
 import io.cordon.protocol.proto.HostReport;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.ManagementRecord;
@@ -158,8 +160,8 @@ final class Standby implements LogApplication {
     log.setDraining(draining);
   }
 
-  @Nullable StateProof findStateProof() {
-    return certifiedStates.findStateProof(getChain());
+  @Nullable StateProof findStateProof(long knownEpoch) {
+    return certifiedStates.findStateProof(getChain(), knownEpoch);
   }
 
   void onHeartbeat(int host, Heartbeat heartbeat) {
@@ -221,6 +223,10 @@ final class Standby implements LogApplication {
 
   List<ManagementRecord> readHistory(long firstSequence) {
     return history.readPage(firstSequence, 1).stream().map(LinkedRecord::getRecord).toList();
+  }
+
+  HistoryPage answerHistoryQuery(HistoryQuery query) {
+    return history.answerQuery(query, getChain());
   }
 
   @Override

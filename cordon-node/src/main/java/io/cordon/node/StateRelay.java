@@ -1,11 +1,13 @@
 package io.cordon.node;
 
+import io.cordon.protocol.EpochChain;
 import io.cordon.protocol.proto.CertifiedState;
 import io.cordon.protocol.proto.StateQuery;
 import io.cordon.protocol.runtime.Environment;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Answers state queries on a former standby with its validator's certified state. A client learns
@@ -21,12 +23,14 @@ final class StateRelay {
 
   private final Environment environment;
   private final FeedSubscriber feed;
+  private final Supplier<EpochChain> chainSupplier;
   private final Deque<PendingQuery> pendingQueries = new ArrayDeque<>();
   private boolean requestScheduled;
 
-  StateRelay(Environment environment, FeedSubscriber feed) {
+  StateRelay(Environment environment, FeedSubscriber feed, Supplier<EpochChain> chainSupplier) {
     this.environment = environment;
     this.feed = feed;
+    this.chainSupplier = chainSupplier;
   }
 
   /** Calls {@code callback} unless a message is lost, or too many later queries are pending. */
@@ -50,10 +54,7 @@ final class StateRelay {
   private void answerQueries(CertifiedState state) {
     while (pendingQueries.poll() instanceof PendingQuery pending) {
       CertifiedState.Builder answer =
-          CertifiedStateCache.omitUnrequestedParts(state, pending.query()).clearEpochs();
-      state.getEpochsList().stream()
-          .filter(change -> change.getMembership().getEpoch() > pending.query().getKnownEpoch())
-          .forEach(answer::addEpochs);
+          CertifiedStateCache.selectRequestedParts(state, pending.query(), chainSupplier.get());
       pending.callback().accept(answer.build());
     }
   }

@@ -5,6 +5,8 @@ import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.CommitCertificate;
 import io.cordon.protocol.proto.CommitStatement;
 import io.cordon.protocol.proto.EpochChange;
+import io.cordon.protocol.proto.EpochDelta;
+import io.cordon.protocol.proto.Membership;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class EpochChain {
   private final ClusterIdentity cluster;
   private final List<EpochChange> changes;
+  private final List<EpochDelta> deltas;
   private final List<Roster> rosters;
   private final CertifiedNames clientNames;
 
@@ -26,6 +29,7 @@ public final class EpochChain {
     this(
         cluster,
         List.of(),
+        List.of(),
         List.of(cluster.getGenesisRoster()),
         CertifiedNames.getDefaultInstance());
   }
@@ -33,10 +37,12 @@ public final class EpochChain {
   private EpochChain(
       ClusterIdentity cluster,
       List<EpochChange> changes,
+      List<EpochDelta> deltas,
       List<Roster> rosters,
       CertifiedNames clientNames) {
     this.cluster = cluster;
     this.changes = changes;
+    this.deltas = deltas;
     this.rosters = rosters;
     this.clientNames = clientNames;
   }
@@ -62,6 +68,21 @@ public final class EpochChain {
     return chain;
   }
 
+  /**
+   * As {@link #extendChain(List)}. Each delta is verified before the next is expanded, so forged
+   * ones cost the memory of one membership.
+   */
+  public EpochChain applyDeltas(List<EpochDelta> newDeltas) throws InvalidMessageException {
+    EpochChain chain = this;
+    for (EpochDelta delta : newDeltas) {
+      Membership previous = chain.getRoster().getMembership();
+      if (delta.getMembership().getEpoch() > previous.getEpoch()) {
+        chain = chain.extendChain(List.of(EpochDeltas.expandDelta(previous, delta)));
+      }
+    }
+    return chain;
+  }
+
   /** Appends a change whose certificate this host, or another of its domain, has verified. */
   public EpochChain appendTrusted(EpochChange change) throws InvalidMessageException {
     long expectedEpoch = getRoster().getEpoch() + 1;
@@ -76,10 +97,15 @@ public final class EpochChain {
       throw new InvalidMessageException(
           "membership of epoch %d does not match its certificate", expectedEpoch);
     }
+    EpochDelta delta = EpochDeltas.createDelta(getRoster().getMembership(), change);
+    // With shared entries, an epoch costs one reference for each unchanged host.
+    EpochChange expanded = EpochDeltas.expandDelta(getRoster().getMembership(), delta);
+    EpochChange retained = expanded.equals(change) ? expanded : change;
     return new EpochChain(
         cluster,
-        append(changes, change),
-        append(rosters, new Roster(change.getMembership())),
+        append(changes, retained),
+        append(deltas, delta),
+        append(rosters, new Roster(retained.getMembership())),
         clientNames);
   }
 
@@ -92,7 +118,7 @@ public final class EpochChain {
         .equals(statement.getSummary().getClientNamesDigest())) {
       throw new InvalidMessageException("client_names do not match their certificate");
     }
-    return new EpochChain(cluster, changes, rosters, names);
+    return new EpochChain(cluster, changes, deltas, rosters, names);
   }
 
   public CertifiedNames getClientNames() {
@@ -130,6 +156,7 @@ public final class EpochChain {
     return new EpochChain(
         cluster,
         changes.subList(0, lastEpoch),
+        deltas.subList(0, lastEpoch),
         rosters.subList(0, lastEpoch + 1),
         CertifiedNames.getDefaultInstance());
   }
@@ -151,6 +178,11 @@ public final class EpochChain {
   /** Returns the changes that a party at {@code knownEpoch}, an untrusted value, lacks. */
   public List<EpochChange> getChangesAfter(long knownEpoch) {
     return changes.subList(Math.clamp(knownEpoch, 0, changes.size()), changes.size());
+  }
+
+  /** As {@link #getChangesAfter}, without the entries that an epoch leaves unchanged. */
+  public List<EpochDelta> getDeltasAfter(long knownEpoch) {
+    return deltas.subList(Math.clamp(knownEpoch, 0, deltas.size()), deltas.size());
   }
 
   /** Verifies a certificate of any epoch of the chain and returns its minimal form. */

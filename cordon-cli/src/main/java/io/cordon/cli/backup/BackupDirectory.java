@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.cordon.manager.StateFile;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.InvalidMessageException;
-import io.cordon.protocol.Messages;
 import io.cordon.protocol.files.DurableFiles;
 import io.cordon.protocol.files.InvalidFileException;
 import io.cordon.protocol.proto.StateProof;
@@ -21,11 +20,17 @@ import org.jspecify.annotations.Nullable;
  * @param allowsUncertified whether to read a state whose root only an {@link UncertifiedState}
  *     gives
  */
-public record BackupDirectory(ClusterIdentity cluster, Path directory, boolean allowsUncertified) {
-  private static final long MAX_PROOF_BYTES = Channel.CLIENT.getMaxMessageBytes();
+public record BackupDirectory(
+    ClusterIdentity cluster, Path directory, boolean allowsUncertified, ProofDecoder decoder) {
+  /** The cluster state and the epochs each arrived in one message. */
+  private static final long MAX_PROOF_BYTES = 2L * Channel.CLIENT.getMaxMessageBytes();
 
   public BackupDirectory(ClusterIdentity cluster, Path directory) {
     this(cluster, directory, /* allowsUncertified= */ false);
+  }
+
+  public BackupDirectory(ClusterIdentity cluster, Path directory, boolean allowsUncertified) {
+    this(cluster, directory, allowsUncertified, new ProofDecoder(cluster));
   }
 
   /** Writes the proof last, so an interrupted backup has no proof without its state. */
@@ -96,19 +101,12 @@ public record BackupDirectory(ClusterIdentity cluster, Path directory, boolean a
 
   private CertifiedSnapshot readSnapshot(int object) throws IOException {
     Path proofFile = getProofFile(object);
-    CertifiedSnapshot snapshot;
     try {
-      ByteString bytes = ByteString.copyFrom(readBoundedFile(proofFile, object));
-      snapshot =
-          CertifiedSnapshot.verifyProof(cluster, Messages.parseMessage(StateProof.parser(), bytes));
-      if (!snapshot.proof().toByteString().equals(bytes)) {
-        throw new InvalidMessageException("the encoding is not canonical");
-      }
+      return decoder.decodeProof(ByteString.copyFrom(readBoundedFile(proofFile, object)));
     } catch (InvalidMessageException e) {
       throw new InvalidFileException(
           proofFile, "is damaged or of another cluster: " + e.getMessage());
     }
-    return snapshot;
   }
 
   private static Path requireFile(Path file, int object) throws InvalidFileException {

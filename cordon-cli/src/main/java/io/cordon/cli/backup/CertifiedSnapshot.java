@@ -3,7 +3,6 @@ package io.cordon.cli.backup;
 import io.cordon.cli.setup.CertifiedSpec;
 import io.cordon.client.VerifiedState;
 import io.cordon.cluster.SnapshotReader;
-import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.EpochChain;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
@@ -13,6 +12,7 @@ import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.CommitCertificate;
 import io.cordon.protocol.proto.CommitStatement;
+import io.cordon.protocol.proto.EpochChange;
 import io.cordon.protocol.proto.Genesis;
 import io.cordon.protocol.proto.StateProof;
 import java.util.NavigableMap;
@@ -22,15 +22,41 @@ import java.util.stream.Stream;
 
 /** A cluster state that f + 1 domains attested, verified from the genesis file alone. */
 public record CertifiedSnapshot(StateProof proof, SnapshotReader reader) {
-  /** Returns the snapshot with a proof that has no unused epoch or attestation. */
-  static CertifiedSnapshot verifyProof(ClusterIdentity cluster, StateProof proof)
+  private static final int DELTA_FORMAT_VERSION = 2;
+
+  /** Up to this size of its complete memberships, a proof keeps the format that 0.2.0 reads. */
+  private static final long MAX_COMPLETE_EPOCH_BYTES = 1 << 20;
+
+  /**
+   * Verifies a standby's reply, which may omit the epochs of {@code known}. The snapshot's proof
+   * has all epochs, and no unused attestation.
+   */
+  static CertifiedSnapshot verifyProof(EpochChain known, StateProof proof)
       throws InvalidMessageException {
-    if (proof.getFormatVersion() != Limits.STATE_PROOF_FORMAT_VERSION) {
-      throw new InvalidMessageException(
-          "format_version is %d, expected %d",
-          proof.getFormatVersion(), Limits.STATE_PROOF_FORMAT_VERSION);
+    EpochChain chain = known.extendChain(proof.getEpochsList());
+    long epochBytes = chain.getChanges().stream().mapToLong(EpochChange::getSerializedSize).sum();
+    return verifyState(
+        chain,
+        proof.toBuilder()
+            .setFormatVersion(
+                epochBytes > MAX_COMPLETE_EPOCH_BYTES
+                    ? DELTA_FORMAT_VERSION
+                    : Limits.STATE_PROOF_FORMAT_VERSION)
+            .build());
+  }
+
+  /** Returns the snapshot with the canonical proof: its epochs are those of {@code chain}. */
+  static CertifiedSnapshot verifyState(EpochChain chain, StateProof proof)
+      throws InvalidMessageException {
+    StateProof.Builder minimal = proof.toBuilder().clearEpochs().clearEpochDeltas();
+    switch (proof.getFormatVersion()) {
+      case Limits.STATE_PROOF_FORMAT_VERSION -> minimal.addAllEpochs(chain.getChanges());
+      case DELTA_FORMAT_VERSION -> minimal.addAllEpochDeltas(chain.getDeltasAfter(0));
+      default ->
+          throw new InvalidMessageException(
+              "format_version is %d, expected %d or %d",
+              proof.getFormatVersion(), Limits.STATE_PROOF_FORMAT_VERSION, DELTA_FORMAT_VERSION);
     }
-    EpochChain chain = new EpochChain(cluster).extendChain(proof.getEpochsList());
     CommitStatement statement = proof.getCertificate().getStatement();
     VerifiedState.checkLatestEpoch(chain, statement);
     CommitCertificate certificate = chain.minimizeCertificate(proof.getCertificate());
@@ -38,13 +64,8 @@ public record CertifiedSnapshot(StateProof proof, SnapshotReader reader) {
         .equals(statement.getSummary().getStateDigest())) {
       throw new InvalidMessageException("the cluster state does not match its certificate");
     }
-    StateProof minimal =
-        proof.toBuilder()
-            .clearEpochs()
-            .addAllEpochs(chain.getChanges())
-            .setCertificate(certificate)
-            .build();
-    return new CertifiedSnapshot(minimal, new SnapshotReader(proof.getClusterState()));
+    return new CertifiedSnapshot(
+        minimal.setCertificate(certificate).build(), new SnapshotReader(proof.getClusterState()));
   }
 
   public CommitStatement getStatement() {

@@ -57,12 +57,14 @@ public final class ConnectedHosts implements BackupHosts {
   @Override
   public CertifiedSnapshot fetchSnapshot(int host) throws IOException, InvalidMessageException {
     CertifiedSnapshot snapshot =
-        CertifiedSnapshot.verifyProof(client.getCluster(), calls.fetchStateProof(host, key));
-    if (snapshot.proof().getEpochsCount() < start.getRoster().getEpoch()
+        CertifiedSnapshot.verifyProof(
+            start.getChain(), calls.fetchStateProof(host, key, start.getRoster().getEpoch()));
+    long epoch = snapshot.reader().getMembership().getEpoch();
+    if (epoch < start.getRoster().getEpoch()
         || snapshot.getStatement().getCommitIndex() < start.getStatement().getCommitIndex()) {
       throw new InvalidMessageException("a standby returned an old state");
     }
-    if (snapshot.proof().getEpochsCount() > start.getRoster().getEpoch()) {
+    if (epoch > start.getRoster().getEpoch()) {
       // A new member's address is in the new membership.
       client.fetchStatus(QUERY_TIMEOUT_MS);
     }

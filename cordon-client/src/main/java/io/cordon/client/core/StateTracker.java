@@ -230,7 +230,7 @@ final class StateTracker {
     ClientMessage message =
         ClientMessage.newBuilder()
             .setCallId(lastCallId)
-            .setStateQuery(VerifiedState.createQuery(known, detailed))
+            .setStateQuery(VerifiedState.createQuery(cluster, known, detailed))
             .build();
     environment.send(host, getRoster().getHost(host), message.toByteString());
     scheduleQuery(lastQueryMs + UNANSWERED_INTERVAL_FACTOR * getQueryIntervalMs());

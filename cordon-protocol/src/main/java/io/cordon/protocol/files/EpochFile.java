@@ -2,11 +2,10 @@ package io.cordon.protocol.files;
 
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.EpochChain;
+import io.cordon.protocol.EpochDeltas;
 import io.cordon.protocol.InvalidMessageException;
-import io.cordon.protocol.proto.Domain;
 import io.cordon.protocol.proto.EpochChange;
 import io.cordon.protocol.proto.EpochDelta;
-import io.cordon.protocol.proto.Host;
 import io.cordon.protocol.proto.Membership;
 import io.cordon.protocol.proto.StoredEpochs;
 import java.io.IOException;
@@ -14,7 +13,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * The optional {@code epochs.json} next to a genesis file. Connections are pinned to host keys, so
@@ -95,36 +93,11 @@ public final class EpochFile {
 
   public static StoredEpochs encodeEpochs(EpochChain chain) {
     StoredEpochs.Builder stored = StoredEpochs.newBuilder().setFormatVersion(FORMAT_VERSION);
-    Membership previous = chain.getPrefix(0).getRoster().getMembership();
-    for (EpochChange change : chain.getChanges()) {
-      Membership next = change.getMembership();
-      List<Integer> domains = listChangedIndexes(previous.getDomainsList(), next.getDomainsList());
-      List<Integer> hosts = listChangedIndexes(previous.getHostsList(), next.getHostsList());
-      stored
-          .addDeltasBuilder()
-          .setCertificate(change.getCertificate())
-          .addAllDomainIndexes(domains)
-          .addAllHostIndexes(hosts)
-          .setMembership(
-              next.toBuilder()
-                  .clearDomains()
-                  .clearHosts()
-                  .addAllDomains(domains.stream().map(next::getDomains).toList())
-                  .addAllHosts(hosts.stream().map(next::getHosts).toList()));
-      previous = next;
-    }
+    stored.addAllDeltas(chain.getDeltasAfter(0));
     if (chain.getClientNames().hasCertificate()) {
       stored.setClientNames(chain.getClientNames());
     }
     return stored.build();
-  }
-
-  /** A removed domain or host keeps its index, so {@code next} is never the shorter list. */
-  private static <T> List<Integer> listChangedIndexes(List<T> previous, List<T> next) {
-    return IntStream.range(0, next.size())
-        .filter(index -> index >= previous.size() || !previous.get(index).equals(next.get(index)))
-        .boxed()
-        .toList();
   }
 
   private static List<EpochChange> expandDeltas(Membership genesis, List<EpochDelta> deltas)
@@ -132,47 +105,9 @@ public final class EpochFile {
     List<EpochChange> changes = new ArrayList<>();
     Membership current = genesis;
     for (EpochDelta delta : deltas) {
-      Membership partial = delta.getMembership();
-      List<Domain> domains =
-          replaceElements(
-              current.getDomainsList(), delta.getDomainIndexesList(), partial.getDomainsList());
-      List<Host> hosts =
-          replaceElements(
-              current.getHostsList(), delta.getHostIndexesList(), partial.getHostsList());
-      current =
-          partial.toBuilder()
-              .clearDomains()
-              .clearHosts()
-              .addAllDomains(domains)
-              .addAllHosts(hosts)
-              .build();
-      changes.add(
-          EpochChange.newBuilder()
-              .setCertificate(delta.getCertificate())
-              .setMembership(current)
-              .build());
+      changes.add(EpochDeltas.expandDelta(current, delta));
+      current = changes.getLast().getMembership();
     }
     return changes;
-  }
-
-  private static <T> List<T> replaceElements(
-      List<T> previous, List<Integer> indexes, List<T> elements) throws InvalidMessageException {
-    if (indexes.size() != elements.size()) {
-      throw new InvalidMessageException(
-          "delta has %d indexes for %d elements", indexes.size(), elements.size());
-    }
-    List<T> next = new ArrayList<>(previous);
-    for (int i = 0; i < indexes.size(); i++) {
-      int index = indexes.get(i);
-      if (index < 0 || index > next.size()) {
-        throw new InvalidMessageException(
-            "delta has index %d, expected 0 to %d", index, next.size());
-      } else if (index == next.size()) {
-        next.add(elements.get(i));
-      } else {
-        next.set(index, elements.get(i));
-      }
-    }
-    return next;
   }
 }
