@@ -124,8 +124,10 @@ components:
     Request:
       type: object
       required: [op, prescription_id]
-      description: A field that the operation does not have is answered with INVALID_ARGUMENT.
-      additionalProperties: false
+      description: >-
+        A field that the operation does not have is answered with INVALID_ARGUMENT, unless it is null.
+        The schema lists op in lower case, and the gateway accepts any letter case.
+      additionalProperties: {type: "null"}
       properties:
         op: {enum: [register, authorize, reverse, rebill, cancel, get, history]}
         prescription_id: {$ref: "#/components/schemas/Id"}
