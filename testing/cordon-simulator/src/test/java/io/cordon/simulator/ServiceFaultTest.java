@@ -95,8 +95,10 @@ class ServiceFaultTest {
   /** The long checkpoint interval keeps the heights uncertified until the change is submitted. */
   @Test
   void anObjectThatRecoversBeforeTheChangeIsSubmittedLosesNoWriteWithAReceipt() {
+    // A restart of more than f domains would change the view, which invalidates the change.
     simulation =
-        createSimulation(Limits.DEFAULT_PARAMETERS.toBuilder().setCheckpointIntervalMs(10_000));
+        createSimulation(
+            Limits.DEFAULT_PARAMETERS.toBuilder().setCheckpointIntervalMs(10_000), 13, 4);
     FailureCaseTest.runUnderLoad(
         simulation,
         _ -> {
