@@ -8,6 +8,7 @@ import java.util.Map;
  *
  * @param round the highest round of which the host holds Q blocks
  * @param stallReason why the log does not advance on this host, or empty if it does
+ * @param silenceThresholdMs a domain is reported as silent, and the log as stalled, after this time
  * @param silenceMsByDomain for each active domain, the time since its last block arrived here, or
  *     since the start if none has
  */
@@ -18,10 +19,8 @@ public record ConsensusStatus(
     long commitIndex,
     long logTimeMs,
     String stallReason,
+    long silenceThresholdMs,
     Map<Integer, Long> silenceMsByDomain) {
-  /** A domain is reported as silent, and the log as stalled, after this time. */
-  public static final int SILENCE_THRESHOLD_MS = 1_000;
-
   /** What the host does in the latest epoch that it knows. */
   public enum Role {
     /** The host is not a standby and follows the epoch chain only. */
@@ -35,7 +34,7 @@ public record ConsensusStatus(
   /** Returns the active domains from which no recent block has arrived, in ascending order. */
   public List<Integer> getSilentDomains() {
     return silenceMsByDomain.entrySet().stream()
-        .filter(entry -> entry.getValue() >= SILENCE_THRESHOLD_MS)
+        .filter(entry -> entry.getValue() >= silenceThresholdMs)
         .map(Map.Entry::getKey)
         .toList();
   }

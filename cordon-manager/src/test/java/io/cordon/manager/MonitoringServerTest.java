@@ -81,6 +81,7 @@ class MonitoringServerTest {
               List.of(),
               HostStatus.getDefaultInstance(),
               0,
+              /* maxCommitAgeMs= */ 2_000,
               0,
               List.of(),
               new RequestSummary(10_000, 0, 0, Map.of(), new DurationHistogram()),

@@ -21,6 +21,7 @@ public record ClusterOverview(
     List<Group> groups,
     HostStatus status,
     long commitAgeMs,
+    long maxCommitAgeMs,
     long activeTimeMs,
     List<Integer> missingDomains,
     RequestSummary requests,
@@ -74,6 +75,6 @@ public record ClusterOverview(
       int replicaCount) {}
 
   public boolean isStalled() {
-    return groups.isEmpty() || commitAgeMs > Node.MAX_UPDATE_AGE_MS;
+    return groups.isEmpty() || commitAgeMs > maxCommitAgeMs;
   }
 }

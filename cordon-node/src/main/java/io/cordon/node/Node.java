@@ -242,6 +242,7 @@ public final class Node implements EventHandler {
             .toList(),
         getStatus(),
         feed.getUpdateAgeMs(),
+        stallMonitor.getMaxCommitAgeMs(),
         clusterState.getActiveTimeMs(),
         stallMonitor.listMissingDomains(),
         replicas.createRequestSummary(),
@@ -267,6 +268,11 @@ public final class Node implements EventHandler {
     if (!standby.getRoster().isActiveHost(context.host())) {
       return "the host is removed or its domain is excluded";
     }
+    // The others can end the epoch, and refuse this host, before it has their attestations.
+    Roster appliedRoster = clusterState.getRoster();
+    if (appliedRoster.isKnownHost(context.host()) && !appliedRoster.isActiveHost(context.host())) {
+      return "the last commit removes this host or excludes its domain; keep it running until cordon status shows that";
+    }
     if (feed.getProtocolVersion() > Limits.MAX_PROTOCOL_VERSION) {
       return Limits.describeUnsupportedVersion(feed.getProtocolVersion());
     }
@@ -279,7 +285,7 @@ public final class Node implements EventHandler {
     if (clusterState.getCommitIndex() <= 0) {
       return "the domain's validator has sent no commit yet";
     }
-    if (feed.getUpdateAgeMs() > MAX_UPDATE_AGE_MS) {
+    if (stallMonitor.isStalled()) {
       return "the last commit arrived " + feed.getUpdateAgeMs() + " ms ago";
     }
     if (clusterState.getStanding().getTimeUnconfirmed()) {

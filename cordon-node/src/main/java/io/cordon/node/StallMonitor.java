@@ -9,6 +9,9 @@ import java.util.function.LongSupplier;
 final class StallMonitor {
   private static final long CHECK_INTERVAL_MS = 500;
 
+  /** A healthy idle log can go four rounds without a commit. */
+  private static final int STALL_IDLE_ROUNDS = 8;
+
   private final HostContext context;
   private final LongSupplier commitAgeMs;
   private final EventTimeline timeline;
@@ -39,10 +42,18 @@ final class StallMonitor {
         : missingDomains;
   }
 
+  boolean isStalled() {
+    return commitAgeMs.getAsLong() > getMaxCommitAgeMs();
+  }
+
+  long getMaxCommitAgeMs() {
+    long idleRoundMs = context.cluster().getParameters().getIdleRoundIntervalMs();
+    return Math.max(Node.MAX_UPDATE_AGE_MS, STALL_IDLE_ROUNDS * idleRoundMs);
+  }
+
   /** The first check after a pause of this host can precede the commits that wait in its socket. */
   private void checkProgress() {
-    stalledCheckCount =
-        commitAgeMs.getAsLong() > Node.MAX_UPDATE_AGE_MS ? stalledCheckCount + 1 : 0;
+    stalledCheckCount = isStalled() ? stalledCheckCount + 1 : 0;
     if (stalledCheckCount == 2) {
       timeline.onStall(listMissingDomains());
     }

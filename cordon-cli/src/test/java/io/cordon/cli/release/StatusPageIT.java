@@ -160,6 +160,7 @@ class StatusPageIT {
             IntStream.range(0, 300).mapToObj(StatusPageIT::createGroup).toList(),
             HostStatus.newBuilder().setLogTimeMs(TIME_MS).setNotReadyReason(notReadyReason).build(),
             commitAgeMs,
+            /* maxCommitAgeMs= */ 2_000,
             /* activeTimeMs= */ 1_000,
             missingDomains,
             requests,

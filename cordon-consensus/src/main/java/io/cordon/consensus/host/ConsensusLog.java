@@ -43,6 +43,8 @@ public final class ConsensusLog {
   private static final int CATCH_UP_LAG_ROUNDS = 16;
 
   private static final int TICKS_PER_PREPARED_CONNECTION = 20;
+  private static final int MIN_SILENCE_THRESHOLD_MS = 1_000;
+  private static final int SILENCE_IDLE_ROUNDS = 4;
 
   private final Environment environment;
   private final LocalLog log;
@@ -50,6 +52,7 @@ public final class ConsensusLog {
   private final Failover failover;
   private final MessageHandler handler;
   private final long followerCommitDelayMs;
+  private final long silenceThresholdMs;
   private final long[] blockTimesMs = new long[Limits.MAX_DOMAINS];
   private long tickCount;
 
@@ -57,6 +60,8 @@ public final class ConsensusLog {
   public ConsensusLog(HostContext context, LogApplication application) {
     this.environment = context.environment();
     this.followerCommitDelayMs = context.cluster().getParameters().getRoundIntervalMs() / 2;
+    long idleRoundMs = context.cluster().getParameters().getIdleRoundIntervalMs();
+    this.silenceThresholdMs = Math.max(MIN_SILENCE_THRESHOLD_MS, SILENCE_IDLE_ROUNDS * idleRoundMs);
     this.log = new LocalLog(context, application, new LogListener());
     this.peers = new Peers(context, log);
     this.failover = new Failover(context, application, log, peers);
@@ -170,6 +175,7 @@ public final class ConsensusLog {
         progress.getCommitIndex(),
         log.getCurrent().committer.getLogTimeMs(),
         describeStall(),
+        silenceThresholdMs,
         Collections.unmodifiableMap(silenceMsByDomain));
   }
 
@@ -212,7 +218,7 @@ public final class ConsensusLog {
       return coldStart.describeWait();
     } else if (getValidatorHost().isEmpty()) {
       return "the domain has no validator; a majority of its standbys must be reachable";
-    } else if (log.getProgressAgeMs() < ConsensusStatus.SILENCE_THRESHOLD_MS) {
+    } else if (log.getProgressAgeMs() < silenceThresholdMs) {
       return "";
     } else if (failover.isDiskStuck()) {
       return "the disk is full or stuck";

@@ -2,10 +2,14 @@ package io.cordon.consensus.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import io.cordon.consensus.dag.Block;
 import io.cordon.consensus.proto.ConsensusMessage;
 import io.cordon.consensus.proto.RangePage;
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.SimulatedNetwork;
 import io.cordon.protocol.MessageDigests;
+import io.cordon.protocol.Messages;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.Attestation;
 import io.cordon.protocol.proto.CommitCertificate;
@@ -77,6 +81,48 @@ final class EpochEndTest {
 
     cluster.waitForCluster(30_000);
     assertThat(cluster.getHost(1).commitIndex).isGreaterThan(lastIndex);
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "the log needs the removed standby if the only copy of the epoch change is lost",
+      messagePattern = "timeout after 30000 ms")
+  void logResumesWithoutTheRemovedStandbyAfterTheEpochChangeIsLost() {
+    loseOnlyEpochChange().waitForCluster(30_000);
+  }
+
+  @Test
+  void logResumesWithTheRemovedStandbyAfterTheEpochChangeIsLost() {
+    LogCluster cluster = loseOnlyEpochChange();
+
+    cluster.getMachine(0).restart();
+
+    cluster.waitForCluster(30_000);
+  }
+
+  /** Host 2 alone ends the epoch and then loses its disk, and the removed host 0 is stopped. */
+  private static LogCluster loseOnlyEpochChange() {
+    LogCluster cluster = startCluster(1);
+    cluster.crashDomain(3);
+    long lastIndex = cluster.scheduleEpochChange(next -> replaceStandby(next, 0));
+    SimulatedNetwork.Filter filter =
+        (sender, _, _, bytes) -> sender != 2 || !hasAttestation(bytes, lastIndex);
+    cluster.network.addFilter(filter);
+    cluster.waitUntil(() -> !getChanges(cluster, 2).isEmpty(), 2_000);
+    cluster.getMachine(2).eraseDisk();
+    cluster.getMachine(0).crash();
+    cluster.network.removeFilter(filter);
+    List.of(2, 6).forEach(host -> cluster.getMachine(host).restart());
+    return cluster;
+  }
+
+  private static boolean hasAttestation(ByteString message, long commitIndex) {
+    return Messages.parseTrusted(ConsensusMessage.parser(), message)
+        .getBlocks()
+        .getBlocksList()
+        .stream()
+        .flatMap(encoding -> Block.decodeTrusted(encoding).getAttestations().stream())
+        .anyMatch(attestation -> attestation.getCommitIndex() == commitIndex);
   }
 
   @Test

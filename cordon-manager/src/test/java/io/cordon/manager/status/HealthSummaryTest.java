@@ -54,6 +54,7 @@ class HealthSummaryTest {
             List.of(Group.newBuilder().setView(view).build()),
             HostStatus.getDefaultInstance(),
             /* commitAgeMs= */ 20,
+            /* maxCommitAgeMs= */ 2_000,
             /* activeTimeMs= */ 1_000,
             missingDomains,
             new RequestSummary(10_000, 100, failedCount, Map.of(), new DurationHistogram()),

@@ -1,0 +1,12 @@
+# A disk loss before a promotion counted as lost state
+
+**Found by** two models, testing real processes. A host that was no standby got an empty disk and recovered. When `set_standbys` later promoted it, the log stalled with `this domain has lost state`.
+
+**Cause.** Every host stores `disk_lost`, and only admission as a standby cleared it.
+
+**Fix.** A host also clears it when its feed has a commit after which it is no standby, and whose log time is not before the host's start. Any commit would not do: a lagging
+validator could feed it one from before a promotion that it has forgotten. Flags that 0.2.0 left are cleared in the same way.
+
+**Cost.** The rule reads the wall clock. A clock that is behind, together with such a lagging feed, makes the loss an undetected rollback.
+
+**Test.** `StandbyPromotionTest` fails without the fix. Both reproduction scripts pass at 047a94e0.
