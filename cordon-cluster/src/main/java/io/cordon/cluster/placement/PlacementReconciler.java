@@ -9,6 +9,7 @@ import io.cordon.cluster.state.Candidates;
 import io.cordon.cluster.state.ClusterState;
 import io.cordon.cluster.state.GroupState;
 import io.cordon.cluster.state.MemberState;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.Cause;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 public final class PlacementReconciler {
   /** From then on an attempt covers any number of domains. */
   private static final int MAX_MISSED_ATTEMPTS = 8;
+
+  /** The next attempt ends after 20 s, which leaves a transfer time within the deadline of 30 s. */
+  private static final int NARROW_ATTEMPT_COUNT = 3;
 
   private final ClusterState state;
   private final ViewChanges viewChanges;
@@ -161,15 +165,21 @@ public final class PlacementReconciler {
 
   /**
    * Returns the most domains that an attempt must pass: one slow one for each missed attempt, and
-   * the faulty ones. Those that are ineligible rank last already.
+   * the faulty ones. Those that are ineligible rank last already, but they may all be correct, so
+   * the last attempt within the deadline passes f others.
    */
   private int countAlternatives(GroupState group) {
     long ineligibleCount =
         state.roster.getActiveDomains().stream()
             .filter(domain -> Penalties.isIneligible(state, group, domain))
             .count();
-    return group.placement.getMissedAttemptCount()
-        + (int) Math.max(0, state.roster.getMaxFaulty() - ineligibleCount);
+    int missedCount = group.placement.getMissedAttemptCount();
+    int maxFaulty = state.roster.getMaxFaulty();
+    int alternativeCount = missedCount + (int) Math.max(0, maxFaulty - ineligibleCount);
+    return missedCount >= NARROW_ATTEMPT_COUNT
+            && state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)
+        ? Math.max(maxFaulty, alternativeCount)
+        : alternativeCount;
   }
 
   /**
