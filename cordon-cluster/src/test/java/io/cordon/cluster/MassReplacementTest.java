@@ -3,6 +3,7 @@ package io.cordon.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.cluster.state.ReplicaIds;
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.PayloadSection;
@@ -92,24 +93,41 @@ class MassReplacementTest {
   @Test
   void slowTransfersReplaceThirteenResigningDomainsWithinThirtySecondsAndFewAreWasted() {
     transferMs = 6_000;
-    startCluster(TestCluster.newBuilder().setCapacity(16));
-    attack = Attack.STALL;
-    hostileCount = 13;
-    driver.records.clear();
 
-    long recoveryMs =
-        measureLastFailureMs(
-            () -> {
-              IntStream.range(0, hostileCount).forEach(this::resignMembers);
-              return IntStream.range(0, OBJECT_COUNT)
-                  .allMatch(object -> countCorrectMembers(object) == 7);
-            },
-            /* durationMs= */ 35_000);
+    long recoveryMs = measureRecoveryFromResignationsMs();
 
     assertThat(recoveryMs).isBetween(transferMs, 30_000L);
     assertThat(driver.records)
         .filteredOn(record -> record.getCandidateChange().getCancelled())
         .hasSizeLessThan(1_000);
+  }
+
+  /** The 270 correct hosts finish 18 states a second, as 400 machines did during a flood. */
+  @Test
+  @ExpectedFailure(
+      reason = "With transfers that a flood has slowed, a mass replacement takes over 30 s",
+      messagePattern = "time until every group is full.*less than or equal to.*30000")
+  void transfersDuringAFloodReplaceThirteenResigningDomainsWithinThirtySeconds() {
+    transferMs = 15_000;
+
+    assertThat(measureRecoveryFromResignationsMs())
+        .as("time until every group is full")
+        .isLessThanOrEqualTo(30_000);
+  }
+
+  private long measureRecoveryFromResignationsMs() {
+    startCluster(TestCluster.newBuilder().setCapacity(16));
+    attack = Attack.STALL;
+    hostileCount = 13;
+    driver.records.clear();
+
+    return measureLastFailureMs(
+        () -> {
+          IntStream.range(0, hostileCount).forEach(this::resignMembers);
+          return IntStream.range(0, OBJECT_COUNT)
+              .allMatch(object -> countCorrectMembers(object) == 7);
+        },
+        /* durationMs= */ 35_000);
   }
 
   private void resignMembers(int domain) {
