@@ -141,10 +141,15 @@ final class ChangeChecks {
     List<ObjectStatus> objects = new ArrayList<>();
     for (int object = 0; object < state.getObjectCount(); object++) {
       View view = state.getView(object);
+      long height = state.getHead(object).getHeight();
+      // Only the log knows which entries are markers.
+      long minRestoreHeight =
+          state.getStanding().getProtocolVersion() >= Limits.PROTOCOL_VERSION_3 ? 0 : height;
       objects.add(
           new ObjectStatus(
               view,
-              state.getHead(object).getHeight(),
+              height,
+              minRestoreHeight,
               /* certifiedHeight= */ 0,
               transitions.getTargetCount(view),
               transitions.listFormerHosts(object)));

@@ -2,6 +2,7 @@ package io.cordon.cluster.operator;
 
 import io.cordon.cluster.state.ClusterState;
 import io.cordon.cluster.state.GroupState;
+import io.cordon.cluster.state.OrderedBatch;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.Roster;
@@ -29,9 +30,16 @@ public record ChangeContext(
    * One object's members, ordered height, certified height (0 if unknown), the group size that
    * operators asked for, and the hosts of the members that have left since the settled checkpoint's
    * view.
+   *
+   * @param minRestoreHeight the lowest {@code expected_height} that a restore may have
    */
   public record ObjectStatus(
-      View view, long height, long certifiedHeight, int targetCount, List<Integer> formerHosts) {}
+      View view,
+      long height,
+      long minRestoreHeight,
+      long certifiedHeight,
+      int targetCount,
+      List<Integer> formerHosts) {}
 
   static ChangeContext createContext(ClusterState state) {
     long minHeardMs = state.getActiveMs() - state.timeouts.maxLagMs;
@@ -39,7 +47,7 @@ public record ChangeContext(
         state.roster,
         state.buildStanding(),
         state.configs.getCurrent().getClientOverridesList(),
-        state.groups.stream().map(ChangeContext::createStatus).toList(),
+        state.groups.stream().map(group -> createStatus(state, group)).toList(),
         state.roster.getActiveDomains().stream()
             .filter(domain -> state.domains.get(domain).getLastHeardMs() >= minHeardMs)
             .toList());
@@ -79,15 +87,27 @@ public record ChangeContext(
   }
 
   /** The commit may have removed members that its view still lists. */
-  private static ObjectStatus createStatus(GroupState group) {
+  private static ObjectStatus createStatus(ClusterState state, GroupState group) {
     View.Builder view = group.getView().toBuilder().clearMembers();
     group.members.forEach(member -> view.addMembers(member.member));
     return new ObjectStatus(
         view.build(),
         group.chain.getHeight(),
+        findMinRestoreHeight(state, group),
         group.checkpoints.getLatestHeight(),
         group.placement.getTargetCount(),
         listFormerHosts(group));
+  }
+
+  /** One member can have markers ordered without a quorum, and they hold no request. */
+  private static long findMinRestoreHeight(ClusterState state, GroupState group) {
+    long height = group.chain.getHeight();
+    while (state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)
+        && group.chain.findByHeight(height) instanceof OrderedBatch batch
+        && !batch.getEntry().getMarkedHeaderDigest().isEmpty()) {
+      height--;
+    }
+    return height;
   }
 
   private static List<Integer> listFormerHosts(GroupState group) {

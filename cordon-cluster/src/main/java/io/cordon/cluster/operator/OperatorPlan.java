@@ -187,7 +187,8 @@ final class OperatorPlan {
           "object %d has a quorum, so a restore would discard confirmed writes",
           action.getObject());
     }
-    if (action.getExpectedHeight() != status.height()) {
+    if (action.getExpectedHeight() < status.minRestoreHeight()
+        || action.getExpectedHeight() > status.height()) {
       throw new InvalidMessageException(
           "object %d is at height %d, expected %d",
           action.getObject(), status.height(), action.getExpectedHeight());
