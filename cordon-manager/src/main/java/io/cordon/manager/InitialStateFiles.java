@@ -21,7 +21,12 @@ record InitialStateFiles(Path directory, Genesis genesis) implements InitialStat
 
   @Override
   public boolean hasState(int object, ByteString root) {
-    return StateFile.hasRoot(StateFile.getPath(directory, object), root);
+    return getStateBytes(object, root) > 0;
+  }
+
+  @Override
+  public long getStateBytes(int object, ByteString root) {
+    return StateFile.readStateBytes(StateFile.getPath(directory, object), root);
   }
 
   @Override

@@ -80,14 +80,17 @@ public final class StateFile {
     }
   }
 
-  /** Returns whether {@code file} can be read and starts with a chunk of {@code expectedRoot}. */
-  static boolean hasRoot(Path file, ByteString expectedRoot) {
+  /**
+   * Returns the size of the state, rounded up to whole chunks, or 0 unless {@code file} can be read
+   * and starts with a chunk of {@code expectedRoot}.
+   */
+  static long readStateBytes(Path file, ByteString expectedRoot) {
     try (DataInputStream input = new DataInputStream(Files.newInputStream(file))) {
       readHeader(input);
-      StateChunk.verifyChunk(expectedRoot, 0, readChunk(input));
-      return true;
+      StateChunk first = StateChunk.verifyChunk(expectedRoot, 0, readChunk(input));
+      return (long) first.getChunkCount() * StateChunk.SPAN_BYTES;
     } catch (IOException | InvalidMessageException e) {
-      return false;
+      return 0;
     }
   }
 

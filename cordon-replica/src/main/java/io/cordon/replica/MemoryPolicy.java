@@ -50,8 +50,8 @@ final class MemoryPolicy {
             .thenComparing(copy -> !copy.loader.isStarted()));
     int loadedCount = 0;
     for (Replica copy : optional) {
-      // The snapshot's size is the same whether the copy is loaded or not, so the choice is stable.
-      usedBytes += copy.snapshots.getSnapshotBytes();
+      // The stored size is the same whether the copy is loaded or not, so the choice is stable.
+      usedBytes += copy.loader.getStoredBytes();
       if (usedBytes > limitBytes && (loadedCount > 0 || !mayExceedLimit(copy, copies))) {
         break;
       }
@@ -69,27 +69,35 @@ final class MemoryPolicy {
     return (copy.role.isRetired()
             || copy.role.isResigned()
             || (!copy.role.hasGroup() && !copy.loader.isStarted()))
-        && copy.snapshots.getManifest() != null
+        && copy.loader.getStoredBytes() > 0
+        && !copy.loader.isReadingFile()
         && copy.checkpoints.getFirstDisputed() == null;
   }
 
-  /** Returns whether a candidate downloads its state, or is about to load an evicted copy. */
+  /** Returns whether a candidate downloads its state, or is about to load it from disk. */
   private static boolean isUnfinished(Replica copy) {
     return copy.loader.isDownloading()
+        || copy.loader.hasUnreadFile()
         || (!copy.loader.isStarted() && !RetirementPolicy.mayBeOnlySource(copy));
   }
 
-  /** A stale copy yields to its replacement as soon as that has found a source. */
+  /**
+   * A copy that cannot supply the checkpoint yields to its replacement as soon as that has found a
+   * source. An evicted copy cannot supply it either, so it stays evicted.
+   */
   private static boolean mayExceedLimit(Replica copy, List<Replica> copies) {
     return RetirementPolicy.mayBeOnlySource(copy)
-        && (!isStale(copy)
+        && (RetirementPolicy.hasCheckpointState(copy)
             || copies.stream()
                 .filter(other -> other.role.getObject() == copy.role.getObject())
-                .noneMatch(other -> isActive(other) && getMemoryBytes(other) > 0));
+                .filter(other -> isActive(other) || other.loader.isReadingFile())
+                .noneMatch(other -> getMemoryBytes(other) > 0));
   }
 
+  /** An eviction resets the copy's stall times, but not its stored history. */
   private static boolean isStale(Replica copy) {
     return copy.loader.hasFailed()
+        || !RetirementPolicy.hasCheckpointHistory(copy)
         || RetirementPolicy.isStuck(copy, RetirementPolicy.CANDIDATE_STALL_MS);
   }
 

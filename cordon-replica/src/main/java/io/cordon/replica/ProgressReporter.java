@@ -32,7 +32,7 @@ final class ProgressReporter {
     previousChunkCount = context.transferPacer.getChunkCount();
     List<Long> replicaIds =
         replicas.listCopies().stream()
-            .filter(copy -> copy.role.isCandidate())
+            .filter(copy -> copy.role.isCandidate() && !replicas.isRepeatedTransfer(copy))
             .filter(copy -> copy.loader.isDownloading() ? receivesChunks : isCatchingUp(copy))
             .map(copy -> copy.role.getReplicaId())
             .toList();

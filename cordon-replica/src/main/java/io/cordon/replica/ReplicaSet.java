@@ -42,6 +42,9 @@ final class ReplicaSet {
   /** The id that this host has resigned, for each object whose group still lists it. */
   private final Map<Integer, Long> resignedIds = new TreeMap<>();
 
+  /** For each object, the last candidate id whose new copy got stuck and was replaced. */
+  private final Map<Integer, Long> repeatingIds = new TreeMap<>();
+
   /** It is repeated with the resignations that it explains. */
   private @Nullable MemoryReport memoryReport;
 
@@ -80,6 +83,12 @@ final class ReplicaSet {
       }
     }
     return null;
+  }
+
+  /** Returns whether the copy's id has already got stuck with another new copy. */
+  boolean isRepeatedTransfer(Replica copy) {
+    return repeatingIds.get(copy.role.getObject()) instanceof Long replicaId
+        && replicaId == copy.role.getReplicaId();
   }
 
   void applyUpdate(ClusterUpdate update) {
@@ -265,10 +274,15 @@ final class ReplicaSet {
     if (reusable == null) {
       createCopy(update, replicaId, Views.getLastUndisputed(group), /* maySign= */ false);
     } else {
-      LOG.info("Replica {} of object {} reuses a retired copy", replicaId, object);
-      reusable.role.rebindId(replicaId, context.clusterState.getCommitIndex());
-      reusable.applyUpdate(group, createHeadUpdate(object));
+      reuseCopy(reusable, replicaId);
     }
+  }
+
+  private void reuseCopy(Replica copy, long replicaId) {
+    int object = copy.role.getObject();
+    LOG.info("Replica {} of object {} reuses a retired copy", replicaId, object);
+    copy.role.rebindId(replicaId, context.clusterState.getCommitIndex());
+    copy.applyUpdate(context.clusterState.getGroup(object), createHeadUpdate(object));
   }
 
   private void createCopy(GroupUpdate update, long replicaId, Checkpoint origin, boolean maySign) {
@@ -306,7 +320,20 @@ final class ReplicaSet {
       deleteCopy(copy, reason);
     } else if (copy.needsReplay()) {
       reopenCopy(copy);
+    } else if (findSupersedingCopy(copy) instanceof Replica retired) {
+      long replicaId = role.getReplicaId();
+      role.rebindId(/* replicaId= */ 0, context.clusterState.getCommitIndex());
+      // This ends the download, so that its memory is free before the retired copy loads.
+      copy.loader.handleTick();
+      reuseCopy(retired, replicaId);
     }
+  }
+
+  private @Nullable Replica findSupersedingCopy(Replica candidate) {
+    return getCopies(candidate.role.getObject()).stream()
+        .filter(other -> RetirementPolicy.supersedesDownload(other, candidate))
+        .findFirst()
+        .orElse(null);
   }
 
   /** Ends the use of a copy by its id. An id that has not asked to join can take another copy. */
@@ -317,6 +344,9 @@ final class ReplicaSet {
     boolean canRestart = role.isCandidate() && !role.getRecord().getMaySign();
     if (canRestart) {
       LOG.info("Replica {} of object {} starts a transfer: {}", replicaId, object, failure);
+      if (role.isUnused() && RetirementPolicy.isStuck(copy, RetirementPolicy.CANDIDATE_STALL_MS)) {
+        repeatingIds.put(object, replicaId);
+      }
       role.rebindId(/* replicaId= */ 0, context.clusterState.getCommitIndex());
       reviewCopy(copy);
       Checkpoint latest = Views.getLastUndisputed(role.getGroup());

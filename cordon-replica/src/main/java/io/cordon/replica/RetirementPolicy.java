@@ -65,6 +65,37 @@ final class RetirementPolicy {
   }
 
   /**
+   * Returns whether {@code candidate} should end its download and reuse {@code retired}. Without a
+   * quorum that copy may be the only source, and the two need not fit in memory together.
+   */
+  static boolean supersedesDownload(Replica retired, Replica candidate) {
+    return candidate.loader.isDownloading()
+        && candidate.role.isCandidate()
+        && !candidate.role.getRecord().getMaySign()
+        && retired.role.isRetired()
+        && mayBeOnlySource(retired)
+        && isReusable(retired)
+        && (hasCheckpointState(retired)
+            || (hasCheckpointHistory(retired) && candidate.loader.isDownloadStalled()));
+  }
+
+  /** Returns whether the copy has reached the checkpoint that candidates download. */
+  static boolean hasCheckpointState(Replica copy) {
+    return copy.role.hasGroup()
+        && copy.checkpoints.isAgreed(Views.getLastUndisputed(copy.role.getGroup()));
+  }
+
+  /** Returns whether the copy stores every entry and batch up to that checkpoint. */
+  static boolean hasCheckpointHistory(Replica copy) {
+    long height =
+        copy.role.hasGroup() ? Views.getLastUndisputed(copy.role.getGroup()).getHeight() : 0;
+    return copy.order.getLastHeight() >= height
+        && copy.batches.getMissingHeights().values().stream()
+            .limit(1)
+            .allMatch(first -> first > height);
+  }
+
+  /**
    * The rule for every deletion: returns whether other hosts hold every certified write of the
    * copy. That is known only if a view without the copy has certified a later checkpoint, the group
    * still has a quorum, and the copy does not dispute that checkpoint. A host that was convicted
@@ -146,9 +177,13 @@ final class RetirementPolicy {
     return lacksHistory(copy, stallMs) || cannotExecute(copy, stallMs);
   }
 
-  /** During a download, replies wait behind chunks, so their delay means nothing. */
+  /**
+   * During a download, replies wait behind chunks, so their delay means nothing. A replacement for
+   * a copy that reads its state file would take memory beside it.
+   */
   private static boolean lacksHistory(Replica copy, long stallMs) {
     return !copy.loader.isDownloading()
+        && !copy.loader.isReadingFile()
         && copy.fetcher.getStalledMs() >= stallMs
         && copy.fetcher.getFirstMissingHeight() <= getReplaceableHeight(copy.role);
   }
@@ -178,7 +213,7 @@ final class RetirementPolicy {
 
   /** A copy that has lost its state still has the batches that it voted for. */
   private static boolean isEmpty(Replica copy) {
-    return copy.role.isUnused() && lacksState(copy);
+    return copy.role.isUnused() && (lacksState(copy) || copy.loader.hasUnreadFile());
   }
 
   private static boolean hasReproducedSuccessor(Replica copy) {

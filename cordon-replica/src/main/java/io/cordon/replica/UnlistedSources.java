@@ -42,7 +42,7 @@ final class UnlistedSources {
           && !Views.hasQuorum(group.getView())
           && Views.findByHost(group.getView().getMembersList(), context.localHost) == null
           && !isFormerMember(group)
-          && (hasLoadedState(object, group) || hasStateFile(object, group))) {
+          && (hasLoadedState(object) || hasStateFile(object, group))) {
         for (int host : ReplicaRole.listOtherHosts(group.getCandidatesList(), context.localHost)) {
           context.outbox.sendTransfer(host, TransferMessage.newBuilder().addOfferedObjects(object));
         }
@@ -71,7 +71,7 @@ final class UnlistedSources {
         && (!Views.hasQuorum(group.getView()) || isFormerMember(group))
         && replicas.getCopies(object).stream().noneMatch(copy -> coversCheckpoint(copy, group))
         && hasStateFile(object, group)
-        // A copy can be evicted only when it has a snapshot, so files are loaded one at a time.
+        // A read of a file cannot be cancelled, so files are loaded one at a time.
         && replicas.listCopies().stream().noneMatch(UnlistedSources::isLoadingFile)) {
       Checkpoint checkpoint = Views.getLastUndisputed(group);
       // A file with a damaged later chunk is not read again until the next check.
@@ -84,9 +84,8 @@ final class UnlistedSources {
     return Views.findByHost(group.getFormerMembersList(), context.localHost) != null;
   }
 
-  private boolean hasLoadedState(int object, Group group) {
-    return replicas.getCopies(object).stream()
-        .anyMatch(copy -> copy.checkpoints.isAgreed(Views.getLastUndisputed(group)));
+  private boolean hasLoadedState(int object) {
+    return replicas.getCopies(object).stream().anyMatch(RetirementPolicy::hasCheckpointState);
   }
 
   /** Returns the result of the last check of the file, and starts the next one if it is due. */
@@ -120,6 +119,7 @@ final class UnlistedSources {
 
   private static boolean isLoadingFile(Replica copy) {
     return copy.role.isRetired()
+        && copy.loader.isStarted()
         && copy.snapshots.getManifest() == null
         && !copy.execution.hasState()
         && !RetirementPolicy.lacksState(copy);

@@ -123,6 +123,18 @@ final class ScriptedGroup {
     }
   }
 
+  /** Makes {@code stateRoot} the only checkpoint, at a new height that has no batch. */
+  void restoreState(ByteString stateRoot) {
+    checkpoints.clear();
+    checkpoints.add(
+        Checkpoint.newBuilder()
+            .setHeight(orderBatch(stateRoot))
+            .setOrderHash(getHead().getOrderHash())
+            .setStateRoot(stateRoot)
+            .setRestored(true)
+            .build());
+  }
+
   void applyVote(Vote vote) {
     if (vote.getExpiryMs() >= logTimeMs && isMember(vote.getReplicaId())) {
       Set<Long> ids = voters.computeIfAbsent(vote.getBatchDigest(), _ -> new TreeSet<>());
@@ -155,6 +167,10 @@ final class ScriptedGroup {
   }
 
   void applyJoin(Join join) {
+    if (join.getCopyId() == 0) {
+      // A progress report binds no copy.
+      return;
+    }
     boolean certified =
         checkpoints.stream()
             .anyMatch(

@@ -23,6 +23,14 @@ public interface InitialStateSource {
     return Optional.empty();
   }
 
+  /**
+   * Returns the size of the state with {@code root} without loading it, or 0 if that is unknown. It
+   * runs off the event loop.
+   */
+  default long getStateBytes(int object, ByteString root) {
+    return 0;
+  }
+
   /** Returns whether a state with {@code root} is likely to load. It runs off the event loop. */
   default boolean hasState(int object, ByteString root) {
     return loadRestoredState(object, root)

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Obtains the state that a copy executes from: its snapshot, the initial state, or a download. */
 public final class BaseStateLoader {
+  /** The first read of a state file yields only its size, if the source knows that. */
+  private record FileRead(long stateBytes, Optional<ObjectState> state) {}
+
   private final ReplicaContext context;
   private final ReplicaRole role;
   private final SnapshotStore snapshots;
@@ -19,6 +22,8 @@ public final class BaseStateLoader {
   private final Consumer<ObjectState> onLoaded;
   private @Nullable StateDownload download;
   private Runnable onDurable = () -> {};
+  private long fileBytes;
+  private boolean readingFile;
   private boolean started;
   private boolean localSource;
   private boolean recoverable;
@@ -48,9 +53,9 @@ public final class BaseStateLoader {
     } else if (ObjectState.EMPTY.hasRoot(base.getStateRoot())) {
       acceptLocal(ObjectState.EMPTY);
     } else if (base.getHeight() == 0 || base.getRestored()) {
-      context.environment.compute(
-          this::loadInitialState,
-          state -> state.ifPresentOrElse(this::importState, this::startDownload));
+      readingFile = true;
+      boolean sizeKnown = fileBytes > 0;
+      context.environment.compute(() -> readFile(sizeKnown), this::acceptFileRead);
     } else {
       startDownload();
     }
@@ -100,7 +105,26 @@ public final class BaseStateLoader {
 
   /** Returns the memory that the base state will need, as far as it is known. */
   public long getExpectedBytes() {
-    return download != null ? download.getExpectedBytes() : snapshots.getSnapshotBytes();
+    return download != null ? download.getExpectedBytes() : getStoredBytes();
+  }
+
+  /** Returns the size of the snapshot, or else of the state file, or 0 if neither is known. */
+  public long getStoredBytes() {
+    return snapshots.getManifest() != null ? snapshots.getSnapshotBytes() : fileBytes;
+  }
+
+  /** Returns whether a read of the state file is running. It cannot be cancelled. */
+  public boolean isReadingFile() {
+    return readingFile;
+  }
+
+  /** Returns whether the base state is only in a state file, which is not being loaded. */
+  public boolean hasUnreadFile() {
+    return !started && fileBytes > 0;
+  }
+
+  public boolean isDownloadStalled() {
+    return download != null && download.isStalled();
   }
 
   public boolean isDownloading() {
@@ -115,6 +139,26 @@ public final class BaseStateLoader {
   /** Returns whether the base state cannot be obtained. */
   public boolean hasFailed() {
     return damaged || (download != null && download.isAbandonedBySources());
+  }
+
+  private FileRead readFile(boolean sizeKnown) {
+    long stateBytes =
+        sizeKnown ? 0 : context.initialStates.getStateBytes(role.getObject(), base.getStateRoot());
+    return new FileRead(stateBytes, stateBytes > 0 ? Optional.empty() : loadInitialState());
+  }
+
+  /** With the size known, the host calls {@link #startLoading} again once the state fits. */
+  private void acceptFileRead(FileRead read) {
+    readingFile = false;
+    if (read.stateBytes() > 0) {
+      fileBytes = read.stateBytes();
+      started = false;
+    } else if (read.state().isPresent()) {
+      importState(read.state().orElseThrow());
+    } else {
+      fileBytes = 0;
+      startDownload();
+    }
   }
 
   private Optional<ObjectState> loadInitialState() {

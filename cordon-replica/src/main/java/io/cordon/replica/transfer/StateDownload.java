@@ -92,6 +92,7 @@ final class StateDownload {
   private boolean paced;
 
   private boolean slow;
+  private boolean stalled;
   private boolean stopped;
 
   StateDownload(
@@ -187,6 +188,11 @@ final class StateDownload {
     return chunkCountKnown ? (long) assembler.getChunkCount() * StateChunk.SPAN_BYTES : 0;
   }
 
+  /** Returns whether no chunk has arrived since the start of the last complete period. */
+  boolean isStalled() {
+    return stalled && periodChunkCount == 0;
+  }
+
   void stopDownload() {
     stopped = true;
   }
@@ -195,6 +201,7 @@ final class StateDownload {
   private void assessProgress() {
     if (!paced || periodRequestCount >= 2 * MIN_CHUNKS_PER_PERIOD * sources.size()) {
       slow = periodChunkCount < MIN_CHUNKS_PER_PERIOD;
+      stalled = periodChunkCount == 0;
       periodChunkCount = 0;
       periodRequestCount = 0;
     }
