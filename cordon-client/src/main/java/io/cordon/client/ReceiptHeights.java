@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 
 /**
  * Bounds the heights that have a receipt, from the reports of the replicas that can have signed.
@@ -46,8 +47,8 @@ public final class ReceiptHeights {
    * above the head if there are none. Only the copies that are fenced at the most common certified
    * height count, because any other can still sign any result.
    *
-   * @param trustsMembers also abandons the heights for which no quorum of the current members has
-   *     one result now
+   * @param trustsMembers also abandons the heights for which no quorum of the current members, or
+   *     of those of their view, has one result now
    */
   public static AbandonHeights planAbandonment(
       UncertifiedOrder order, Map<Integer, HostStatus> statuses, boolean trustsMembers) {
@@ -72,7 +73,7 @@ public final class ReceiptHeights {
     long height = order.headHeight();
     while (height > Math.max(0, fenced.getKey())
         && (!mayHaveReceipt(order, fenced.getValue(), height)
-            || (trustsMembers && !mayHaveQuorumResult(view, fenced.getValue(), height)))) {
+            || (trustsMembers && !mayHaveQuorumResult(order, fenced.getValue(), height)))) {
       height--;
     }
     return AbandonHeights.newBuilder()
@@ -92,10 +93,15 @@ public final class ReceiptHeights {
             >= 2 * Views.getQuorum(view) - view.getReplicaCount();
   }
 
+  /** After an abandonment that kept the failure, only the height's own view has members. */
   private static boolean mayHaveQuorumResult(
-      View view, Map<Member, ReplicaStatus> copies, long height) {
-    return countPossibleSigners(view, copies, (_, copy) -> findPresentResults(copy, height))
-        >= Views.getQuorum(view);
+      UncertifiedOrder order, Map<Member, ReplicaStatus> copies, long height) {
+    return Stream.of(
+            order.currentView(), order.viewsByHeight().getOrDefault(height, order.currentView()))
+        .allMatch(
+            view ->
+                countPossibleSigners(view, copies, (_, copy) -> findPresentResults(copy, height))
+                    >= Views.getQuorum(view));
   }
 
   /** A vacancy, or a member whose results are unknown, counts for any result. */

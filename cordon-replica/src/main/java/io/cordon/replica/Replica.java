@@ -302,7 +302,8 @@ final class Replica implements ExecutionPipeline.Listener {
     return position.signable
         && role.canSign(position.entry)
         && missingBatchClaims.allowsSigning(this, height)
-        && (fence.allowsSigning(height) || signedResults.isSigned(height));
+        && (signedResults.isSigned(height)
+            || (fence.allowsSigning(height) && !signedResults.hasSignedResult(height)));
   }
 
   void signHeader(ResultHeader header, Consumer<SignedHeader> callback) {

@@ -7,7 +7,6 @@ import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.ResultHeader;
 import io.cordon.protocol.proto.SigningRecord;
 import io.cordon.protocol.proto.Standing;
-import java.util.List;
 import java.util.stream.LongStream;
 
 /**
@@ -15,9 +14,6 @@ import java.util.stream.LongStream;
  * receipt after a restart, when a replay may give other results or none.
  */
 public final class SignedResults {
-  /** Two digests at one height stand for any result. */
-  private static final int MAX_DIGESTS_PER_HEIGHT = 2;
-
   private final ReplicaRole role;
   private final OrderLog order;
 
@@ -36,11 +32,17 @@ public final class SignedResults {
 
   /** The caller syncs the log storage before it signs {@code header}. */
   public void recordHeader(ResultHeader header) {
-    List<ByteString> digests = order.getPosition(header.getHeight()).signedDigests;
-    ByteString digest = hashHeader(header);
-    if (digests.size() < MAX_DIGESTS_PER_HEIGHT && !digests.contains(digest)) {
-      order.addSignedDigest(header.getHeight(), digest);
+    if (!isSigned(header.getHeight())) {
+      order.addSignedDigest(header.getHeight(), hashHeader(header));
     }
+  }
+
+  /**
+   * Returns whether the copy has signed any result at {@code height}. It signs no other, even if a
+   * replay gives one, because two digests stand for any result.
+   */
+  public boolean hasSignedResult(long height) {
+    return !order.getPosition(height).signedDigests.isEmpty();
   }
 
   /** Returns whether the copy has signed its present result at {@code height} before. */

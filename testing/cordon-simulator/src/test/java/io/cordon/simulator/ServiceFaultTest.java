@@ -240,6 +240,64 @@ class ServiceFaultTest {
         });
   }
 
+  @Test
+  void divergentMembersStillRuleOutAReceiptAfterAReplayWithOtherResults() {
+    FailureCaseTest.runUnderLoad(
+        simulation,
+        _ -> {
+          long divergentHeight = injectDivergence();
+          restartMembers();
+          simulation.runForMs(20_000);
+          endDivergence(
+              prepareChange(simulation.getClusterState().getGroup(0).getView()), divergentHeight);
+        });
+  }
+
+  @Test
+  void trustedFormerMembersEndAFailureThatAnEarlierAbandonmentKept() {
+    FailureCaseTest.runUnderLoad(
+        simulation,
+        _ -> {
+          long divergentHeight = injectDivergence();
+          simulation.runForMs(20_000);
+          View view = simulation.getClusterState().getGroup(0).getView();
+          submitAbandonment(
+              prepareChange(view).toBuilder()
+                  .setFirstHeight(simulation.getClusterState().getHead(0).getHeight())
+                  .build());
+          simulation.runForMs(20_000);
+          assertThat(simulation.getClusterState().getGroup(0).getView().getMembersList()).isEmpty();
+
+          queryMembers(view);
+          OrderHead head = simulation.getClusterState().getHead(0);
+          Map<Integer, HostStatus> statuses = queryMembers(view);
+          // With one unreachable member, any other member's result may have a receipt.
+          statuses.remove(view.getMembers(0).getHost());
+          endDivergence(
+              planAbandonment(head, statuses, /* trustsMembers= */ true), divergentHeight);
+        });
+  }
+
+  /** Returns a height at which every execution has another result. */
+  private long injectDivergence() {
+    long startTimeMs = simulation.getClusterState().getLogTimeMs() + 500;
+    simulation.faultyServices.setFault(
+        FaultyServices.Mode.RESULT_PER_CALL, 0, startTimeMs, startTimeMs + 5_000);
+    simulation.monitor.setDivergent(0, true);
+    simulation.runForMs(500);
+    runWithRequest(1_500);
+    long divergentHeight = simulation.getClusterState().getHead(0).getHeight();
+    runWithRequest(2_000);
+    return divergentHeight;
+  }
+
+  private void endDivergence(AbandonHeights action, long divergentHeight) {
+    assertThat(action.getFirstHeight()).isLessThanOrEqualTo(divergentHeight);
+    submitAbandonment(action);
+    assertThat(getLastChangeError()).isEmpty();
+    simulation.monitor.setDivergent(0, false);
+  }
+
   private Simulation createSimulation(Parameters.Builder parameters) {
     return createSimulation(parameters, 5, 4);
   }
