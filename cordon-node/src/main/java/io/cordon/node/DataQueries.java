@@ -4,6 +4,7 @@ import static io.cordon.node.QueryHandler.createRefusal;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import io.cordon.protocol.ClientDirectory;
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Purpose;
@@ -54,7 +55,11 @@ final class DataQueries {
             request.getDeadlineMs(),
             request,
             query.getSignature());
-    if (findRefusal(credentials, Purpose.EVIDENCE_REQUEST, Role.ROLE_AUDIT)
+    if (findRefusal(
+            findClients(/* readsCopies= */ false),
+            credentials,
+            Purpose.EVIDENCE_REQUEST,
+            Role.ROLE_AUDIT)
         instanceof ManagerMessage.Builder refusal) {
       return refusal;
     }
@@ -73,7 +78,9 @@ final class DataQueries {
             request.getDeadlineMs(),
             request,
             query.getSignature());
-    if (findRefusal(credentials, Purpose.BACKUP_REQUEST, Role.ROLE_BACKUP)
+    boolean readsCopies =
+        !request.hasFailedObject() && (request.hasOfferedObject() || request.hasChunk());
+    if (findRefusal(findClients(readsCopies), credentials, Purpose.BACKUP_REQUEST, Role.ROLE_BACKUP)
         instanceof ManagerMessage.Builder refusal) {
       replier.accept(refusal);
     } else if (request.hasFailedObject()) {
@@ -106,12 +113,20 @@ final class DataQueries {
   private record Credentials(
       int client, int host, long deadlineMs, MessageLite request, ByteString signature) {}
 
+  /** A host whose domain has lost its standbys gets no feed, and may have an object's last copy. */
+  private @Nullable ClientDirectory findClients(boolean readsCopies) {
+    if (clusterState.isInitialized()) {
+      return clusterState.getClients();
+    }
+    return readsCopies ? replicas.loadStoredClients() : null;
+  }
+
   private ManagerMessage.@Nullable Builder findRefusal(
-      Credentials credentials, Purpose purpose, Role role) {
-    if (!clusterState.isInitialized()) {
+      @Nullable ClientDirectory clients, Credentials credentials, Purpose purpose, Role role) {
+    if (clients == null) {
       return createRefusal(RefusalReason.REFUSAL_REASON_UNAVAILABLE, "the host has no state yet");
     }
-    Client client = clusterState.getClients().findActiveClient(credentials.client());
+    Client client = clients.findActiveClient(credentials.client());
     if (client == null
         || credentials.host() != context.host()
         || credentials.deadlineMs() < clusterState.getLogTimeMs()

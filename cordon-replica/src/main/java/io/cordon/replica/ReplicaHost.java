@@ -2,6 +2,7 @@ package io.cordon.replica;
 
 import com.google.protobuf.ByteString;
 import io.cordon.execution.ServiceResolver;
+import io.cordon.protocol.ClientDirectory;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.LocalClusterState;
@@ -47,6 +48,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The deterministic core that runs all replicas of one host. All calls are on the event loop. */
 public final class ReplicaHost {
@@ -110,8 +112,22 @@ public final class ReplicaHost {
     context.feed.recordUpdate();
     context.configs.addConfigs(update.getConfigsList());
     replicas.applyUpdate(update);
-    context.configs.deleteUnusedConfigs(
-        () -> replicas.listCopies().stream().flatMap(copy -> copy.order.streamConfigDigests()));
+    context.configs.deleteUnusedConfigs(this::streamConfigDigests);
+  }
+
+  private Stream<ByteString> streamConfigDigests() {
+    return replicas.listCopies().stream().flatMap(copy -> copy.order.streamConfigDigests());
+  }
+
+  /**
+   * Returns the clients that a host without a feed knew before its restart. It returns null until
+   * the validator, which may know of a revocation, has been silent for the suspicion timeout.
+   */
+  public @Nullable ClientDirectory loadStoredClients() {
+    return context.getNowMs() - startTimeMs
+            < context.cluster.getParameters().getSuspicionTimeoutMs()
+        ? null
+        : context.configs.loadNewestClients(streamConfigDigests());
   }
 
   /** Takes the answer to {@link ReplicaOutputs#fetchConfig}. */

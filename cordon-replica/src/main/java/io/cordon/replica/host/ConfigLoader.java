@@ -88,6 +88,17 @@ public final class ConfigLoader {
     return findClients(digest);
   }
 
+  /**
+   * Returns the newest configuration on disk, or null if one of {@code usedDigests} is missing and
+   * may be newer. Release 0.2.0 stored none.
+   */
+  public @Nullable ClientDirectory loadNewestClients(Stream<ByteString> usedDigests) {
+    ByteString initialDigest = initialClients.getConfigDigest();
+    return usedDigests.allMatch(digest -> digest.equals(initialDigest) || store.hasConfig(digest))
+        ? loadClients(store.findNewestDigest().orElse(initialDigest))
+        : null;
+  }
+
   /** Returns whether the stored configuration is on its way into memory. */
   public boolean isDecoding(ByteString digest) {
     return callbacksByDigest.containsKey(digest);

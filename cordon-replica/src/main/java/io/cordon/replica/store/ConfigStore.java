@@ -8,10 +8,12 @@ import io.cordon.protocol.runtime.StorageKey;
 import io.cordon.protocol.runtime.Table;
 import io.cordon.replica.proto.StoredConfig;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
@@ -65,6 +67,11 @@ public final class ConfigStore {
   /** Returns the version of a stored configuration, or else 0. */
   public long getVersion(ByteString digest) {
     return locations.get(digest) instanceof Location location ? location.version() : 0;
+  }
+
+  /** Returns the digest of the stored configuration with the highest version. */
+  public Optional<ByteString> findNewestDigest() {
+    return locations.keySet().stream().max(Comparator.comparingLong(this::getVersion));
   }
 
   /** Stores {@code config} unless it is stored already. */

@@ -1,0 +1,80 @@
+package io.cordon.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cordon.execution.ObjectState;
+import io.cordon.fixtures.SimulatedHost;
+import io.cordon.fixtures.TestCluster;
+import io.cordon.protocol.proto.BackupRequest;
+import io.cordon.protocol.proto.OperatorAction;
+import io.cordon.protocol.proto.RefusalReason;
+import io.cordon.protocol.proto.Role;
+import org.junit.jupiter.api.Test;
+
+/** A member's host restarts while its domain's only standby is down, so it gets no feed. */
+class BackupWithoutValidatorTest {
+  private static final int BACKUP_CLIENT = 7;
+
+  private final TestCluster keys =
+      TestCluster.newBuilder()
+          .setDomains(4, 2)
+          .setObjects(1, 4)
+          .setClientCount(BACKUP_CLIENT + 1)
+          .addClientRole(Role.ROLE_BACKUP)
+          .setParameters(FailureCaseTest.PARAMETERS)
+          .build();
+  private final Simulation simulation = FailureCaseTest.createSimulation(keys);
+  private final BackupCalls calls = new BackupCalls(simulation.cluster, BACKUP_CLIENT);
+  private final SimulatedHost standby = simulation.cluster.getHost(0);
+  private final SimulatedHost host = simulation.cluster.getHost(1);
+
+  @Test
+  void theHostSuppliesTheStateThatItHadBeforeTheRestart() {
+    FailureCaseTest.runUnderLoad(
+        simulation,
+        _ -> {
+          stopStandby();
+          ObjectState expected = calls.downloadNewestState(host);
+          assertThat(expected.getRoot()).isNotEqualTo(ObjectState.EMPTY.getRoot());
+          host.restart();
+          assertThat(queryRefusalReason()).isEqualTo(RefusalReason.REFUSAL_REASON_UNAVAILABLE);
+
+          simulation.runForMs(10_000);
+          assertThat(calls.downloadNewestState(host).getRoot()).isEqualTo(expected.getRoot());
+          standby.restart();
+        });
+  }
+
+  @Test
+  void aRevokedKeyStaysRefused() {
+    FailureCaseTest.runUnderLoad(
+        simulation,
+        _ -> {
+          simulation.faults.sendOperatorChange(
+              OperatorAction.newBuilder()
+                  .setPutClient(
+                      keys.getGenesis().getClients(BACKUP_CLIENT).toBuilder().setRevoked(true))
+                  .build());
+          stopStandby();
+          host.restart();
+          simulation.runForMs(10_000);
+          assertThat(queryRefusalReason()).isEqualTo(RefusalReason.REFUSAL_REASON_NOT_AUTHENTIC);
+          standby.restart();
+        });
+  }
+
+  private void stopStandby() {
+    simulation.runForMs(5_000);
+    simulation.workload.probeObject(0);
+    simulation.runForMs(1_000);
+    standby.crash();
+    simulation.runForMs(2_000);
+  }
+
+  private RefusalReason queryRefusalReason() {
+    return calls
+        .sendQuery(host, BackupRequest.newBuilder().setOfferedObject(0))
+        .getRefusal()
+        .getReason();
+  }
+}
