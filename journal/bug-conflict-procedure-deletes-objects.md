@@ -7,7 +7,8 @@
 **Fix.** It now backs up both histories, checks that each object is in one backup, moves the data aside in place of deleting it, and
 restores the objects without members from the other history.
 
-**Test.** The mistake was in the text, so no unit test shows it, and the finder's reproduction script, which has the old steps, cannot pass.
+**Test.** `ConflictProcedureTest` follows the steps in the simulator. One case fails without the restore of step 5, and the other if hosts supply only
+checkpoints. The finder's reproduction script, which has the old steps, cannot pass.
 A copy with the new steps restored 2 of 40 objects, and its final backup had all 48 expected writes.
 
 **Limit.** Such an object has the discarded history's later writes. The rollback itself destroyed the chosen history's.
