@@ -1,0 +1,26 @@
+# The durability fixes: simulation and cost
+
+## Why the seeds missed the losses
+
+The simulator's fault budget always left most holders of an object with their disks, and no seed changed a client or the service, or had more than 12 objects.
+Some copy was therefore always able to replay.
+
+Drawing further faults in the existing scenarios would have changed what every seed does. Every fourth seed runs a [second cluster](../docs/simulator.md#durability-runs)
+instead. On the code of 0.2.0, 6 of the first 30 such runs fail with `PROGRESS`. At dd27d6cc the first 150 pass.
+
+The survivor in `one_survivor` has executed every request that was ordered. A copy that missed one is not rebuilt automatically, because that height may have a receipt.
+
+## Cost on the request path
+
+A replica now syncs each result's digest before it signs, and stores configurations. These runs measure all fixes up to 9ec68cd9 together, alternating with 0.2.0 on one
+idle machine with 32 cores:
+
+    bin/benchmark-cluster --domains 7 --objects 16 --offered-rate 100000 --max-outstanding 16000 --output DIR
+
+| | 6e3709cb | 9ec68cd9 |
+|---|---|---|
+| Peak requests/s | 60,526; 70,530; 76,596 | 66,499; 69,343; 70,034 |
+| p99 at the peak, ms | 594; 497; 475 | 539; 607; 576 |
+| Median at 100 requests/s, ms | 81; 83; 83 | 78; 85; 65 |
+
+No request failed. The difference in throughput is within the variation of 0.2.0. A disk with slow syncs adds one sync to each request; that was not measured.
