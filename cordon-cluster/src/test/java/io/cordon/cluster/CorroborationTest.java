@@ -89,6 +89,17 @@ class CorroborationTest {
     assertThat(isActiveDomain(0)).isFalse();
   }
 
+  /** Domains 0 and 6 are hostile. */
+  @Test
+  @ExpectedFailure(
+      reason = "f domains that change boot ids around one correct failover void order evidence",
+      messagePattern = "the signer is active")
+  void hostileBootIdsAroundOneCorrectFailoverVoidNoEvidence() {
+    List.of(0, 1, 6).forEach(this::restartDomain);
+    commitOrderCorroborations(/* view= */ 0);
+    assertThat(isActiveDomain(0)).as("the signer is active").isFalse();
+  }
+
   private void restartDomain(int domain) {
     driver.bootIds.put(domain, driver.logTimeMs);
     driver.applyCommit();

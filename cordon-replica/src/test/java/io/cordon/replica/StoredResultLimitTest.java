@@ -2,6 +2,7 @@ package io.cordon.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.protocol.proto.ManagerMessage;
 import io.cordon.protocol.proto.Request;
 import io.cordon.replica.host.InitialStateSource;
@@ -29,6 +30,22 @@ class StoredResultLimitTest {
     for (int index = 0; index < admittedCount / 2; index++) {
       assertThat(sendRetainedRequest().hasReceipt()).isTrue();
     }
+  }
+
+  /** Host 0 proposes, and applies no limit. */
+  @Test
+  @ExpectedFailure(
+      reason = "only the proposer limits stored results, so a hostile one fills its voters' memory",
+      messagePattern = "stored result bytes.*less than")
+  void aHostileProposerCannotStoreResultsBeyondTheMemoryOfItsVoters() {
+    for (int host = 1; host < 4; host++) {
+      harness.getHost(host).getHandler(TestHost.class).stateMemoryBytes = MEMORY_BYTES;
+    }
+    int storedBytes = 0;
+    while (storedBytes < 2 * MEMORY_BYTES && sendRetainedRequest().hasReceipt()) {
+      storedBytes += MIN_RESULT_BYTES;
+    }
+    assertThat(storedBytes).as("stored result bytes").isLessThan(MEMORY_BYTES);
   }
 
   private ManagerMessage sendRetainedRequest() {

@@ -2,6 +2,7 @@ package io.cordon.consensus.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.Latency;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -56,5 +57,13 @@ final class PartialFailureTest {
     cluster.runForMs(100);
 
     cluster.waitForDomains(List.of(0, 1, 2), 20L * syncMs);
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "a domain creates no block while every sync of its standbys takes 4 s",
+      messagePattern = "timeout after 80000 ms")
+  void standbysWithSyncsOfFourSecondsElectAValidator() {
+    standbysWithSlowDisksElectAValidator(4_000);
   }
 }

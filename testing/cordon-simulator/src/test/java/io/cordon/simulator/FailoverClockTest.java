@@ -2,6 +2,7 @@ package io.cordon.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.node.Node;
@@ -46,6 +47,25 @@ class FailoverClockTest {
             restartCluster();
           }
           assertThat(getLogTimeErrorMs()).isBetween(-4_000L, 0L);
+        });
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "a restarted manager trusts a clock up to 15 minutes ahead, even if the log runs",
+      messagePattern = "log time error.* 8[34]\\d{4}L")
+  void rollingRestartsWithClocksAheadDoNotStepLogTime() {
+    runUnderLoad(
+        1,
+        () -> {
+          setClockSkew(14 * MINUTE_MS);
+          simulation.runForMs(3_000);
+          assertThat(getLogTimeErrorMs()).isBetween(-1_000L, 1_000L);
+          for (SimulatedHost host : simulation.cluster.getHosts()) {
+            host.restart();
+            simulation.runForMs(5_000);
+          }
+          assertThat(getLogTimeErrorMs()).as("log time error").isBetween(-1_000L, 1_000L);
         });
   }
 

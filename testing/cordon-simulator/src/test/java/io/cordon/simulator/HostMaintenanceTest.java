@@ -2,6 +2,7 @@ package io.cordon.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.fixtures.SimulatedNetwork;
 import io.cordon.fixtures.TestCluster;
@@ -66,6 +67,31 @@ class HostMaintenanceTest {
   }
 
   @Test
+  @ExpectedFailure(
+      reason = "a host that starts with an old disk is ready before its copies are rebuilt",
+      messagePattern = "ready while the group is incomplete")
+  void aHostWithAnOldDiskIsNotReadyUntilItsCopiesAreRebuilt() {
+    runUnderLoad(
+        4,
+        1,
+        () -> {
+          SimulatedHost host = simulation.cluster.getHost(0);
+          SimulatedHost.DiskImage oldDisk = host.copyDisk();
+          // The other members then have no batches from the old copy's height.
+          simulation.runForMs(60_000);
+          SimulatedNetwork.Filter noTransfers = (_, _, channel, _) -> channel != Channel.TRANSFER;
+          simulation.cluster.getNetwork().addFilter(noTransfers);
+          host.restoreDisk(oldDisk);
+          host.restart();
+
+          assertThat(simulation.cluster.runUntil(() -> isReadyWithIncompleteGroup(host), 20_000))
+              .as("ready while the group is incomplete")
+              .isFalse();
+          simulation.cluster.getNetwork().removeFilter(noTransfers);
+        });
+  }
+
+  @Test
   void clientsAndTheHistoryFollowAChangeOfEveryStandby() {
     runUnderLoad(
         4,
@@ -112,6 +138,10 @@ class HostMaintenanceTest {
                 .setParameters(FailureCaseTest.PARAMETERS)
                 .build());
     FailureCaseTest.runUnderLoad(simulation, _ -> steps.run());
+  }
+
+  private boolean isReadyWithIncompleteGroup(SimulatedHost host) {
+    return getView().getMembersCount() < 4 && getStatus(host).getNotReadyReason().isEmpty();
   }
 
   private void replaceDisk(SimulatedHost host) {
