@@ -43,6 +43,11 @@ class ServiceCheckTest {
   }
 
   @Test
+  void aRequestDoesNotSeeTheHostsTimeZone() throws IOException {
+    checkService("java.util.TimeZone.getDefault().getRawOffset()", "").assertExitCode(0);
+  }
+
+  @Test
   void staticFieldsSeeNeitherTheHostsTimeZoneNorItsLocale() throws IOException {
     checkService(
             "OFFSET_MS + TEXT.hashCode()",

@@ -37,7 +37,9 @@ class MassReplacementTest {
     SILENT,
     STALL,
     JOIN,
-    STALL_OR_JOIN
+    STALL_OR_JOIN,
+    FALSE_PROGRESS,
+    FALSE_PROGRESS_OR_JOIN
   }
 
   private final Map<Long, Long> downloadTimesMs = new HashMap<>();
@@ -90,11 +92,13 @@ class MassReplacementTest {
     assertThat(recoveryMs).isBetween(TRANSFER_MS, 10_000L);
   }
 
-  @Test
-  void slowTransfersReplaceThirteenResigningDomainsWithinThirtySecondsAndFewAreWasted() {
+  @ParameterizedTest
+  @EnumSource(names = {"STALL", "FALSE_PROGRESS"})
+  void slowTransfersReplaceThirteenResigningDomainsWithinThirtySecondsAndFewAreWasted(
+      Attack selected) {
     transferMs = 6_000;
 
-    long recoveryMs = measureRecoveryFromResignationsMs();
+    long recoveryMs = measureRecoveryFromResignationsMs(selected);
 
     assertThat(recoveryMs).isBetween(transferMs, 30_000L);
     assertThat(driver.records)
@@ -110,14 +114,14 @@ class MassReplacementTest {
   void transfersDuringAFloodReplaceThirteenResigningDomainsWithinThirtySeconds() {
     transferMs = 15_000;
 
-    assertThat(measureRecoveryFromResignationsMs())
+    assertThat(measureRecoveryFromResignationsMs(Attack.STALL))
         .as("time until every group is full")
         .isLessThanOrEqualTo(30_000);
   }
 
-  private long measureRecoveryFromResignationsMs() {
+  private long measureRecoveryFromResignationsMs(Attack selected) {
     startCluster(TestCluster.newBuilder().setCapacity(16));
-    attack = Attack.STALL;
+    attack = selected;
     hostileCount = 13;
     driver.records.clear();
 
@@ -151,7 +155,11 @@ class MassReplacementTest {
     driver.runFor(6_000);
     streamCandidates().forEach(spare -> downloadTimesMs.put(spare.getReplicaId(), transferMs));
     driver.joinFilter = this::sendsJoin;
-    driver.progressFilter = candidate -> !isHostile(candidate);
+    driver.progressFilter =
+        candidate ->
+            attack == Attack.FALSE_PROGRESS
+                || attack == Attack.FALSE_PROGRESS_OR_JOIN
+                || !isHostile(candidate);
   }
 
   /** Returns the last time within {@code durationMs} at which {@code condition} did not hold. */
@@ -171,7 +179,7 @@ class MassReplacementTest {
       return downloadTimesMs.getOrDefault(candidate.getReplicaId(), 0L) >= transferMs;
     }
     return attack == Attack.JOIN
-        || (attack == Attack.STALL_OR_JOIN
+        || ((attack == Attack.STALL_OR_JOIN || attack == Attack.FALSE_PROGRESS_OR_JOIN)
             && LogDriver.createDigest(candidate.getReplicaId()).byteAt(0) < 0);
   }
 

@@ -3,10 +3,12 @@ package io.cordon.replica;
 import static io.cordon.replica.TransferTest.INITIAL_STATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cordon.execution.ObjectState;
+import io.cordon.execution.StateBuilder;
 import io.cordon.execution.StateChunk;
 import io.cordon.fixtures.Latency;
+import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.proto.ReplicaStatus;
-import io.cordon.protocol.runtime.Channel;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -20,17 +22,7 @@ class HostResourceTest {
   private static final long COPY_BYTES =
       (long) INITIAL_STATE.getChunkCount() * StateChunk.SPAN_BYTES;
 
-  private final ReplicaHarness harness =
-      new ReplicaHarness(
-          ReplicaHarness.createBuilder(5)
-              .setObjects(OBJECT_COUNT, 5)
-              .customizeGenesis(
-                  genesis ->
-                      genesis
-                          .getObjectsBuilderList()
-                          .forEach(object -> object.setInitialStateRoot(INITIAL_STATE.getRoot()))),
-          host -> _ -> Optional.of(INITIAL_STATE).filter(_ -> host != CANDIDATE),
-          1);
+  private ReplicaHarness harness = createHarness(INITIAL_STATE);
 
   @ParameterizedTest
   @CsvSource({"0, false", "1, true"})
@@ -124,10 +116,15 @@ class HostResourceTest {
 
   @Test
   void theDownloadOfABestRankedCandidatePrecedesThatOfAnotherGroupsSecond() {
+    // A download with a quarter of its chunks has precedence, so its first burst must be smaller.
+    StateBuilder largeState = new StateBuilder();
+    byte[] value = new byte[1_000];
+    for (int key = 0; key < 40_000; key++) {
+      largeState.put(Digests.encodeLong(key).toByteArray(), value);
+    }
+    harness = createHarness(largeState.buildState());
     harness.runLoad(0, 1_500);
     harness.getHost(CANDIDATE).setComputeLatency(Latency.ofMs(30, 30));
-    // A download with a quarter of its chunks has precedence, so its first burst must be smaller.
-    List.of(1, 2, 3, 4).forEach(host -> harness.blockChannel(host, Channel.TRANSFER));
     harness.group.acceptsJoins = false;
     harness.group.addCandidate(CANDIDATE - 1);
     harness.group.addCandidate(CANDIDATE);
@@ -146,6 +143,19 @@ class HostResourceTest {
     assertThat(harness.getMetric(CANDIDATE, "replica_transferred_bytes"))
         .isLessThan(COPY_BYTES * 5 / 2);
     harness.waitUntil(() -> listLoadedObjects(CANDIDATE).size() == OBJECT_COUNT, 3_000);
+  }
+
+  private static ReplicaHarness createHarness(ObjectState initialState) {
+    return new ReplicaHarness(
+        ReplicaHarness.createBuilder(5)
+            .setObjects(OBJECT_COUNT, 5)
+            .customizeGenesis(
+                genesis ->
+                    genesis
+                        .getObjectsBuilderList()
+                        .forEach(object -> object.setInitialStateRoot(initialState.getRoot()))),
+        host -> _ -> Optional.of(initialState).filter(_ -> host != CANDIDATE),
+        1);
   }
 
   private void retireCopiesOfHost4() {

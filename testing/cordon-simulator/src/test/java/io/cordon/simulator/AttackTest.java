@@ -105,8 +105,10 @@ class AttackTest {
             Stream.of(1, 2, 3, 4, 5, 6, 7, 8)
                 .map(seed -> new Attack("covert-fork", 10, 1, 4, List.of(3, 3), false, seed)));
     assertThat(results)
-        .allSatisfy(result -> assertThat(result.counts()).containsEntry("excluded_domains", 3L))
-        .anySatisfy(result -> assertThat(result.counts()).containsKey("checkpoint_voided"));
+        .allSatisfy(result -> assertThat(result.counts()).containsEntry("excluded_domains", 3L));
+    assertThat(results)
+        .filteredOn(result -> result.counts().containsKey("checkpoint_voided"))
+        .hasSizeGreaterThanOrEqualTo(2);
     // Headers go only to a proposer, and a correct one need not have a batch before the exclusion.
     assertThat(results)
         .filteredOn(result -> result.counts().containsKey("covert-fork.headers_withheld"))
