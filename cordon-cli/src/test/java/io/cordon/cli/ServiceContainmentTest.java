@@ -76,6 +76,9 @@ class ServiceContainmentTest {
       strings = {
         "class Job extends Thread { public void start() {} } new Job().start();",
         "new java.util.GregorianCalendar(2020, 1, 1);",
+        "interface Policy { default void waitlist() {} } new Policy() {}.waitlist();",
+        "java.util.stream.IntStream.range(0, 999).flatMap(java.util.stream.IntStream::of).sum();",
+        "java.util.stream.Stream.of(1).flatMap(_ -> null).count();",
         "long[][][] cube = new long[2][3][4]; cube[1][2][3] = 1 / (cube.length == 2 ? 1 : 0);",
         "var stream = java.util.stream.IntStream.of(1); stream.sequential(); stream.sum();",
         "for (int i = 0; i < 999; i++) try { divide(0); } catch (ArithmeticException | Error e) {}",
@@ -107,6 +110,16 @@ class ServiceContainmentTest {
         new DeterminismCheck(jar, CounterJars.EXAMPLE.resolve("requests.jsonl"), Map.of());
     assertThat(check.listFailures()).hasSize(5).allMatch(line -> line.contains("DepthLimitError"));
     assertThat(check.listDifferences()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Stream<Integer>", "IntStream", "LongStream", "DoubleStream"})
+  void aRecursionThroughLazyStreamsIsRejected(String streamType) throws IOException {
+    installJar(
+        "listNodes().count();",
+        "static java.util.stream.%s listNodes() { return java.util.stream.%s.of(1).flatMap(_ -> listNodes()); }"
+            .formatted(streamType, streamType.replace("<Integer>", "")));
+    assertThat(executeRequest(1).getStatus()).isEqualTo(RESULT_STATUS_SERVICE_FAILED);
   }
 
   @ParameterizedTest

@@ -36,6 +36,9 @@ final class CallInstrumenter {
           "(?!java/util/stream/\\w*Stream[.](?!of|range|iterate|generate|flatMap|mapMulti|gather))"
               + "java/.*[)]Ljava/util/stream/(Int|Long|Double)?Stream;");
 
+  private static final Pattern FLAT_MAPS =
+      Pattern.compile("java/util/stream/\\w*Stream[.]flatMap.*");
+
   /** The methods of {@link JdkCalls}, by the method that they replace. */
   private static final Map<String, String> REPLACEMENTS =
       Map.of(
@@ -69,6 +72,10 @@ final class CallInstrumenter {
       builder.invokestatic(STRICT_MATH, name, call.typeSymbol());
     } else if (containmentVersion == 0 || !emitReplacement(builder, call, superclass)) {
       refuseIfForbidden(builder, owner, name, descriptor);
+      if (containmentVersion > 0 && FLAT_MAPS.matcher(owner + "." + name).matches()) {
+        ClassDesc mapperType = call.typeSymbol().parameterType(0);
+        builder.invokestatic(JDK_CALLS, "meterMapper", MethodTypeDesc.of(mapperType, mapperType));
+      }
       builder.with(call);
       if (containmentVersion > 0
           && STREAM_SOURCES.matcher(resolveMethod(owner, name, descriptor)).matches()) {

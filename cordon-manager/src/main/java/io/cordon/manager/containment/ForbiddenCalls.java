@@ -16,7 +16,7 @@ final class ForbiddenCalls {
               "java/net/(InetAddress.get(Local|ByName|AllByName)|NetworkInterface|[A-Za-z]*Socket[.]|URL.open|http/)",
               "java/lang/Process(Builder|Handle)",
               "java/lang/Thread.(start|sleep|join|interrupt[(]|ofVirtual|ofPlatform)",
-              "java/lang/Object.wait",
+              "java/lang/Object.wait[(]",
               "java/lang/(Strict)?Math.random",
               "java/time/[^.]*.(now|system|tick)",
               "java/util/(Date|Random|SplittableRandom).<init>[(][)]",

@@ -4,6 +4,10 @@ import java.util.Calendar;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.DoubleFunction;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.LongFunction;
 import java.util.stream.BaseStream;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
@@ -64,5 +68,38 @@ public final class JdkCalls {
       case DoubleStream stream -> stream.peek(_ -> CallMeter.countSteps(1));
       default -> source;
     };
+  }
+
+  /** Wraps the argument of {@code flatMap}. */
+  public static <T> Function<T, @Nullable BaseStream<?, ?>> meterMapper(
+      Function<T, BaseStream<?, ?>> mapper) {
+    return element -> countNestedStream(mapper.apply(element));
+  }
+
+  public static IntFunction<@Nullable BaseStream<?, ?>> meterMapper(
+      IntFunction<BaseStream<?, ?>> mapper) {
+    return element -> countNestedStream(mapper.apply(element));
+  }
+
+  public static LongFunction<@Nullable BaseStream<?, ?>> meterMapper(
+      LongFunction<BaseStream<?, ?>> mapper) {
+    return element -> countNestedStream(mapper.apply(element));
+  }
+
+  public static DoubleFunction<@Nullable BaseStream<?, ?>> meterMapper(
+      DoubleFunction<BaseStream<?, ?>> mapper) {
+    return element -> countNestedStream(mapper.apply(element));
+  }
+
+  /**
+   * The JDK consumes {@code stream} after its mapper has returned, so it is a frame until it is
+   * closed.
+   */
+  private static @Nullable BaseStream<?, ?> countNestedStream(@Nullable BaseStream<?, ?> stream) {
+    if (stream == null) {
+      return null;
+    }
+    int frameDepth = CallMeter.enterMethod();
+    return stream.onClose(() -> CallMeter.exitMethod(frameDepth));
   }
 }
