@@ -54,16 +54,18 @@ public final class JsonRequest {
     return echo;
   }
 
-  /** Returns null unless the codec gives the request another payload for the same object. */
+  /**
+   * Returns null unless the codec gives the request another payload for the same object. A payload
+   * that omits a field could be that of a different request.
+   */
   private @Nullable EncodedRequest findOtherEncoding(int codecIndex) {
     try {
-      EncodedRequest encoded =
-          codecs
-              .get(codecIndex)
-              .codec()
-              .encodeRequest(Json.convertToMap(Json.parseObject(Json.encodeTree(echo))));
+      ServiceCodec codec = codecs.get(codecIndex).codec();
+      ObjectNode request = Json.parseResponse(Json.encodeTree(echo));
+      EncodedRequest encoded = codec.encodeRequest(Json.convertToMap(request));
       return Arrays.equals(encoded.routingKey(), firstEncoding.routingKey())
               && !Arrays.equals(encoded.payload(), firstEncoding.payload())
+              && EncodedFields.coversFields(codec, codecs.getFirst().codec(), request)
           ? encoded
           : null;
     } catch (RuntimeException e) {

@@ -44,6 +44,11 @@ public record RequestAnnotation(ByteString jsonDigest, ByteString jarDigest) {
     if (value.isArray()) {
       return value.valueStream().map(RequestAnnotation::normalizeValue).toList();
     }
-    return value.isNumber() ? value.decimalValue().stripTrailingZeros() : value;
+    try {
+      return value.isNumber() ? value.decimalValue().stripTrailingZeros() : value;
+    } catch (ArithmeticException e) {
+      // Without the trailing zeros, the scale would overflow.
+      return value;
+    }
   }
 }

@@ -18,7 +18,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
 
 class RequestEncodingTest extends GatewayFixture {
-  private static final class NextCodec implements ServiceCodec {
+  /** Omits {@code ignoredText} from payloads. */
+  private record NextCodec(String ignoredText) implements ServiceCodec {
     @Override
     public String getServiceName() {
       return "prescriptions";
@@ -28,7 +29,7 @@ class RequestEncodingTest extends GatewayFixture {
     public EncodedRequest encodeRequest(Map<String, ?> request) {
       return new EncodedRequest(
           request.get("prescription_id").toString().getBytes(StandardCharsets.UTF_8),
-          request.toString().getBytes(StandardCharsets.UTF_8));
+          request.toString().replace(ignoredText, "").getBytes(StandardCharsets.UTF_8));
     }
 
     @Override
@@ -38,7 +39,7 @@ class RequestEncodingTest extends GatewayFixture {
   }
 
   private final List<VersionedCodec> upgradedCodecs =
-      List.of(new VersionedCodec(new NextCodec(), REQUEST_ID), codecs.getFirst());
+      List.of(new VersionedCodec(new NextCodec(""), REQUEST_ID), codecs.getFirst());
   private final Map<ByteString, ByteString> payloadsById = new ConcurrentHashMap<>();
   private volatile boolean upgradeOnSubmission;
 
@@ -71,6 +72,18 @@ class RequestEncodingTest extends GatewayFixture {
     codecs = upgradedCodecs.reversed();
     assertThat(fetchStatus("Idempotency-Key", "after")).isEqualTo("NEXT");
     assertProblem(sendPost(BODY.replace("get", "cancel"), "Idempotency-Key", "after"), 422, false);
+  }
+
+  @Test
+  void aRequestWithAFieldThatAnEarlierVersionIgnoresIsNotARepeat() throws Exception {
+    String body = "{\"prescription_id\":\"RX-1\",\"items\":[{\"id\":1%s}]%s}";
+    String field = ",\"amount\":30";
+    codecs = List.of(new VersionedCodec(new NextCodec(", amount=30"), ByteString.EMPTY));
+    parseBody(sendPost(body.formatted("", ""), "Idempotency-Key", "a"), 200);
+    codecs = List.of(new VersionedCodec(new NextCodec("items"), REQUEST_ID), codecs.getFirst());
+    parseBody(sendPost(body.formatted("", ""), "Idempotency-Key", "a"), 200);
+    assertProblem(sendPost(body.formatted("", field), "Idempotency-Key", "a"), 422, false);
+    assertProblem(sendPost(body.formatted(field, ""), "Idempotency-Key", "a"), 422, false);
   }
 
   @Test
@@ -112,7 +125,8 @@ class RequestEncodingTest extends GatewayFixture {
 
   @Test
   void aResponseToARequestAtTheParserLimitsVerifies() throws Exception {
-    for (String value : List.of("[".repeat(31) + "]".repeat(31), "1".repeat(998) + "e9")) {
+    for (String value :
+        List.of("[".repeat(31) + "]".repeat(31), "1".repeat(998) + "e9", "100e2147483647")) {
       String response = sendPost("{\"note\":" + value + "}").body();
       verifyResponse(Json.parseResponse(response.getBytes(StandardCharsets.UTF_8)));
     }
