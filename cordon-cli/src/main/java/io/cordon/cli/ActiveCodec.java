@@ -13,14 +13,18 @@ import java.util.stream.Stream;
 
 /**
  * The codec of the cluster's active service version. While that version's jar is not available, the
- * last codec stays in use, as a new version must accept its predecessor's payloads.
+ * newest activated one is used, as a new version must accept its predecessor's payloads.
  */
 final class ActiveCodec {
   private static final long QUERY_TIMEOUT_MS = 5_000;
+  private static final long HISTORY_TIMEOUT_MS = 30_000;
 
   private final CordonClient client;
   private final ServiceCatalog catalog;
   private volatile List<VersionedCodec> codecs = List.of();
+
+  /** Newest first. It is downloaded only if the active version's codec is missing. */
+  private List<ServiceVersion> activatedVersions = List.of();
 
   ActiveCodec(CordonClient client, ServiceCatalog catalog) {
     this.client = client;
@@ -37,10 +41,13 @@ final class ActiveCodec {
     try {
       if (!catalog.listJars().isEmpty()) {
         version = client.fetchStatus(QUERY_TIMEOUT_MS).getStanding().getService();
+        if (findCodec(catalog, version).isEmpty() && activatedVersions.indexOf(version) != 0) {
+          activatedVersions = client.fetchServiceVersions(HISTORY_TIMEOUT_MS);
+        }
       }
     } catch (IOException e) {
       // The genesis version may be so old that the active one misreads its payloads.
-      List<VersionedCodec> available = listCodecs(catalog, version);
+      List<VersionedCodec> available = listCodecs(catalog, getGenesisVersion());
       if (codecs.isEmpty() && available.size() == 1) {
         codecs = available;
       }
@@ -48,9 +55,10 @@ final class ActiveCodec {
     }
     codecs =
         orderCodecs(
-            findCodec(catalog, version)
-                .or(() -> codecs.stream().findFirst())
-                .or(() -> findCodec(catalog, getGenesisVersion()))
+            Stream.of(List.of(version), activatedVersions, List.of(getGenesisVersion()))
+                .flatMap(List::stream)
+                .flatMap(candidate -> findCodec(catalog, candidate).stream())
+                .findFirst()
                 .orElseThrow(ActiveCodec::createMissingJarError));
   }
 

@@ -7,6 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cordon.cli.setup.LoopbackPorts;
+import io.cordon.client.ClientOptions;
+import io.cordon.client.CordonClient;
+import io.cordon.manager.ServiceCatalog;
+import io.cordon.manager.ServiceJar;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.VerifiableRecord;
 import java.io.IOException;
@@ -255,6 +259,28 @@ class OperationsIT {
                 .output())
         .contains("wrong_execution");
     runCommand("audit --genesis %s", cluster.genesis).assertExitCode(0);
+  }
+
+  @Test
+  void aClientWithoutTheActiveJarUsesTheNewestActivatedCodec() throws Exception {
+    startCluster(1, 1, 1, 1, 1);
+    ServiceCatalog catalog = new ServiceCatalog(cluster.root.resolve("services"));
+    for (int version : List.of(2, 3)) {
+      Path jar = CounterJars.buildJar(directory.resolve("v" + version + ".jar"), "" + version, "");
+      Path change = cluster.prepareChange("set_service: {jar: " + jar + "}", "--force");
+      cluster
+          .submitChange(change, cluster.getOperatorKey(0), cluster.getOperatorKey(1))
+          .assertExitCode(1);
+      runCommand("change submit --force --genesis %s %s", cluster.genesis, change)
+          .assertExitCode(0);
+      if (version == 2) {
+        Files.copy(jar, cluster.root.resolve("services/v2.jar"));
+      }
+    }
+    try (CordonClient client = CordonClient.connect(cluster.genesis, ClientOptions.DEFAULTS)) {
+      assertThat(new ActiveCodec(client, catalog).getCodecs().getFirst().jarDigest())
+          .isEqualTo(ServiceJar.openJar(directory.resolve("v2.jar")).getDigest());
+    }
   }
 
   private void checkExportWithoutRecordCodec() throws IOException {
