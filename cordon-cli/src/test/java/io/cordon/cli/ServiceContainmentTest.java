@@ -216,6 +216,25 @@ class ServiceContainmentTest {
   }
 
   @Test
+  @ExpectedFailure(
+      reason = "the calls that fill a library's cache count towards a request's depth limit",
+      messagePattern = "status with an empty cache")
+  void aCacheDoesNotChangeWhetherARequestReachesTheDepthLimit() throws IOException {
+    installJar(
+        "resolveType(name.length * 150);",
+        """
+        static final java.util.Set<Integer> CACHE = new java.util.HashSet<>();
+        static void resolveType(int id) { if (id > 0 && !CACHE.contains(id)) { resolveType(id - 1); CACHE.add(id); } }
+        """);
+    executeRequest(1, "a");
+    assertThat(executeRequest(1, "ab").getStatus()).isEqualTo(RESULT_STATUS_EXECUTED);
+    catalog = new ServiceCatalog(directory);
+    assertThat(executeRequest(1, "ab").getStatus())
+        .as("status with an empty cache")
+        .isEqualTo(RESULT_STATUS_EXECUTED);
+  }
+
+  @Test
   @Timeout(value = 15, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void aBlockedInitializerDelaysOnlyCallersThatMayBlock() throws IOException {
     Semaphore permit = new Semaphore(0);
