@@ -1,0 +1,172 @@
+package io.cordon.simulator;
+
+import static io.cordon.simulator.StagedAttack.listMembers;
+import static io.cordon.simulator.StagedAttack.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.cordon.fixtures.ExpectedFailure;
+import io.cordon.fixtures.SimulatedHost;
+import io.cordon.protocol.Limits;
+import io.cordon.protocol.proto.Batch;
+import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.Request;
+import io.cordon.protocol.proto.SignedRequest;
+import io.cordon.protocol.runtime.Channel;
+import io.cordon.replica.proto.ReplicaMessage;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
+/** Objects whose hostile members are fewer than a quorum must keep answering. */
+class AvailabilityUnderAttackTest {
+  /** How long hostile members that can block a quorum may fail requests. */
+  private static final long MAX_BLOCKED_MS = 15_000;
+
+  private static final String FAILURE_PATTERN = "failed requests that were sent";
+
+  @Test
+  @ExpectedFailure(
+      reason = "A flood slows the log of busy hosts until requests time out",
+      messagePattern = FAILURE_PATTERN)
+  void aFloodFailsNoRequest() {
+    AttackScript script = new AttackScript("flood", 7, 1, 5, List.of(1, 1, 1));
+    script.setCpuSlowdown(20);
+
+    assertNoFailure(script, 0, 20_000);
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "A flood slows the log of busy hosts, and so every replacement",
+      messagePattern = "replacement time during a flood")
+  void aFloodAtMostDoublesTheTimeOfAReplacement() {
+    assertThat(measureReplacementMs("flood"))
+        .as("replacement time during a flood")
+        .isLessThanOrEqualTo(2 * measureReplacementMs(Attack.NO_BEHAVIOR));
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "The delays that witnesses tolerate add up to more than a request's timeout",
+      messagePattern = FAILURE_PATTERN)
+  void feignedGapsFailNoRequestAfterFifteenSeconds() {
+    assertNoFailure(new AttackScript("feign-gap", 7, 1, 5, List.of(2)), MAX_BLOCKED_MS, 60_000);
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "A domain escapes complaints by draining from host to host",
+      messagePattern = FAILURE_PATTERN)
+  void rotatingHostsFailNoRequestAfterFifteenSeconds() {
+    assertNoFailure(
+        new AttackScript("rotate-hosts", 13, 12, 7, List.of(4)), MAX_BLOCKED_MS, 25_000);
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "One new request exempts a whole batch of repeats from its proposer's limit",
+      messagePattern = "ordered batches with one new request")
+  void oneNewRequestAtMostDoublesTheRateOfLargeBatches() {
+    assertThat(countOrderedBatches(/* newRequests= */ true))
+        .as("ordered batches with one new request")
+        .isLessThanOrEqualTo(2 * countOrderedBatches(/* newRequests= */ false));
+  }
+
+  /** Attacks for {@code durationMs}, and ignores the requests of the first {@code toleratedMs}. */
+  private static void assertNoFailure(AttackScript script, long toleratedMs, long durationMs) {
+    Workload workload = script.simulation.workload;
+    script.runSteps(
+        () -> {
+          // A second load fills the idle gaps of the first.
+          if (script.simulation.cluster.getTestCluster().getIdentity().getObjectCount() == 1) {
+            workload.startLoad(10);
+          }
+          long startMs = script.getTimeMs();
+          script.compromiseDomains();
+          while (script.getTimeMs() < startMs + durationMs) {
+            script.simulation.runForMs(500);
+            assertThat(workload.getCompletions())
+                .as("failed requests that were sent over %d ms into the attack", toleratedMs)
+                .filteredOn(
+                    request -> !request.certified() && request.sendTimeMs() > startMs + toleratedMs)
+                .isEmpty();
+          }
+        });
+  }
+
+  /** Returns the time from the removal of a crashed member until its group is full. */
+  private static long measureReplacementMs(String behavior) {
+    AttackScript script = new AttackScript(behavior, 7, 1, 5, List.of(1));
+    Simulation simulation = script.simulation;
+    script.setCpuSlowdown(20);
+    AtomicLong removalMs = new AtomicLong();
+    script.runSteps(
+        () -> {
+          script.compromiseDomains();
+          simulation.runForMs(2_000);
+          SimulatedHost crashed = script.listCorrectMembers().getFirst();
+          crashed.crash();
+          waitUntil(simulation, () -> !script.listCorrectMembers().contains(crashed), 60_000);
+          removalMs.set(script.getTimeMs());
+          waitUntil(simulation, () -> listMembers(simulation, 0).size() == 5, 60_000);
+        });
+    return script.getTimeMs() - removalMs.get();
+  }
+
+  /** One member proposes 200 batches in 10 s, each full of copies of one request. */
+  private static long countOrderedBatches(boolean newRequests) {
+    AttackScript script = new AttackScript("slow", 4, 1, 4, List.of(1));
+    Simulation simulation = script.simulation;
+    AtomicLong startHeight = new AtomicLong();
+    script.runSteps(
+        () -> {
+          simulation.workload.stopLoad();
+          script.compromiseDomains();
+          simulation.runForMs(2_000);
+          startHeight.set(simulation.getClusterState().getHead(0).getHeight());
+          Member proposer =
+              listMembers(simulation, 0).stream()
+                  .filter(member -> !script.isCorrectHost(member.getHost()))
+                  .findFirst()
+                  .orElseThrow();
+          long deadlineMs = simulation.getClusterState().getLogTimeMs() + 12_000;
+          for (int round = 0; round < 200; round++) {
+            proposeCopies(
+                simulation, proposer, signRead(simulation, newRequests ? round : 0, deadlineMs));
+            simulation.runForMs(50);
+          }
+        });
+    long batchCount = simulation.getClusterState().getHead(0).getHeight() - startHeight.get();
+    assertThat(batchCount).isPositive();
+    return batchCount;
+  }
+
+  private static void proposeCopies(Simulation simulation, Member proposer, SignedRequest request) {
+    int copyCount = (Limits.MAX_BATCH_BYTES - 64) / (request.getSerializedSize() + 4);
+    Batch.Builder batch =
+        Batch.newBuilder()
+            .setProposerReplicaId(proposer.getReplicaId())
+            .setExpiryMs(
+                simulation.getClusterState().getLogTimeMs()
+                    + Limits.DEFAULT_PARAMETERS.getBatchLifetimeMs())
+            .addAllRequests(
+                Collections.nCopies(Math.min(copyCount, Limits.MAX_BATCH_REQUESTS), request));
+    ByteString message = ReplicaMessage.newBuilder().addBatches(batch).build().toByteString();
+    SimulatedHost sender = simulation.cluster.getHost(proposer.getHost());
+    for (Member member : listMembers(simulation, 0)) {
+      sender.getEnvironment().getNetwork().send(member.getHost(), Channel.REPLICA, message);
+    }
+  }
+
+  private static SignedRequest signRead(Simulation simulation, int index, long deadlineMs) {
+    Request request =
+        Request.newBuilder()
+            .setRequestId(ByteString.copyFromUtf8("hostile-" + index))
+            .setDeadlineMs(deadlineMs)
+            .setPayload(ByteString.copyFrom(RequestGenerator.createProbe(0, 1).encode().payload()))
+            .build();
+    return simulation.cluster.getTestCluster().signRequest(request);
+  }
+}

@@ -1,0 +1,135 @@
+package io.cordon.simulator;
+
+import static io.cordon.simulator.StagedAttack.pauseHosts;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cordon.fixtures.ExpectedFailure;
+import io.cordon.fixtures.SimulatedCluster;
+import io.cordon.fixtures.SimulatedHost;
+import io.cordon.protocol.proto.Cause;
+import io.cordon.protocol.proto.ManagementRecord;
+import io.cordon.protocol.proto.PurgatoryChange;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Correct hosts with one busy core each, in seven domains, must stay out of purgatory. */
+class CorrectHostSanctionTest {
+  private static final String COMPLAINTS_PATTERN = "sanctions of correct hosts.*CAUSE_COMPLAINTS";
+
+  @Test
+  @ExpectedFailure(
+      reason = "A busy host needs longer to catch up after a pause than witnesses allow",
+      messagePattern = COMPLAINTS_PATTERN)
+  void pausesOfTwoSecondsSanctionNobody() {
+    AttackScript script = createScript(Attack.NO_BEHAVIOR, 16);
+
+    script.runSteps(() -> pauseMembers(script, 2));
+
+    assertNoSanction(script);
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "With a silent member, the pause of one busy host counts as lateness",
+      messagePattern = COMPLAINTS_PATTERN)
+  void pausesOfTwoSecondsDuringAnAttackSanctionNoCorrectHost() {
+    AttackScript script = createScript("silent+false-accuse", 12);
+
+    script.runSteps(
+        () -> {
+          script.compromiseDomains();
+          script.simulation.runForMs(5_000);
+          pauseMembers(script, 1);
+        });
+
+    assertNoSanction(script);
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "The load of false accusations counts as the lateness of their victims",
+      messagePattern = COMPLAINTS_PATTERN)
+  void falseAccusationsSanctionNoCorrectHost() {
+    AttackScript script = createScript("false-accuse", 19);
+
+    script.runSteps(
+        () -> {
+          runControlPeriod(script);
+          script.compromiseDomains();
+          runUntilSanction(script, 40_000);
+        });
+
+    assertNoSanction(script);
+  }
+
+  /** Two JVMs are ten times slower during the 35 s in which they compile. */
+  @Test
+  @ExpectedFailure(
+      reason = "A cold start after a power loss can outlast the grace period",
+      messagePattern = "sanctions of correct hosts.*CAUSE_(COMPLAINTS|DOMAIN_SILENT)")
+  void aColdStartAfterAPowerLossSanctionsNobody() {
+    AttackScript script = createScript(Attack.NO_BEHAVIOR, 8);
+    List<SimulatedHost> hosts = script.simulation.cluster.getHosts();
+
+    script.runSteps(
+        () -> {
+          hosts.forEach(SimulatedHost::crash);
+          script.simulation.runForMs(4_000);
+          listFirstMembers(script).forEach(host -> host.setCpuSlowdown(80));
+          hosts.forEach(SimulatedHost::restart);
+          runUntilSanction(script, 35_000);
+        });
+
+    assertNoSanction(script);
+  }
+
+  private static AttackScript createScript(String behavior, int cpuSlowdown) {
+    AttackScript script = new AttackScript(behavior, 7, 1, 5, List.of(1, 1, 1));
+    script.setCpuSlowdown(cpuSlowdown);
+    return script;
+  }
+
+  /** Returns the hosts of two members that object 0 has at genesis. */
+  private static List<SimulatedHost> listFirstMembers(AttackScript script) {
+    SimulatedCluster cluster = script.simulation.cluster;
+    List<Integer> domains =
+        cluster.getTestCluster().getGenesis().getObjects(0).getPinnedDomainsList();
+    return domains.stream().limit(2).map(cluster::getHost).toList();
+  }
+
+  /** Pauses {@code hostCount} members at once, and other ones every 12 s. */
+  private static void pauseMembers(AttackScript script, int hostCount) {
+    assertThat(listSanctions(script)).as("sanctions before the pauses").isEmpty();
+    List<SimulatedHost> members = script.listCorrectMembers();
+    for (int index = 0;
+        index + hostCount <= members.size() && listSanctions(script).isEmpty();
+        index++) {
+      pauseHosts(script.simulation, members.subList(index, index + hostCount), 2_000);
+      runUntilSanction(script, 10_000);
+    }
+  }
+
+  private static void runControlPeriod(AttackScript script) {
+    script.simulation.runForMs(8_000);
+    assertThat(listSanctions(script)).as("sanctions before the trigger").isEmpty();
+  }
+
+  private static void runUntilSanction(AttackScript script, long timeoutMs) {
+    long endMs = script.getTimeMs() + timeoutMs;
+    while (script.getTimeMs() < endMs && listSanctions(script).isEmpty()) {
+      script.simulation.runForMs(250);
+    }
+  }
+
+  private static void assertNoSanction(AttackScript script) {
+    assertThat(listSanctions(script)).as("sanctions of correct hosts").isEmpty();
+  }
+
+  private static List<Cause> listSanctions(AttackScript script) {
+    return script.simulation.monitor.getLog().getRecords().stream()
+        .map(ManagementRecord::getPurgatoryChange)
+        .filter(change -> change.getHostsList().stream().anyMatch(script::isCorrectHost))
+        .map(PurgatoryChange::getCause)
+        .toList();
+  }
+}
