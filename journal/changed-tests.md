@@ -239,3 +239,35 @@ Syncing a result before it is signed shifted every simulated schedule, and two t
 |---|---|---|
 | `AttackTest`, `covert-fork`, seed 2 | It required a withheld header in every run. Headers go only to the proposer, and the liars were excluded 0.66 s after their fork, before a correct member had proposed. | Eight seeds in place of four, the earlier ones included. Every run must withhold a header or receipt and exclude the liars, and at least four must withhold headers. |
 | `FuzzTest`, peers, seed 1 | A compromised standby halted on the report of another standby of its domain, as designed. The oracle allowed that only on domain-local channels, but this report uses `CONSENSUS`. | That one stop is allowed, and only for a compromised host. |
+
+## Release 0.3.0
+
+A model that wrote none of the changes read the diff of every test, checker, driver and adversary that existed at 6e3709cb, up to 2a96db27.
+Its own additions pass, and have had no review.
+
+| change | verdict |
+|---|---|
+| `HostResourceTest.theDownloadOfABestRanked…`: one source, not five | **Weaker. Five sources restored,** with a state of 40 MB and the same 3 s. It fails if precedence ignores the rank. With 10 MB the first burst exceeds a quarter of the state, which has precedence by an unchanged rule. |
+| `HostResourceTest`: the candidate has no state file | Accepted. The old tests loaded one object from the file, and so compared no two downloads. |
+| `MassReplacementTest`, `LogDriver`: only correct candidates report progress | **A weaker adversary. Restored.** The log now moves a silent candidate, so a hostile one would claim progress. `FALSE_PROGRESS` and `FALSE_PROGRESS_OR_JOIN` do, within the same limits. In one run in which every stalling candidate of `LogDriver` did so, the 205 cases of the module's other old classes passed; `GoldenReplayTest` was left out. |
+| `TestCluster` starts with protocol version 3 | Right for new clusters, but **no simulation ran version 2. Added** `PreviousProtocolTest`, with an activation under load. Run once with version 2, 207 of the 208 unchanged `cordon-cluster` cases of 0.2.0 pass; the other assumes a start with the latest version. CI's random seeds use only version 3. |
+| `ServiceFaultTest.anObjectThatRecovers…`: 13 domains, not 5 | Needed for the change to be applied, but **the old case was lost. Restored** as `aChangeFromBeforeARestart…`, which requires the [intended refusal](bug-rollback-evidence.md) and no lost write. |
+| `AttackTest`, `CovertForkBehavior`: eight seeds, and a withheld receipt counts as an action | The attack is the same, and four runs must still withhold headers. **One voided checkpoint in eight runs was looser than one in four. Now two.** |
+| `ServiceCheckTest`: a system property in place of the time zone | Outdated, since the zone is now constant. **Added** the old service again, which must now pass: only static fields were covered. |
+| `ServiceFaultTest.runWithRequest` | Accepted. It adds a request inside the fault's interval, with the same times, seed and assertions. |
+| `HostileAnswersTest.settlingWaits…`, `ExclusionTest.aRefutedCheckpoint…`: 20 s more | Accepted. The [delay is the new rule](bug-forged-state-survives.md), and the assertions are the same. |
+| `ClockFaultTest`: one early host, not two | Accepted. Two hosts have their own test, which requires the right log time at the first receipt. |
+| `ClusterTarget` accepts a stop on the report of the own domain's standby | Accepted. One exception with one message, on a compromised host only. |
+| `BoundsChecker` scales three limits above 12 objects | Accepted. The generator's scenarios have at most 12 objects, and keep their limits. |
+| `InvariantMonitor` skips progress reports | Accepted. Only a join with nothing but a replica id is skipped, and it does not make the candidate ready. |
+| `EligibilityTest.aTransferOfFiveMinutes…` reports progress | Accepted. A correct host does; the duration and assertions are the same. |
+| `OrderingTest.aFullUpdateCarries…` | Stricter. It has exact lists, with and without a covering checkpoint. |
+| `ExpiryHorizonTest.shiftingMovesEveryFiniteExpiry` deleted | Accepted. The function was [the bug](bug-upgrade-expiries.md), and is gone. |
+| `CapturedGroupTest` | Accepted. The old cases keep their seeds, one forgery and one revocation. The wider ranges apply to new cases. |
+| `OperationsIT`: a replaced key gives exit code 1, not 2 | Accepted. [Intended](bug-key-lookup-ignores-history.md), and it now checks the reason too. |
+| `ReceiptSizeTest` | Stricter: a larger request within the same limits |
+| `GoldenReplayTest`, `SampleRecords` | Accepted. Version 2 keeps its digest and vectors. |
+| `Simulation`, `SimulationTest` | Stricter. Every fourth seed adds a run after its unchanged scenario. |
+| `ReceiptHeightsTest`, `OperatorChangesTest`, `DataDirectoryTest`, `RequestEncodingTest` | Accepted. The same cases and expected values, through new signatures or helpers. |
+| `FilesTest`, `ReleasedFilesTest`, `WireFormatTest`, `BackupIT` | Accepted. The exact values of new versions, and a reworded message. |
+| All other tests and fixtures | Accepted. New cases, arguments and fields, or options that are off by default. |

@@ -111,6 +111,21 @@ class ServiceFaultTest {
   }
 
   @Test
+  void aChangeFromBeforeARestartOfMoreThanFDomainsIsRefusedAndLosesNoWrite() {
+    simulation =
+        createSimulation(Limits.DEFAULT_PARAMETERS.toBuilder().setCheckpointIntervalMs(10_000));
+    FailureCaseTest.runUnderLoad(
+        simulation,
+        _ -> {
+          waitForCheckpoint();
+          AbandonHeights action = prepareChangeAndEndFault();
+          simulation.runForMs(5_000);
+          submitAbandonment(action);
+          assertThat(getLastChangeError()).contains("may have new receipts");
+        });
+  }
+
+  @Test
   void heightsWithAReceiptAreKeptIfTheirReplayFails() {
     simulation =
         createSimulation(Limits.DEFAULT_PARAMETERS.toBuilder().setCheckpointIntervalMs(10_000));
