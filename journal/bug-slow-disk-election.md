@@ -5,7 +5,7 @@
 **Cause.** An election takes two syncs in sequence, and ended after 1 s. That limit was also what made a restarted standby's forgotten promise harmless, so it could not simply grow.
 
 **Fix.** The two purposes are separate. A promise repeats the election's age from the latest `Prepare`, and expires 1 s after that. The candidate then asks again, which needs no sync.
-The election's timeout doubles with each failure, and each `Prepare` defers the follower's own election.
+The election's timeout doubles with each failure, and each `Prepare` [during a sync](bug-failing-candidate.md) defers the follower's own election.
 
 **Cost.** Two fields, which 0.2.0 ignores; its promises count only in an election's first second. A candidate whose disk hangs delays the others for its timeout, at most 16 s.
 

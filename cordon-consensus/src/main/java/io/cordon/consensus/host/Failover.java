@@ -190,7 +190,10 @@ final class Failover {
     }
     followBallot(host, prepare.getBallot());
     electionAgeMs = prepare.getElectionAgeMs();
-    resetElectionTimer();
+    // A candidate that waits for no disk may be one that receives no promise in time.
+    if (prepare.getSyncing() || acceptor.isSyncing()) {
+      resetElectionTimer();
+    }
     sendDurableState();
   }
 
@@ -332,6 +335,7 @@ final class Failover {
             .setBallot(current.getBallot())
             .setRecovered(isRecovered())
             .setElectionAgeMs(current.getAgeMs(nowMs))
+            .setSyncing(acceptor.isSyncing())
             .build();
     for (int host : standbys) {
       if (host != context.host() && !current.hasPromise(host)) {
