@@ -62,6 +62,7 @@ class CorroborationTest {
   @Test
   void orderEvidenceFromBeforeARestartOfMoreThanFDomainsExcludesNobody() {
     List.of(1, 2, 3).forEach(this::restartDomain);
+    driver.runFor(1_000);
     commitOrderCorroborations(/* view= */ 0);
     assertThat(isActiveDomain(0)).isTrue();
 
@@ -76,6 +77,7 @@ class CorroborationTest {
   void aLostHistoryThatRestartedAtALaterLogTimeExcludesNobody() {
     long lostRestartView = driver.logTimeMs + 60_000;
     List.of(1, 2, 3).forEach(this::restartDomain);
+    driver.runFor(1_000);
     commitOrderCorroborations(lostRestartView);
     assertThat(isActiveDomain(0)).as("the signer is active").isTrue();
   }

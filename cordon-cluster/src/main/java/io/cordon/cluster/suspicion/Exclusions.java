@@ -63,12 +63,13 @@ public final class Exclusions {
   /** A domain can have verified the evidence before it saw the commit that shows the restart. */
   private boolean maySpanRollback(Corroboration corroboration) {
     return corroboration.hasOrderView()
-        && Views.mayPrecedeRollback(
-            Standing.newBuilder()
-                .setTimeUnconfirmed(state.progress.getTimeUnconfirmed())
-                .setRestartView(state.progress.getRestartView())
-                .build(),
-            corroboration.getOrderView());
+        && (state.progress.getRenumberingCommitIndex() != 0
+            || Views.mayPrecedeRollback(
+                Standing.newBuilder()
+                    .setTimeUnconfirmed(state.progress.getTimeUnconfirmed())
+                    .setRestartView(state.progress.getRestartView())
+                    .build(),
+                corroboration.getOrderView()));
   }
 
   /**

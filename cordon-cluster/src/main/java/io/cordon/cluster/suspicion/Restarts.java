@@ -24,6 +24,12 @@ public final class Restarts {
   /** Three rounds, and the delay of blocks that miss their round's commit. */
   private static final int RESTART_WINDOW_COMMITS = 8;
 
+  /**
+   * Log time is a median of earlier blocks. Q blocks of the next round follow a committed one, so
+   * all blocks of the second round do, and those give the third round its time.
+   */
+  private static final int LOG_TIME_LAG_COMMITS = 3;
+
   private final ClusterState state;
 
   public Restarts(ClusterState state) {
@@ -33,6 +39,10 @@ public final class Restarts {
   /** Takes a commit whose log time is {@code gapMs} after that of the previous one. */
   public void recordCommit(long gapMs, boolean startsTimeline, List<DomainBlock> blocks) {
     if (state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)) {
+      if (state.progress.getCommitIndex() == state.progress.getRenumberingCommitIndex()) {
+        state.progress.clearRenumberingCommitIndex();
+        renumberViews();
+      }
       blocks.forEach(this::recordBootId);
       return;
     }
@@ -73,7 +83,7 @@ public final class Restarts {
         > state.roster.getMaxFaulty()) {
       // Each renumbering needs its own restart of a correct domain.
       state.domains.forEach(DomainRecord.Builder::clearRestartExpiryCommitIndex);
-      renumberViews();
+      state.progress.setRenumberingCommitIndex(commitIndex + LOG_TIME_LAG_COMMITS);
     }
   }
 
