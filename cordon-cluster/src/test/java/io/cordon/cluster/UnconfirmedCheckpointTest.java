@@ -2,9 +2,11 @@ package io.cordon.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.Parameters;
 import org.junit.jupiter.api.Test;
 
 /** Three members of four certify height 2, and the fourth leaves without a report. */
@@ -26,8 +28,53 @@ class UnconfirmedCheckpointTest {
     assertThat(driver.clusterState.getGroup(0).getSettledHeight()).isEqualTo(2);
   }
 
+  @Test
+  void aShortCheckpointIntervalDoesNotStopTheObject() {
+    checkOrderingContinues(
+        Limits.DEFAULT_PARAMETERS.toBuilder()
+            .setCheckpointIntervalMs(100)
+            .setSuspicionTimeoutMs(15_000)
+            .build(),
+        /* batchesPerCommit= */ 1);
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "an object stops if it orders 32,768 heights while a checkpoint is unconfirmed",
+      messagePattern = "heights ordered in the commit")
+  void aLongSuspicionTimeoutDoesNotStopABusyObject() {
+    checkOrderingContinues(
+        Limits.DEFAULT_PARAMETERS.toBuilder()
+            .setSuspicionTimeoutMs(40_000)
+            .setGracePeriodMs(40_000)
+            .build(),
+        /* batchesPerCommit= */ 20);
+  }
+
+  private static void checkOrderingContinues(Parameters parameters, int batchesPerCommit) {
+    LogDriver driver = certifyWithoutLastMember(LogDriver.startGroup(13, 1, 4, parameters));
+    driver.checksRestore = false;
+    driver.joinFilter = _ -> true;
+    driver.stallingDomains.clear();
+    long endMs = driver.logTimeMs + 6L * parameters.getSuspicionTimeoutMs();
+    while (driver.logTimeMs < endMs) {
+      int entryCount = driver.entries.size();
+      for (int index = 0; index < batchesPerCommit; index++) {
+        driver.addVotes(
+            driver.createBatch(0, driver.getMembers(0).getFirst()), driver.getMembers(0));
+      }
+      driver.applyCommit();
+      assertThat(driver.entries.size() - entryCount)
+          .as("heights ordered in the commit after height %d", entryCount)
+          .isGreaterThanOrEqualTo(batchesPerCommit);
+    }
+  }
+
   private static LogDriver certifyWithoutLastMember(int domainCount) {
-    LogDriver driver = LogDriver.startGroup(domainCount, 1, 4);
+    return certifyWithoutLastMember(LogDriver.startGroup(domainCount, 1, 4));
+  }
+
+  private static LogDriver certifyWithoutLastMember(LogDriver driver) {
     Member last = driver.getMembers(0).getLast();
     driver.joinFilter = _ -> false;
     driver.stallingDomains.add(last.getDomain());

@@ -188,7 +188,8 @@ public final class Ordering {
     if (uncovered
         && group.hasQuorum()
         && hasRoomForCheckpoint(group)
-        && state.getLogTimeMs() - chain.lastCheckpointLogTimeMs >= 2 * checkpointIntervalMs) {
+        && state.getLogTimeMs() - chain.lastCheckpointLogTimeMs
+            >= 2 * getCheckpointIntervalMs(group)) {
       orderEmptyBatch(group, OrderEntry.newBuilder().setCheckpoint(true));
     }
   }
@@ -221,6 +222,15 @@ public final class Ordering {
   private boolean isValidExpiry(long expiryMs) {
     return expiryMs >= state.getLogTimeMs()
         && expiryMs <= state.getLogTimeMs() + maxExpiryDistanceMs;
+  }
+
+  /** The second half of the limit lasts twice as long as a checkpoint can be unconfirmed. */
+  private long getCheckpointIntervalMs(GroupState group) {
+    int reserveCount = MAX_PENDING_CHECKPOINTS / 2;
+    return group.checkpoints.pending.size() >= reserveCount
+            && state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)
+        ? Math.max(checkpointIntervalMs, 2 * state.timeouts.disputeMs / reserveCount)
+        : checkpointIntervalMs;
   }
 
   private static boolean hasRoomForCheckpoint(GroupState group) {
@@ -259,7 +269,8 @@ public final class Ordering {
             || chain.kibSinceCheckpoint >= MAX_CHECKPOINT_KIB
             || chain.getHeight() == 0
             || chain.getHeight() + 1 - chain.lastCheckpointHeight >= MAX_CHECKPOINT_DISTANCE
-            || state.getLogTimeMs() - chain.lastCheckpointLogTimeMs >= checkpointIntervalMs;
+            || state.getLogTimeMs() - chain.lastCheckpointLogTimeMs
+                >= getCheckpointIntervalMs(group);
     long configVersion = state.configs.getCurrent().getVersion();
     entry
         .setView(group.getViewNumber())
