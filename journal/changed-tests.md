@@ -242,7 +242,7 @@ Syncing a result before it is signed shifted every simulated schedule, and two t
 
 ## Release 0.3.0
 
-A model that wrote none of the changes read the diff of every test, checker, driver and adversary that existed at 6e3709cb, up to 2a96db27.
+A model that wrote none of the changes read the diff of every test, checker, driver and adversary that existed at 6e3709cb, up to 22add4d5.
 Its own additions pass, and have had no review.
 
 | change | verdict |
@@ -250,7 +250,7 @@ Its own additions pass, and have had no review.
 | `HostResourceTest.theDownloadOfABestRanked…`: one source, not five | **Weaker. Five sources restored,** with a state of 40 MB and the same 3 s. It fails if precedence ignores the rank. With 10 MB the first burst exceeds a quarter of the state, which has precedence by an unchanged rule. |
 | `HostResourceTest`: the candidate has no state file | Accepted. The old tests loaded one object from the file, and so compared no two downloads. |
 | `MassReplacementTest`, `LogDriver`: only correct candidates report progress | **A weaker adversary. Restored.** The log now moves a silent candidate, so a hostile one would claim progress. `FALSE_PROGRESS` and `FALSE_PROGRESS_OR_JOIN` do, within the same limits. In one run in which every stalling candidate of `LogDriver` did so, the 205 cases of the module's other old classes passed; `GoldenReplayTest` was left out. |
-| `TestCluster` starts with protocol version 3 | Right for new clusters, but **no simulation ran version 2. Added** `PreviousProtocolTest`, with an activation under load. Run once with version 2, 207 of the 208 unchanged `cordon-cluster` cases of 0.2.0 pass; the other assumes a start with the latest version. CI's random seeds use only version 3. |
+| `TestCluster` starts with protocol version 3 | Right for new clusters, but **no simulation ran version 2. Added** `PreviousProtocolTest`, with an activation under load. Run once with version 2, 207 of the 208 unchanged `cordon-cluster` cases of 0.2.0 pass; the other assumes a start with the latest version. `FailureCaseTest` and the 120 seeds of `SimulationTest` passed with it too. In CI those use only version 3. |
 | `ServiceFaultTest.anObjectThatRecovers…`: 13 domains, not 5 | Needed for the change to be applied, but **the old case was lost. Restored** as `aChangeFromBeforeARestart…`, which requires the [intended refusal](bug-rollback-evidence.md) and no lost write. |
 | `AttackTest`, `CovertForkBehavior`: eight seeds, and a withheld receipt counts as an action | The attack is the same, and four runs must still withhold headers. **One voided checkpoint in eight runs was looser than one in four. Now two.** |
 | `ServiceCheckTest`: a system property in place of the time zone | Outdated, since the zone is now constant. **Added** the old service again, which must now pass: only static fields were covered. |
