@@ -270,4 +270,5 @@ Its own additions pass, and have had no review.
 | `Simulation`, `SimulationTest` | Stricter. Every fourth seed adds a run after its unchanged scenario. |
 | `ReceiptHeightsTest`, `OperatorChangesTest`, `DataDirectoryTest`, `RequestEncodingTest` | Accepted. The same cases and expected values, through new signatures or helpers. |
 | `FilesTest`, `ReleasedFilesTest`, `WireFormatTest`, `BackupIT` | Accepted. The exact values of new versions, and a reworded message. |
+| `CorroborationTest`, new in this release: 1 s more after the restarts | Accepted. The views are now renumbered three commits later, and `PendingRenumberingTest` submits the evidence in every commit of that second. |
 | All other tests and fixtures | Accepted. New cases, arguments and fields, or options that are off by default. |
