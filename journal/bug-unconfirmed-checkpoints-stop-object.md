@@ -7,6 +7,6 @@
 **Fix,** from protocol version 3. From 128 unsettled checkpoints, the interval is long enough for the other 128 to last ten timeouts. The default intervals are longer already.
 Ending the wait at the limit was rejected on paper: a captured group could then shorten it by ordering many heights.
 
-**Test.** `UnconfirmedCheckpointTest.aShortCheckpointInterval…` fails without the fix.
+**Test.** `UnconfirmedCheckpointTest.aShortCheckpointInterval…` fails without the fix. In one rerun of the finder's reproduction script, the longest gap was 0.8 s.
 
 **Open.** Every 128th height is a checkpoint too. With a timeout of 40 s and 200 heights a second, the object still stops until the wait ends. `aLongSuspicionTimeout…` is an expected failure.
