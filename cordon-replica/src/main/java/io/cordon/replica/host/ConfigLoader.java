@@ -47,15 +47,16 @@ public final class ConfigLoader {
 
   /** Stores the configurations of an update that has been applied to the cluster state. */
   public void addConfigs(List<ExecutionConfig> configs) {
-    for (ExecutionConfig config : configs) {
-      ByteString digest = MessageDigests.hashConfig(config);
-      if (!digest.equals(initialClients.getConfigDigest())) {
-        store.addConfig(digest, config);
-      }
+    if (configs.isEmpty()) {
+      return;
     }
-    if (!configs.isEmpty()) {
-      ClientDirectory current = context.clusterState.getClients();
-      cache.put(current.getConfigDigest(), current);
+    ClientDirectory current = context.clusterState.getClients();
+    boolean isStored = store.hasConfig(current.getConfigDigest());
+    configs.forEach(config -> store.addConfig(MessageDigests.hashConfig(config), config));
+    cache.put(current.getConfigDigest(), current);
+    if (!isStored) {
+      // No other sync makes a revocation durable while the host's objects are idle.
+      context.environment.getLogStorage().sync(() -> {});
     }
   }
 
@@ -89,13 +90,13 @@ public final class ConfigLoader {
   }
 
   /**
-   * Returns the newest configuration on disk, or null if one of {@code usedDigests} is missing and
-   * may be newer. Release 0.2.0 stored none.
+   * Returns the newest configuration on disk, or null if there is none, or if one of {@code
+   * usedDigests} is missing and may be newer. Release 0.2.0 stored none, even after a revocation.
    */
   public @Nullable ClientDirectory loadNewestClients(Stream<ByteString> usedDigests) {
     ByteString initialDigest = initialClients.getConfigDigest();
     return usedDigests.allMatch(digest -> digest.equals(initialDigest) || store.hasConfig(digest))
-        ? loadClients(store.findNewestDigest().orElse(initialDigest))
+        ? store.findNewestDigest().map(this::loadClients).orElse(null)
         : null;
   }
 

@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cordon.execution.ObjectState;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.fixtures.TestCluster;
+import io.cordon.node.Node;
 import io.cordon.protocol.proto.BackupRequest;
 import io.cordon.protocol.proto.OperatorAction;
 import io.cordon.protocol.proto.RefusalReason;
 import io.cordon.protocol.proto.Role;
+import io.cordon.protocol.runtime.Table;
+import io.cordon.replica.store.ConfigStore;
 import org.junit.jupiter.api.Test;
 
 /** A member's host restarts while its domain's only standby is down, so it gets no feed. */
@@ -50,17 +53,61 @@ class BackupWithoutValidatorTest {
     FailureCaseTest.runUnderLoad(
         simulation,
         _ -> {
-          simulation.faults.sendOperatorChange(
-              OperatorAction.newBuilder()
-                  .setPutClient(
-                      keys.getGenesis().getClients(BACKUP_CLIENT).toBuilder().setRevoked(true))
-                  .build());
+          revokeBackupKey();
           stopStandby();
           host.restart();
           simulation.runForMs(10_000);
           assertThat(queryRefusalReason()).isEqualTo(RefusalReason.REFUSAL_REASON_NOT_AUTHENTIC);
           standby.restart();
         });
+  }
+
+  @Test
+  void aRevocationThatNoBatchFollowedSurvivesAPowerLoss() {
+    revokeKeyWhileIdle();
+    restartWithDurableWrites();
+    assertThat(queryRefusalReason()).isEqualTo(RefusalReason.REFUSAL_REASON_NOT_AUTHENTIC);
+  }
+
+  /** Release 0.2.0 stores no configuration, and deletes those of later releases. */
+  @Test
+  void aHostWithoutStoredConfigurationsRefusesTheGenesisKeys() {
+    revokeKeyWhileIdle();
+    host.getLogStorage().deleteRange(Table.REPLICA_STATE, ConfigStore.PARTITION, 0, Long.MAX_VALUE);
+    host.getLogStorage().sync(() -> {});
+    simulation.runForMs(100);
+    restartWithDurableWrites();
+    assertThat(queryRefusalReason()).isEqualTo(RefusalReason.REFUSAL_REASON_UNAVAILABLE);
+  }
+
+  private void revokeKeyWhileIdle() {
+    simulation.cluster.startAll(simulation::createHandler);
+    simulation.waitUntilServing("the start", /* outage= */ false);
+    simulation.runForMs(30_000);
+    revokeBackupKey();
+    assertThat(simulation.cluster.runUntil(this::isBackupKeyRevoked, 10_000)).isTrue();
+    standby.crash();
+    simulation.runForMs(10);
+  }
+
+  private boolean isBackupKeyRevoked() {
+    return host.getHandler(Node.class).getClusterState().getClients().findActiveClient(BACKUP_CLIENT) == null;
+  }
+
+  private void restartWithDurableWrites() {
+    SimulatedHost.DiskImage image = host.copyDisk();
+    host.crash();
+    host.restoreDisk(image);
+    host.restart();
+    simulation.runForMs(10_000);
+  }
+
+  private void revokeBackupKey() {
+          simulation.faults.sendOperatorChange(
+              OperatorAction.newBuilder()
+                  .setPutClient(
+                      keys.getGenesis().getClients(BACKUP_CLIENT).toBuilder().setRevoked(true))
+                  .build());
   }
 
   private void stopStandby() {
