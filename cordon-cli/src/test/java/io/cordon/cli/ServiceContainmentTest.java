@@ -49,8 +49,7 @@ class ServiceContainmentTest {
         "java.util.concurrent.CompletableFuture.supplyAsync(() -> 1).join();",
         "java.util.List.of(1).parallelStream().count();",
         "java.util.stream.IntStream.range(0, 9).parallel().sum();",
-        "java.util.stream.StreamSupport.stream(java.util.List.of(1).spliterator(), true);",
-        "class Chain { int walk(int n) { return n == 0 ? 0 : walk(n - 1); } } new Chain().walk(256);"
+        "java.util.stream.StreamSupport.stream(java.util.List.of(1).spliterator(), true);"
       })
   void aRejectionAppliesFromContainmentVersion1(String statement) throws IOException {
     installJar(statement, "");
@@ -208,9 +207,9 @@ class ServiceContainmentTest {
   void aSingleJdkCallStopsAtTheAllocationLimit() throws IOException {
     installJar("\"x\".repeat(400_000_000);", "");
     ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
-    long startBytes = threads.getCurrentThreadAllocatedBytes();
+    long startBytes = threads.getTotalThreadAllocatedBytes();
     var _ = catchThrowable(() -> executeRequest(1));
-    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes)
+    assertThat(threads.getTotalThreadAllocatedBytes() - startBytes)
         .as("allocated bytes")
         .isLessThan(300_000_000);
   }
@@ -220,8 +219,51 @@ class ServiceContainmentTest {
       reason = "the calls that fill a library's cache count towards a request's depth limit",
       messagePattern = "status with an empty cache")
   void aCacheDoesNotChangeWhetherARequestReachesTheDepthLimit() throws IOException {
+    assertCacheDoesNotChangeStatus(/* depthPerByte= */ 20_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {150, 15_000})
+  void aCacheDoesNotChangeARequestThatFitsTheDefaultStack(int depthPerByte) throws IOException {
+    assertCacheDoesNotChangeStatus(depthPerByte);
+  }
+
+  @Test
+  void theDepthLimitIsExactAndVersion0KeepsTheDefaultStack() throws IOException {
+    // The frames of execute, computeStep and recurse(0) count too.
     installJar(
-        "resolveType(name.length * 150);",
+        "recurse(Integer.parseInt(new String(name)));",
+        "static int recurse(int depth) { return depth == 0 ? 0 : recurse(depth - 1); }");
+    assertThat(executeRequest(1, "32765").getStatus()).isEqualTo(RESULT_STATUS_EXECUTED);
+    assertThat(executeRequest(1, "32766").getStatus()).isEqualTo(RESULT_STATUS_SERVICE_FAILED);
+    assertThat(executeRequest(0, "256").getStatus()).isEqualTo(RESULT_STATUS_EXECUTED);
+    assertThat(executeRequest(0, "500000").getStatus()).isEqualTo(RESULT_STATUS_SERVICE_FAILED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "try { computeStep(name); } finally { new Resource().close(); }",
+        "try (Resource resource = new Resource()) { computeStep(name); }"
+      })
+  void aRecursionThatCallsTheJarWhileItUnwindsIsRejected(String statement) throws IOException {
+    installJar(
+        statement, "static class Resource implements AutoCloseable { public void close() {} }");
+    assertThat(executeRequest(1).getStatus()).isEqualTo(RESULT_STATUS_SERVICE_FAILED);
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "the allocation limit, which gives no result, precedes the depth limit",
+      messagePattern = "one call allocated")
+  void aRecursionWithLargeAllocationsIsRejected() throws IOException {
+    installJar("ByteBuffer.allocate(16_384); computeStep(name);", "");
+    assertThat(catchThrowable(() -> executeRequest(1))).isNull();
+  }
+
+  private void assertCacheDoesNotChangeStatus(int depthPerByte) throws IOException {
+    installJar(
+        "resolveType(name.length * " + depthPerByte + ");",
         """
         static final java.util.Set<Integer> CACHE = new java.util.HashSet<>();
         static void resolveType(int id) { if (id > 0 && !CACHE.contains(id)) { resolveType(id - 1); CACHE.add(id); } }

@@ -19,11 +19,21 @@ public final class CallMeter {
   /** Decides results, so it is part of the protocol. */
   static final long MAX_STEPS = 1 << 23;
 
-  /** Decides results too. With the JDK's frames between them, these frames fit a 1 MiB stack. */
-  static final int MAX_DEPTH = 256;
+  /**
+   * Decides results too. It exceeds the 29,482 smallest frames that were measured to fit the 1 MiB
+   * stack of containment version 0.
+   */
+  static final int MAX_DEPTH = 1 << 15;
 
   private static final long MAX_ALLOCATED_BYTES =
       Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 4);
+
+  /**
+   * Each {@code finally} block of a recursion can get a limit's error, with a trace of 1,024
+   * frames.
+   */
+  private static final int MAX_STACK_TRACES = 64;
+
   private static final int CALLS_PER_ALLOCATION_CHECK = 16;
   private static final ThreadMXBean THREADS =
       ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
@@ -40,6 +50,7 @@ public final class CallMeter {
   private int depth;
   private boolean depthExceeded;
   private int callCount;
+  private long limitErrorCount;
   private @Nullable Error hostFailure;
 
   private CallMeter(ClassFailures classFailures) {
@@ -201,12 +212,21 @@ public final class CallMeter {
     }
   }
 
+  private static boolean acquireStackTracePermit() {
+    return !CURRENT.isBound() || CURRENT.get().limitErrorCount++ < MAX_STACK_TRACES;
+  }
+
   /** An error, so that a service's handlers for exceptions let it pass. */
   static final class StepLimitError extends Error {
     private static final long serialVersionUID = 1;
 
     StepLimitError() {
       super("one call exceeded " + MAX_STEPS + " steps");
+    }
+
+    @Override
+    public synchronized Throwable fillInStackTrace() {
+      return acquireStackTracePermit() ? super.fillInStackTrace() : this;
     }
   }
 
@@ -216,6 +236,11 @@ public final class CallMeter {
 
     DepthLimitError() {
       super("the call depth exceeded " + MAX_DEPTH);
+    }
+
+    @Override
+    public synchronized Throwable fillInStackTrace() {
+      return acquireStackTracePermit() ? super.fillInStackTrace() : this;
     }
   }
 

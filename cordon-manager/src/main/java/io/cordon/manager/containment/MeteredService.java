@@ -70,8 +70,11 @@ public final class MeteredService implements Service {
 
   private <T, X extends Throwable> T callJar(ScopedValue.CallableOp<T, X> call) throws X {
     try {
-      return CallMeter.<T, X>meterCall(
-          classFailures, containmentVersion == 0 ? call : () -> isolateCall(call));
+      // Under version 0 a stack overflow is a result, so the stack must keep its default size.
+      return containmentVersion == 0
+          ? CallMeter.meterCall(classFailures, call)
+          : ServiceThreads.<T, X>runCall(
+              () -> CallMeter.<T, X>meterCall(classFailures, () -> isolateCall(call)));
     } catch (NoClassDefFoundError e) {
       if (classFailures.findJarDefect(e) instanceof String defect) {
         throw new MissingClassException(defect, e);
