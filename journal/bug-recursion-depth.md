@@ -12,7 +12,7 @@ From [containment version](containment-versions.md) 1, the meter counts the jar'
 catches it, and so is a caught `OutOfMemoryError`. One status for both outcomes would not have covered a finite recursion that fits only compiled frames.
 
 The first limit was 400. Of three recursions through the JDK, one then overflowed a stack of 768 KiB, too near the default of 1 MiB. Larger stacks
-would change the results of version 0.
+would change the results of version 0. A [later fix](bug-depth-limit-and-caches.md) raised the limit to 32,768, on separate threads.
 
 ## Test
 

@@ -17,6 +17,7 @@ import io.cordon.replica.proto.ChunkReply;
 import io.cordon.replica.proto.ChunkRequest;
 import io.cordon.replica.proto.HistoryRequest;
 import io.cordon.replica.proto.TransferMessage;
+import io.cordon.replica.store.ConfigStore;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -166,7 +167,10 @@ class TransferTest {
     harness.incrementCounter(0);
     harness.waitUntil(() -> harness.getReplicas(4).getStatuses().isEmpty(), 500);
     for (Table table : Table.values()) {
-      assertThat(harness.getHost(4).getLogStorage().listKeys(table)).isEmpty();
+      // Only the host's record of the genesis configuration remains.
+      assertThat(harness.getHost(4).getLogStorage().listKeys(table))
+          .hasSize(table == Table.REPLICA_STATE ? 1 : 0)
+          .allMatch(key -> key.partition() == ConfigStore.PARTITION);
       assertThat(harness.getHost(4).getSnapshotStorage().listKeys(table)).isEmpty();
     }
   }

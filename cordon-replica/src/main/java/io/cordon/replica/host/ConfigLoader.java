@@ -54,7 +54,7 @@ public final class ConfigLoader {
     boolean isStored = store.hasConfig(current.getConfigDigest());
     configs.forEach(config -> store.addConfig(MessageDigests.hashConfig(config), config));
     cache.put(current.getConfigDigest(), current);
-    if (!isStored) {
+    if (!isStored && !current.getConfigDigest().equals(initialClients.getConfigDigest())) {
       // No other sync makes a revocation durable while the host's objects are idle.
       context.environment.getLogStorage().sync(() -> {});
     }

@@ -91,7 +91,11 @@ class BackupWithoutValidatorTest {
   }
 
   private boolean isBackupKeyRevoked() {
-    return host.getHandler(Node.class).getClusterState().getClients().findActiveClient(BACKUP_CLIENT) == null;
+    return host.getHandler(Node.class)
+            .getClusterState()
+            .getClients()
+            .findActiveClient(BACKUP_CLIENT)
+        == null;
   }
 
   private void restartWithDurableWrites() {
@@ -103,11 +107,10 @@ class BackupWithoutValidatorTest {
   }
 
   private void revokeBackupKey() {
-          simulation.faults.sendOperatorChange(
-              OperatorAction.newBuilder()
-                  .setPutClient(
-                      keys.getGenesis().getClients(BACKUP_CLIENT).toBuilder().setRevoked(true))
-                  .build());
+    simulation.faults.sendOperatorChange(
+        OperatorAction.newBuilder()
+            .setPutClient(keys.getGenesis().getClients(BACKUP_CLIENT).toBuilder().setRevoked(true))
+            .build());
   }
 
   private void stopStandby() {
