@@ -132,7 +132,8 @@ final class ClusterQueries {
       outstandingCount--;
       try {
         VerifiedState state =
-            VerifiedState.verifyState(cluster, known, true, requireMessage(reply).getState());
+            VerifiedState.verifyState(
+                cluster, known, true, requireMessage(reply).getState(), newestState);
         adoptState(state);
         answered = true;
         long ageMs = requireMessage(reply).getState().getAgeMs();
@@ -149,7 +150,22 @@ final class ClusterQueries {
     if (!answered) {
       throw new IOException("no standby returned a certified state; last error: " + lastError);
     }
-    return Objects.requireNonNull(newestDetailedState);
+    VerifiedState newest = Objects.requireNonNull(newestDetailedState);
+    return newest.getRoster().getEpoch() > query.getKnownEpoch()
+        ? refreshState(newest, deadline.limitTo(2 * GROUP_INTERVAL_MS))
+        : newest;
+  }
+
+  /** Replaces a state that has aged during the verification of its epochs, if a standby answers. */
+  private VerifiedState refreshState(VerifiedState state, Deadline deadline)
+      throws InterruptedIOException {
+    try {
+      return state.isRecent(getParameters(), getLogTimeMs()) ? state : fetchState(deadline);
+    } catch (InterruptedIOException e) {
+      throw e;
+    } catch (IOException _) {
+      return state;
+    }
   }
 
   History fetchHistory(Deadline deadline) throws IOException {

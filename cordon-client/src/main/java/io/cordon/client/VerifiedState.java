@@ -10,6 +10,8 @@ import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.CertifiedState;
 import io.cordon.protocol.proto.CommitCertificate;
 import io.cordon.protocol.proto.CommitStatement;
+import io.cordon.protocol.proto.EpochChange;
+import io.cordon.protocol.proto.EpochDelta;
 import io.cordon.protocol.proto.ObjectViews;
 import io.cordon.protocol.proto.OrderHead;
 import io.cordon.protocol.proto.Parameters;
@@ -19,6 +21,7 @@ import io.cordon.protocol.proto.StateQuery;
 import io.cordon.protocol.proto.StateSummary;
 import io.cordon.protocol.proto.View;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable cluster state that f + 1 domains attested. It can be of any age. */
@@ -74,10 +77,28 @@ public final class VerifiedState {
       boolean detailed,
       CertifiedState reply)
       throws InvalidMessageException {
+    return verifyState(cluster, known, detailed, reply, /* previous= */ null);
+  }
+
+  /**
+   * Takes the reply's epochs from {@code previous}, a state that was verified after the query was
+   * sent. Concurrent replies repeat the same epochs, whose verification can take seconds.
+   */
+  public static VerifiedState verifyState(
+      ClusterIdentity cluster,
+      @Nullable VerifiedState known,
+      boolean detailed,
+      CertifiedState reply,
+      @Nullable VerifiedState previous)
+      throws InvalidMessageException {
+    EpochChain prefix = getKnownChain(cluster, known);
+    if (previous != null
+        && previous.getRoster().getEpoch() > prefix.getRoster().getEpoch()
+        && hasEpoch(reply, previous.getRoster().getEpoch())) {
+      prefix = previous.chain;
+    }
     EpochChain chain =
-        getKnownChain(cluster, known)
-            .extendChain(reply.getEpochsList())
-            .applyDeltas(reply.getEpochDeltasList());
+        prefix.extendChain(reply.getEpochsList()).applyDeltas(reply.getEpochDeltasList());
     CommitStatement statement = reply.getCertificate().getStatement();
     checkLatestEpoch(chain, statement);
     CommitCertificate certificate =
@@ -98,6 +119,13 @@ public final class VerifiedState {
     ViewsTree views = new ViewsTree(reply.getViewsList());
     checkDigest("views", views.getRoot(), summary.getViewsRoot());
     return new VerifiedState(chain, certificate, views, details);
+  }
+
+  private static boolean hasEpoch(CertifiedState reply, long epoch) {
+    return Stream.concat(
+            reply.getEpochsList().stream().map(EpochChange::getMembership),
+            reply.getEpochDeltasList().stream().map(EpochDelta::getMembership))
+        .anyMatch(membership -> membership.getEpoch() == epoch);
   }
 
   /**

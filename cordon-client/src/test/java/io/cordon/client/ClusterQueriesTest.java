@@ -52,6 +52,25 @@ class ClusterQueriesTest {
   }
 
   @Test
+  void aStateThatIsOldAfterTheVerificationOfItsEpochsIsFetchedAgain() throws IOException {
+    long nowMs = System.currentTimeMillis();
+    authority.moveHost(1, 9_000, 1);
+    ClusterQueries delayedQueries =
+        new ClusterQueries(
+            cluster.getIdentity(),
+            new LogTimeEstimator(() -> nowMs, () -> nowMs),
+            (_, _, call, _) -> {
+              long ageMs = call.getStateQuery().getKnownEpoch() == 0 ? 5_000 : 0;
+              CertifiedState.Builder state =
+                  authority.certifyState(nowMs - ageMs).toBuilder().setAgeMs(ageMs);
+              return CompletableFuture.completedFuture(
+                  ManagerMessage.newBuilder().setState(state).build());
+            });
+
+    assertThat(delayedQueries.fetchState(new Deadline(20_000)).getLogTimeMs()).isEqualTo(nowMs);
+  }
+
+  @Test
   void clientNamesAreFetchedOncePerEnrolmentAndNeverReplacedByOlderOnes() throws IOException {
     EpochChainCache cache = new EpochChainCache(cluster.getIdentity(), queries);
     Deadline deadline = new Deadline(20_000);

@@ -41,6 +41,10 @@ final class StateTracker {
   private final LinkedHashMap<Long, Query> queries = new LinkedHashMap<>();
   private @Nullable VerifiedState state;
   private @Nullable VerifiedState detailedState;
+
+  /** Only the verification tasks use it. They run in order, before {@link #state} is updated. */
+  private volatile @Nullable VerifiedState longestChainState;
+
   private String lastError = "no standby has answered";
   private int domainIndex = -1;
   private long lastCallId;
@@ -148,10 +152,13 @@ final class StateTracker {
 
   private Verification verifyReply(Query query, CertifiedState reply) {
     try {
-      return new Verification(
-          VerifiedState.verifyState(cluster, query.known(), query.detailed(), reply),
-          reply.getAgeMs(),
-          "");
+      VerifiedState previous = longestChainState;
+      VerifiedState verified =
+          VerifiedState.verifyState(cluster, query.known(), query.detailed(), reply, previous);
+      if (previous == null || verified.getRoster().getEpoch() > previous.getRoster().getEpoch()) {
+        longestChainState = verified;
+      }
+      return new Verification(verified, reply.getAgeMs(), "");
     } catch (InvalidMessageException e) {
       return new Verification(null, 0, String.valueOf(e.getMessage()));
     }

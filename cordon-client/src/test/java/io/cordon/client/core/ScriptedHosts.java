@@ -61,6 +61,7 @@ final class ScriptedHosts implements ClientEnvironment {
   final Map<Integer, Function<List<ByteString>, @Nullable Reply>> auditBehaviors = new HashMap<>();
   final List<Integer> auditedHosts = new ArrayList<>();
   final List<Integer> requestHosts = new ArrayList<>();
+  final List<VerifiedState> verifiedStates = new ArrayList<>();
   final List<Receipt> samples = new ArrayList<>();
   final List<Long> sampleProcessIds = new ArrayList<>();
   final List<Completion> completions = new ArrayList<>();
@@ -72,6 +73,7 @@ final class ScriptedHosts implements ClientEnvironment {
   int stateQueryCount;
   int auditedHeaderCount;
   long deadlineMs;
+  long computeDelayMs;
   private final RandomGenerator random;
   private long requestCount;
 
@@ -212,6 +214,7 @@ final class ScriptedHosts implements ClientEnvironment {
   @Override
   public void shareState(VerifiedState state) {
     sharedState = state;
+    verifiedStates.add(state);
   }
 
   @Override
@@ -240,6 +243,6 @@ final class ScriptedHosts implements ClientEnvironment {
 
   @Override
   public <T> void compute(int affinity, Supplier<T> task, Consumer<T> callback) {
-    schedule(0, () -> callback.accept(task.get()));
+    schedule(computeDelayMs, () -> callback.accept(task.get()));
   }
 }
