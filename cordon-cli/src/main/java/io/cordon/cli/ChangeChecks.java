@@ -63,8 +63,10 @@ final class ChangeChecks {
     try {
       RetiredKeys.checkChange(client.getCluster().getGenesis(), change);
       ChangeContext context = createContext(history, statuses);
-      context.validateChange(
-          isAllowedLossSigned(context.standing()) ? change : addAllowedLoss(change));
+      RunningCopyChecks.validateChange(
+          context,
+          isAllowedLossSigned(context.standing()) ? change : addAllowedLoss(change),
+          statuses);
     } catch (InvalidMessageException e) {
       throw new IOException("the change would be rejected: " + e.getMessage(), e);
     }

@@ -77,6 +77,11 @@ public record ChangeContext(
     RemovalChecks.validateRemovals(this, change, OperatorPlan.createPlan(this, change));
   }
 
+  /** Returns the membership after {@code change}. */
+  public Roster planRoster(OperatorChange change) throws InvalidMessageException {
+    return new Roster(OperatorPlan.createPlan(this, change).membership.build());
+  }
+
   /** Returns the result of {@code change} under the active protocol version. */
   OperatorPlan createPlan(OperatorChange change) throws InvalidMessageException {
     OperatorPlan plan = OperatorPlan.createPlan(this, change);

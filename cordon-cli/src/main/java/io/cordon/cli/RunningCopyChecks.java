@@ -1,0 +1,66 @@
+package io.cordon.cli;
+
+import io.cordon.cluster.operator.ChangeContext;
+import io.cordon.cluster.operator.ChangeContext.ObjectStatus;
+import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.Roster;
+import io.cordon.protocol.Views;
+import io.cordon.protocol.proto.HostStatus;
+import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.OperatorChange;
+import io.cordon.protocol.proto.ReplicaStatus;
+import io.cordon.protocol.proto.View;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Refuses the removal of a running copy while too few other members answer. The log counts a dead
+ * member until its conviction, which after a restart or a stall waits for the grace period.
+ */
+final class RunningCopyChecks {
+  private RunningCopyChecks() {}
+
+  /** Makes the log's checks first. {@code statuses} has the hosts that answered. */
+  static void validateChange(
+      ChangeContext context, OperatorChange change, Map<Integer, HostStatus> statuses)
+      throws InvalidMessageException {
+    context.validateChange(change);
+
+    Roster roster = context.planRoster(change);
+    Set<Integer> affectedObjects =
+        statuses.entrySet().stream()
+            .filter(entry -> !roster.isActiveHost(entry.getKey()))
+            .flatMap(entry -> entry.getValue().getReplicasList().stream())
+            .map(ReplicaStatus::getObject)
+            .filter(object -> !change.getAllowLossOfObjectsList().contains(object))
+            .collect(Collectors.toSet());
+    for (ObjectStatus object : context.objects()) {
+      // Without a quorum, the log's checks pass only if the change restores the object.
+      if (affectedObjects.contains(object.view().getObject()) && Views.hasQuorum(object.view())) {
+        validateRemainingMembers(object.view(), roster, statuses);
+      }
+    }
+  }
+
+  /** Any n - q + 1 members include one that stores a given write. */
+  private static void validateRemainingMembers(
+      View view, Roster roster, Map<Integer, HostStatus> statuses) throws InvalidMessageException {
+    long runningCount =
+        view.getMembersList().stream()
+            .filter(member -> roster.isActiveHost(member.getHost()) && isRunning(member, statuses))
+            .count();
+    int requiredCount = view.getReplicaCount() - Views.getQuorum(view) + 1;
+    if (runningCount < requiredCount) {
+      throw new InvalidMessageException(
+          "%d remaining members of object %d answer, expected at least %d, so a removed host may have its last copy; start the other members, wait for their replacement, or accept its loss with --allow-loss %d",
+          runningCount, view.getObject(), requiredCount, view.getObject());
+    }
+  }
+
+  private static boolean isRunning(Member member, Map<Integer, HostStatus> statuses) {
+    return statuses.get(member.getHost()) instanceof HostStatus status
+        && status.getReplicasList().stream()
+            .anyMatch(replica -> replica.getReplicaId() == member.getReplicaId());
+  }
+}
