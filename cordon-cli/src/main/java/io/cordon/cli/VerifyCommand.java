@@ -23,7 +23,8 @@ import picocli.CommandLine.Mixin;
     description =
         "Verify an exclusion record, a receipt or a backup offline. Exits 1 if it is not valid.")
 final class VerifyCommand implements Callable<Integer> {
-  private static final long MAX_FILE_BYTES = 128L << 20;
+  /** The largest protobuf message: an exclusion record has the membership of every epoch. */
+  private static final long MAX_FILE_BYTES = Integer.MAX_VALUE;
 
   @Mixin GenesisOptions genesis;
   @Mixin ServiceOptions services;

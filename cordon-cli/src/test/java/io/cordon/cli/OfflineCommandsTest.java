@@ -12,16 +12,20 @@ import io.cordon.fixtures.ScriptedAuthority;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.manager.HostDirectory;
 import io.cordon.prescriptions.Status;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.crypto.Ed25519;
 import io.cordon.protocol.files.GenesisFile;
 import io.cordon.protocol.files.KeyFile;
+import io.cordon.protocol.proto.EpochChange;
 import io.cordon.protocol.proto.Receipt;
 import io.cordon.protocol.proto.Request;
+import io.cordon.protocol.proto.VerifiableRecord;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -68,6 +72,25 @@ class OfflineCommandsTest {
           .isTrue();
     }
     assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void verifyDecodesARecordWithALongEpochChain() throws IOException {
+    runCommand("init --domains 5 --output %s", directory).assertExitCode(0);
+    EpochChange.Builder change = EpochChange.newBuilder();
+    change.getMembershipBuilder().addHostsBuilder().setName("h".repeat(1 << 20));
+    VerifiableRecord.Builder record =
+        VerifiableRecord.newBuilder().setFormatVersion(Limits.EXCLUSION_FORMAT_VERSION);
+    record
+        .addAllEpochs(Collections.nCopies(130, change.build()))
+        .getExclusionBuilder()
+        .setDomain(1);
+    Path file = Files.write(directory.resolve("long.record"), record.build().toByteArray());
+
+    CommandResult result =
+        runCommand("verify --genesis %s %s", directory.resolve("genesis.json"), file);
+
+    assertThat(result.assertExitCode(1).output()).contains("record has 130 epoch changes");
   }
 
   @Test
