@@ -6,8 +6,9 @@ was accepted without `--allow-loss`. The object then had no member, and its conf
 **Cause.** [The removal checks](bug-removal-of-last-copies.md) count the view's members, and the log lists a dead one until its conviction.
 
 **Fix.** `prepare` and `submit` already ask every host for its status. If a removed host reports a copy, more than n - q remaining members must report theirs.
+The log also counts toward the quorum only the members whose domains send blocks and have not reported them down.
 
-**Cost and limit.** An operator whose machine reaches the removed host but too few other members needs another machine, or `--allow-loss`. The log has no such check, so
-members that die after `submit` has asked them still count, as they do for a change that a program submits through the Java client.
+**Cost and limit.** An operator whose machine reaches the removed host but too few other members needs another machine, or `--allow-loss`. The log cannot count a death that
+no domain has reported yet, just as it cannot count one that follows the change.
 
-**Test.** Both cases of `RunningCopyChecksTest` failed without the check. The finder's script exits 0 because `prepare` refuses the change, and the group is rebuilt from the last copy.
+**Test.** Both cases of `RunningCopyChecksTest`, and `HostRemovalTest.membersThatAreDownInTheGracePeriodCountAsNoHolders`, failed without their checks. The finder's script exits 0 because `prepare` refuses the change, and the group is rebuilt from the last copy.

@@ -10,6 +10,17 @@ instead. On the code of 0.2.0, 6 of the first 30 such runs fail with `PROGRESS`.
 
 The survivor in `one_survivor` has executed every request that was ordered. A copy that missed one is not rebuilt automatically, because that height may have a receipt.
 
+## Runs of the whole system
+
+Each ran once on one machine with 32 cores.
+
+| run | commit | result |
+|---|---|---|
+| Seeds 1 to 1,200 | d7e9df9e | All pass |
+| The upgrade from the real 0.1.0, and that from the real 0.2.0 host by host under load | d7e9df9e | Both pass |
+| 40 domains, 300 groups of 7, 2,000 requests/s for 60 s, a killed domain and a liar | 62d8e06c, beside other clusters | No violation, but 26,223 of 120,000 requests failed. Replacements took 12.3 and 8.3 s. |
+| The same | c90d0ad0, otherwise idle | No violation or failed request; all 25,190 prescriptions read back. Replacements took 4.4 and 0.9 s. |
+
 ## Cost on the request path
 
 A replica now syncs each result's digest before it signs, and stores configurations. These runs measure all fixes up to 9ec68cd9 together, alternating with 0.2.0 on one

@@ -52,6 +52,18 @@ class HostRemovalTest {
   }
 
   @Test
+  void membersThatAreDownInTheGracePeriodCountAsNoHolders() {
+    List<Member> members = driver.getMembers(0);
+    driver.logTimeMs += 10_000;
+    reportHostsDown(members.subList(1, 4));
+    driver.applyCommit();
+
+    assertThat(applyChange(createRemoval(members.subList(0, 1))))
+        .startsWith("object 0 has 1 members and needs 3");
+    assertThat(driver.getMembers(0)).isEqualTo(members);
+  }
+
+  @Test
   void aSmallerGroupSizeDoesNotPermitTheRemovalOfAQuorum() {
     OperatorChange.Builder change = createRemoval(driver.getMembers(0).subList(1, 4));
     change.addActionsBuilder().getSetReplicaCountBuilder().setReplicaCount(1);
@@ -103,8 +115,7 @@ class HostRemovalTest {
     assertThat(applyChange(change)).isEmpty();
   }
 
-  private List<Member> convictMembers() {
-    List<Member> members = driver.getMembers(0);
+  private void reportHostsDown(List<Member> members) {
     for (Member member : members) {
       driver
           .getPayload(member.getDomain())
@@ -112,6 +123,11 @@ class HostRemovalTest {
           .setHost(member.getHost())
           .setDown(true);
     }
+  }
+
+  private List<Member> convictMembers() {
+    List<Member> members = driver.getMembers(0);
+    reportHostsDown(members);
     driver.joinFilter = _ -> false;
     driver.runUntil(() -> driver.getMembers(0).isEmpty(), 30_000);
     return members;

@@ -78,10 +78,16 @@ record RemovalChecks(ChangeContext context, Roster roster) {
   private void validateObjectHolders(ObjectStatus status) throws InvalidMessageException {
     View view = status.view();
     int quorum = Views.getQuorum(view);
-    if (!Views.hasQuorum(view)) {
+    // During a grace period, the view still lists the members that did not return.
+    long runningCount =
+        view.getMembersList().stream()
+            .filter(member -> context.runningDomains().contains(member.getDomain()))
+            .filter(member -> !context.standing().getDownHostsList().contains(member.getHost()))
+            .count();
+    if (runningCount < quorum) {
       throw new InvalidMessageException(
           "object %d has %d members and needs %d, so a removed host may have its last copy; start its hosts and wait for a quorum, or accept its loss with --allow-loss %d",
-          view.getObject(), view.getMembersCount(), quorum, view.getObject());
+          view.getObject(), runningCount, quorum, view.getObject());
     }
 
     List<Integer> holders =
