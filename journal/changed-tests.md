@@ -272,3 +272,14 @@ Its own additions pass, and have had no review.
 | `FilesTest`, `ReleasedFilesTest`, `WireFormatTest`, `BackupIT` | Accepted. The exact values of new versions, and a reworded message. |
 | `CorroborationTest`, new in this release: 1 s more after the restarts | Accepted. The views are now renumbered three commits later, and `PendingRenumberingTest` submits the evidence in every commit of that second. |
 | All other tests and fixtures | Accepted. New cases, arguments and fields, or options that are off by default. |
+
+## Review of the later changes, up to 85eba2cc
+
+Another model, which wrote none of them, read these changes and ran nothing. It found each outdated by an intended change, and as strict as before.
+
+| test | intended change |
+|---|---|
+| `CorroborationTest` | Views are renumbered three commits later. `PendingRenumberingTest` covers those commits. |
+| `TransferTest` | A host stores the genesis configuration, so exactly one key remains |
+| `ServiceContainmentTest` | The higher depth limit, now tested at its exact value. It also causes the known issue of a recursion with large allocations. |
+| `HostResourceTest` | Both objects are downloaded. One state is larger; assertions and timeouts are unchanged. |

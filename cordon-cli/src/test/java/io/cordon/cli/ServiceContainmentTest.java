@@ -261,6 +261,20 @@ class ServiceContainmentTest {
     assertThat(catchThrowable(() -> executeRequest(1))).isNull();
   }
 
+  @Test
+  @ExpectedFailure(
+      reason = "the instrumentation does not see a call through reflection",
+      messagePattern = "but was: RESULT_STATUS_EXECUTED")
+  void readingTheClockThroughReflectionIsRejected() throws IOException {
+    installJar(
+        """
+        try { System.class.getMethod("nanoTime").invoke(null); }
+        catch (ReflectiveOperationException e) { throw new IllegalStateException(e); }
+        """,
+        "");
+    assertThat(executeRequest(1).getStatus()).isEqualTo(RESULT_STATUS_SERVICE_FAILED);
+  }
+
   private void assertCacheDoesNotChangeStatus(int depthPerByte) throws IOException {
     installJar(
         "resolveType(name.length * " + depthPerByte + ");",
