@@ -2,7 +2,6 @@ package io.cordon.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.fixtures.SimulatedNetwork;
 import io.cordon.fixtures.TestCluster;
@@ -67,9 +66,6 @@ class HostMaintenanceTest {
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "a host that starts with an old disk is ready before its copies are rebuilt",
-      messagePattern = "ready while the group is incomplete")
   void aHostWithAnOldDiskIsNotReadyUntilItsCopiesAreRebuilt() {
     runUnderLoad(
         4,
