@@ -14,7 +14,7 @@ The finder's reproduction script exits 0, as do those of the [recursion](bug-rec
 
 **Cost.** On a busy machine, an empty call took 38 to 89 µs with the thread switch, and 1 to 5 µs under version 0.
 An infinite recursion that allocates more than 8 KiB a frame (less with a heap below 1 GiB) now reaches the allocation limit first, which stops its object.
-The limit of 256 rejected it. Signing a rejection there would make a result depend on the host. `aRecursionWithLargeAllocationsIsRejected` is expected to fail.
+The limit of 256 rejected it. Signing a rejection there would make a result depend on the host. Arrays and [sized JDK calls](bug-jdk-allocation.md) reach the step limit first. For other allocations, `aRecursionWithLargeAllocationsInsideTheJdkIsRejected` is expected to fail.
 
 **Open.** A cache still decides a request near the new limit, and by reading, one near the step limit.
 `aCacheDoesNotChangeWhetherARequestReachesTheDepthLimit` is expected to fail.

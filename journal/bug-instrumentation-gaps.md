@@ -17,4 +17,4 @@ sources of random numbers. The context class loader is the jar's.
 
 ## Cost
 
-A request that creates a current calendar is rejected even if it then sets the time. The list remains a list: reflection, for example, passes it.
+A request that creates a current calendar is rejected even if it then sets the time. The list remains a list. [Reflection](bug-reflective-calls.md) was added later.

@@ -10,12 +10,15 @@ The meter ran only in the jar's code, and the pipeline had none.
 
 From [containment version](containment-versions.md) 1, each element of a stream's source or of `Collections.nCopies` is a step, so both limits apply.
 
-This is partial. One JDK call, such as `String.repeat`, can still allocate without a limit. A thread cannot be stopped from outside, so the general fix
+The size argument of `ByteBuffer.allocate`, `String.repeat`, `Arrays.copyOf` and the common constructors with a capacity is counted as steps before the call.
+A length that a client controls therefore gives a rejection.
+
+This is partial. A JDK call that is not in that list, such as `String.replace`, can still allocate without a limit. A thread cannot be stopped from outside, so the general fix
 is a process for the service, which was not attempted.
 
 ## Test
 
-`ServiceContainmentTest.aStreamStopsAtTheAllocationLimit` fails without the fix. `aSingleJdkCallStopsAtTheAllocationLimit` is an expected failure.
+`ServiceContainmentTest.aStreamStopsAtTheAllocationLimit` and `elementsAreStepsFromContainmentVersion1` fail without the fix. `aJdkCallWithoutASizeArgumentStopsAtTheAllocationLimit` is an expected failure.
 The finder's reproduction script passes: the object stops, and no manager exits.
 
 ## Cost

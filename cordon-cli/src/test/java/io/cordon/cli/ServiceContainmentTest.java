@@ -62,7 +62,12 @@ class ServiceContainmentTest {
       strings = {
         "byte[][][] cube = new byte[210][210][210];",
         "java.util.stream.IntStream.range(0, 9_000_000).sum();",
-        "java.util.Collections.nCopies(9_000_000, 1);"
+        "java.util.Collections.nCopies(9_000_000, 1);",
+        "ByteBuffer.allocate(9_000_000);",
+        "new java.util.ArrayList<>(9_000_000);",
+        "new java.io.ByteArrayOutputStream(9_000_000);",
+        "new StringBuilder(9_000_000);",
+        "java.util.Arrays.copyOf(name, 9_000_000);"
       })
   void elementsAreStepsFromContainmentVersion1(String statement) throws IOException {
     installJar(statement, "");
@@ -125,7 +130,7 @@ class ServiceContainmentTest {
   @ValueSource(
       strings = {
         "var list = new java.util.ArrayList<Object>(); list.add(list); list.hashCode();",
-        "new StringBuilder(Integer.MAX_VALUE);"
+        "new StringBuilder().ensureCapacity(Integer.MAX_VALUE);"
       })
   void aCaughtFailureOfTheHostGivesNoResult(String statement) throws IOException {
     installJar("try { " + statement + " } catch (Throwable e) {}", "");
@@ -169,7 +174,7 @@ class ServiceContainmentTest {
   void anInitializerThatLacksMemoryNeverGivesAResult() throws IOException {
     installJar(
         "try { new Table(); } catch (Throwable e) {}",
-        "static class Table { static Object value = new StringBuilder(Integer.MAX_VALUE); }");
+        "static class Table { static { new StringBuilder().ensureCapacity(Integer.MAX_VALUE); } }");
     assertThatThrownBy(() -> executeRequest(1)).isInstanceOf(OutOfMemoryError.class);
     assertThatThrownBy(() -> executeRequest(1)).isInstanceOf(NoClassDefFoundError.class);
   }
@@ -204,8 +209,17 @@ class ServiceContainmentTest {
   @ExpectedFailure(
       reason = "the JDK's classes are not instrumented, so one of its calls can fill the heap",
       messagePattern = "allocated bytes")
+  void aJdkCallWithoutASizeArgumentStopsAtTheAllocationLimit() throws IOException {
+    assertAllocationIsLimited("\"x\".repeat(20_000).replace(\"x\", \"y\".repeat(20_000));");
+  }
+
+  @Test
   void aSingleJdkCallStopsAtTheAllocationLimit() throws IOException {
-    installJar("\"x\".repeat(400_000_000);", "");
+    assertAllocationIsLimited("\"x\".repeat(400_000_000);");
+  }
+
+  private void assertAllocationIsLimited(String statement) throws IOException {
+    installJar(statement, "");
     ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
     long startBytes = threads.getTotalThreadAllocatedBytes();
     var _ = catchThrowable(() -> executeRequest(1));
@@ -256,22 +270,48 @@ class ServiceContainmentTest {
   @ExpectedFailure(
       reason = "the allocation limit, which gives no result, precedes the depth limit",
       messagePattern = "one call allocated")
+  void aRecursionWithLargeAllocationsInsideTheJdkIsRejected() throws IOException {
+    installJar(
+        "String text = TEXT + name.length; computeStep(name);",
+        "static final String TEXT = \"x\".repeat(16_384);");
+    assertThat(catchThrowable(() -> executeRequest(1))).isNull();
+  }
+
+  @Test
   void aRecursionWithLargeAllocationsIsRejected() throws IOException {
     installJar("ByteBuffer.allocate(16_384); computeStep(name);", "");
     assertThat(catchThrowable(() -> executeRequest(1))).isNull();
   }
 
-  @Test
-  @ExpectedFailure(
-      reason = "the instrumentation does not see a call through reflection",
-      messagePattern = "but was: RESULT_STATUS_EXECUTED")
-  void readingTheClockThroughReflectionIsRejected() throws IOException {
-    installJar(
-        """
-        try { System.class.getMethod("nanoTime").invoke(null); }
-        catch (ReflectiveOperationException e) { throw new IllegalStateException(e); }
-        """,
-        "");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "divide((int) String.class.getMethod(\"indexOf\", String.class).invoke(\"ab\", \"b\"));",
+        "divide(StringBuilder.class.getConstructor(String.class).newInstance(\"a\").length());",
+        "StringBuilder.class.newInstance();",
+        "LOOKUP.unreflect(System.class.getMethod(\"nanoTime\"));",
+        "LOOKUP.unreflect(String.class.getMethod(\"format\", String.class, Object[].class)).invoke(\"%s%s\", 1, 2);",
+        "var exp = Math.class.getMethod(\"exp\", double.class); var handle = LOOKUP.unreflect(exp); for (double x = 0; x < 9; x += 0.01)"
+            + " divide((double) exp.invoke(null, x) == StrictMath.exp(x) && (double) handle.invokeExact(x) == StrictMath.exp(x) ? 1 : 0);"
+      })
+  void deterministicCallsThroughReflectionExecute(String statement) throws IOException {
+    installReflectiveJar(statement);
+
+    assertThat(executeRequest(1).getStatus()).isEqualTo(RESULT_STATUS_EXECUTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "System.class.getMethod(\"nanoTime\").invoke(null);",
+        "java.util.Calendar.class.getMethod(\"getInstance\").invoke(null);",
+        "java.util.Date.class.getConstructor().newInstance();",
+        "java.util.Date.class.newInstance();",
+        "LOOKUP.findStatic(System.class, \"nanoTime\", java.lang.invoke.MethodType.methodType(long.class)).invoke();",
+        "LOOKUP.unreflectConstructor(java.util.Random.class.getConstructor()).invoke();"
+      })
+  void aForbiddenCallThroughReflectionIsRejected(String statement) throws IOException {
+    installReflectiveJar(statement);
     assertThat(executeRequest(1).getStatus()).isEqualTo(RESULT_STATUS_SERVICE_FAILED);
   }
 
@@ -320,6 +360,15 @@ class ServiceContainmentTest {
   void aLaterContainmentVersionIsNotAvailable() throws IOException {
     installJar("", "");
     assertThat(catalog.findService(version.toBuilder().setContainmentVersion(2).build())).isEmpty();
+  }
+
+  private void installReflectiveJar(String statement) throws IOException {
+    installJar(
+        "try { " + statement + " } catch (Throwable e) { throw new IllegalStateException(e); }",
+        """
+        static final java.lang.invoke.MethodHandles.Lookup LOOKUP = java.lang.invoke.MethodHandles.lookup();
+        static int divide(int divisor) { return 1 / divisor; }
+        """);
   }
 
   private void installJar(String statement, String declarations) throws IOException {

@@ -16,6 +16,7 @@ import java.util.regex.Pattern;
 /** Refuses, replaces or meters the calls that a jar makes to the JDK. */
 final class CallInstrumenter {
   private static final ClassDesc JDK_CALLS = ClassDesc.of(JdkCalls.class.getName());
+  private static final ClassDesc REFLECTIVE_CALLS = ClassDesc.of(ReflectiveCalls.class.getName());
   private static final ClassDesc STRICT_MATH = ClassDesc.of(StrictMath.class.getName());
   private static final MethodTypeDesc TAKES_CALENDAR =
       MethodTypeDesc.ofDescriptor("(Ljava/util/Calendar;)V");
@@ -38,6 +39,18 @@ final class CallInstrumenter {
 
   private static final Pattern FLAT_MAPS =
       Pattern.compile("java/util/stream/\\w*Stream[.]flatMap.*");
+
+  /** The methods that allocate as many elements as their last argument says. */
+  private static final Pattern SIZED_ALLOCATIONS =
+      Pattern.compile(
+          "java/(lang/String(Builder|Buffer)?.repeat|nio/\\w+Buffer.allocate(Direct)?|util/Arrays.copyOf"
+              + "|lang/reflect/Array.newInstance)[(].*(?<!\\[)I[)].*"
+              + "|java/(lang/String(Builder|Buffer)|io/(ByteArrayOutputStream|StringWriter)"
+              + "|util/(Array(List|Deque)|(Linked)?Hash(Map|Set)|PriorityQueue)).<init>[(]I[)]V");
+
+  private static final Pattern HANDLE_LOOKUPS =
+      Pattern.compile(
+          "java/lang/invoke/MethodHandles[$]Lookup[.](find|unreflect)(Static|Virtual|Special|Constructor)?");
 
   /** The methods of {@link JdkCalls}, by the method that they replace. */
   private static final Map<String, String> REPLACEMENTS =
@@ -72,18 +85,64 @@ final class CallInstrumenter {
       builder.invokestatic(STRICT_MATH, name, call.typeSymbol());
     } else if (containmentVersion == 0 || !emitReplacement(builder, call, superclass)) {
       refuseIfForbidden(builder, owner, name, descriptor);
-      if (containmentVersion > 0 && FLAT_MAPS.matcher(owner + "." + name).matches()) {
-        ClassDesc mapperType = call.typeSymbol().parameterType(0);
-        builder.invokestatic(JDK_CALLS, "meterMapper", MethodTypeDesc.of(mapperType, mapperType));
-      }
-      builder.with(call);
-      if (containmentVersion > 0
-          && STREAM_SOURCES.matcher(resolveMethod(owner, name, descriptor)).matches()) {
-        builder
-            .invokestatic(JDK_CALLS, "meterStream", MAPS_STREAM)
-            .checkcast(call.typeSymbol().returnType());
+      if (containmentVersion == 0) {
+        builder.with(call);
+      } else {
+        emitMeteredCall(builder, call, owner + "." + name, resolveMethod(owner, name, descriptor));
       }
     }
+  }
+
+  /**
+   * {@code target} is the owner and name in {@code call}; {@code method} is the resolved method.
+   */
+  private static void emitMeteredCall(
+      CodeBuilder builder, InvokeInstruction call, String target, String method) {
+    if (FLAT_MAPS.matcher(target).matches()) {
+      ClassDesc mapperType = call.typeSymbol().parameterType(0);
+      builder.invokestatic(JDK_CALLS, "meterMapper", MethodTypeDesc.of(mapperType, mapperType));
+    } else if (SIZED_ALLOCATIONS.matcher(method).matches()) {
+      ClassInstrumenter.callMeter(builder.dup(), "countSteps", "(I)V");
+    }
+    checkReflectiveTarget(builder, target);
+    builder.with(call);
+    if (STREAM_SOURCES.matcher(method).matches()) {
+      builder
+          .invokestatic(JDK_CALLS, "meterStream", MAPS_STREAM)
+          .checkcast(call.typeSymbol().returnType());
+    } else if (HANDLE_LOOKUPS.matcher(target).matches()) {
+      callReflectiveCheck(
+          builder,
+          "checkHandle",
+          "(Ljava/lang/invoke/MethodHandle;)Ljava/lang/invoke/MethodHandle;");
+    }
+  }
+
+  /**
+   * Reflection checks its caller's access, so the call stays in the jar's class. Only its receiver
+   * is moved to the top of the operand stack, checked and moved back.
+   */
+  private static void checkReflectiveTarget(CodeBuilder builder, String target) {
+    switch (target) {
+      case "java/lang/reflect/Method.invoke" ->
+          callReflectiveCheck(
+                  builder.dup2_x1().pop2(),
+                  "checkMethod",
+                  "(Ljava/lang/reflect/Method;)Ljava/lang/reflect/Method;")
+              .dup_x2()
+              .pop();
+      case "java/lang/reflect/Constructor.newInstance" ->
+          callReflectiveCheck(
+              builder.swap().dup_x1(), "checkTarget", "(Ljava/lang/reflect/Executable;)V");
+      case "java/lang/Class.newInstance" ->
+          callReflectiveCheck(builder.dup(), "checkDefaultConstructor", "(Ljava/lang/Class;)V");
+      default -> {}
+    }
+  }
+
+  private static CodeBuilder callReflectiveCheck(
+      CodeBuilder builder, String name, String descriptor) {
+    return builder.invokestatic(REFLECTIVE_CALLS, name, MethodTypeDesc.ofDescriptor(descriptor));
   }
 
   /** Applies the rules for calls to the method references among the bootstrap arguments. */
@@ -134,9 +193,7 @@ final class CallInstrumenter {
 
   private void refuseIfForbidden(
       CodeBuilder builder, String owner, String name, String descriptor) {
-    String method = resolveMethod(owner, name, descriptor);
-    if (ForbiddenCalls.isForbidden(method, containmentVersion)
-        || (containmentVersion > 0 && CURRENT_CALENDARS.matcher(method).matches())) {
+    if (isForbidden(resolveMethod(owner, name, descriptor), containmentVersion)) {
       builder.loadConstant(owner.replace('/', '.') + "." + name);
       ClassInstrumenter.callMeter(builder, "refuseCall", "(Ljava/lang/String;)V");
     }
@@ -148,7 +205,12 @@ final class CallInstrumenter {
     return resolved + "." + name + descriptor;
   }
 
-  private static boolean isPlatformMath(String owner, String name) {
+  static boolean isForbidden(String method, int containmentVersion) {
+    return ForbiddenCalls.isForbidden(method, containmentVersion)
+        || (containmentVersion > 0 && CURRENT_CALENDARS.matcher(method).matches());
+  }
+
+  static boolean isPlatformMath(String owner, String name) {
     return owner.equals("java/lang/Math") && APPROXIMATE_FUNCTIONS.matcher(name).matches();
   }
 }

@@ -35,7 +35,7 @@ import java.util.Set;
 public final class ClassInstrumenter {
   /** The classes of the manager that instrumented code refers to. */
   public static final Set<String> RUNTIME_CLASS_NAMES =
-      Set.of(CallMeter.class.getName(), JdkCalls.class.getName());
+      Set.of(CallMeter.class.getName(), JdkCalls.class.getName(), ReflectiveCalls.class.getName());
 
   private static final ClassDesc METER = ClassDesc.of(CallMeter.class.getName());
 
