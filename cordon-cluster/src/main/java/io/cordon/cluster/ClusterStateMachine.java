@@ -331,7 +331,7 @@ public final class ClusterStateMachine {
     payload.getHeaderMarkersList().forEach(marker -> ordering.applyMarker(domain, marker));
     payload
         .getComplaintReplicaIdsList()
-        .forEach(replicaId -> complaints.applyComplaint(domain, replicaId));
+        .forEach(encoding -> complaints.applyComplaint(domain, encoding));
     payload
         .getMissingBatchesList()
         .forEach(missing -> lostBatches.applyMissingBatch(domain, missing));

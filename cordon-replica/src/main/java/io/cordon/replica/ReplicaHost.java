@@ -84,7 +84,7 @@ public final class ReplicaHost {
         new Witness(
             context.probes,
             outputs::sendOrderQuery,
-            replicaId -> context.outbox.getPayload().addComplaintReplicaIds(replicaId));
+            encoding -> context.outbox.getPayload().addComplaintReplicaIds(encoding));
   }
 
   /** Recovers the stored copies and starts the timer. It precedes all other calls. */

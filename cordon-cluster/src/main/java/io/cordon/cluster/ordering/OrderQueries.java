@@ -53,12 +53,14 @@ public final class OrderQueries {
             .setOldestListedHeight(group.getOldestListedHeight());
     for (MemberState member : group.members) {
       long graceEndMs = Math.max(member.graceEndMs, state.hosts.get(member.host).getGraceEndMs());
+      long lagMs = state.getActiveMs() - state.domains.get(member.domain).getLastHeardMs();
       status.addMembers(
           MemberStatus.newBuilder()
               .setMember(member.member)
               .setVoterMask(member.voterMask)
               .setReportedHeight(member.reportedHeight)
               .setInGracePeriod(state.getActiveMs() < graceEndMs)
+              .setDomainLagging(lagMs > state.timeouts.maxLagMs)
               .setComplained(member.complaints.get(domain)));
     }
     return status;
