@@ -1,13 +1,16 @@
-# A process without the active jar used the genesis codec
+# A process without the active jar used an earlier codec
 
 A model found it while testing real processes. A gateway with the jars of versions 1 and 2 restarted under version 3. It dropped a
 field that version 2 had added, and returned 200.
 
-**Cause.** `ActiveCodec` knew earlier versions only from its own lifetime and from the genesis file.
+**Cause.** `ActiveCodec` replaced a missing codec with an earlier one, which ignores the fields that it does not know.
 
-**Fix.** If the active jar is missing, it reads the activated versions from the certified history and takes the newest that it has.
-A field that only a missing jar knows is still dropped, unless the earlier codec refuses unknown fields.
+**First attempt.** d0445c2d took the newest activated jar that the process had, from the management history. The finder's script passed, but a field
+that only the missing jar knew was still dropped.
 
-**Test.** `OperationsIT.aClientWithoutTheActiveJarUsesTheNewestActivatedCodec` failed before the fix. The finder's reproduction script exits 0.
+**Fix.** Only the active version's codec encodes a new request. Without it, the gateway answers 503 and `cordon request` refuses. The attempt's history query is removed.
+The switch after `set_service` still takes a few seconds, as documented.
 
-**Cost.** Such a process downloads the history once for each missing version.
+**Test.** `OperationsIT.aClientEncodesNoRequestUntilItHasTheActiveJar` and `ActiveCodecTest` failed before the fix.
+
+**Cost.** A gateway that did not get the jar before `set_service` serves nothing until it gets it.

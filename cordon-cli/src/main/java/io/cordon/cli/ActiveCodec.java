@@ -12,59 +12,43 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * The codec of the cluster's active service version. While that version's jar is not available, the
- * newest activated one is used, as a new version must accept its predecessor's payloads.
+ * The codec of the cluster's active service version. No earlier codec replaces a missing one,
+ * because it would drop the request fields that only the active version has.
  */
 final class ActiveCodec {
   private static final long QUERY_TIMEOUT_MS = 5_000;
-  private static final long HISTORY_TIMEOUT_MS = 30_000;
 
   private final CordonClient client;
   private final ServiceCatalog catalog;
   private volatile List<VersionedCodec> codecs = List.of();
-
-  /** Newest first. It is downloaded only if the active version's codec is missing. */
-  private List<ServiceVersion> activatedVersions = List.of();
 
   ActiveCodec(CordonClient client, ServiceCatalog catalog) {
     this.client = client;
     this.catalog = catalog;
     refreshCodec();
     if (listCodecs(catalog, getGenesisVersion()).isEmpty()) {
-      throw createMissingJarError();
+      throw new IllegalArgumentException(
+          "no jar with a ServiceCodec of the active service version is available; give --service-jar");
     }
   }
 
-  /** Without a jar there is nothing to choose from, so the cluster is not queried. */
+  /** A built-in codec refuses unknown fields, so a process without a jar does not query. */
   void refreshCodec() {
     ServiceVersion version = getGenesisVersion();
     try {
       if (!catalog.listJars().isEmpty()) {
         version = client.fetchStatus(QUERY_TIMEOUT_MS).getStanding().getService();
-        if (findCodec(catalog, version).isEmpty() && activatedVersions.indexOf(version) != 0) {
-          activatedVersions = client.fetchServiceVersions(HISTORY_TIMEOUT_MS);
-        }
       }
-    } catch (IOException e) {
-      // The genesis version may be so old that the active one misreads its payloads.
-      List<VersionedCodec> available = listCodecs(catalog, getGenesisVersion());
-      if (codecs.isEmpty() && available.size() == 1) {
-        codecs = available;
-      }
+    } catch (IOException _) {
+      // The last reported version stays in use.
       return;
     }
-    codecs =
-        orderCodecs(
-            Stream.of(List.of(version), activatedVersions, List.of(getGenesisVersion()))
-                .flatMap(List::stream)
-                .flatMap(candidate -> findCodec(catalog, candidate).stream())
-                .findFirst()
-                .orElseThrow(ActiveCodec::createMissingJarError));
+    codecs = findCodec(catalog, version).map(this::orderCodecs).orElse(List.of());
   }
 
   /**
    * Returns the codec to encode with, and then those of the other available versions. It is empty
-   * while there are several and no standby has answered.
+   * until a standby has reported the active version, and while that version's jar is missing.
    */
   List<VersionedCodec> getCodecs() {
     return codecs;
@@ -99,10 +83,5 @@ final class ActiveCodec {
 
   private ServiceVersion getGenesisVersion() {
     return client.getCluster().getGenesis().getService();
-  }
-
-  private static IllegalArgumentException createMissingJarError() {
-    return new IllegalArgumentException(
-        "no jar with a ServiceCodec of the active service version is available; give --service-jar");
   }
 }

@@ -17,8 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class ActiveCodecTest {
   @Test
-  void noneOfSeveralVersionsIsSelectedWhileTheClusterIsUnreachable(@TempDir Path directory)
-      throws IOException {
+  void noVersionIsSelectedWhileTheClusterIsUnreachable(@TempDir Path directory) throws IOException {
     ServiceCatalog catalog = new ServiceCatalog(null);
     ServiceJar firstJar =
         ServiceJar.readJar(CounterJars.buildJar(directory.resolve("v1.jar"), "1", ""));
@@ -34,7 +33,7 @@ class ActiveCodecTest {
           .forEach(host -> host.setAddress("127.0.0.1").setPort(unusedPort.getLocalPort()));
       try (CordonClient client =
           CordonClient.connect(genesis.build(), ClientOptions.DEFAULTS.withThreadCount(1))) {
-        assertThat(new ActiveCodec(client, catalog).getCodecs()).hasSize(1);
+        assertThat(new ActiveCodec(client, catalog).getCodecs()).isEmpty();
         catalog.addJar(
             ServiceJar.readJar(CounterJars.buildJar(directory.resolve("v2.jar"), "2", "")));
         assertThat(new ActiveCodec(client, catalog).getCodecs()).isEmpty();

@@ -262,7 +262,7 @@ class OperationsIT {
   }
 
   @Test
-  void aClientWithoutTheActiveJarUsesTheNewestActivatedCodec() throws Exception {
+  void aClientEncodesNoRequestUntilItHasTheActiveJar() throws Exception {
     startCluster(1, 1, 1, 1, 1);
     ServiceCatalog catalog = new ServiceCatalog(cluster.root.resolve("services"));
     for (int version : List.of(2, 3)) {
@@ -278,8 +278,13 @@ class OperationsIT {
       }
     }
     try (CordonClient client = CordonClient.connect(cluster.genesis, ClientOptions.DEFAULTS)) {
-      assertThat(new ActiveCodec(client, catalog).getCodecs().getFirst().jarDigest())
-          .isEqualTo(ServiceJar.openJar(directory.resolve("v2.jar")).getDigest());
+      ActiveCodec codec = new ActiveCodec(client, catalog);
+      assertThat(codec.getCodecs()).isEmpty();
+
+      ServiceJar activeJar = ServiceJar.readJar(directory.resolve("v3.jar"));
+      catalog.addJar(activeJar);
+      codec.refreshCodec();
+      assertThat(codec.getCodecs().getFirst().jarDigest()).isEqualTo(activeJar.getDigest());
     }
   }
 

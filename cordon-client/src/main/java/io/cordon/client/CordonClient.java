@@ -17,7 +17,6 @@ import io.cordon.protocol.proto.Genesis;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.OperatorChangeOutcome;
 import io.cordon.protocol.proto.Request;
-import io.cordon.protocol.proto.ServiceVersion;
 import io.cordon.protocol.proto.SignedOperatorChange;
 import io.cordon.protocol.proto.VerifiableRecord;
 import java.io.IOException;
@@ -273,11 +272,6 @@ public final class CordonClient implements AutoCloseable {
   /** Downloads the management history of the newest certified state. */
   public History fetchHistory(long timeoutMs) throws IOException {
     return queries.fetchHistory(new Deadline(timeoutMs));
-  }
-
-  /** Downloads the service versions that operator changes activated, newest first. */
-  public List<ServiceVersion> fetchServiceVersions(long timeoutMs) throws IOException {
-    return queries.fetchOperatorChanges(new Deadline(timeoutMs)).listServiceVersions();
   }
 
   /** Returns each reachable active host's uncertified account of itself, by host index. */

@@ -4,7 +4,6 @@ import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.Genesis;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.OperatorAction;
-import io.cordon.protocol.proto.ServiceVersion;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -31,25 +30,11 @@ public record History(VerifiedState state, List<ManagementRecord> records) {
   }
 
   static List<Client> listChangedClients(ManagementRecord record) {
-    return listAppliedActions(record).stream()
-        .filter(OperatorAction::hasPutClient)
-        .map(OperatorAction::getPutClient)
-        .toList();
-  }
-
-  /** Returns the versions that changes activated, newest first. */
-  List<ServiceVersion> listServiceVersions() {
-    return records.stream()
-        .flatMap(record -> listAppliedActions(record).stream())
-        .filter(OperatorAction::hasSetService)
-        .map(OperatorAction::getSetService)
-        .toList()
-        .reversed();
-  }
-
-  private static List<OperatorAction> listAppliedActions(ManagementRecord record) {
     return record.getOperatorChange().getError().isEmpty()
-        ? record.getOperatorChange().getChange().getChange().getActionsList()
+        ? record.getOperatorChange().getChange().getChange().getActionsList().stream()
+            .filter(OperatorAction::hasPutClient)
+            .map(OperatorAction::getPutClient)
+            .toList()
         : List.of();
   }
 }
