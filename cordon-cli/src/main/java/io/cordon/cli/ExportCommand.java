@@ -43,12 +43,14 @@ final class ExportCommand implements Callable<Integer> {
 
   @Mixin ServiceOptions services;
   @Mixin UncertifiedOptions uncertifiedOptions;
+  @Mixin LostObjectOptions lostObjectOptions;
   @Mixin OutputOptions output;
 
   @Override
   public Integer call() throws IOException {
     BackupDirectory backups =
-        uncertifiedOptions.openBackup(genesis.readIdentity(), backupDirectory);
+        lostObjectOptions.omitLostObjects(
+            uncertifiedOptions.openBackup(genesis.readIdentity(), backupDirectory));
     CertifiedSnapshot snapshot = backups.readNewestSnapshot();
     ServiceSpec service = services.loadService(genesis.file, snapshot);
     if (Files.exists(outputFile, LinkOption.NOFOLLOW_LINKS)) {

@@ -15,10 +15,10 @@ import io.cordon.protocol.ClusterIdentity;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -44,6 +44,7 @@ final class RestoreClusterCommand implements Callable<Integer> {
   @Mixin OutputDirectoryOptions destination;
 
   @Mixin UncertifiedOptions uncertifiedOptions;
+  @Mixin LostObjectOptions lostObjectOptions;
   @Mixin OutputOptions output;
 
   @Override
@@ -56,7 +57,8 @@ final class RestoreClusterCommand implements Callable<Integer> {
           "the new cluster has %d objects, expected the backup's %d, by which keys are routed"
               .formatted(spec.getObjectCount(), source.getObjectCount()));
     }
-    BackupDirectory backups = uncertifiedOptions.openBackup(source, backupDirectory);
+    BackupDirectory backups =
+        lostObjectOptions.omitLostObjects(uncertifiedOptions.openBackup(source, backupDirectory));
     CertifiedSnapshot newest = backups.readNewestSnapshot();
     newest
         .describeCluster(source.getGenesis())
@@ -67,22 +69,27 @@ final class RestoreClusterCommand implements Callable<Integer> {
     UnaryOperator<ObjectState> migration =
         state -> StateMigration.migrateBackupState(state, savedService, newest);
     spec.setService(savedService.withCurrentRevision());
-    List<Integer> objects = IntStream.range(0, source.getObjectCount()).boxed().toList();
+    List<Integer> objects = backups.listObjects();
     BackupReport report = new BackupReport(output, objects);
-    List<ByteString> roots = new ArrayList<>();
+    List<ByteString> roots =
+        new ArrayList<>(Collections.nCopies(source.getObjectCount(), ObjectState.EMPTY.getRoot()));
     for (int object : objects) {
       ObjectBackup backup = backups.readObject(object);
       report.addObject(backup);
-      roots.add(migration.apply(backup.state()).getRoot());
+      roots.set(object, migration.apply(backup.state()).getRoot());
     }
     spec.setInitialStateRoots(roots);
     try (StagingDirectory staging = new StagingDirectory(outputDirectory)) {
       staging.writeCluster(
           spec,
           (object, file) -> {
-            StateFile.writeState(file, migration.apply(backups.readObject(object).state()));
+            StateFile.writeState(
+                file,
+                objects.contains(object)
+                    ? migration.apply(backups.readObject(object).state())
+                    : ObjectState.EMPTY);
             output.printProgress(
-                "[%d/%d] object %d: written".formatted(object + 1, objects.size(), object));
+                "[%d/%d] object %d: written".formatted(object + 1, roots.size(), object));
           });
     }
     NewClusterReport.printCluster(new ClusterDirectory(outputDirectory), output);

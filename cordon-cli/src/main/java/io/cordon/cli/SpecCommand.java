@@ -46,6 +46,7 @@ final class SpecCommand {
         description = "The new spec file.")
     Path specFile;
 
+    @Mixin LostObjectOptions lostObjectOptions;
     @Mixin OutputOptions output;
 
     @Override
@@ -54,7 +55,8 @@ final class SpecCommand {
       CertifiedSpec spec =
           backupDirectory == null
               ? fetchSpec()
-              : new BackupDirectory(cluster, backupDirectory)
+              : lostObjectOptions
+                  .omitLostObjects(new BackupDirectory(cluster, backupDirectory))
                   .readNewestSnapshot()
                   .describeCluster(cluster.getGenesis());
       DurableFiles.writePrivateFile(specFile, spec.formatYaml().getBytes(StandardCharsets.UTF_8));

@@ -12,6 +12,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,9 +21,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param allowsUncertified whether to read a state whose root only an {@link UncertifiedState}
  *     gives
+ * @param lostObjects the objects without files whose loss the operator has accepted
  */
 public record BackupDirectory(
-    ClusterIdentity cluster, Path directory, boolean allowsUncertified, ProofDecoder decoder) {
+    ClusterIdentity cluster,
+    Path directory,
+    boolean allowsUncertified,
+    List<Integer> lostObjects,
+    ProofDecoder decoder) {
   /** The cluster state and the epochs each arrived in one message. */
   private static final long MAX_PROOF_BYTES = 2L * Channel.CLIENT.getMaxMessageBytes();
 
@@ -30,7 +37,36 @@ public record BackupDirectory(
   }
 
   public BackupDirectory(ClusterIdentity cluster, Path directory, boolean allowsUncertified) {
-    this(cluster, directory, allowsUncertified, new ProofDecoder(cluster));
+    this(cluster, directory, allowsUncertified, List.of(), new ProofDecoder(cluster));
+  }
+
+  /** Returns this backup without {@code objects}, none of which may have a proof file. */
+  public BackupDirectory omitObjects(List<Integer> objects) {
+    for (int object : objects) {
+      if (!cluster.isKnownObject(object)) {
+        throw new IllegalArgumentException(
+            "--lost-object is %d, expected 0 to %d"
+                .formatted(object, cluster.getObjectCount() - 1));
+      }
+      if (Files.exists(getProofFile(object))) {
+        throw new IllegalArgumentException(
+            "%s exists, so object %d is not lost; if its files are damaged, move them out of the backup"
+                .formatted(getProofFile(object), object));
+      }
+    }
+    if (objects.stream().distinct().count() == cluster.getObjectCount()) {
+      throw new IllegalArgumentException("--lost-object names every object");
+    }
+    return new BackupDirectory(
+        cluster, directory, allowsUncertified, List.copyOf(objects), decoder);
+  }
+
+  /** Lists the objects that are not in {@code lostObjects}. */
+  public List<Integer> listObjects() {
+    return IntStream.range(0, cluster.getObjectCount())
+        .boxed()
+        .filter(object -> !lostObjects.contains(object))
+        .toList();
   }
 
   /** Writes the proof last, so an interrupted backup has no proof without its state. */
@@ -89,8 +125,9 @@ public record BackupDirectory(
 
   /** Returns the latest of the cluster states with which the objects were saved. */
   public CertifiedSnapshot readNewestSnapshot() throws IOException {
-    CertifiedSnapshot newest = readSnapshot(0);
-    for (int object = 1; object < cluster.getObjectCount(); object++) {
+    List<Integer> objects = listObjects();
+    CertifiedSnapshot newest = readSnapshot(objects.getFirst());
+    for (int object : objects.subList(1, objects.size())) {
       CertifiedSnapshot snapshot = readSnapshot(object);
       if (snapshot.getStatement().getCommitIndex() > newest.getStatement().getCommitIndex()) {
         newest = snapshot;

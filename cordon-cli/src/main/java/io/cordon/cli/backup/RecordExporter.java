@@ -71,7 +71,7 @@ public final class RecordExporter {
           .listClients(backups.cluster().getGenesis())
           .values()
           .forEach(client -> writeLine("client", ExportFormat.formatClient(client)));
-      for (int object = 0; object < objectCount; object++) {
+      for (int object : backups.listObjects()) {
         long previousLineCount = lineCount;
         ObjectBackup backup = backups.readObject(object);
         backup.describeUncertifiedState().ifPresent(progress);
