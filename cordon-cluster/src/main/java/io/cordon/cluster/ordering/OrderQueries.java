@@ -61,6 +61,7 @@ public final class OrderQueries {
               .setReportedHeight(member.reportedHeight)
               .setInGracePeriod(state.getActiveMs() < graceEndMs)
               .setDomainLagging(lagMs > state.timeouts.maxLagMs)
+              .setComplainedAsSlow(member.slowComplaints.get(domain))
               .setComplained(member.complaints.get(domain)));
     }
     return status;

@@ -22,6 +22,10 @@ public final class MemberState {
   public final BitSet complaints;
 
   public final BitSet previousComplaints;
+
+  /** The domains whose latest complaint says that the member is only slow. */
+  public final BitSet slowComplaints;
+
   public ComplaintLevel complaintLevel;
 
   /** The last checkpoint height that the replica has reported, or that its join named. */
@@ -44,6 +48,7 @@ public final class MemberState {
     reportedHeight = record.getReportedHeight();
     complaints = BitSet.valueOf(record.getComplaints().asReadOnlyByteBuffer());
     previousComplaints = BitSet.valueOf(record.getPreviousComplaints().asReadOnlyByteBuffer());
+    slowComplaints = BitSet.valueOf(record.getSlowComplaints().asReadOnlyByteBuffer());
     complaintLevel = ComplaintLevel.values()[record.getComplaintLevel()];
   }
 
@@ -57,6 +62,7 @@ public final class MemberState {
         .setReportedHeight(reportedHeight)
         .setComplaints(ByteString.copyFrom(complaints.toByteArray()))
         .setPreviousComplaints(ByteString.copyFrom(previousComplaints.toByteArray()))
+        .setSlowComplaints(ByteString.copyFrom(slowComplaints.toByteArray()))
         .setComplaintLevel(complaintLevel.ordinal())
         .build();
   }
