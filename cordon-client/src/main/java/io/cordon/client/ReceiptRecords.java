@@ -75,6 +75,10 @@ public final class ReceiptRecords {
           "receipt has %d signatures, expected exactly %d",
           receipt.getSignaturesCount(), minimal.getSignaturesCount());
     }
+    if (receipt.getEndorsementsCount() > 0) {
+      throw new InvalidMessageException(
+          "receipt has endorsements, which are not canonical in a record");
+    }
     if (receipt.getResult().getStatus() != ResultStatus.RESULT_STATUS_EXECUTED) {
       throw new InvalidMessageException(
           "receipt has status %s, expected an execution", receipt.getResult().getStatus());

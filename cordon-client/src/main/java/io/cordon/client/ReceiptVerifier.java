@@ -1,6 +1,7 @@
 package io.cordon.client;
 
 import io.cordon.protocol.ClusterIdentity;
+import io.cordon.protocol.Endorsements;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.LruCache;
 import io.cordon.protocol.MessageDigests;
@@ -36,18 +37,20 @@ public final class ReceiptVerifier {
 
   private final long viewWindowMs;
   private final ResultHeaders resultHeaders;
+  private final EndorsementVerifier endorsements;
   private final LruCache<ResultHeader, CheckedSignatures> checkedHeaders =
       new LruCache<>(MAX_CACHED_HEADERS);
 
   public ReceiptVerifier(ClusterIdentity cluster) {
     viewWindowMs = cluster.getParameters().getViewWindowMs();
     resultHeaders = new ResultHeaders(cluster);
+    endorsements = new EndorsementVerifier(resultHeaders);
   }
 
   /**
-   * Returns {@code receipt} with exactly q valid signatures. They are from members of distinct
-   * domains, none of them excluded, in a view that was current at most the view window before
-   * {@code sendTimeMs}.
+   * Returns {@code receipt} with exactly q valid signatures and no endorsement. They are from
+   * members of distinct domains, none of them excluded, in a view that was current at most the view
+   * window before {@code sendTimeMs}.
    */
   public Receipt verifyReceipt(
       Request request, long sendTimeMs, Receipt receipt, CertifiedViews certified)
@@ -76,8 +79,26 @@ public final class ReceiptVerifier {
       }
     }
     return checked.quorum().size() == receipt.getSignaturesCount()
+            && receipt.getEndorsementsCount() == 0
         ? receipt
-        : receipt.toBuilder().clearSignatures().addAllSignatures(checked.quorum()).build();
+        : receipt.toBuilder()
+            .clearEndorsements()
+            .clearSignatures()
+            .addAllSignatures(checked.quorum())
+            .build();
+  }
+
+  /**
+   * Returns whether enough domains vouch for {@code verified}, a result of {@link #verifyReceipt},
+   * with {@code offeredEndorsements}.
+   */
+  public boolean hasEnoughDomains(
+      Receipt verified,
+      List<HeaderSignature> offeredEndorsements,
+      Roster roster,
+      int protocolVersion) {
+    return !Endorsements.isRequired(protocolVersion, roster, verified.getSignaturesCount())
+        || endorsements.isEndorsed(roster, verified, offeredEndorsements);
   }
 
   private View findCurrentView(ResultHeader header, long sendTimeMs, CertifiedViews certified)

@@ -8,6 +8,7 @@ import io.cordon.cluster.state.Placement;
 import io.cordon.cluster.state.ReplicaIds;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.Batches;
+import io.cordon.protocol.Endorsements;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.LocalClusterState;
@@ -30,10 +31,13 @@ import io.cordon.protocol.proto.Parameters;
 import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.proto.PurgatoryEntry;
 import io.cordon.protocol.proto.Removal;
+import io.cordon.protocol.proto.ResultHeader;
 import io.cordon.protocol.proto.SignedRequest;
+import io.cordon.protocol.proto.View;
 import io.cordon.protocol.proto.Vote;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -89,6 +93,12 @@ public final class LogDriver {
   long logTimeMs = 1_000_000;
   long transferMs;
   boolean checksRestore = true;
+
+  /**
+   * Endorsers repeat what q members report, even a wrong root, as a nondeterministic service can.
+   */
+  boolean submitsEndorsements = true;
+
   CommitEffects effects;
 
   private final Map<Integer, Payload.Builder> payloads = new HashMap<>();
@@ -268,6 +278,11 @@ public final class LogDriver {
       reportCheckpoints(clusterState.getGroup(object));
       requestJoins(object);
     }
+    for (int object = 0;
+        submitsEndorsements && object < cluster.getIdentity().getObjectCount();
+        object++) {
+      endorseCheckpoints(clusterState.getGroup(object));
+    }
     List<DomainBlock> blocks = new ArrayList<>(extraBlocks);
     for (int domain : clusterState.getRoster().getActiveDomains()) {
       if (!silentDomains.contains(domain)) {
@@ -357,6 +372,48 @@ public final class LogDriver {
         }
       }
     }
+  }
+
+  private void endorseCheckpoints(Group group) {
+    View view = group.getView();
+    if (!Endorsements.isRequired(clusterState, view)) {
+      return;
+    }
+    int object = view.getObject();
+    for (long height :
+        getCheckpointHeights(object).tailSet(getLatestCheckpoint(object).getHeight(), false)) {
+      List<ByteString> roots =
+          view.getMembersList().stream()
+              .map(
+                  member -> reportedRoots.getOrDefault(member.getReplicaId(), Map.of()).get(height))
+              .filter(Objects::nonNull)
+              .toList();
+      roots.stream()
+          .filter(root -> Collections.frequency(roots, root) >= Views.getQuorum(view))
+          .findFirst()
+          .ifPresent(
+              root ->
+                  clusterState.getRoster().getActiveDomains().stream()
+                      .filter(domain -> !silentDomains.contains(domain))
+                      .filter(domain -> !getMemberDomains(object).contains(domain))
+                      .filter(
+                          domain ->
+                              getPayload(domain).getCheckpointReportsCount()
+                                  < machine.getQuota(PayloadSection.CHECKPOINT_REPORTS))
+                      .limit(clusterState.getRoster().getMaxFaulty() + 1L - Views.getQuorum(view))
+                      .forEach(domain -> addEndorsement(domain, object, height, root)));
+    }
+  }
+
+  void addEndorsement(int domain, int object, long height, ByteString stateRoot) {
+    ResultHeader header =
+        ResultHeader.newBuilder()
+            .setObject(object)
+            .setHeight(height)
+            .setOrderHash(MessageDigests.hashOrderEntry(findEntry(object, height)))
+            .setStateRoot(stateRoot)
+            .build();
+    getPayload(domain).addCheckpointReports(Endorsements.createReport(header));
   }
 
   private TreeSet<Long> getCheckpointHeights(int object) {

@@ -145,6 +145,7 @@ public final class Node implements EventHandler {
           case CONSENSUS, CATCH_UP -> standby.isExpectedSender(host, channel);
           case REPLICA, TRANSFER -> replicas.isGroupPeer(host);
           case PROBE -> true;
+          case ENDORSEMENT -> replicas.isEndorsementPeer(host);
           // Any host may send these. A correct one does so rarely, within its domain's burst.
           case EVIDENCE, HISTORY -> false;
           case FAILOVER, FEED, SUBMISSION, CLIENT -> false;
@@ -161,7 +162,7 @@ public final class Node implements EventHandler {
     }
     try {
       switch (channel) {
-        case REPLICA, TRANSFER, PROBE -> replicas.onMessage(host, channel, message);
+        case REPLICA, TRANSFER, PROBE, ENDORSEMENT -> replicas.onMessage(host, channel, message);
         case EVIDENCE -> relay.onMessage(host, message);
         case FEED -> onFeedMessage(host, FeedMessages.parseMessage(context.cluster(), message));
         case CLIENT -> throw new InvalidMessageException("host %d used the CLIENT channel", host);
@@ -389,7 +390,8 @@ public final class Node implements EventHandler {
     @Override
     public List<Integer> getFollowedObjects() {
       return Stream.concat(
-              replicas.getHeldObjects().stream(),
+              Stream.concat(
+                  replicas.getHeldObjects().stream(), replicas.getEndorsedObjects().stream()),
               clusterState.getPlacedObjects(context.host()).stream().boxed())
           .distinct()
           .toList();

@@ -24,8 +24,19 @@ public final class ResultHeaders {
 
   private static final int MAX_CACHED_SIGNATURES = 8192;
 
-  /** A header that the replica {@code replicaId} has computed. */
-  public record Unsigned(long replicaId, ResultHeader header) {}
+  /**
+   * A header that the replica {@code replicaId}, or an endorser, has computed. An endorsement has
+   * another leaf, so it is valid neither as a member's signature nor in evidence.
+   */
+  public record Unsigned(long replicaId, ResultHeader header, boolean isEndorsement) {
+    public Unsigned(long replicaId, ResultHeader header) {
+      this(replicaId, header, /* isEndorsement= */ false);
+    }
+
+    public static Unsigned createEndorsement(ResultHeader header) {
+      return new Unsigned(/* replicaId= */ 0, header, /* isEndorsement= */ true);
+    }
+  }
 
   private record VerifiedRoot(int host, ByteString root) {}
 
@@ -48,8 +59,7 @@ public final class ResultHeaders {
     for (int start = 0; start < headers.size(); start += MAX_HEADERS_PER_SIGNATURE) {
       List<Unsigned> chunk =
           headers.subList(start, Math.min(headers.size(), start + MAX_HEADERS_PER_SIGNATURE));
-      MerkleTree tree =
-          new MerkleTree(chunk.stream().map(u -> hashLeaf(u.replicaId(), u.header())).toList());
+      MerkleTree tree = new MerkleTree(chunk.stream().map(ResultHeaders::hashLeaf).toList());
       ByteString signature = signer.signDigest(Purpose.RESULT_HEADER, tree.getRoot());
       for (int i = 0; i < chunk.size(); i++) {
         signedHeaders.add(
@@ -86,6 +96,23 @@ public final class ResultHeaders {
   /** Checks that the named host signed {@code header}. It does not check membership of a view. */
   public void verifyHeader(Roster roster, ResultHeader header, HeaderSignature signature)
       throws InvalidMessageException {
+    verifyLeaf(roster, new Unsigned(signature.getReplicaId(), header), signature);
+  }
+
+  /** Returns whether the named host signed {@code header}, as an endorser if replica_id is 0. */
+  public boolean isValidEndorsement(Roster roster, ResultHeader header, HeaderSignature signature) {
+    long replicaId = signature.getReplicaId();
+    try {
+      verifyLeaf(
+          roster, new Unsigned(replicaId, header, /* isEndorsement= */ replicaId == 0), signature);
+      return true;
+    } catch (InvalidMessageException e) {
+      return false;
+    }
+  }
+
+  private void verifyLeaf(Roster roster, Unsigned leaf, HeaderSignature signature)
+      throws InvalidMessageException {
     int maxHeaderCount =
         cluster.getGenesis().getFormatVersion() == 1
             ? MAX_HEADERS_PER_SIGNATURE_IN_VERSION_1
@@ -95,8 +122,7 @@ public final class ResultHeaders {
           "header signature covers %d headers, limit %d",
           signature.getPath().getLeafCount(), maxHeaderCount);
     }
-    ByteString root =
-        MerkleTree.computeRoot(hashLeaf(signature.getReplicaId(), header), signature.getPath());
+    ByteString root = MerkleTree.computeRoot(hashLeaf(leaf), signature.getPath());
     VerifiedRoot key = new VerifiedRoot(signature.getHost(), root);
     if (!signature.getSignature().equals(verifiedSignatures.get(key))) {
       cluster.verifyHostSignature(
@@ -105,8 +131,10 @@ public final class ResultHeaders {
     }
   }
 
-  private static ByteString hashLeaf(long replicaId, ResultHeader header) {
+  private static ByteString hashLeaf(Unsigned leaf) {
     return Digests.computeDigest(
-        Purpose.RESULT_HEADER, Digests.encodeLong(replicaId), header.toByteString());
+        leaf.isEndorsement() ? Purpose.ENDORSEMENT : Purpose.RESULT_HEADER,
+        Digests.encodeLong(leaf.replicaId()),
+        leaf.header().toByteString());
   }
 }

@@ -1,10 +1,13 @@
 package io.cordon.protocol;
 
+import io.cordon.protocol.crypto.Digests;
+import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.Checkpoint;
 import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.Standing;
 import io.cordon.protocol.proto.View;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +31,16 @@ public final class Views {
   public static boolean mayPrecedeRollback(Standing standing, long view) {
     return standing.getTimeUnconfirmed()
         || Long.compareUnsigned(view, standing.getRestartView()) < 0;
+  }
+
+  /** Returns the order of domains in which all clients prefer the proposers of {@code object}. */
+  public static Comparator<Integer> createProposerOrder(int object) {
+    return Comparator.comparingLong(
+        domain ->
+            Digests.computeDigest(
+                    Purpose.PLACEMENT, Digests.encodeLong((long) object << Integer.SIZE | domain))
+                .asReadOnlyByteBuffer()
+                .getLong());
   }
 
   /** Returns whether {@code host} has a member or a candidate of {@code group}. */

@@ -23,6 +23,7 @@ import io.cordon.replica.dispute.ExecutionProver;
 import io.cordon.replica.dispute.HeaderDisputes;
 import io.cordon.replica.dispute.HeaderInbox;
 import io.cordon.replica.dispute.OverdueReports;
+import io.cordon.replica.endorsement.EndorsementRequester;
 import io.cordon.replica.execution.ExecutionPipeline;
 import io.cordon.replica.host.ReplicaContext;
 import io.cordon.replica.ordering.Proposer;
@@ -69,6 +70,7 @@ final class Replica implements ExecutionPipeline.Listener {
   final HistoryFetcher fetcher;
   final Responder responder;
   final Asker asker;
+  final EndorsementRequester endorsements;
   private final CheckpointReporter reporter;
 
   private final ReplicaContext context;
@@ -116,6 +118,8 @@ final class Replica implements ExecutionPipeline.Listener {
     loader = new BaseStateLoader(context, role, snapshots, base, this::startExecution);
     voter = new Voter(context, role, batches, execution);
     proposer = new Proposer(context, role, batches, execution, voter);
+    endorsements =
+        new EndorsementRequester(context, role, order, batches, execution, checkpoints, proposer);
     fetcher =
         new HistoryFetcher(
             context, role, order, batches, height -> missingBatchClaims.submitClaim(this, height));
@@ -195,6 +199,7 @@ final class Replica implements ExecutionPipeline.Listener {
     fetcher.handleTick();
     voter.repeatVotes(/* all= */ false);
     proposer.handleTick();
+    endorsements.handleTick();
     responder.answerDemands();
     if (role.isMember() || role.isCandidate()) {
       asker.askWitnesses(
@@ -226,6 +231,7 @@ final class Replica implements ExecutionPipeline.Listener {
   public void handleExecuted(OrderEntry entry, ExecutedBatch executed) {
     checkpoints.recordExecuted(entry, executed.state());
     proposer.recordExecuted(entry, executed);
+    endorsements.recordExecuted(entry, executed.state());
     if (batches.findBatch(entry.getBatchDigest()) instanceof StoredBatch stored) {
       proposer.chargeBatch(stored, /* redundant= */ executed.newRequestCount() == 0);
     }
@@ -260,6 +266,7 @@ final class Replica implements ExecutionPipeline.Listener {
     execution.stopExecution();
     snapshots.stopWork();
     prover.stopProofs();
+    endorsements.stopRequests();
   }
 
   /**

@@ -31,6 +31,7 @@ import io.cordon.protocol.proto.StateOffers;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.ClientConnection;
 import io.cordon.protocol.runtime.HostContext;
+import io.cordon.replica.endorsement.Endorser;
 import io.cordon.replica.host.InitialStateSource;
 import io.cordon.replica.host.ReplicaContext;
 import io.cordon.replica.host.ReplicaOutputs;
@@ -38,6 +39,8 @@ import io.cordon.replica.ordering.ClientCall;
 import io.cordon.replica.probe.Witness;
 import io.cordon.replica.proto.ChunkReply;
 import io.cordon.replica.proto.Demand;
+import io.cordon.replica.proto.EndorsementMessage;
+import io.cordon.replica.proto.ObjectHeight;
 import io.cordon.replica.proto.ProbeMessage;
 import io.cordon.replica.proto.ReplicaMessage;
 import io.cordon.replica.proto.TransferMessage;
@@ -45,6 +48,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -61,6 +65,7 @@ public final class ReplicaHost {
   private final LocalStates localStates;
   private final UnlistedSources unlistedSources;
   private final Witness witness;
+  private final Endorser endorser;
   private final long startTimeMs;
   private final long processId;
   private final SourceLimiter sampleLimiter = new SourceLimiter(/* tokensPerSecond= */ 1024);
@@ -80,6 +85,7 @@ public final class ReplicaHost {
     transferServer = new TransferServer(context, replicas);
     localStates = new LocalStates(context, replicas);
     unlistedSources = new UnlistedSources(context, replicas);
+    endorser = new Endorser(context);
     witness =
         new Witness(
             context.probes,
@@ -91,6 +97,7 @@ public final class ReplicaHost {
   public void start() {
     replicas.recoverCopies();
     witness.start();
+    endorser.start();
     new ProgressReporter(context, replicas).start();
     context.environment.scheduleRepeating(ReplicaContext.TICK_MS, replicas::handleTick);
     context.environment.scheduleRepeating(
@@ -112,6 +119,7 @@ public final class ReplicaHost {
     context.feed.recordUpdate();
     context.configs.addConfigs(update.getConfigsList());
     replicas.applyUpdate(update);
+    endorser.applyUpdate(update);
     context.configs.deleteUnusedConfigs(this::streamConfigDigests);
   }
 
@@ -141,7 +149,7 @@ public final class ReplicaHost {
     replicas.submitResignations();
   }
 
-  /** Handles untrusted bytes on the REPLICA, TRANSFER or PROBE channel. */
+  /** Handles untrusted bytes on the REPLICA, TRANSFER, PROBE or ENDORSEMENT channel. */
   public void onMessage(int host, Channel channel, ByteString message) {
     try {
       switch (channel) {
@@ -151,6 +159,9 @@ public final class ReplicaHost {
             handleTransferMessage(host, Messages.parseMessage(TransferMessage.parser(), message));
         case PROBE ->
             handleProbeMessage(host, Messages.parseMessage(ProbeMessage.parser(), message));
+        case ENDORSEMENT ->
+            handleEndorsementMessage(
+                host, Messages.parseMessage(EndorsementMessage.parser(), message));
         default ->
             throw new IllegalArgumentException("channel " + channel + " is not for replicas");
       }
@@ -162,6 +173,16 @@ public final class ReplicaHost {
   /** Takes the answer to {@link ReplicaOutputs#sendOrderQuery}. */
   public void onOrderStatus(OrderStatus status) {
     witness.applyStatus(status);
+    endorser.applyStatus(status);
+  }
+
+  /** See {@link Endorser#isExpectedSender}. */
+  public boolean isEndorsementPeer(int host) {
+    return endorser.isExpectedSender(host);
+  }
+
+  public Set<Integer> getEndorsedObjects() {
+    return endorser.getFollowedObjects();
   }
 
   /** Returns whether {@code host} is a recent peer or a source of a local copy. */
@@ -323,6 +344,28 @@ public final class ReplicaHost {
         member.responder.acceptDemand(host, demand);
       }
     }
+  }
+
+  private void handleEndorsementMessage(int host, EndorsementMessage message) {
+    if (!context.clusterState.getRoster().isActiveHost(host)) {
+      return;
+    }
+    endorser.handleMessage(host, message);
+    for (SignedHeader endorsement : message.getEndorsementsList()) {
+      replicas
+          .getCopies(endorsement.getHeader().getObject())
+          .forEach(copy -> copy.endorsements.acceptEndorsement(host, endorsement));
+    }
+    for (ObjectHeight missing : message.getMissingProofsList()) {
+      if (replicas.findMember(missing.getObject()) instanceof Replica member) {
+        member.endorsements.sendMissingProofs(host, missing.getHeight());
+      }
+    }
+    for (int object : new TreeSet<>(message.getOfferedObjectsList())) {
+      replicas.getCopies(object).forEach(copy -> copy.endorsements.acceptOffer(host));
+    }
+    handleTransferMessage(
+        host, TransferMessage.newBuilder().addAllBatches(message.getBatchesList()).build());
   }
 
   private void handleTransferMessage(int host, TransferMessage message) {

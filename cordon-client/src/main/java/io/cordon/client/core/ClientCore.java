@@ -89,7 +89,6 @@ public final class ClientCore {
     hedging = new HedgePolicy(environment.getMonotonicTimeMs());
     proposers = new ProposerSelector(cluster.getObjectCount(), health);
     tracker = new StateTracker(cluster, environment, health, this::sweepRequests);
-    checker = new ReceiptChecker(environment, verifier, tracker.floors);
     this.session = session;
     tagger = new RequestTagger(session, environment);
     auditor =
@@ -98,6 +97,7 @@ public final class ClientCore {
             tracker::getRoster,
             tracker::getState,
             () -> tracker.findStaleReason() == null);
+    checker = new ReceiptChecker(environment, verifier, tracker, auditor);
   }
 
   /** Starts following the certified state. It is the first event. */

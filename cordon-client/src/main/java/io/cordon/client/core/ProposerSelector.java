@@ -1,8 +1,6 @@
 package io.cordon.client.core;
 
 import io.cordon.protocol.Views;
-import io.cordon.protocol.crypto.Digests;
-import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.View;
 import java.util.Arrays;
@@ -144,17 +142,12 @@ final class ProposerSelector {
       entry.viewNumber = view.getNumber();
       entry.rankedHosts =
           view.getMembersList().stream()
-              .sorted(Comparator.comparingLong(member -> computeRank(view, member)))
+              .sorted(
+                  Comparator.comparing(
+                      Member::getDomain, Views.createProposerOrder(view.getObject())))
               .map(Member::getHost)
               .toList();
     }
     return entry;
-  }
-
-  private static long computeRank(View view, Member member) {
-    long key = (long) view.getObject() << Integer.SIZE | member.getDomain();
-    return Digests.computeDigest(Purpose.PLACEMENT, Digests.encodeLong(key))
-        .asReadOnlyByteBuffer()
-        .getLong();
   }
 }

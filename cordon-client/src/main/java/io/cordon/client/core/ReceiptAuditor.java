@@ -151,17 +151,31 @@ public final class ReceiptAuditor {
   void addReceipt(VerifiedState state, PendingRequest pending, Receipt receipt) {
     Request request = pending.request.getRequest();
     ResultHeader header = receipt.getHeader();
+    startAudit(state, pending, receipt)
+        .receipts
+        .add(
+            new RevokedReceipt(
+                request.getClient(),
+                request.getRequestId(),
+                header.getObject(),
+                header.getHeight()));
+  }
+
+  /** Audits a receipt with q valid signatures that was not returned, and so is never revoked. */
+  void addUnendorsedReceipt(VerifiedState state, PendingRequest pending, Receipt receipt) {
+    startAudit(state, pending, receipt);
+  }
+
+  private Audit startAudit(VerifiedState state, PendingRequest pending, Receipt receipt) {
     Audit audit =
         auditsByDigest.computeIfAbsent(
-            MessageDigests.hashResultHeader(header),
+            MessageDigests.hashResultHeader(receipt.getHeader()),
             _ -> createAudit(state, receipt, pending.attempts.getFirst().firstSendMs));
-    audit.receipts.add(
-        new RevokedReceipt(
-            request.getClient(), request.getRequestId(), header.getObject(), header.getHeight()));
     if (auditsByDigest.size() > MAX_AUDITS) {
       auditsByDigest.pollFirstEntry();
     }
     startTimer();
+    return audit;
   }
 
   void onResult(int host, AuditResult result) {

@@ -10,22 +10,32 @@ import io.cordon.protocol.proto.ResultHeader;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Accepts a receipt that verifies, and whose header a member could prove wrong. */
+/**
+ * Accepts a receipt that verifies, that enough domains vouch for, and whose header a member could
+ * prove wrong.
+ */
 final class ReceiptChecker {
   /** A header has four digests and three numbers. Members drop a padded one unread. */
   private static final int MAX_HEADER_BYTES = 4 * (Digests.DIGEST_BYTES + 2) + 3 * 11;
 
+  /** A receipt that has q valid signatures and too few endorsements comes with an error. */
   private record Verification(@Nullable Receipt receipt, String error) {}
 
   private final ClientEnvironment environment;
   private final ReceiptVerifier verifier;
-  private final HeightFloors floors;
+  private final StateTracker tracker;
+  private final ReceiptAuditor auditor;
   private final ReceiptForwarder forwarder;
 
-  ReceiptChecker(ClientEnvironment environment, ReceiptVerifier verifier, HeightFloors floors) {
+  ReceiptChecker(
+      ClientEnvironment environment,
+      ReceiptVerifier verifier,
+      StateTracker tracker,
+      ReceiptAuditor auditor) {
     this.environment = environment;
     this.verifier = verifier;
-    this.floors = floors;
+    this.tracker = tracker;
+    this.auditor = auditor;
     forwarder = new ReceiptForwarder(environment);
   }
 
@@ -40,8 +50,9 @@ final class ReceiptChecker {
     int object = pending.getObject();
     Request request = pending.request.getRequest();
     long sendTimeMs = pending.firstSendLogTimeMs;
+    int protocolVersion = tracker.getProtocolVersion();
     long floorHeight =
-        floors.getFloorHeight(
+        tracker.floors.getFloorHeight(
             object, pending.attempts.getFirst().firstSendMs, environment.getMonotonicTimeMs());
     environment.compute(
         object + Long.hashCode(receipt.getHeader().getHeight()),
@@ -49,15 +60,24 @@ final class ReceiptChecker {
           try {
             checkAuditable(receipt.getHeader(), floorHeight);
             var views = new ReceiptVerifier.CertifiedViews(state, object);
+            Receipt verified = verifier.verifyReceipt(request, sendTimeMs, receipt, views);
+            boolean endorsed =
+                verifier.hasEnoughDomains(
+                    verified, receipt.getEndorsementsList(), state.getRoster(), protocolVersion);
             return new Verification(
-                verifier.verifyReceipt(request, sendTimeMs, receipt, views), "");
+                verified, endorsed ? "" : "invalid receipt: at most f domains vouch for it");
           } catch (InvalidMessageException e) {
             return new Verification(null, "invalid receipt: " + e.getMessage());
           }
         },
         verification -> {
-          if (verification.receipt() != null) {
+          if (verification.receipt() != null && verification.error().isEmpty()) {
             onAccepted.accept(verification.receipt());
+          } else if (verification.receipt() != null) {
+            // A correct proposer can know of an exclusion that has lowered f.
+            tracker.requestRefresh();
+            auditor.addUnendorsedReceipt(state, pending, verification.receipt());
+            onRejected.accept(verification.error());
           } else {
             forwarder.reportRejectedReceipt(state, object, proposer, receipt);
             onRejected.accept(verification.error());

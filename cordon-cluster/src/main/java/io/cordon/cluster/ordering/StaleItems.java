@@ -5,6 +5,7 @@ import io.cordon.cluster.state.GroupState;
 import io.cordon.cluster.state.MemberState;
 import io.cordon.cluster.state.OrderChain;
 import io.cordon.cluster.state.VoteTallies;
+import io.cordon.protocol.Endorsements;
 import io.cordon.protocol.proto.CheckpointReport;
 import io.cordon.protocol.proto.Vote;
 
@@ -40,6 +41,10 @@ public final class StaleItems {
   }
 
   private boolean isStaleReport(CheckpointReport report) {
+    if (Endorsements.isEndorsement(report)) {
+      return !(state.findGroupOfReplica(report.getReplicaId()) instanceof GroupState group)
+          || report.getHeight() <= group.checkpoints.getLatestHeight();
+    }
     return !(state.findGroupOfReplica(report.getReplicaId()) instanceof GroupState group
         && group.findMember(report.getReplicaId()) instanceof MemberState member
         && (report.getHeight() > member.reportedHeight

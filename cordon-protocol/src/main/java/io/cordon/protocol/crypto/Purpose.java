@@ -41,7 +41,8 @@ public enum Purpose {
   SESSION_KEY,
   PROBE_RESERVATION,
   PROBE_GAP,
-  REQUEST_TAG;
+  REQUEST_TAG,
+  ENDORSEMENT;
 
   @SuppressWarnings("ImmutableEnumChecker") // Never written and never leaves the package.
   final byte[] tag =

@@ -23,7 +23,9 @@ public enum Channel {
   /** {@code ClientMessage} and {@code ManagerMessage}. The limit applies to the latter. */
   CLIENT(10, 32 << 20, false, false),
   /** Probes, their answers and relayed batches and headers, between any two hosts. */
-  PROBE(11, 4 << 20, false, false);
+  PROBE(11, 4 << 20, false, false),
+  /** Proofs of single heights for hosts outside a group, and their endorsements. */
+  ENDORSEMENT(12, 16 << 20, true, false);
 
   private final int wireId;
   private final int maxMessageBytes;

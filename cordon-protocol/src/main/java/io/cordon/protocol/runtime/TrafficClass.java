@@ -9,7 +9,7 @@ public enum TrafficClass {
   OWN_DOMAIN(/* quantumMs= */ 8, /* sharePercent= */ 0, /* burstMs= */ 0),
   /** Messages of the other domains' current validators. */
   BLOCKS(/* quantumMs= */ 16, /* sharePercent= */ 100, /* burstMs= */ 250),
-  /** Batches and headers from the hosts of a common group. */
+  /** Batches and headers from the hosts of a common group, and its endorsements. */
   GROUPS(/* quantumMs= */ 8, /* sharePercent= */ 300, /* burstMs= */ 250),
   /** Probes and their answers, which any host may send. */
   PROBES(/* quantumMs= */ 4, /* sharePercent= */ 60, /* burstMs= */ 250),
@@ -47,7 +47,7 @@ public enum TrafficClass {
     return switch (channel) {
       case FAILOVER, FEED, SUBMISSION -> OWN_DOMAIN;
       case CONSENSUS -> BLOCKS;
-      case REPLICA -> GROUPS;
+      case REPLICA, ENDORSEMENT -> GROUPS;
       case PROBE -> PROBES;
       case CLIENT -> CLIENTS;
       case CATCH_UP, TRANSFER, EVIDENCE, HISTORY -> REPAIR;

@@ -39,10 +39,19 @@ public final class HeaderSigner {
 
   /** Does nothing before {@link ReplicaOutputs#isHistoryConfirmed}, as if the header were lost. */
   public void signHeader(long replicaId, ResultHeader header, Consumer<SignedHeader> callback) {
+    queueHeader(new ResultHeaders.Unsigned(replicaId, header), callback);
+  }
+
+  /** As {@link #signHeader}, for a header that this host has computed as an endorser. */
+  public void signEndorsement(ResultHeader header, Consumer<SignedHeader> callback) {
+    queueHeader(ResultHeaders.Unsigned.createEndorsement(header), callback);
+  }
+
+  private void queueHeader(ResultHeaders.Unsigned header, Consumer<SignedHeader> callback) {
     if (!outputs.isHistoryConfirmed()) {
       return;
     }
-    headers.add(new ResultHeaders.Unsigned(replicaId, header));
+    headers.add(header);
     callbacks.add(callback);
     scheduleFlush();
   }

@@ -7,6 +7,7 @@ import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.proto.SignedHeader;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.Environment;
+import io.cordon.replica.proto.EndorsementMessage;
 import io.cordon.replica.proto.ProbeMessage;
 import io.cordon.replica.proto.ReplicaMessage;
 import io.cordon.replica.proto.TransferMessage;
@@ -52,6 +53,10 @@ public final class Outbox {
 
   void sendProbe(int host, ProbeMessage.Builder items) {
     appendItem(new Destination(host, Channel.PROBE), items.build().toByteString());
+  }
+
+  public void sendEndorsement(int host, EndorsementMessage.Builder items) {
+    appendItem(new Destination(host, Channel.ENDORSEMENT), items.build().toByteString());
   }
 
   public void sendTransfer(int host, TransferMessage.Builder items) {

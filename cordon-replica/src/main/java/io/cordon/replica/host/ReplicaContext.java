@@ -13,6 +13,7 @@ import io.cordon.protocol.proto.SignedHeader;
 import io.cordon.protocol.runtime.DomainLimiter;
 import io.cordon.protocol.runtime.Environment;
 import io.cordon.protocol.runtime.HostContext;
+import io.cordon.replica.endorsement.SlowSigners;
 import io.cordon.replica.probe.ProbeContext;
 import io.cordon.replica.store.BatchCache;
 
@@ -74,6 +75,7 @@ public final class ReplicaContext {
 
   public final SnapshotQueue snapshotQueue = new SnapshotQueue();
   public final BatchCache batchCache = new BatchCache();
+  public final SlowSigners slowSigners = new SlowSigners();
 
   private final ResultHeaders resultHeaders;
   private final ResultHeaders disputedHeaders;
@@ -143,6 +145,11 @@ public final class ReplicaContext {
   /** Verifies the signature of {@code header}. It may run off the event loop. */
   public boolean isValidHeader(Roster roster, SignedHeader header) {
     return resultHeaders.isValidHeader(roster, header);
+  }
+
+  /** As {@link #isValidHeader}, for an endorsement. */
+  public boolean isValidEndorsement(Roster roster, SignedHeader header) {
+    return resultHeaders.isValidEndorsement(roster, header.getHeader(), header.getSignature());
   }
 
   /** As {@link #isValidHeader}, but counts toward the cost of sanctions. */

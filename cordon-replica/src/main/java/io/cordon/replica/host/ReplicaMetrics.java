@@ -11,6 +11,8 @@ public final class ReplicaMetrics {
   public final LongConsumer probeRequests;
   public final LongConsumer executedBatches;
   public final LongConsumer fetchedBatches;
+  public final LongConsumer endorsedHeights;
+  public final LongConsumer proofBytes;
   public final LongConsumer transferredBytes;
   public final LongConsumer snapshots;
   final LongConsumer accusations;
@@ -25,6 +27,11 @@ public final class ReplicaMetrics {
     executedBatches = metrics.registerCounter("replica_executed_batches", "Batches executed");
     fetchedBatches =
         metrics.registerCounter("replica_fetched_batches", "Ordered batches fetched from peers");
+    endorsedHeights =
+        metrics.registerCounter("replica_endorsed_heights", "Heights executed as an endorser");
+    proofBytes =
+        metrics.registerCounter(
+            "replica_sent_proof_bytes", "Batches and state proofs sent to endorsers");
     transferredBytes =
         metrics.registerCounter("replica_transferred_bytes", "Verified state chunk bytes received");
     snapshots = metrics.registerCounter("replica_snapshots", "State snapshots made durable");

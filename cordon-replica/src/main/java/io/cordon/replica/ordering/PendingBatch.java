@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.cordon.execution.ExecutedBatch;
 import io.cordon.protocol.crypto.MerkleTree;
 import io.cordon.protocol.proto.Batch;
-import io.cordon.protocol.proto.HeaderSignature;
 import io.cordon.protocol.proto.Receipt;
 import io.cordon.protocol.proto.Result;
 import io.cordon.protocol.proto.ResultHeader;
@@ -22,12 +21,11 @@ final class PendingBatch {
       this(executed.header(), executed.results(), executed.resultsTree());
     }
 
-    Receipt.Builder createReceipt(int index, List<HeaderSignature> signatures) {
-      return Receipt.newBuilder()
+    Receipt.Builder createReceipt(int index, Receipt signatures) {
+      return signatures.toBuilder()
           .setResult(results.get(index))
           .setPath(resultsTree.createPath(index))
-          .setHeader(header)
-          .addAllSignatures(signatures);
+          .setHeader(header);
     }
   }
 

@@ -8,9 +8,9 @@ import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.Group;
-import io.cordon.protocol.proto.HeaderSignature;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.OrderEntry;
+import io.cordon.protocol.proto.Receipt;
 import io.cordon.protocol.proto.RefusalReason;
 import io.cordon.replica.execution.ExecutionPipeline;
 import io.cordon.replica.host.ReplicaContext;
@@ -387,7 +387,7 @@ public final class Proposer {
   }
 
   private void sendReceipts(
-      PendingBatch pending, PendingBatch.Outcome outcome, List<HeaderSignature> signatures) {
+      PendingBatch pending, PendingBatch.Outcome outcome, Receipt signatures) {
     if (!pendingBatches.remove(pending.getDigest(), pending)) {
       return;
     }

@@ -10,6 +10,7 @@ import io.cordon.node.proto.HistoryMessage;
 import io.cordon.protocol.proto.ClientMessage;
 import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.runtime.Channel;
+import io.cordon.replica.proto.EndorsementMessage;
 import io.cordon.replica.proto.ProbeMessage;
 import io.cordon.replica.proto.ReplicaMessage;
 import io.cordon.replica.proto.TransferMessage;
@@ -41,6 +42,7 @@ final class Traffic {
       case SUBMISSION -> Payload.getDefaultInstance();
       case REPLICA -> ReplicaMessage.getDefaultInstance();
       case PROBE -> ProbeMessage.getDefaultInstance();
+      case ENDORSEMENT -> EndorsementMessage.getDefaultInstance();
       case TRANSFER -> TransferMessage.getDefaultInstance();
       case EVIDENCE -> RelayMessage.getDefaultInstance();
       case HISTORY -> HistoryMessage.getDefaultInstance();

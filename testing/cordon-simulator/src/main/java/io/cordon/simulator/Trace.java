@@ -17,6 +17,7 @@ import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.EventHandler;
+import io.cordon.replica.proto.EndorsementMessage;
 import io.cordon.replica.proto.ProbeMessage;
 import io.cordon.replica.proto.ReplicaMessage;
 import io.cordon.replica.proto.TransferMessage;
@@ -130,6 +131,7 @@ final class Trace {
           case REPLICA -> ReplicaMessage.parser();
           case TRANSFER -> TransferMessage.parser();
           case PROBE -> ProbeMessage.parser();
+          case ENDORSEMENT -> EndorsementMessage.parser();
           case EVIDENCE, HISTORY, CLIENT -> null;
         };
     try {

@@ -30,7 +30,8 @@ public final class BoundsChecker {
               Map.entry("replica_queued_request_jobs", 1_000L),
               Map.entry("replica_state_versions", 500L),
               Map.entry("replica_unanswered_calls", 4_000L),
-              Map.entry("replica_waiting_headers", 4_000L)));
+              Map.entry("replica_waiting_headers", 4_000L),
+              Map.entry("replica_waiting_proof_bytes", 64L << 20)));
 
   /** The limits on copies and their records are for this many objects, and scale above it. */
   private static final int BASE_OBJECT_COUNT = 12;
@@ -69,7 +70,7 @@ public final class BoundsChecker {
       case CONSENSUS_EPOCHS, EVIDENCE, LISTED_EVIDENCE -> 100;
       case REPLICA_STATE, REPLICA_SNAPSHOTS -> 100 * copyFactor;
       case CONSENSUS_BLOCKS, MANAGEMENT_HISTORY -> 2_500;
-      case REPLICA_BATCHES, REPLICA_ORDER -> 5_000;
+      case REPLICA_BATCHES, REPLICA_ORDER, ENDORSED_BATCHES -> 5_000;
     };
   }
 

@@ -1,0 +1,58 @@
+package io.cordon.protocol;
+
+import io.cordon.protocol.proto.CheckpointReport;
+import io.cordon.protocol.proto.HeaderSignature;
+import io.cordon.protocol.proto.ResultHeader;
+import io.cordon.protocol.proto.View;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * The rule that more than f domains must vouch for a result or a checkpoint. Domains without a
+ * member supply the difference as endorsements.
+ */
+public final class Endorsements {
+  private Endorsements() {}
+
+  /** Returns whether {@code quorum} members are too few domains. */
+  public static boolean isRequired(int protocolVersion, Roster roster, int quorum) {
+    return protocolVersion > Limits.PROTOCOL_VERSION_3 && quorum <= roster.getMaxFaulty();
+  }
+
+  public static boolean isRequired(LocalClusterState clusterState, View view) {
+    return isRequired(
+        clusterState.getStanding().getProtocolVersion(),
+        clusterState.getRoster(),
+        Views.getQuorum(view));
+  }
+
+  /**
+   * Returns an endorser's report of a checkpoint. Its replica_id is the object's index, which no
+   * replica has. It covers one height, and so is true whatever the earlier heights were.
+   */
+  public static CheckpointReport createReport(ResultHeader header) {
+    return CheckpointReport.newBuilder()
+        .setReplicaId(header.getObject())
+        .setHeight(header.getHeight())
+        .setOrderHash(header.getOrderHash())
+        .setStateRoot(header.getStateRoot())
+        .setStartHeight(header.getHeight() - 1)
+        .setStartStateRoot(header.getPreviousStateRoot())
+        .build();
+  }
+
+  public static boolean isEndorsement(CheckpointReport report) {
+    return report.getReplicaId() >= 0 && report.getReplicaId() < Limits.MAX_OBJECTS;
+  }
+
+  /** Returns the domains of the active hosts that {@code signatures} name. */
+  public static BitSet collectDomains(Roster roster, List<HeaderSignature> signatures) {
+    BitSet domains = new BitSet();
+    for (HeaderSignature signature : signatures) {
+      if (roster.isActiveHost(signature.getHost())) {
+        domains.set(roster.getDomainOf(signature.getHost()));
+      }
+    }
+    return domains;
+  }
+}

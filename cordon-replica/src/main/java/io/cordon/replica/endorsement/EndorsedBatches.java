@@ -1,0 +1,124 @@
+package io.cordon.replica.endorsement;
+
+import com.google.protobuf.ByteString;
+import io.cordon.protocol.Messages;
+import io.cordon.protocol.Views;
+import io.cordon.protocol.proto.Batch;
+import io.cordon.protocol.proto.Group;
+import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.runtime.Storage;
+import io.cordon.protocol.runtime.StorageKey;
+import io.cordon.protocol.runtime.Table;
+import io.cordon.replica.host.ReplicaContext;
+import io.cordon.replica.proto.BatchRequest;
+import io.cordon.replica.proto.EndorsementMessage;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Stores the batches of one object that this host has endorsed, until they are settled. The host
+ * can be their only correct holder, so it offers them to the replicas that may lack them.
+ */
+final class EndorsedBatches {
+  static final int MAX_REQUESTED_HEIGHTS = 64;
+  private static final int MAX_REPLY_BYTES = 256 << 10;
+
+  private final ReplicaContext context;
+  private final Storage storage;
+  private final int object;
+
+  /** Each offer allows one request. */
+  private final Set<Integer> offeredHosts = new HashSet<>();
+
+  /** The highest stored height, or 0. */
+  private long lastHeight;
+
+  private long settledHeight;
+  private long lastProgressMs;
+
+  EndorsedBatches(ReplicaContext context, int object) {
+    this.context = context;
+    this.object = object;
+    storage = context.environment.getLogStorage();
+  }
+
+  boolean isEmpty() {
+    return lastHeight == 0;
+  }
+
+  void recordStored(long height) {
+    if (isEmpty()) {
+      lastProgressMs = context.getNowMs();
+    }
+    lastHeight = Math.max(lastHeight, height);
+  }
+
+  void storeBatch(long height, Batch batch) {
+    if (height > settledHeight) {
+      storage.put(createKey(height), batch.toByteString());
+      recordStored(height);
+    }
+  }
+
+  void deleteSettled(long newSettledHeight) {
+    if (newSettledHeight > settledHeight) {
+      settledHeight = newSettledHeight;
+      lastProgressMs = context.getNowMs();
+      if (!isEmpty()) {
+        storage.deleteRange(Table.ENDORSED_BATCHES, object, 0, settledHeight);
+        lastHeight = lastHeight > settledHeight ? lastHeight : 0;
+      }
+    }
+  }
+
+  /**
+   * Sends an offer to each member that delays settling. Without a quorum it sends one to every
+   * member and candidate, because the log may be about to abandon a batch that they lack.
+   */
+  void sendOffers(Group group) {
+    offeredHosts.clear();
+    if (isEmpty()) {
+      return;
+    }
+    List<Member> recipients = new ArrayList<>(group.getView().getMembersList());
+    long overdueMs = 3L * context.cluster.getParameters().getCheckpointIntervalMs();
+    if (!Views.hasQuorum(group.getView())) {
+      recipients.addAll(group.getCandidatesList());
+    } else if (context.getNowMs() - lastProgressMs > overdueMs
+        && group.getReportedHeightsCount() == recipients.size()) {
+      recipients.removeIf(
+          member -> Views.getReportedHeight(group, member.getReplicaId()) > settledHeight);
+    } else {
+      return;
+    }
+    for (Member recipient : recipients) {
+      offeredHosts.add(recipient.getHost());
+      context.outbox.sendEndorsement(
+          recipient.getHost(), EndorsementMessage.newBuilder().addOfferedObjects(object));
+    }
+  }
+
+  void serveRequest(int host, BatchRequest request) {
+    if (request.getHeightsCount() > MAX_REQUESTED_HEIGHTS || !offeredHosts.remove(host)) {
+      return;
+    }
+    int byteCount = 0;
+    for (long height : request.getHeightsList()) {
+      if (height > 0
+          && byteCount < MAX_REPLY_BYTES
+          && storage.get(createKey(height)) instanceof ByteString bytes) {
+        byteCount += bytes.size();
+        context.outbox.sendEndorsement(
+            host,
+            EndorsementMessage.newBuilder()
+                .addBatches(Messages.parseTrusted(Batch.parser(), bytes)));
+      }
+    }
+  }
+
+  private StorageKey createKey(long height) {
+    return new StorageKey(Table.ENDORSED_BATCHES, object, height);
+  }
+}

@@ -1,0 +1,332 @@
+package io.cordon.replica.endorsement;
+
+import io.cordon.execution.ObjectState;
+import io.cordon.protocol.Endorsements;
+import io.cordon.protocol.Limits;
+import io.cordon.protocol.Views;
+import io.cordon.protocol.proto.Checkpoint;
+import io.cordon.protocol.proto.Group;
+import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.OrderEntry;
+import io.cordon.protocol.proto.SignedHeader;
+import io.cordon.protocol.proto.View;
+import io.cordon.replica.execution.ExecutionPipeline;
+import io.cordon.replica.host.ReplicaContext;
+import io.cordon.replica.ordering.Proposer;
+import io.cordon.replica.ordering.SignatureCollector;
+import io.cordon.replica.proto.BatchRequest;
+import io.cordon.replica.proto.EndorsementMessage;
+import io.cordon.replica.proto.ObjectHeight;
+import io.cordon.replica.store.BatchStore;
+import io.cordon.replica.store.CheckpointTracker;
+import io.cordon.replica.store.OrderLog;
+import io.cordon.replica.store.ReplicaRole;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Obtains the endorsements that one member needs: for the receipts of its own batches, and for a
+ * checkpoint that q members have reported and the log has not certified.
+ */
+public final class EndorsementRequester {
+  private static final long MIN_TIMEOUT_MS = 100;
+  private static final long MAX_TIMEOUT_MS = 2_000;
+  private static final long MIN_CHECKPOINT_TIMEOUT_MS = 250;
+
+  /**
+   * Each new signature restarts a timeout, up to this multiple, so load alone adds no endorsers.
+   */
+  private static final int MAX_TIMEOUT_FACTOR = 3;
+
+  private static final int MAX_DOUBLINGS = 4;
+
+  /** An endorser gets the proof of a height again only after this interval. */
+  private static final long RESEND_INTERVAL_MS = 1_000;
+
+  /** A height for which endorsements are awaited. */
+  private static final class Demand {
+    long height;
+    final Set<Integer> askedHosts = new LinkedHashSet<>();
+    final Set<Integer> answeredHosts = new HashSet<>();
+
+    /** The members and endorsers that had not signed at a timeout. */
+    final Set<Integer> overdueHosts = new LinkedHashSet<>();
+
+    long askedAtMs;
+    long progressAtMs;
+    int signerCount;
+    int timeoutCount;
+
+    Demand(long height, long nowMs) {
+      this.height = height;
+      askedAtMs = nowMs;
+      progressAtMs = nowMs;
+    }
+  }
+
+  /** What one endorser has been asked for, and the missing proofs that it was last sent. */
+  private static final class Peer {
+    long requestedHeight;
+    long resentHeight;
+    long resentAtMs;
+  }
+
+  private final ReplicaContext context;
+  private final ReplicaRole role;
+  private final OrderLog order;
+  private final BatchStore batches;
+  private final Proposer proposer;
+  private final ProofSender proofs;
+  private final EndorserSelector selector;
+  private final TreeMap<Long, Demand> receiptDemands = new TreeMap<>();
+  private final Map<Long, SignatureCollector> collectors = new HashMap<>();
+  private final Map<Integer, Peer> peersByHost = new HashMap<>();
+  private @Nullable Demand checkpointDemand;
+
+  public EndorsementRequester(
+      ReplicaContext context,
+      ReplicaRole role,
+      OrderLog order,
+      BatchStore batches,
+      ExecutionPipeline execution,
+      CheckpointTracker checkpoints,
+      Proposer proposer) {
+    this.context = context;
+    this.role = role;
+    this.order = order;
+    this.batches = batches;
+    this.proposer = proposer;
+    proofs = new ProofSender(context, execution, checkpoints);
+    selector = new EndorserSelector(context);
+  }
+
+  /** Call it after {@link Proposer#recordExecuted}. */
+  public void recordExecuted(OrderEntry entry, ObjectState state) {
+    if (!Endorsements.isRequired(context.clusterState, role.findViewAt(entry))) {
+      return;
+    }
+    proofs.addState(entry.getHeight(), state);
+    if (proposer.findCollector(entry) instanceof SignatureCollector collector) {
+      Demand demand = new Demand(entry.getHeight(), context.getNowMs());
+      receiptDemands.put(demand.height, demand);
+      collectors.put(demand.height, collector);
+      long expectedCount =
+          getView().getMembersList().stream()
+              .filter(member -> role.findSigner(entry, member.getReplicaId()) != null)
+              .filter(member -> !selector.isSlow(member.getHost()))
+              .count();
+      askEndorsers(demand, countMissingDomains((int) expectedCount));
+    }
+  }
+
+  public void handleTick() {
+    for (Demand demand : List.copyOf(receiptDemands.values())) {
+      SignatureCollector collector = Objects.requireNonNull(collectors.get(demand.height));
+      collector.completeIfSufficient();
+      if (order.findPosition(demand.height) instanceof OrderLog.Position position
+          && proposer.findCollector(position.entry) != null) {
+        checkReceiptTimeout(demand, collector);
+      } else {
+        finishDemand(demand, collector);
+      }
+    }
+    requestCheckpointEndorsements();
+    proofs.dropOldItems(
+        receiptDemands.isEmpty() ? Long.MAX_VALUE : receiptDemands.firstKey(),
+        role.getLatestCheckpoint().getHeight());
+  }
+
+  /** Takes an endorsement whose signature is not verified yet. Each endorser has one attempt. */
+  public void acceptEndorsement(int host, SignedHeader endorsement) {
+    long height = endorsement.getHeader().getHeight();
+    if (receiptDemands.get(height) instanceof Demand demand
+        && collectors.get(height) instanceof SignatureCollector collector
+        && endorsement.getSignature().getHost() == host
+        && endorsement.getSerializedSize() <= Limits.MAX_SIGNED_HEADER_BYTES
+        && endorsement.getHeader().equals(order.findHeader(height))
+        && demand.askedHosts.contains(host)
+        && demand.answeredHosts.add(host)) {
+      collector.addEndorsement(endorsement);
+    }
+  }
+
+  /** Sends an endorser the proofs from {@code missingHeight} on, or from a later checkpoint. */
+  public void sendMissingProofs(int host, long missingHeight) {
+    if (!(peersByHost.get(host) instanceof Peer peer) || missingHeight > peer.requestedHeight) {
+      return;
+    }
+    long targetHeight =
+        Objects.requireNonNullElse(receiptDemands.ceilingKey(missingHeight), Long.MAX_VALUE);
+    long firstHeight = Math.max(missingHeight, order.getFirstHeight());
+    for (Checkpoint checkpoint : role.getGroup().getCheckpointsList()) {
+      if (checkpoint.getHeight() < targetHeight) {
+        firstHeight = Math.max(firstHeight, checkpoint.getHeight() + 1);
+      }
+    }
+    long nowMs = context.getNowMs();
+    if (firstHeight <= peer.requestedHeight
+        && (firstHeight > peer.resentHeight || nowMs - peer.resentAtMs >= RESEND_INTERVAL_MS)) {
+      peer.resentAtMs = nowMs;
+      peer.resentHeight = peer.requestedHeight;
+      proofs.sendProofs(
+          host, firstHeight, peer.requestedHeight, height -> peer.resentHeight = height);
+    }
+  }
+
+  /** Asks an endorser that has offered its batches for those that this copy lacks. */
+  public void acceptOffer(int host) {
+    if (!batches.getMissingHeights().isEmpty()) {
+      BatchRequest.Builder request = BatchRequest.newBuilder().setObject(role.getObject());
+      batches.getMissingHeights().values().stream()
+          .limit(EndorsedBatches.MAX_REQUESTED_HEIGHTS)
+          .forEach(request::addHeights);
+      context.outbox.sendEndorsement(
+          host, EndorsementMessage.newBuilder().addBatchRequests(request));
+    }
+  }
+
+  public void stopRequests() {
+    proofs.stopProofs();
+  }
+
+  private void checkReceiptTimeout(Demand demand, SignatureCollector collector) {
+    long nowMs = context.getNowMs();
+    List<Integer> signerHosts = collector.listSignerHosts();
+    if (signerHosts.size() > demand.signerCount) {
+      demand.signerCount = signerHosts.size();
+      demand.progressAtMs = nowMs;
+    }
+    long timeoutMs =
+        scaleTimeoutMs(demand, Math.max(MIN_TIMEOUT_MS, 2 * context.feed.getRoundIntervalMs()));
+    if (nowMs - demand.progressAtMs >= timeoutMs
+        || nowMs - demand.askedAtMs >= MAX_TIMEOUT_FACTOR * timeoutMs) {
+      int missingCount = collector.countMissingEndorsements();
+      if (missingCount > 0) {
+        demand.overdueHosts.addAll(demand.askedHosts);
+        getView().getMembersList().forEach(member -> demand.overdueHosts.add(member.getHost()));
+        signerHosts.forEach(demand.overdueHosts::remove);
+        repeatRequests(demand, missingCount);
+      }
+    }
+  }
+
+  /** A host is slow only if others have replaced it, so a general delay changes no ranking. */
+  private void finishDemand(Demand demand, SignatureCollector collector) {
+    receiptDemands.remove(demand.height);
+    collectors.remove(demand.height);
+    if (collector.isComplete()) {
+      for (int host : collector.listSignerHosts()) {
+        if (!demand.overdueHosts.remove(host)) {
+          context.slowSigners.recordTimely(host);
+        }
+      }
+      demand.overdueHosts.forEach(host -> context.slowSigners.recordSlow(host, context.getNowMs()));
+    }
+  }
+
+  /**
+   * The reporters take turns, because the proposer of a checkpoint may be the log, or be faulty.
+   */
+  private void requestCheckpointEndorsements() {
+    Group group = role.getGroup();
+    long height = findUnendorsedCheckpoint();
+    if (height == 0) {
+      checkpointDemand = null;
+      return;
+    }
+    if (checkpointDemand == null
+        || checkpointDemand.height <= role.getLatestCheckpoint().getHeight()) {
+      checkpointDemand = new Demand(height, context.getNowMs());
+    }
+    List<Integer> reporterHosts =
+        getView().getMembersList().stream()
+            .filter(member -> Views.getReportedHeight(group, member.getReplicaId()) >= height)
+            .map(Member::getHost)
+            .toList();
+    long timeoutMs = context.feed.getRepeatIntervalMs(MIN_CHECKPOINT_TIMEOUT_MS);
+    // The remaining members, or the endorsers of the height's receipts, may be about to report.
+    boolean expectsReports =
+        order.getPosition(height).entry.getBatchKib() > 0
+            || countMissingDomains(getView().getMembersCount()) == 0;
+    long delayMs =
+        checkpointDemand.timeoutCount == 0
+            ? timeoutMs * (reporterHosts.indexOf(context.localHost) + (expectsReports ? 1 : 0))
+            : Math.max(timeoutMs, scaleTimeoutMs(checkpointDemand, timeoutMs));
+    if (context.getNowMs() - checkpointDemand.askedAtMs >= delayMs) {
+      checkpointDemand.height = height;
+      repeatRequests(checkpointDemand, Math.max(1, countMissingDomains(reporterHosts.size())));
+    }
+  }
+
+  /** Returns the last uncertified checkpoint that this member and q in all have reported, or 0. */
+  private long findUnendorsedCheckpoint() {
+    View view = getView();
+    if (!role.isMember()
+        || !Endorsements.isRequired(context.clusterState, view)
+        || context.feed.isStale()) {
+      return 0;
+    }
+    long height = Views.getReportedHeight(role.getGroup(), role.getReplicaId());
+    long certifiedHeight = role.getLatestCheckpoint().getHeight();
+    if (height <= certifiedHeight) {
+      return 0;
+    }
+    height =
+        Math.min(
+            height,
+            role.getGroup().getReportedHeightsList().stream()
+                .sorted(Comparator.reverseOrder())
+                .skip(Views.getQuorum(view) - 1L)
+                .findFirst()
+                .orElse(0L));
+    return height > certifiedHeight && order.findHeader(height) != null ? height : 0;
+  }
+
+  private static long scaleTimeoutMs(Demand demand, long timeoutMs) {
+    return Math.min(MAX_TIMEOUT_MS, timeoutMs * (1 + demand.timeoutCount));
+  }
+
+  private void repeatRequests(Demand demand, int missingCount) {
+    demand.askedHosts.stream()
+        .filter(host -> !demand.answeredHosts.contains(host))
+        .forEach(host -> sendRequest(host, demand.height));
+    askEndorsers(demand, missingCount << Math.min(MAX_DOUBLINGS, demand.timeoutCount++));
+  }
+
+  /** Asks one endorser more than {@code missingCount}, so that the slowest is not awaited. */
+  private void askEndorsers(Demand demand, int missingCount) {
+    long height = demand.height;
+    demand.askedAtMs = context.getNowMs();
+    demand.progressAtMs = demand.askedAtMs;
+    if (missingCount > 0) {
+      for (int host : selector.selectHosts(getView(), demand.askedHosts, missingCount + 1)) {
+        demand.askedHosts.add(host);
+        proofs.sendProofs(host, height, height, _ -> sendRequest(host, height));
+      }
+    }
+  }
+
+  private void sendRequest(int host, long height) {
+    Peer peer = peersByHost.computeIfAbsent(host, _ -> new Peer());
+    peer.requestedHeight = Math.max(peer.requestedHeight, height);
+    ObjectHeight.Builder request =
+        ObjectHeight.newBuilder().setObject(role.getObject()).setHeight(height);
+    context.outbox.sendEndorsement(host, EndorsementMessage.newBuilder().addRequests(request));
+  }
+
+  private int countMissingDomains(int domainCount) {
+    return Math.max(0, context.clusterState.getRoster().getMaxFaulty() + 1 - domainCount);
+  }
+
+  private View getView() {
+    return role.getGroup().getView();
+  }
+}

@@ -1,0 +1,167 @@
+package io.cordon.replica.endorsement;
+
+import io.cordon.protocol.Endorsements;
+import io.cordon.protocol.LocalClusterState;
+import io.cordon.protocol.Views;
+import io.cordon.protocol.proto.ClusterUpdate;
+import io.cordon.protocol.proto.GroupUpdate;
+import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.ObjectStatus;
+import io.cordon.protocol.proto.OrderStatus;
+import io.cordon.protocol.proto.View;
+import io.cordon.protocol.runtime.StorageKey;
+import io.cordon.protocol.runtime.Table;
+import io.cordon.replica.host.ReplicaContext;
+import io.cordon.replica.probe.WitnessSelection;
+import io.cordon.replica.proto.BatchRequest;
+import io.cordon.replica.proto.EndorsementMessage;
+import io.cordon.replica.proto.HeightProof;
+import io.cordon.replica.proto.ObjectHeight;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** Endorses the objects for which this host is its domain's witness, when their members ask. */
+public final class Endorser {
+  /** No query of a probe has this sequence. */
+  static final long QUERY_SEQUENCE = -1;
+
+  /** Half of the time after an exclusion in which the log abandons no batch, by default. */
+  private static final long OFFER_INTERVAL_MS = 500;
+
+  private final ReplicaContext context;
+  private final ProofBudget budget = new ProofBudget();
+  private final Map<Integer, ObjectEndorser> objects = new TreeMap<>();
+  private final BitSet expectedSenders = new BitSet();
+  private boolean placementChanged;
+
+  public Endorser(ReplicaContext context) {
+    this.context = context;
+  }
+
+  public void start() {
+    for (StorageKey key : context.environment.getLogStorage().listKeys(Table.ENDORSED_BATCHES)) {
+      openObject((int) key.partition()).batches.recordStored(key.sequence());
+    }
+    context.environment.scheduleRepeating(ReplicaContext.TICK_MS, this::handleTick);
+    context.environment.scheduleRepeating(
+        OFFER_INTERVAL_MS, () -> objects.values().forEach(ObjectEndorser::sendOffers));
+    context
+        .environment
+        .getMetrics()
+        .registerGauge(
+            "replica_waiting_proof_bytes",
+            "Proofs that wait at this endorser",
+            budget::getWaitingBytes);
+  }
+
+  /** Returns the objects whose order entries the host needs as an endorser. */
+  public Set<Integer> getFollowedObjects() {
+    return objects.keySet();
+  }
+
+  /** Returns whether one of {@code host} and this host endorses an object of the other. */
+  public boolean isExpectedSender(int host) {
+    return host >= 0 && expectedSenders.get(host);
+  }
+
+  public void applyUpdate(ClusterUpdate update) {
+    placementChanged |= update.hasMembership() || update.hasStanding();
+    for (GroupUpdate groupUpdate : update.getGroupsList()) {
+      placementChanged |= groupUpdate.getPlacementChanged();
+      if (objects.get(groupUpdate.getHead().getObject()) instanceof ObjectEndorser endorser) {
+        endorser.applyUpdate(update.getCommitIndex(), groupUpdate, /* isComplete= */ false);
+      }
+    }
+  }
+
+  public void applyStatus(OrderStatus status) {
+    for (ObjectStatus objectStatus : status.getObjectsList()) {
+      if (objectStatus.hasUpdate()
+          && objects.get(objectStatus.getObject()) instanceof ObjectEndorser endorser) {
+        endorser.applyUpdate(
+            status.getCommitIndex(), objectStatus.getUpdate(), /* isComplete= */ true);
+      }
+    }
+  }
+
+  /** Handles the items of {@code message} that are for an endorser. */
+  public void handleMessage(int host, EndorsementMessage message) {
+    Map<Integer, Optional<Member>> sendersByObject = new TreeMap<>();
+    for (HeightProof proof : message.getProofsList()) {
+      sendersByObject
+          .computeIfAbsent(proof.getObject(), object -> findSender(host, object))
+          .ifPresent(sender -> openObject(proof.getObject()).addProof(sender, proof));
+    }
+    for (ObjectHeight request : message.getRequestsList()) {
+      sendersByObject
+          .computeIfAbsent(request.getObject(), object -> findSender(host, object))
+          .ifPresent(
+              sender -> openObject(request.getObject()).addRequest(sender, request.getHeight()));
+    }
+    sendersByObject.forEach(
+        (object, sender) -> sender.ifPresent(_ -> openObject(object).advanceRequests()));
+    for (BatchRequest request : message.getBatchRequestsList()) {
+      if (objects.get(request.getObject()) instanceof ObjectEndorser endorser) {
+        endorser.batches.serveRequest(host, request);
+      }
+    }
+  }
+
+  /** Returns the member of {@code object} on {@code host}, if this host endorses that object. */
+  private Optional<Member> findSender(int host, int object) {
+    return context.cluster.isKnownObject(object) && isEndorserOf(object)
+        ? Optional.ofNullable(Views.findByHost(getView(object).getMembersList(), host))
+        : Optional.empty();
+  }
+
+  private boolean isEndorserOf(int object) {
+    LocalClusterState state = context.clusterState;
+    return Endorsements.isRequired(state, getView(object))
+        && state.getRoster().isActiveHost(context.localHost)
+        && WitnessSelection.selectWitness(
+                state, state.getRoster().getDomainOf(context.localHost), object)
+            == context.localHost;
+  }
+
+  private View getView(int object) {
+    return context.clusterState.getGroup(object).getView();
+  }
+
+  private ObjectEndorser openObject(int object) {
+    return objects.computeIfAbsent(object, _ -> new ObjectEndorser(context, budget, object));
+  }
+
+  private void handleTick() {
+    objects.values().forEach(ObjectEndorser::handleTick);
+    objects.values().removeIf(ObjectEndorser::isIdle);
+    if (placementChanged) {
+      placementChanged = false;
+      expectedSenders.clear();
+      IntStream.range(0, context.cluster.getObjectCount()).forEach(this::addExpectedSenders);
+    }
+  }
+
+  private void addExpectedSenders(int object) {
+    LocalClusterState state = context.clusterState;
+    List<Member> members = getView(object).getMembersList();
+    if (!isEndorserOf(object)) {
+      return;
+    }
+    if (Views.findByHost(members, context.localHost) == null) {
+      members.stream()
+          .map(Member::getHost)
+          .filter(state.getRoster()::isActiveHost)
+          .forEach(expectedSenders::set);
+    } else {
+      state.getRoster().getActiveDomains().stream()
+          .map(domain -> WitnessSelection.selectWitness(state, domain, object))
+          .filter(state.getRoster()::isActiveHost)
+          .forEach(expectedSenders::set);
+    }
+  }
+}

@@ -1,0 +1,307 @@
+package io.cordon.replica.endorsement;
+
+import com.google.protobuf.ByteString;
+import io.cordon.api.Service;
+import io.cordon.execution.MissingStateException;
+import io.cordon.execution.ObjectState;
+import io.cordon.protocol.ClientDirectory;
+import io.cordon.protocol.Endorsements;
+import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.MessageDigests;
+import io.cordon.protocol.Messages;
+import io.cordon.protocol.proto.Batch;
+import io.cordon.protocol.proto.Group;
+import io.cordon.protocol.proto.GroupUpdate;
+import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.ObjectQuery;
+import io.cordon.protocol.proto.OrderEntry;
+import io.cordon.protocol.proto.OrderQuery;
+import io.cordon.protocol.proto.ResultHeader;
+import io.cordon.replica.host.ReplicaContext;
+import io.cordon.replica.proto.EndorsementMessage;
+import io.cordon.replica.proto.HeightProof;
+import io.cordon.replica.proto.ObjectHeight;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Executes one object's heights from its members' proofs, and signs the headers. Every input is
+ * checked against the {@link TrustedChain}, so no invented state or batch reaches the service. Each
+ * height executes once, whoever asks.
+ */
+final class ObjectEndorser {
+  /** Members repeat their requests, and supply a missing proof again. */
+  private static final long MAX_WAIT_MS = 2_000;
+
+  private static final long QUERY_INTERVAL_MS = 200;
+  private static final long IDLE_QUERY_INTERVAL_MS = 2_000;
+  private static final long REPORT_INTERVAL_MS = 400;
+  private static final long IDLE_TIMEOUT_MS = 30_000;
+
+  /** A height and the member that has sent a request or a proof for it. */
+  private record Key(long height, int host, int domain) {
+    static final Comparator<Key> ORDER =
+        Comparator.comparingLong(Key::height).thenComparingInt(Key::host);
+  }
+
+  private record WaitingProof(HeightProof proof, long expiryMs) {}
+
+  /** {@code missingHeight} is the last height whose proof the member was asked for, or 0. */
+  private record WaitingRequest(long missingHeight, long expiryMs) {}
+
+  private record Execution(Batch batch, ResultHeader header) {}
+
+  final EndorsedBatches batches;
+  private final ReplicaContext context;
+  private final ProofBudget budget;
+  private final int object;
+  private final TrustedChain chain = new TrustedChain();
+  private final TreeMap<Key, WaitingProof> proofs = new TreeMap<>(Key.ORDER);
+  private final TreeMap<Key, WaitingRequest> requests = new TreeMap<>(Key.ORDER);
+  private final Runnable configCallback = this::advanceRequests;
+  private Group group = Group.getDefaultInstance();
+
+  /** The feed carries the object's entries, which it does from the host's next heartbeat on. */
+  private boolean followed;
+
+  private boolean executing;
+  private long lastRequestMs;
+  private long lastQueryMs = Long.MIN_VALUE / 2;
+  private long lastReportMs = Long.MIN_VALUE / 2;
+
+  ObjectEndorser(ReplicaContext context, ProofBudget budget, int object) {
+    this.context = context;
+    this.budget = budget;
+    this.object = object;
+    batches = new EndorsedBatches(context, object);
+    lastRequestMs = context.getNowMs();
+  }
+
+  void addProof(Member sender, HeightProof proof) {
+    Key key = new Key(proof.getHeight(), sender.getHost(), sender.getDomain());
+    if (chain.findHeader(key.height()) == null
+        && !proofs.containsKey(key)
+        && budget.tryReserve(key.domain(), proof.getSerializedSize())) {
+      proofs.put(key, new WaitingProof(proof, context.getNowMs() + MAX_WAIT_MS));
+    }
+  }
+
+  void addRequest(Member sender, long height) {
+    Key key = new Key(height, sender.getHost(), sender.getDomain());
+    lastRequestMs = context.getNowMs();
+    if (height > 0 && (requests.containsKey(key) || budget.tryReserve(key.domain(), 0))) {
+      requests.put(key, new WaitingRequest(0, lastRequestMs + MAX_WAIT_MS));
+      if (!followed && height > chain.getHeadHeight()) {
+        sendQuery(ReplicaContext.TICK_MS / 2);
+      }
+    }
+  }
+
+  /** See {@link TrustedChain#applyUpdate}. */
+  void applyUpdate(long commitIndex, GroupUpdate update, boolean isComplete) {
+    boolean applied = chain.applyUpdate(commitIndex, update, isComplete);
+    if (!isComplete) {
+      followed = applied && (followed || update.getEntriesCount() > 0);
+      lastQueryMs = followed ? context.getNowMs() : lastQueryMs;
+    }
+    if (update.hasGroup()) {
+      group = update.getGroup();
+      batches.deleteSettled(group.getSettledHeight());
+    }
+    advanceRequests();
+  }
+
+  void handleTick() {
+    long nowMs = context.getNowMs();
+    for (Key key : List.copyOf(proofs.keySet())) {
+      if (proofs.get(key) instanceof WaitingProof waiting && nowMs > waiting.expiryMs()) {
+        removeProof(key);
+      }
+    }
+    for (Key key : List.copyOf(requests.keySet())) {
+      if (requests.get(key) instanceof WaitingRequest waiting && nowMs > waiting.expiryMs()) {
+        removeRequest(key);
+      }
+    }
+    if (!requests.isEmpty()) {
+      sendQuery(followed ? QUERY_INTERVAL_MS : ReplicaContext.TICK_MS / 2);
+      advanceRequests();
+    } else if (!batches.isEmpty()) {
+      sendQuery(IDLE_QUERY_INTERVAL_MS);
+    }
+  }
+
+  void sendOffers() {
+    batches.sendOffers(group);
+  }
+
+  boolean isIdle() {
+    return !executing
+        && proofs.isEmpty()
+        && requests.isEmpty()
+        && batches.isEmpty()
+        && context.getNowMs() - lastRequestMs > IDLE_TIMEOUT_MS;
+  }
+
+  /** Answers the requests whose heights are executed, and starts the next execution. */
+  void advanceRequests() {
+    Key endKey = new Key(chain.getHeadHeight(), Integer.MAX_VALUE, 0);
+    for (Key key : List.copyOf(requests.headMap(endKey).keySet())) {
+      if (chain.findHeader(key.height()) instanceof ResultHeader header) {
+        removeRequest(key);
+        sendEndorsement(key.host(), header);
+      } else if (!executing
+          && chain.findEntry(chain.findNextHeight(key.height())) instanceof OrderEntry entry) {
+        if (findProofKey(entry.getHeight()) instanceof Key proofKey) {
+          startExecution(entry, proofKey);
+        } else {
+          requestProof(key, entry.getHeight());
+        }
+      }
+    }
+  }
+
+  private void sendQuery(long minIntervalMs) {
+    if (context.getNowMs() - lastQueryMs >= minIntervalMs) {
+      lastQueryMs = context.getNowMs();
+      ObjectQuery.Builder query =
+          ObjectQuery.newBuilder()
+              .setObject(object)
+              .setKnownHeight(Math.max(0, chain.getHeadHeight()));
+      context.outputs.sendOrderQuery(
+          OrderQuery.newBuilder().setSequence(Endorser.QUERY_SEQUENCE).addObjects(query).build());
+    }
+  }
+
+  private @Nullable Key findProofKey(long height) {
+    return proofs
+        .subMap(new Key(height, 0, 0), new Key(height, Integer.MAX_VALUE, 0))
+        .keySet()
+        .stream()
+        .filter(key -> !budget.isPenalized(key.domain(), context.getNowMs()))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private void requestProof(Key key, long missingHeight) {
+    if (requests.get(key) instanceof WaitingRequest waiting
+        && waiting.missingHeight() != missingHeight) {
+      requests.put(key, new WaitingRequest(missingHeight, waiting.expiryMs()));
+      ObjectHeight.Builder missing =
+          ObjectHeight.newBuilder().setObject(object).setHeight(missingHeight);
+      context.outbox.sendEndorsement(
+          key.host(), EndorsementMessage.newBuilder().addMissingProofs(missing));
+    }
+  }
+
+  private void startExecution(OrderEntry entry, Key proofKey) {
+    ClientDirectory clients = context.configs.findClients(entry.getConfigDigest());
+    if (clients == null) {
+      context.configs.requestClients(entry, configCallback);
+      return;
+    }
+    Service service = context.services.findService(clients.getConfig().getService()).orElse(null);
+    if (service == null
+        || context.serviceFaults.isHung(entry)
+        || !context.environment.getLogStorage().isWritable()) {
+      return;
+    }
+    HeightProof proof = removeProof(proofKey);
+    ByteString root = Objects.requireNonNull(chain.findRoot(entry.getHeight() - 1));
+    boolean abandoned = chain.isAbandoned(entry.getHeight());
+    executing = true;
+    context.environment.<Optional<Execution>>compute(
+        () -> {
+          try {
+            Batch batch =
+                abandoned
+                    ? Batch.newBuilder().setObject(object).build()
+                    : decodeBatch(entry, proof);
+            ObjectState state = ObjectState.decodeProof(root, proof.getStateProof());
+            return Optional.of(
+                new Execution(
+                    batch,
+                    context.executor.executeBatch(state, entry, batch, clients, service).header()));
+          } catch (InvalidMessageException
+              | MissingStateException
+              | VirtualMachineError
+              | LinkageError e) {
+            return Optional.empty();
+          }
+        },
+        execution -> {
+          executing = false;
+          if (execution.isEmpty()) {
+            context.metrics.rejectedItems.accept(1);
+            budget.recordInvalidProof(proofKey.domain(), context.getNowMs());
+          } else if (chain.addHeader(execution.get().header(), abandoned, root)) {
+            acceptExecution(execution.get());
+          }
+          advanceRequests();
+        });
+  }
+
+  private static Batch decodeBatch(OrderEntry entry, HeightProof proof)
+      throws InvalidMessageException {
+    Batch batch = Messages.parseMessage(Batch.parser(), proof.getBatch());
+    if (!MessageDigests.hashBatch(batch).equals(entry.getBatchDigest())) {
+      throw new InvalidMessageException("the batch is not that of height %d", entry.getHeight());
+    }
+    return batch;
+  }
+
+  private void acceptExecution(Execution execution) {
+    long height = execution.header().getHeight();
+    context.metrics.endorsedHeights.accept(1);
+    batches.storeBatch(height, execution.batch());
+    while (findProofKey(height) instanceof Key duplicate) {
+      removeProof(duplicate);
+    }
+    submitReport(execution.header());
+  }
+
+  /** The signer syncs the storage first, so the batch is durable before the endorsement exists. */
+  private void sendEndorsement(int host, ResultHeader header) {
+    if (chain.isSignable(header.getHeight())) {
+      context.signer.signEndorsement(
+          header,
+          signed ->
+              context.outbox.sendEndorsement(
+                  host, EndorsementMessage.newBuilder().addEndorsements(signed)));
+      if (context.getNowMs() - lastReportMs
+          >= context.feed.getRepeatIntervalMs(REPORT_INTERVAL_MS)) {
+        submitReport(header);
+      }
+    }
+  }
+
+  private void submitReport(ResultHeader header) {
+    if (chain.isUncertifiedCheckpoint(header.getHeight()) && chain.isSignable(header.getHeight())) {
+      lastReportMs = context.getNowMs();
+      context
+          .environment
+          .getLogStorage()
+          .sync(
+              () ->
+                  context
+                      .outbox
+                      .getPayload()
+                      .addCheckpointReports(Endorsements.createReport(header)));
+    }
+  }
+
+  private HeightProof removeProof(Key key) {
+    HeightProof proof = Objects.requireNonNull(proofs.remove(key)).proof();
+    budget.releaseBytes(key.domain(), proof.getSerializedSize());
+    return proof;
+  }
+
+  private void removeRequest(Key key) {
+    requests.remove(key);
+    budget.releaseBytes(key.domain(), 0);
+  }
+}

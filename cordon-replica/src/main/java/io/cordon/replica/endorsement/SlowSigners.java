@@ -1,0 +1,24 @@
+package io.cordon.replica.endorsement;
+
+import java.util.HashMap;
+import java.util.Map;
+
+/** The hosts whose signatures this host has recently had to replace with other domains'. */
+public final class SlowSigners {
+  /** A silent host thus delays the batches of one timeout in this period. */
+  private static final long AVOIDANCE_MS = 30_000;
+
+  private final Map<Integer, Long> expiryTimesMsByHost = new HashMap<>();
+
+  void recordSlow(int host, long nowMs) {
+    expiryTimesMsByHost.put(host, nowMs + AVOIDANCE_MS);
+  }
+
+  void recordTimely(int host) {
+    expiryTimesMsByHost.remove(host);
+  }
+
+  boolean isSlow(int host, long nowMs) {
+    return nowMs < expiryTimesMsByHost.getOrDefault(host, Long.MIN_VALUE);
+  }
+}
