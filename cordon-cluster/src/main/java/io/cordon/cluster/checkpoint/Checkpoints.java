@@ -12,6 +12,7 @@ import io.cordon.cluster.state.ClusterState;
 import io.cordon.cluster.state.ComplaintLevel;
 import io.cordon.cluster.state.GroupState;
 import io.cordon.cluster.state.MemberState;
+import io.cordon.protocol.Endorsements;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.proto.Cause;
@@ -51,6 +52,10 @@ public final class Checkpoints {
   /** Returns whether the report, of a member of {@code domain}, was added to a pending height. */
   public boolean applyReport(int domain, CheckpointReport report) {
     long height = report.getHeight();
+    if (Endorsements.isEndorsement(report)) {
+      applyEndorsement(domain, report);
+      return false;
+    }
     if (!(state.findGroupOfReplica(report.getReplicaId()) instanceof GroupState group)
         || !(group.findMember(report.getReplicaId(), domain) instanceof MemberState member)) {
       return false;
@@ -75,6 +80,17 @@ public final class Checkpoints {
     return false;
   }
 
+  private void applyEndorsement(int domain, CheckpointReport report) {
+    if (state.findGroupOfReplica(report.getReplicaId()) instanceof GroupState group
+        && CheckpointEndorsements.isRequired(state, group)
+        && group.checkpoints.pending.get(report.getHeight())
+            instanceof PendingCheckpoint.Builder pending
+        && !group.checkpoints.certified.containsKey(report.getHeight())
+        && CheckpointEndorsements.addEndorsement(pending, domain, report)) {
+      countReports(group, pending);
+    }
+  }
+
   private void setReportedHeight(GroupState group, MemberState member, long height) {
     member.reportedHeight = height;
     state.changes.markGroupChanged(group);
@@ -96,7 +112,10 @@ public final class Checkpoints {
             .setStateRoot(root));
   }
 
-  /** Certifies a root that q current members report, and opens or ends the height's dispute. */
+  /**
+   * Certifies a root that q current members and enough domains report, and opens or ends the
+   * height's dispute.
+   */
   private void countReports(GroupState group, PendingCheckpoint.Builder pending) {
     long height = pending.getCheckpoint().getHeight();
     Map<ByteString, Integer> memberCounts = new HashMap<>();
@@ -104,7 +123,9 @@ public final class Checkpoints {
       int increment = group.findMember(report.getReplicaId()) == null ? 0 : 1;
       if (state.roster.isActiveDomain(report.getDomain())
           && memberCounts.merge(report.getStateRoot(), increment, Integer::sum) >= group.getQuorum()
-          && !group.checkpoints.certified.containsKey(height)) {
+          && !group.checkpoints.certified.containsKey(height)
+          && CheckpointEndorsements.hasEnoughDomains(
+              state, group, pending, report.getStateRoot())) {
         group.checkpoints.certified.put(
             height,
             CertifiedCheckpoint.newBuilder()

@@ -33,6 +33,13 @@ public final class OrderQueries {
             .filter(vote -> vote.getExpiryMs() >= state.getLogTimeMs())
             .forEach(vote -> addTally(group, vote, objectStatus));
         objectQuery.getHeightsList().forEach(height -> addHeight(group, height, objectStatus));
+        if (objectQuery.hasKnownHeight()) {
+          objectStatus
+              .getUpdateBuilder()
+              .setHead(group.chain.getHead())
+              .setGroup(group.buildGroup(state.roster))
+              .addAllEntries(group.chain.listEntriesAbove(objectQuery.getKnownHeight()));
+        }
         status.addObjects(objectStatus);
       }
     }
