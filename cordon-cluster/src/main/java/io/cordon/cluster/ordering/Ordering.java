@@ -171,13 +171,15 @@ public final class Ordering {
   }
 
   /**
-   * Returns whether the voters include a correct member, if the group has any, and that member
-   * authenticated the batch under the configuration in force. A member votes only for an expiry
-   * within {@code maxExpiryDistanceMs} of its own log time, so for a later one it knew the change.
+   * Returns whether the voters include a correct member (in version 2, if the group has any), and
+   * that member authenticated the batch under the configuration in force. A member votes only for
+   * an expiry within {@code maxExpiryDistanceMs} of its own log time, so for a later one it knew
+   * the change.
    */
   private boolean isAuthenticated(GroupState group, int voterCount, long expiryMs) {
     int groupSize = Math.max(group.getView().getReplicaCount(), group.members.size());
-    return (voterCount >= groupSize || voterCount > state.roster.getMaxFaulty())
+    boolean trustsGroup = !state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3);
+    return ((trustsGroup && voterCount >= groupSize) || voterCount > state.roster.getMaxFaulty())
         && expiryMs > state.progress.getLastConfigChangeLogTimeMs() + maxExpiryDistanceMs;
   }
 
