@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.TestCluster;
+import io.cordon.protocol.BootIds;
 import io.cordon.protocol.proto.OperatorAction;
 import io.cordon.protocol.proto.OperatorChange;
 import java.util.List;
@@ -71,15 +72,10 @@ class CorroborationTest {
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "if clocks are rolled back too, a restart in the lost history has the higher views",
-      messagePattern = "the signer is active")
-  void aLostHistoryThatRestartedAtALaterLogTimeExcludesNobody() {
-    long lostRestartView = driver.logTimeMs + 60_000;
-    List.of(1, 2, 3).forEach(this::restartDomain);
-    driver.runFor(1_000);
-    commitOrderCorroborations(lostRestartView);
-    assertThat(isActiveDomain(0)).as("the signer is active").isTrue();
+  void historiesThatRestartOneMillisecondApartDifferByAThousandViews() {
+    long firstView = computeRestartView(/* downtimeMs= */ 0);
+
+    assertThat(computeRestartView(/* downtimeMs= */ 1) - firstView).isGreaterThanOrEqualTo(1_000);
   }
 
   @Test
@@ -93,13 +89,34 @@ class CorroborationTest {
 
   /** Domains 0 and 6 are hostile. */
   @Test
-  @ExpectedFailure(
-      reason = "f domains that change boot ids around one correct failover void order evidence",
-      messagePattern = "the signer is active")
   void hostileBootIdsAroundOneCorrectFailoverVoidNoEvidence() {
+    restartDomain(0);
+    driver.bootIds.put(1, BootIds.replaceColdStartId(driver.logTimeMs, /* coldStartId= */ 1));
+    driver.applyCommit();
+    restartDomain(6);
+
+    commitOrderCorroborations(/* view= */ 0);
+
+    assertThat(isActiveDomain(0)).as("the signer is active").isFalse();
+  }
+
+  /** Domains 0 and 6 are hostile. */
+  @Test
+  @ExpectedFailure(
+      reason = "f domains that change boot ids around one correct cold start void order evidence",
+      messagePattern = "the signer is active")
+  void hostileBootIdsAroundOneCorrectColdStartVoidNoEvidence() {
     List.of(0, 1, 6).forEach(this::restartDomain);
     commitOrderCorroborations(/* view= */ 0);
     assertThat(isActiveDomain(0)).as("the signer is active").isFalse();
+  }
+
+  private long computeRestartView(long downtimeMs) {
+    driver = LogDriver.startGroup(7, 2, 4);
+    driver.logTimeMs += downtimeMs;
+    List.of(1, 2, 3).forEach(this::restartDomain);
+    driver.runFor(1_000);
+    return driver.clusterState.getGroup(0).getView().getNumber();
   }
 
   private void restartDomain(int domain) {

@@ -33,6 +33,8 @@ class OrderingTest {
   @Test
   void noBatchIsOrderedWhileMoreThanFDomainsReportAClockAhead() {
     LogDriver log = LogDriver.startGroup(7, 1, 5);
+    // The gap with which log time resumes after a long downtime.
+    log.logTimeMs += 4_000;
     for (int domain = 0; domain < 3; domain++) {
       long height = log.clusterState.getHead(0).getHeight();
       log.getPayload(domain).addClockAheadReports(true);

@@ -2,10 +2,12 @@ package io.cordon.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cordon.fixtures.ExpectedFailure;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Domains 0 and 1 of seven are hostile, and alternate their clock reports. The log never stops. */
+/** Domains 0 and 1 of seven are hostile. */
 class TimeConfirmationTest {
   private final LogDriver driver = LogDriver.startGroup(7, 1, 5);
 
@@ -15,13 +17,37 @@ class TimeConfirmationTest {
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "With one correct clock ahead, hostile domains switch unconfirmed time on and off",
-      messagePattern = "commits with unconfirmed time.*but was: 10")
   void hostileReportsAndOneWrongClockRenumberNoView() {
     driver.getPayload(2).addClockAheadReports(true);
 
     assertHostileReportsHaveNoEffect();
+  }
+
+  @Test
+  void aMajorityOfTheRunningDomainsMarksLogTimeAsUnconfirmed() {
+    driver.silentDomains.addAll(List.of(5, 6));
+    driver.runFor(5_000);
+
+    assertThreeCorrectReportsCount();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void domainsThatStayDownDoNotOutvoteTheReportsOfADowntime(boolean hasTimeGap) {
+    driver.silentDomains.addAll(List.of(5, 6));
+    if (hasTimeGap) {
+      driver.logTimeMs += 4_000;
+    } else {
+      List.of(2, 3, 4).forEach(domain -> driver.bootIds.put(domain, 2L));
+    }
+
+    assertThreeCorrectReportsCount();
+  }
+
+  private void assertThreeCorrectReportsCount() {
+    List.of(2, 3, 4).forEach(domain -> driver.getPayload(domain).addClockAheadReports(true));
+    driver.applyCommit();
+    assertThat(driver.clusterState.getStanding().getTimeUnconfirmed()).isTrue();
   }
 
   private void assertHostileReportsHaveNoEffect() {

@@ -10,7 +10,10 @@ import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Corroboration;
 import io.cordon.protocol.proto.Evidence;
+import io.cordon.protocol.proto.Group;
+import io.cordon.protocol.proto.SignedHeader;
 import io.cordon.protocol.proto.Standing;
+import java.util.List;
 
 /**
  * The outcome of comparing delivered evidence with its claim.
@@ -21,7 +24,11 @@ import io.cordon.protocol.proto.Standing;
 record ClaimCheck(OfferStatus status, boolean isHostile, ByteString evidence, long elapsedNs) {
   /** Runs off the event loop. */
   static ClaimCheck checkClaim(
-      EvidenceVerifier verifier, EpochChain chain, Standing standing, ClaimedEvidence delivery) {
+      EvidenceVerifier verifier,
+      EpochChain chain,
+      Standing standing,
+      List<Group> groups,
+      ClaimedEvidence delivery) {
     Corroboration claim = delivery.getClaim();
     WorkMeter meter = new WorkMeter();
     meter.addBytes(delivery.getEvidence().size());
@@ -48,6 +55,10 @@ record ClaimCheck(OfferStatus status, boolean isHostile, ByteString evidence, lo
           || (claim.hasWrongRoot() && !claim.getWrongRoot().equals(verdict.wrongRoot()))) {
         return createFailure(OfferStatus.OFFER_STATUS_REJECTED, false, meter);
       }
+      if (hasFutureView(evidence, groups)) {
+        // This host's feed can lag behind the accuser's.
+        return createFailure(OfferStatus.OFFER_STATUS_UNDECIDED, false, meter);
+      }
       return new ClaimCheck(
           OfferStatus.OFFER_STATUS_ACCEPTED, false, evidence.toByteString(), meter.getElapsedNs());
     } catch (InvalidMessageException e) {
@@ -55,6 +66,18 @@ record ClaimCheck(OfferStatus status, boolean isHostile, ByteString evidence, lo
     } catch (UndecidedException e) {
       return createFailure(OfferStatus.OFFER_STATUS_UNDECIDED, false, meter);
     }
+  }
+
+  /** No history has a header of an object that does not exist. */
+  private static boolean hasFutureView(Evidence evidence, List<Group> groups) {
+    SignedHeader header =
+        evidence.hasConflictingHeaders()
+            ? evidence.getConflictingHeaders().getFirst()
+            : evidence.getOrderContradiction().getHeader();
+    int object = header.getHeader().getObject();
+    return Integer.compareUnsigned(object, groups.size()) < 0
+        && EvidenceVerifier.listOrderViews(evidence).stream()
+            .anyMatch(view -> Views.isFutureView(groups.get(object), view));
   }
 
   /** A host of protocol version 2 drops the view, so its replies would name another claim. */

@@ -111,7 +111,7 @@ public final class EvidenceVerifier {
   }
 
   /** Returns the views of the statements that conflict only if they are of one history. */
-  private static List<Long> listOrderViews(Evidence evidence) {
+  static List<Long> listOrderViews(Evidence evidence) {
     OrderContradiction contradiction = evidence.getOrderContradiction();
     ConflictingHeaders conflict = evidence.getConflictingHeaders();
     return switch (evidence.getKindCase()) {

@@ -11,6 +11,7 @@ import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.Corroboration;
+import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.Standing;
 import io.cordon.protocol.runtime.Metrics;
 import java.util.Comparator;
@@ -185,6 +186,7 @@ final class VerificationQueue {
         ClaimedEvidence delivery = Objects.requireNonNull(turn.delivery);
         EpochChain chain = context.chain().get();
         Standing standing = context.clusterState().getStanding();
+        List<Group> groups = context.clusterState().listGroups();
         EvidenceVerifier selected = selectVerifier();
         context
             .getEnvironment()
@@ -197,7 +199,7 @@ final class VerificationQueue {
         context
             .getEnvironment()
             .compute(
-                () -> ClaimCheck.checkClaim(selected, chain, standing, delivery),
+                () -> ClaimCheck.checkClaim(selected, chain, standing, groups, delivery),
                 check -> finishVerification(source, turn, check));
       }
     }

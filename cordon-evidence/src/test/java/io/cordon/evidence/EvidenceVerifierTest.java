@@ -246,6 +246,7 @@ class EvidenceVerifierTest {
                                     cluster.getIdentity(), CounterService.RESOLVER),
                                 chain,
                                 Standing.getDefaultInstance(),
+                                /* groups= */ List.of(),
                                 delivery)
                             .status()))
         .containsExactly(

@@ -163,6 +163,14 @@ final class RelayCluster {
     publishUpdate();
   }
 
+  void setViewNumber(int object, long viewNumber) {
+    GroupUpdate.Builder update = GroupUpdate.newBuilder();
+    update.getHeadBuilder().setObject(object);
+    update.getGroupBuilder().getViewBuilder().setNumber(viewNumber);
+    groups.add(update.build());
+    publishUpdate();
+  }
+
   private void submitClaim(int domain, Corroboration claim) {
     submissions.computeIfAbsent(claim, _ -> new TreeSet<>()).add(domain);
     if (!isLogStalled && !claim.hasWrongRoot()) {

@@ -8,6 +8,7 @@ import io.cordon.protocol.proto.Standing;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -100,6 +101,11 @@ public final class LocalClusterState {
 
   public Group getGroup(int object) {
     return groups[object];
+  }
+
+  /** Returns an immutable copy, by object. */
+  public List<Group> listGroups() {
+    return List.of(groups);
   }
 
   /**

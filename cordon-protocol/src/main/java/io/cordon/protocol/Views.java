@@ -43,6 +43,14 @@ public final class Views {
                 .getLong());
   }
 
+  /**
+   * Returns whether {@code view} is above the current view of {@code group}. It can then be of a
+   * lost history that restarted at a later log time, and no receipt of this history has it.
+   */
+  public static boolean isFutureView(Group group, long view) {
+    return Long.compareUnsigned(view, group.getView().getNumber()) > 0;
+  }
+
   /** Returns whether {@code host} has a member or a candidate of {@code group}. */
   public static boolean isPlacedOn(Group group, int host) {
     return findByHost(group.getView().getMembersList(), host) != null

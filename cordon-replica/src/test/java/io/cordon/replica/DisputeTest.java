@@ -167,6 +167,30 @@ class DisputeTest {
     assertThat(harness.verifyAccusations(0)).extracting(Verdict::accusedHost).containsOnly(6);
   }
 
+  /** Until then it can be a correct header of a history that a rollback has lost. */
+  @Test
+  void aHeaderOfALaterViewIsProvenOnlyOnceTheObjectHasThatView() {
+    sendHeader(6, harness.signHeader(6, getNextHeader().setView(1).build()));
+    harness.runLoad(0, 2_000);
+    assertThat(harness.accusations).isEmpty();
+
+    harness.removeMember(5);
+
+    assertAccused(0, 6, Evidence.KindCase.ORDER_CONTRADICTION);
+  }
+
+  @Test
+  void aHeaderOfALaterViewHidesNoWrongOrder() {
+    ResultHeader header = getNextHeader().build();
+    sendHeader(6, harness.signHeader(6, header.toBuilder().setView(1).build()));
+    harness.cluster.runForMs(200);
+    assertThat(harness.accusations).isEmpty();
+
+    sendHeader(6, harness.signHeader(6, header.toBuilder().setOrderHash(WRONG_DIGEST).build()));
+
+    assertAccused(0, 6, Evidence.KindCase.ORDER_CONTRADICTION);
+  }
+
   @Test
   void floodOfForgedHeadersAccusesNobodyAndCostsBoundedWork() {
     ResultHeader header = getNextHeader().build();

@@ -9,6 +9,7 @@ import io.cordon.protocol.Messages;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.Batch;
+import io.cordon.protocol.proto.ResultHeader;
 import io.cordon.protocol.proto.SignedRequest;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.replica.probe.Reservations;
@@ -81,6 +82,42 @@ class ProbeTest {
     sendLoad(6_000);
 
     assertThat(countComplainers(6) > 0).isEqualTo(renumberedHeight == 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1})
+  void aHeaderOfAViewThatTheObjectNeverHadIsNoAnswer(long view) {
+    IntStream.range(4, 7).forEach(host -> harness.blockChannel(host, Channel.REPLICA));
+    harness
+        .cluster
+        .getNetwork()
+        .addFilter(
+            (from, to, channel, frame) ->
+                from < 4 || channel != Channel.PROBE || !tryResendWithView(from, to, frame, view));
+
+    sendLoad(6_000);
+
+    assertThat(countComplainers(6) > 0).isEqualTo(view == 1);
+  }
+
+  /** Returns false if every header in {@code frame} has {@code view} already. */
+  private boolean tryResendWithView(int sender, int receiver, ByteString frame, long view) {
+    ProbeMessage original = Messages.parseTrusted(ProbeMessage.parser(), frame);
+    ProbeMessage.Builder message = original.toBuilder();
+    for (Answer.Builder answer : message.getAnswersBuilderList()) {
+      for (int index = 0; index < answer.getHeadersCount(); index++) {
+        ResultHeader header = answer.getHeaders(index).getHeader();
+        if (header.getView() != view) {
+          answer.setHeaders(
+              index, harness.signHeader(sender, header.toBuilder().setView(view).build()));
+        }
+      }
+    }
+    boolean changed = !message.build().equals(original);
+    if (changed) {
+      harness.sendMessage(sender, receiver, Channel.PROBE, message.build());
+    }
+    return changed;
   }
 
   @Test

@@ -1,10 +1,14 @@
 package io.cordon.cluster.operator;
 
 import io.cordon.cluster.state.ClusterState;
+import io.cordon.protocol.Limits;
 
 /**
  * Marks log time as unconfirmed while more than f domains report that it may lack a downtime. No
  * request is ordered meanwhile, because it could use a record that has expired.
+ *
+ * <p>From protocol version 3, the reporters must also outnumber the running domains that disagree.
+ * None counts as running just after a stall or restart, when a downtime is first reported.
  */
 public final class TimeConfirmation {
   private final ClusterState state;
@@ -24,11 +28,26 @@ public final class TimeConfirmation {
       aheadCount += state.domains.get(domain).getClockAhead() ? 1 : 0;
     }
     boolean unconfirmed = aheadCount > state.roster.getMaxFaulty();
-    if (unconfirmed == state.progress.getTimeUnconfirmed()) {
+    if (unconfirmed == state.progress.getTimeUnconfirmed()
+        || (unconfirmed
+            && state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)
+            && aheadCount <= countAgreeingDomains())) {
       return false;
     }
     state.progress.setTimeUnconfirmed(unconfirmed);
     state.changes.markStandingChanged();
     return !unconfirmed;
+  }
+
+  /** Counts the running domains whose clocks agree with log time. */
+  private long countAgreeingDomains() {
+    long heardAfterMs =
+        Math.max(
+            state.progress.getInterruptionEndMs(),
+            state.getActiveMs() - state.timeouts.suspicionMs);
+    return state.roster.getActiveDomains().stream()
+        .map(state.domains::get)
+        .filter(domain -> !domain.getClockAhead() && domain.getLastHeardMs() > heardAfterMs)
+        .count();
   }
 }

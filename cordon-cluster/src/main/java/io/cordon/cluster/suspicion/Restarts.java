@@ -4,6 +4,7 @@ import io.cordon.cluster.proto.DomainRecord;
 import io.cordon.cluster.proto.ProgressRecord;
 import io.cordon.cluster.state.ClusterState;
 import io.cordon.cluster.state.DomainBlock;
+import io.cordon.protocol.BootIds;
 import io.cordon.protocol.Limits;
 import java.util.List;
 
@@ -18,9 +19,15 @@ import java.util.List;
  *
  * <p>Log time shows no stall if the clocks were rolled back too. But the Q blocks of a round after
  * a fork include those of f + 1 restarted domains, so their boot ids change within a few commits.
- * From protocol version 3, that is the only sign.
+ * From protocol version 3, that is the only sign, and only cold starts count.
  */
 public final class Restarts {
+  /**
+   * With rolled-back clocks, two histories restart at close log times. This factor keeps their
+   * views apart, and below 2^53, which JSON readers represent exactly.
+   */
+  public static final long VIEWS_PER_MS = 1_000;
+
   /** Three rounds, and the delay of blocks that miss their round's commit. */
   private static final int RESTART_WINDOW_COMMITS = 8;
 
@@ -44,6 +51,9 @@ public final class Restarts {
         renumberViews();
       }
       blocks.forEach(this::recordBootId);
+      if (gapMs >= state.timeouts.stallMs || state.progress.getRenumberingCommitIndex() != 0) {
+        state.progress.setInterruptionEndMs(state.getActiveMs() + state.timeouts.suspicionMs);
+      }
       return;
     }
     ProgressRecord.Builder progress = state.progress;
@@ -72,7 +82,8 @@ public final class Restarts {
     DomainRecord.Builder domain = state.domains.get(block.domain());
     long previousId = domain.getBootId();
     domain.setBootId(block.bootId());
-    if (previousId == 0 || previousId == block.bootId()) {
+    if (previousId == 0
+        || BootIds.getColdStartId(previousId) == BootIds.getColdStartId(block.bootId())) {
       return;
     }
     long commitIndex = state.progress.getCommitIndex();
@@ -89,7 +100,8 @@ public final class Restarts {
 
   /** Gives every object a new view with the same members in this commit. */
   public void renumberViews() {
-    state.progress.setRestartView(state.getLogTimeMs());
+    long viewsPerMs = state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3) ? VIEWS_PER_MS : 1;
+    state.progress.setRestartView(state.getLogTimeMs() * viewsPerMs);
     state.changes.markStandingChanged();
     state.groups.forEach(state.changes::markViewChanged);
   }

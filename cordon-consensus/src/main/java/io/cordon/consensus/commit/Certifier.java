@@ -62,17 +62,20 @@ public final class Certifier {
   }
 
   public void countAttestations(Block block) {
-    for (StatementAttestation entry : block.getAttestations()) {
-      Deque<StatementAttestation> recent =
-          recentAttestations.computeIfAbsent(block.getDomain(), _ -> new ArrayDeque<>());
-      recent.addLast(entry);
-      if (recent.size() > MAX_CHECKPOINTS) {
-        recent.removeFirst();
-      }
-      checkAttestation(entry);
-      for (LogCheckpoint checkpoint : List.copyOf(checkpoints)) {
-        countAttestation(checkpoint, block.getDomain(), entry);
-      }
+    block.getAttestations().forEach(entry -> recordAttestation(block.getDomain(), entry));
+  }
+
+  /** Takes a well-formed attestation from a block or a connection of {@code domain}. */
+  public void recordAttestation(int domain, StatementAttestation entry) {
+    Deque<StatementAttestation> recent =
+        recentAttestations.computeIfAbsent(domain, _ -> new ArrayDeque<>());
+    recent.addLast(entry);
+    if (recent.size() > MAX_CHECKPOINTS) {
+      recent.removeFirst();
+    }
+    checkAttestation(entry);
+    for (LogCheckpoint checkpoint : List.copyOf(checkpoints)) {
+      countAttestation(checkpoint, domain, entry);
     }
   }
 
@@ -131,7 +134,7 @@ public final class Certifier {
         .toList();
   }
 
-  private StatementAttestation signStatement(LogCheckpoint checkpoint) {
+  public StatementAttestation signStatement(LogCheckpoint checkpoint) {
     ByteString statementDigest = checkpoint.statementDigest;
     ByteString signature = context.signer().signDigest(Purpose.COMMIT_STATEMENT, statementDigest);
     return StatementAttestation.newBuilder()

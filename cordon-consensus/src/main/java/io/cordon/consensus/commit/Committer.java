@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.cordon.consensus.Commit;
 import io.cordon.consensus.dag.Block;
 import io.cordon.consensus.dag.Dag;
+import io.cordon.consensus.dag.DagRound;
 import io.cordon.consensus.dag.IndexSet;
 import io.cordon.consensus.dag.Vertex;
 import io.cordon.consensus.proto.CommittedTip;
@@ -141,15 +142,9 @@ public final class Committer {
         block.getContent());
   }
 
-  /** At most f of at least 2f + 1 values are hostile, so the median lies between correct ones. */
   private static long computeMedianTimestamp(Vertex anchor) {
-    long[] timestamps =
-        anchor.parents.stream()
-            .filter(parent -> parent.getRound() == anchor.getRound() - 1)
-            .mapToLong(parent -> parent.block.getTimestampMs())
-            .sorted()
-            .toArray();
-    return timestamps[timestamps.length / 2];
+    return DagRound.computeMedianTimestamp(
+        anchor.parents.stream().filter(parent -> parent.getRound() == anchor.getRound() - 1));
   }
 
   /** Returns the state after the commit that {@link #tryCommit} has just returned. */

@@ -57,7 +57,7 @@ public final class LogCheckpoint {
         && attestationsByDomain.putIfAbsent(domain, entry.getAttestation()) == null;
   }
 
-  boolean isAttestedBy(int domain) {
+  public boolean isAttestedBy(int domain) {
     return attestationsByDomain.containsKey(domain);
   }
 

@@ -198,12 +198,19 @@ public final class Block {
     }
     validateParents(roster);
     for (StatementAttestation entry : getAttestations()) {
-      int host = entry.getAttestation().getHost();
-      if (!isStandbyOf(roster, host, getDomain())
-          || entry.getStatementDigest().size() != Digests.DIGEST_BYTES
-          || entry.getAttestation().getSignature().size() != SignatureScheme.SIGNATURE_BYTES) {
-        throw new InvalidMessageException("block has a malformed attestation of host %d", host);
-      }
+      validateAttestation(roster, getDomain(), entry);
+    }
+  }
+
+  /** Checks that {@code entry} has the right sizes and names a standby of {@code domain}. */
+  public static void validateAttestation(Roster roster, int domain, StatementAttestation entry)
+      throws InvalidMessageException {
+    int host = entry.getAttestation().getHost();
+    if (!isStandbyOf(roster, host, domain)
+        || entry.getStatementDigest().size() != Digests.DIGEST_BYTES
+        || entry.getAttestation().getSignature().size() != SignatureScheme.SIGNATURE_BYTES) {
+      throw new InvalidMessageException(
+          "domain %d sent a malformed attestation of host %d", domain, host);
     }
   }
 

@@ -94,6 +94,18 @@ public final class DagRound {
     return slots.get(domain);
   }
 
+  /** Returns the median timestamp of each domain's first vertex. The round must have Q domains. */
+  public long computeMedianTimestamp() {
+    return computeMedianTimestamp(slots.stream().flatMap(slot -> slot.stream().limit(1)));
+  }
+
+  /** At most f of at least 2f + 1 values are hostile, so the median lies between correct ones. */
+  public static long computeMedianTimestamp(Stream<Vertex> vertices) {
+    long[] timestamps =
+        vertices.mapToLong(vertex -> vertex.block.getTimestampMs()).sorted().toArray();
+    return timestamps[timestamps.length / 2];
+  }
+
   /** Returns the number of domains that have a vertex. */
   public int getDomainCount() {
     return domainCount;

@@ -14,6 +14,7 @@ import io.cordon.consensus.proto.ConsensusMessage;
 import io.cordon.consensus.proto.Proposal;
 import io.cordon.consensus.proto.RangePage;
 import io.cordon.consensus.proto.Replicate;
+import io.cordon.consensus.proto.StatementAttestation;
 import io.cordon.consensus.validator.ColdStart;
 import io.cordon.consensus.validator.Validator;
 import io.cordon.protocol.InvalidMessageException;
@@ -140,6 +141,10 @@ final class MessageHandler {
         if (validator != null && isWritable()) {
           BlockKey key = BlockKey.fromReference(message.getAnnouncement().getLatestBlock());
           fetcher.onAnnouncement(host, message.getProgress(), key);
+          StatementAttestation attestation = message.getAnnouncement().getFinalAttestation();
+          if (log.getCurrent().tryCountFinalAttestation(domain, attestation)) {
+            log.scheduleCommits();
+          }
         }
       }
       case HISTORY_CONFLICT -> {

@@ -6,10 +6,13 @@ import io.cordon.consensus.LogApplication;
 import io.cordon.consensus.commit.Certifier;
 import io.cordon.consensus.commit.Committer;
 import io.cordon.consensus.commit.LogCheckpoint;
+import io.cordon.consensus.dag.Block;
 import io.cordon.consensus.dag.Dag;
 import io.cordon.consensus.intake.BlockIntake;
 import io.cordon.consensus.intake.CompactBlocks;
 import io.cordon.consensus.proto.ConsensusState;
+import io.cordon.consensus.proto.StatementAttestation;
+import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.runtime.HostContext;
 import org.jspecify.annotations.Nullable;
@@ -96,5 +99,18 @@ public final class EpochLog {
    */
   public @Nullable LogCheckpoint getFinalCheckpoint() {
     return finalCheckpoint;
+  }
+
+  /** Counts an attestation that is in no block, if it is a new one of the epoch's last commit. */
+  public boolean tryCountFinalAttestation(int domain, StatementAttestation entry)
+      throws InvalidMessageException {
+    if (!(getFinalCheckpoint() instanceof LogCheckpoint last)
+        || entry.getCommitIndex() != last.state.getCommitIndex()
+        || last.isAttestedBy(domain)) {
+      return false;
+    }
+    Block.validateAttestation(dag.getRoster(), domain, entry);
+    certifier.recordAttestation(domain, entry);
+    return true;
   }
 }

@@ -146,7 +146,7 @@ public final class LocalLog implements BlockIntake.Listener {
    * The commits are a function of the DAG, so a delay changes none of them. They run as an event of
    * their own, or the host's scheduler would charge them to the domain whose block decided them.
    */
-  private void scheduleCommits() {
+  public void scheduleCommits() {
     if (commitsScheduled) {
       return;
     }

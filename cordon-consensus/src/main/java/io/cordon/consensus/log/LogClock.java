@@ -17,6 +17,9 @@ import java.util.function.LongSupplier;
  *
  * <p>It runs on every host from the start of the process, so a host that becomes the validator
  * continues with the time that its predecessor had.
+ *
+ * <p>The first wall time is provisional. If the other domains' timestamps do not follow it, the
+ * cluster had no such downtime, and the clock steps back to them.
  */
 public final class LogClock {
   /** The clock gains or loses at most 1 ms in this time. */
@@ -24,6 +27,12 @@ public final class LogClock {
 
   /** Committed log time trails a correct wall clock by less than this while the log runs. */
   private static final long COMMIT_DELAY_MS = 1_000;
+
+  /**
+   * The domain's first blocks can have parents from before a downtime, for three rounds. The other
+   * five are slack.
+   */
+  private static final int PROVISIONAL_PROPOSALS = 8;
 
   private final Environment environment;
   private final Genesis genesis;
@@ -37,6 +46,8 @@ public final class LogClock {
 
   private OptionalLong firstPlausibleWallTimeMs = OptionalLong.empty();
 
+  private int proposalCount;
+  private long firstProposalTimeMs;
   private long timeMs;
   private long monotonicTimeMs;
 
@@ -64,6 +75,27 @@ public final class LogClock {
       adjustTime();
       synchronizedOnce |=
           logTimeMs - COMMIT_DELAY_MS > firstPlausibleWallTimeMs.orElse(Long.MAX_VALUE);
+    }
+  }
+
+  /**
+   * Follows a proposal of this domain for a new round. {@code medianTimestampMs} gives the median
+   * of the latest round with Q blocks.
+   */
+  public void observeProposal(LongSupplier medianTimestampMs) {
+    if (proposalCount == PROVISIONAL_PROPOSALS) {
+      return;
+    }
+    adjustTime();
+    if (++proposalCount == 1) {
+      firstProposalTimeMs = timeMs;
+    } else if (proposalCount == PROVISIONAL_PROPOSALS) {
+      // The current time is no reference: it is ahead of the median after every stall.
+      long medianMs = medianTimestampMs.getAsLong();
+      if (medianMs < firstProposalTimeMs - COMMIT_DELAY_MS) {
+        timeMs = medianMs;
+        synchronizedOnce = firstPlausibleWallTimeMs.isPresent();
+      }
     }
   }
 

@@ -3,8 +3,10 @@ package io.cordon.consensus.paxos;
 import static io.cordon.protocol.Invariants.checkInvariant;
 
 import com.google.protobuf.ByteString;
+import io.cordon.consensus.commit.LogCheckpoint;
 import io.cordon.consensus.dag.Block;
 import io.cordon.consensus.dag.BlockKey;
+import io.cordon.consensus.dag.Dag;
 import io.cordon.consensus.log.EpochLog;
 import io.cordon.consensus.log.LocalLog;
 import io.cordon.consensus.proto.AcceptorRecord;
@@ -48,6 +50,8 @@ public final class Acceptor {
   private @Nullable Offer offer;
   private @Nullable Proposal admission;
   private boolean recovered;
+  private long flushedFinalIndex;
+  private long durableFinalIndex;
 
   /** Loads the record. {@code onDurable} runs whenever a change has been synced. */
   public Acceptor(Environment environment, LocalLog log, Runnable onDurable) {
@@ -140,8 +144,19 @@ public final class Acceptor {
     if (offer != null && storage.isWritable() && hasAncestors(offer)) {
       Proposal proposal = offer.proposal();
       offer = null;
+      reportNewRound(proposal);
       log.flushBlocks();
       saveState(state.toBuilder().setAccepted(proposal));
+    }
+  }
+
+  /** Unlike the blocks of a catch-up, a proposal shows the clock where the log is at present. */
+  private void reportNewRound(Proposal proposal) {
+    Dag dag = log.getCurrent().dag;
+    if (proposal.getBlocksCount() > 0
+        && proposal.getRound() != state.getAccepted().getRound()
+        && dag.getRound(dag.getQuorumRound()).getDomainCount() >= dag.getRoster().getQuorum()) {
+      log.getClock().observeProposal(dag.getRound(dag.getQuorumRound())::computeMedianTimestamp);
     }
   }
 
@@ -162,6 +177,7 @@ public final class Acceptor {
         .setProposalNumber(accepted.getBallot() == getPromisedBallot() ? accepted.getNumber() : 0)
         .setIncarnation(incarnation)
         .setRecovered(recovered)
+        .setFinalCommitIndex(durableFinalIndex)
         .setAdmissible(environment.getMonotonicTimeMs() - startMs >= Election.MAX_PROMISE_AGE_MS)
         .build();
   }
@@ -199,6 +215,18 @@ public final class Acceptor {
 
   public void onTick() {
     stuckTickCount = isSyncing() || !storage.isWritable() ? stuckTickCount + 1 : 0;
+    syncFinalCommit();
+  }
+
+  /** Stores the last commit of the epoch, which no proposal does while the log is stalled. */
+  private void syncFinalCommit() {
+    if (log.getCurrent().getFinalCheckpoint() instanceof LogCheckpoint last
+        && last.state.getCommitIndex() != flushedFinalIndex
+        && storage.isWritable()) {
+      flushedFinalIndex = last.state.getCommitIndex();
+      log.flushBlocks();
+      storage.sync(() -> durableFinalIndex = last.state.getCommitIndex());
+    }
   }
 
   /** Returns for how many ticks the disk has been unwritable, or has finished no pending sync. */

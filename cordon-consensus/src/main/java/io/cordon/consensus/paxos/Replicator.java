@@ -238,6 +238,12 @@ public final class Replicator {
                     && follower.silentTickCount < Peers.SILENCE_MS / Peers.TICK_MS);
   }
 
+  /** Returns whether a majority stores commit {@code commitIndex}, which ends an epoch. */
+  public boolean isFinalCommitStored(long commitIndex) {
+    return countFollowers(follower -> follower.latest.getFinalCommitIndex() == commitIndex)
+        >= majority;
+  }
+
   public boolean isProposalOutstanding() {
     return !chosen;
   }

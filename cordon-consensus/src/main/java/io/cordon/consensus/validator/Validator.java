@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.cordon.consensus.BlockForecast;
 import io.cordon.consensus.LogApplication;
 import io.cordon.consensus.commit.Committer;
+import io.cordon.consensus.commit.LogCheckpoint;
 import io.cordon.consensus.dag.Block;
 import io.cordon.consensus.dag.Vertex;
 import io.cordon.consensus.exchange.Peers;
@@ -21,6 +22,7 @@ import io.cordon.consensus.proto.ColdStartQuery;
 import io.cordon.consensus.proto.ConsensusMessage;
 import io.cordon.consensus.proto.Progress;
 import io.cordon.consensus.proto.Proposal;
+import io.cordon.protocol.BootIds;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.proto.Parameters;
 import io.cordon.protocol.runtime.Channel;
@@ -60,6 +62,7 @@ public final class Validator {
   private final LocalLog log;
   private final Peers peers;
   private final Election.Result election;
+  private final int coldStartId;
   private final BlockBuilder builder;
   private final RoundInterval interval;
   private final Pacer pacer;
@@ -86,7 +89,10 @@ public final class Validator {
     this.peers = peers;
     this.replicator = replicator;
     this.election = election;
-    this.builder = new BlockBuilder(context, environment.getRandom().nextLong());
+    long randomId = environment.getRandom().nextLong();
+    int inheritedId = election.warm() ? election.latest().getColdStartId() : 0;
+    this.coldStartId = inheritedId == 0 ? BootIds.getColdStartId(randomId) : inheritedId;
+    this.builder = new BlockBuilder(context, BootIds.replaceColdStartId(randomId, coldStartId));
     this.holdingQueries = new HoldingQueries(context, peers);
     Parameters parameters = context.cluster().getParameters();
     this.interval = new RoundInterval(parameters, takeSample());
@@ -339,7 +345,7 @@ public final class Validator {
   private void startProposal(Proposal.Builder proposal, int holder) {
     proposalTimeMs = environment.getMonotonicTimeMs();
     blockedTickCount = 0;
-    replicator.startProposal(proposal, holder);
+    replicator.startProposal(proposal.setColdStartId(coldStartId), holder);
   }
 
   /** Signs and sends the blocks of a chosen proposal whose slots are still empty. */
@@ -376,6 +382,12 @@ public final class Validator {
     Vertex latest = log.getCurrent().dag.getLatestVertex(context.domain());
     if (latest != null) {
       announcement.setLatestBlock(latest.block.getKey().toReference());
+    }
+    // The old epoch may never have Q domains again, so its end must not depend on further blocks.
+    if (log.getCurrent().getFinalCheckpoint() instanceof LogCheckpoint last
+        && !last.isAttestedBy(context.domain())
+        && replicator.isFinalCommitStored(last.state.getCommitIndex())) {
+      announcement.setFinalAttestation(log.getCurrent().certifier.signStatement(last));
     }
     return ConsensusMessage.newBuilder().setAnnouncement(announcement);
   }

@@ -6,7 +6,7 @@ import com.google.protobuf.ByteString;
 import io.cordon.consensus.dag.Block;
 import io.cordon.consensus.proto.ConsensusMessage;
 import io.cordon.consensus.proto.RangePage;
-import io.cordon.fixtures.ExpectedFailure;
+import io.cordon.fixtures.Latency;
 import io.cordon.fixtures.SimulatedNetwork;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Messages;
@@ -84,9 +84,6 @@ final class EpochEndTest {
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "the log needs the removed standby if the only copy of the epoch change is lost",
-      messagePattern = "timeout after 30000 ms")
   void logResumesWithoutTheRemovedStandbyAfterTheEpochChangeIsLost() {
     loseOnlyEpochChange().waitForCluster(30_000);
   }
@@ -98,6 +95,24 @@ final class EpochEndTest {
     cluster.getMachine(0).restart();
 
     cluster.waitForCluster(30_000);
+  }
+
+  @Test
+  void aDomainWithoutBlocksAttestsTheLastCommitOnlyOnceItIsDurable() {
+    LogCluster cluster = loseOnlyEpochChange();
+    cluster.getMachine(2).crash();
+    SimulatedNetwork.Filter filter = (_, receiver, _, _) -> receiver != 6;
+    cluster.network.addFilter(filter);
+    cluster.waitUntil(
+        () -> cluster.getMachine(6).isRunning() && cluster.getHost(6).log.isValidator(), 5_000);
+    cluster.getMachine(6).getLogStorage().setSyncLatency(Latency.ofMs(5_000, 5_000));
+    cluster.network.removeFilter(filter);
+
+    cluster.runForMs(4_000);
+    assertThat(cluster.getHost(6).commitIndex).isEqualTo(cluster.getHost(4).commitIndex);
+    assertThat(getChanges(cluster, 4)).isEmpty();
+
+    cluster.waitUntil(() -> !getChanges(cluster, 4).isEmpty(), 15_000);
   }
 
   /** Host 2 alone ends the epoch and then loses its disk, and the removed host 0 is stopped. */

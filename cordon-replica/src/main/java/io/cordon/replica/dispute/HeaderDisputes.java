@@ -37,6 +37,8 @@ public final class HeaderDisputes {
   private static final long DISPUTE_LIFETIME_MS = 8_000;
 
   private enum Kind {
+    /** The object does not have the view yet. The header waits, because this host can lag. */
+    FUTURE_VIEW,
     /** The height is above the head. An entry that marks the header proves that it came first. */
     UNORDERED,
     /** The order hash or view is wrong. A certified head proves that. */
@@ -96,7 +98,9 @@ public final class HeaderDisputes {
    */
   public void reportReceiptHeader(long connectionId, SignedHeader header, boolean mayPrecedeStart) {
     if (findNewKey(header) instanceof Key key
-        && !(mayPrecedeStart && (key.kind() == Kind.UNORDERED || key.kind() == Kind.WRONG_ORDER))) {
+        && (!mayPrecedeStart
+            || key.kind() == Kind.WRONG_RESULT
+            || key.kind() == Kind.WRONG_START)) {
       context.disputeQueue.addJob(~connectionId, new VerificationJob(header));
     }
   }
@@ -135,6 +139,9 @@ public final class HeaderDisputes {
         !Views.mayPrecedeRollback(context.clusterState.getStanding(), header.getView());
     if (ResultHeaders.isStartHeader(header)) {
       return null;
+    } else if (Views.isFutureView(
+        context.clusterState.getGroup(role.getObject()), header.getView())) {
+      return Kind.FUTURE_VIEW;
     } else if (height > order.getOrderedHeight()) {
       return orderProvable && role.isMember() ? Kind.UNORDERED : null;
     }
@@ -170,6 +177,7 @@ public final class HeaderDisputes {
     boolean retry = dispute.attemptCount++ > 0;
     long height = disputed.getHeader().getHeight();
     switch (kind) {
+      case FUTURE_VIEW -> {}
       case UNORDERED -> proveUnordered(dispute);
       case WRONG_ORDER ->
           context.outputs.fetchCertifiedState(state -> proveContradiction(disputed, height, state));

@@ -31,6 +31,8 @@ final class AnswerValidator {
         && header.getSignature().getHost() == accused.getHost()
         && header.getSerializedSize() <= Limits.MAX_SIGNED_HEADER_BYTES
         && !header.getHeader().getResultsRoot().isEmpty()
+        && !Views.isFutureView(
+            context.clusterState().getGroup(object), header.getHeader().getView())
         && !hasObsoleteView(header, renumberedHeight)
         && resultHeaders.isValidHeader(context.getRoster(), header);
   }

@@ -2,7 +2,7 @@ package io.cordon.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cordon.fixtures.ExpectedFailure;
+import io.cordon.cluster.suspicion.Restarts;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.node.Node;
@@ -51,9 +51,6 @@ class FailoverClockTest {
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "a restarted manager trusts a clock up to 15 minutes ahead, even if the log runs",
-      messagePattern = "log time error.* 8[34]\\d{4}L")
   void rollingRestartsWithClocksAheadDoNotStepLogTime() {
     runUnderLoad(
         1,
@@ -69,6 +66,54 @@ class FailoverClockTest {
         });
   }
 
+  /** The successors of the last step have restarted as followers, and take over together. */
+  @Test
+  void restartsOfOneHostInEveryDomainWithClocksAheadDoNotStepLogTime() {
+    runUnderLoad(
+        3,
+        () -> {
+          setClockSkew(14 * MINUTE_MS);
+          for (int index = 2; index >= 0; index--) {
+            for (int domain = 0; domain < DOMAIN_COUNT; domain++) {
+              simulation.cluster.getHostsOfDomain(domain).get(index).restart();
+            }
+            simulation.runForMs(5_000);
+          }
+          assertThat(getLogTimeErrorMs()).isBetween(-1_000L, 1_000L);
+        });
+  }
+
+  /** With one domain down, the log stalls in each restart. */
+  @Test
+  void rollingRestartsOfABareQuorumWithClocksAheadDoNotStepLogTime() {
+    runUnderLoad(
+        1,
+        () -> {
+          setClockSkew(14 * MINUTE_MS);
+          simulation.cluster.getHost(DOMAIN_COUNT - 1).crash();
+          for (SimulatedHost host : simulation.cluster.getHosts()) {
+            host.restart();
+            simulation.runForMs(5_000);
+          }
+          assertThat(getLogTimeErrorMs()).isBetween(-1_000L, 1_000L);
+        });
+  }
+
+  @Test
+  void simultaneousFailoversDoNotRenumberTheViews() {
+    runUnderLoad(
+        3,
+        () -> {
+          for (int failover = 0; failover < 2; failover++) {
+            IntStream.range(0, DOMAIN_COUNT).forEach(domain -> findValidator(domain).restart());
+            simulation.runForMs(3_000);
+          }
+          assertThat(simulation.getClusterState().getStanding().getRestartView()).isZero();
+          restartCluster();
+          assertThat(simulation.getClusterState().getStanding().getRestartView()).isPositive();
+        });
+  }
+
   /** A rollback of all disks can be as short. */
   @Test
   void aClusterRestartWithoutDowntimeRenumbersTheViews() {
@@ -79,7 +124,7 @@ class FailoverClockTest {
           restartCluster();
           assertThat(simulation.getClusterState().getStanding().getRestartView())
               .as("restart_view")
-              .isGreaterThan(logTimeMs);
+              .isGreaterThan(logTimeMs * Restarts.VIEWS_PER_MS);
         });
   }
 

@@ -2,6 +2,7 @@ package io.cordon.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cordon.cluster.suspicion.Restarts;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.Limits;
@@ -33,7 +34,7 @@ final class RestartViewTest {
 
             assertThat(simulation.getClusterState().getStanding().getRestartView())
                 .as("restart_view")
-                .isGreaterThan(restartTimeMs);
+                .isGreaterThan(restartTimeMs * Restarts.VIEWS_PER_MS);
           }
         });
   }

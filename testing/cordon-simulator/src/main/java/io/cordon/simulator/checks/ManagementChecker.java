@@ -2,6 +2,7 @@ package io.cordon.simulator.checks;
 
 import io.cordon.cluster.CommitEffects;
 import io.cordon.cluster.state.DomainBlock;
+import io.cordon.cluster.suspicion.Restarts;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.proto.Domain;
@@ -112,7 +113,8 @@ final class ManagementChecker implements ReferenceLog.Listener {
             && (previous == null
                 || view.getNumber() == previous.getNumber() + 1
                 || (view.getNumber() > previous.getNumber()
-                    && view.getNumber() == view.getStartTimeMs())),
+                    && (view.getNumber() == view.getStartTimeMs()
+                        || view.getNumber() == view.getStartTimeMs() * Restarts.VIEWS_PER_MS))),
         "view %d of object %d has too many members or does not follow the previous view",
         view.getNumber(),
         view.getObject());
