@@ -85,11 +85,24 @@ class OrderingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"15, 5, true", "16, 5, false", "16, 6, true", "40, 6, false", "40, 7, true"})
-  void marksABatchAuthenticatedIfAllMembersOrMoreThanFDomainsVoted(
-      int domainCount, int voterCount, boolean expected) {
-    LogDriver log = LogDriver.startGroup(domainCount, 1, 7);
-    log.runFor(11_000);
+  @CsvSource({
+    "3, 15, 5, true",
+    "3, 16, 5, false",
+    "3, 16, 6, true",
+    "3, 40, 7, false",
+    "2, 40, 6, false",
+    "2, 40, 7, true"
+  })
+  void marksABatchAuthenticatedIfMoreThanFDomainsOrInVersion2AllMembersVoted(
+      int protocolVersion, int domainCount, int voterCount, boolean expected) {
+    LogDriver log =
+        new LogDriver(
+            TestCluster.newBuilder()
+                .setProtocolVersion(protocolVersion)
+                .setDomains(domainCount, 1)
+                .setObjects(1, 7));
+    log.orderBatch(0);
+    log.runFor(16_000);
     List<Member> voters = log.getMembers(0).subList(0, voterCount);
     Batch voted = log.createBatch(0, voters.getFirst());
     log.addVotes(voted, voters);
@@ -102,7 +115,7 @@ class OrderingTest {
   @ParameterizedTest
   @ValueSource(ints = {Ordering.MAX_WAIT_COMMITS, Ordering.MAX_WAIT_COMMITS + 1})
   void anOddExpiryWaitsForTheRemainingVotesForABoundedTime(int delayCommitCount) {
-    LogDriver log = LogDriver.startGroup(40, 1, 7);
+    LogDriver log = LogDriver.startGroup(19, 1, 7);
     log.runFor(11_000);
     List<Member> voters = log.getMembers(0);
     Batch waiting =
