@@ -12,8 +12,8 @@ Q - f - 1 departing domains. Requiring f + 1 remaining attesters for such a chan
 **Side effect.** The epoch now usually ends on another host first, which closes its connections to the removed one. That host missed the end in five of the six
 attempts in which the change was applied in time. Its `/readyz` therefore also reports a removal that it has only applied (`RemovedHostTest`).
 
-**Still open.** The commit survives, but the certificate can have one copy for a moment. If that disk is lost and the removed standby is stopped, the log stalls until the standby
-is started again. Two runs on real processes stalled in that way, and committed again after a restart of all hosts. `logResumesWithoutTheRemovedStandbyAfterTheEpochChangeIsLost` is an expected failure.
+**[Fixed later](bug-lost-epoch-change.md).** The commit survives, but the certificate can have one copy for a moment. If that disk is lost and the removed standby is stopped, the log stalls until the standby
+is started again. Two runs on real processes stalled in that way, and committed again after a restart of all hosts.
 
 **Cost.** With four domains, one change can remove the standbys of one domain, not two. `HostRemovalTest` accepted two; it now requires their refusal, and accepts one.
 

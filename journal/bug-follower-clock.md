@@ -15,7 +15,7 @@ The same mistake affected a host that `set_standbys` promotes, in `LogClock` and
 clocks now count that time. `aLongStallThatMostValidatorsHaveMeasuredNeedsNoConfirmation` requires the right log time at the first receipt, and the refusal
 is tested with one such validator.
 
-**Cost.** None in formats or rules. **Unchanged limit:** managers of more than f domains that *start* with clocks up to 15 minutes ahead still step log time.
+**Cost.** None in formats or rules. **Unchanged limit:** managers of more than f domains that *start* with clocks up to 15 minutes ahead still step log time, [unless they start one at a time](bug-rolling-restart-steps-log-time.md).
 
 **Tests.** In `FailoverClockTest`, `aFollowerThatTakesOverIgnoresAnEarlierClockStep`, `aHostThatBecomesAStandbyIgnoresAnEarlierClockStep` and
 `followersThatTakeOverAfterALongStallCountIt` failed without the fix. Both of the finder's scripts pass at e72bfa38.

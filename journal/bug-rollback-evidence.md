@@ -20,4 +20,4 @@ The 8 is an estimate, three rounds with slack. A corroboration names the lowest 
 Before, they needed a stall of 2 s, but could choose the time. A restart of more than f domains also voids order evidence that waits behind the exclusion alarm, and invalidates a prepared `service recover` change even without downtime.
 So `ServiceFaultTest.anObjectThatRecovers…` now has 13 domains, of which its four members are at most f.
 
-**Open.** If the clocks are rolled back too, and the lost history had its own restart, its views are the higher ones. `CorroborationTest.aLostHistoryThatRestarted…` is an expected failure.
+**Later fixes** cover [a lost history with higher views](bug-lost-history-higher-views.md) and [failovers](bug-failover-voids-evidence.md).
