@@ -85,7 +85,7 @@ public final class BatchExecutor {
         resultsTree,
         header,
         run.usedUnits,
-        run.newRequestCount,
+        run.newRequestBytes,
         List.copyOf(run.repeats),
         List.copyOf(run.failures));
   }
@@ -99,7 +99,7 @@ public final class BatchExecutor {
     private final List<String> failures = new ArrayList<>();
     private final List<Request> repeats = new ArrayList<>();
     private long usedUnits;
-    private int newRequestCount;
+    private int newRequestBytes;
 
     BatchRun(ObjectState startState, OrderEntry entry, ClientDirectory clients, Service service) {
       this.state = new BatchState(startState, entry.getLogTimeMs());
@@ -131,11 +131,12 @@ public final class BatchExecutor {
       if (request.getDeadlineMs() > entry.getLogTimeMs() + lifetimeMs) {
         return createRejection(ResultStatus.RESULT_STATUS_DEADLINE_TOO_FAR, index);
       }
-      return executeOnce(request, caller, index);
+      return executeOnce(signedRequest, caller, index);
     }
 
     /** A stored result has the hash of the request's payload in the field of the request digest. */
-    private Result.Builder executeOnce(Request request, Client caller, int index) {
+    private Result.Builder executeOnce(SignedRequest signedRequest, Client caller, int index) {
+      Request request = signedRequest.getRequest();
       KeyHash key = KeyHash.hashRequestKey(request.getClient(), request.getRequestId());
       TrieReader.Lookup lookup = state.findEntry(key);
       usedUnits += lookup.proofBytes() + TrieNode.PAGE_BYTES;
@@ -167,7 +168,7 @@ public final class BatchExecutor {
               cluster.getObjectCount(),
               state.getHorizonMs());
       Result.Builder result = setPosition(call.invokeService(service, request.getPayload()), index);
-      newRequestCount++;
+      newRequestBytes += signedRequest.getSerializedSize();
       usedUnits += call.getUsedUnits();
       call.describeFailure().ifPresent(failures::add);
       state.putEntry(

@@ -12,7 +12,7 @@ import java.util.List;
  * @param results one for each request of the batch, in order
  * @param resultsTree gives the paths from the results to the header's results root
  * @param usedUnits the work done, as {@link ExecutionLimits} measures it
- * @param newRequestCount the calls of the service
+ * @param newRequestBytes the size of the signed requests that called the service
  * @param repeats the unexpired requests whose id has also been signed with another expiry
  * @param failures the class and location of each exception of the service, for this host's log
  */
@@ -22,6 +22,6 @@ public record ExecutedBatch(
     MerkleTree resultsTree,
     ResultHeader header,
     long usedUnits,
-    int newRequestCount,
+    int newRequestBytes,
     List<Request> repeats,
     List<String> failures) {}

@@ -233,7 +233,7 @@ final class Replica implements ExecutionPipeline.Listener {
     proposer.recordExecuted(entry, executed);
     endorsements.recordExecuted(entry, executed.state());
     if (batches.findBatch(entry.getBatchDigest()) instanceof StoredBatch stored) {
-      proposer.chargeBatch(stored, /* redundant= */ executed.newRequestCount() == 0);
+      proposer.chargeBatch(stored);
     }
   }
 

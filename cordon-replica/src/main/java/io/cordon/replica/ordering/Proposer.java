@@ -84,7 +84,7 @@ public final class Proposer {
   private long lastProposalMs;
   private long lastExpiryMs;
   private boolean proposalScheduled;
-  private boolean lastBatchHadNewRequest;
+  private int lastUsefulBytes;
 
   /**
    * For {@link #CONGESTED_ORDER_ROUNDS}, every batch has taken that many to be ordered, where five
@@ -155,7 +155,7 @@ public final class Proposer {
   /** A batch that is ordered again after a checkpoint has covered it executes a second time. */
   public void recordExecuted(OrderEntry entry, ExecutedBatch executed) {
     recordOrdered(entry);
-    lastBatchHadNewRequest = repeats.countNewRequests(executed, entry.getLogTimeMs()) > 0;
+    lastUsefulBytes = repeats.countUsefulBytes(executed, entry.getLogTimeMs());
     voteWaits.recordExecuted(
         entry.getAuthenticated(), executed.results().size(), context.getNowMs());
     if (pendingBatches.get(entry.getBatchDigest()) instanceof PendingBatch pending) {
@@ -239,15 +239,11 @@ public final class Proposer {
   }
 
   /**
-   * Slows the proposer of a batch that only repeated requests, as replays and useless hedges do.
+   * Slows the proposer of a batch that repeated requests, as replays and useless hedges do.
    * Call it after {@link #recordExecuted}, which exempts newly signed repeats.
    */
-  public void chargeBatch(StoredBatch stored, boolean redundant) {
-    if (!redundant || lastBatchHadNewRequest) {
-      redundancy.recordUsefulBatch(stored.sizeKib);
-      return;
-    }
-    int roundCount = redundancy.chargeBatch(stored.sizeKib);
+  public void chargeBatch(StoredBatch stored) {
+int roundCount = redundancy.chargeBatch(stored.sizeKib, Math.ceilDiv(lastUsefulBytes, 1 << 10));
     voter.chargeProposer(stored, roundCount);
     if (stored.proposerReplicaId == role.getReplicaId()) {
       proposalTokens.takeTokens(roundCount, context.clusterState.getCommitIndex());

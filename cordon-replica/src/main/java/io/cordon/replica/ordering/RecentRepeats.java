@@ -3,6 +3,7 @@ package io.cordon.replica.ordering;
 import com.google.protobuf.ByteString;
 import io.cordon.execution.ExecutedBatch;
 import io.cordon.protocol.MessageDigests;
+import io.cordon.protocol.crypto.SignatureScheme;
 import io.cordon.protocol.proto.Request;
 import java.util.LinkedHashMap;
 
@@ -13,17 +14,20 @@ public final class RecentRepeats {
 
   private final LinkedHashMap<ByteString, Long> deadlinesByDigest = new LinkedHashMap<>();
 
-  /** Records the batch's repeats, and returns the number of its requests that are not replays. */
-  public int countNewRequests(ExecutedBatch executed, long logTimeMs) {
+  /** Records the batch's repeats, and returns the size of its requests that are not replays. */
+  public int countUsefulBytes(ExecutedBatch executed, long logTimeMs) {
     while (!deadlinesByDigest.isEmpty() && deadlinesByDigest.firstEntry().getValue() < logTimeMs) {
       deadlinesByDigest.pollFirstEntry();
     }
-    int previousSize = deadlinesByDigest.size();
+    int usefulBytes = executed.newRequestBytes();
     for (Request repeat : executed.repeats()) {
-      if (deadlinesByDigest.size() < MAX_REPEATS) {
-        deadlinesByDigest.putIfAbsent(MessageDigests.hashRequest(repeat), repeat.getDeadlineMs());
+      if (deadlinesByDigest.size() < MAX_REPEATS
+          && deadlinesByDigest.putIfAbsent(
+                  MessageDigests.hashRequest(repeat), repeat.getDeadlineMs())
+              == null) {
+        usefulBytes += repeat.getSerializedSize() + SignatureScheme.SIGNATURE_BYTES;
       }
     }
-    return executed.newRequestCount() + deadlinesByDigest.size() - previousSize;
+    return usefulBytes;
   }
 }

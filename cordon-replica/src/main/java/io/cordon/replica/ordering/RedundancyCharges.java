@@ -1,8 +1,9 @@
 package io.cordon.replica.ordering;
 
 /**
- * Prices the batches of one object that execute no new request. Hedges only repeat recent requests,
- * so a batch pays for its size only beyond the volume of the object's recent useful batches.
+ * Prices the requests in one object's batches that execute nothing new. Hedges only repeat recent
+ * requests, so a batch pays for their size only beyond the volume of the object's recent useful
+ * requests.
  */
 final class RedundancyCharges {
   private static final int MIN_ROUNDS = 3;
@@ -17,8 +18,21 @@ final class RedundancyCharges {
 
   /** Returns the further rounds that a redundant batch costs its proposer. */
   int chargeBatch(int sizeKib) {
-    double coveredKib = Math.min(sizeKib, creditKib);
+    return Math.max(MIN_ROUNDS, chargeSize(sizeKib));
+  }
+
+  /** As {@link #chargeBatch(int)}, for a batch of which {@code usefulKib} are not redundant. */
+  int chargeBatch(int sizeKib, int usefulKib) {
+    if (usefulKib == 0) {
+      return chargeBatch(sizeKib);
+    }
+    recordUsefulBatch(usefulKib);
+    return chargeSize(Math.max(0, sizeKib - usefulKib));
+  }
+
+  private int chargeSize(int redundantKib) {
+    double coveredKib = Math.min(redundantKib, creditKib);
     creditKib -= coveredKib;
-    return Math.max(MIN_ROUNDS, (int) (sizeKib - coveredKib) / KIB_PER_ROUND);
+    return (int) (redundantKib - coveredKib) / KIB_PER_ROUND;
   }
 }

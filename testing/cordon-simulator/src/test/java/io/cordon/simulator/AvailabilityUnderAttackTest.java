@@ -65,9 +65,6 @@ class AvailabilityUnderAttackTest {
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "One new request exempts a whole batch of repeats from its proposer's limit",
-      messagePattern = "ordered batches with one new request")
   void oneNewRequestAtMostDoublesTheRateOfLargeBatches() {
     assertThat(countOrderedBatches(/* newRequests= */ true))
         .as("ordered batches with one new request")
