@@ -27,6 +27,9 @@ final class CallQueue {
 
   /** Queues an unanswered call for another batch. */
   void requeueCall(ClientCall call, long nowMs) {
+    if (call.answered) {
+      return;
+    }
     call.queuedAtMs = nowMs;
     waitingCalls.addLast(call);
     waitingBytes += getEncodedBytes(call);
@@ -34,6 +37,9 @@ final class CallQueue {
 
   /** Stops counting a call that {@link #takeBatch} has returned. */
   void finishCall(ClientCall call) {
+    if (call.answered) {
+      return;
+    }
     unansweredCount--;
     countsByClient.computeIfPresent(call.getClient(), (id, count) -> count == 1 ? null : count - 1);
   }

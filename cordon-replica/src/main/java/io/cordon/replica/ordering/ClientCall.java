@@ -34,6 +34,7 @@ public final class ClientCall {
   /** The request has left this host in a batch, so it may execute and cannot be refused. */
   boolean forwarded;
 
+  boolean answered;
   long queuedAtMs;
 
   private @Nullable AdmissionWindow window;
@@ -120,6 +121,10 @@ public final class ClientCall {
   }
 
   private void sendReply(ManagerMessage.Builder reply) {
+    if (answered) {
+      return;
+    }
+    answered = true;
     leaveWindow();
     if (window != null && reply.hasReceipt()) {
       window.recordReceipt();

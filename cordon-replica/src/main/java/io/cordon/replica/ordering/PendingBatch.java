@@ -43,6 +43,9 @@ final class PendingBatch {
   /** Other members have delayed its order or its receipts for the stall delay. */
   boolean stalled;
 
+  /** Its calls are in a later batch too, and the first receipt answers them. */
+  boolean repeated;
+
   private int waitTicks;
   private long waitStartRound;
   private long waitStartActiveMs;

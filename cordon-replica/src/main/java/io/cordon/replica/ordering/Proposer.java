@@ -197,6 +197,9 @@ public final class Proposer {
       } else if (pending.stalled && pending.viewNumber != getViewNumber()) {
         // A new member neither votes for an earlier batch unasked, nor signs an earlier height.
         abandonBatch(pending, /* retry= */ true);
+      } else if (pending.stalled && !pending.repeated && precedesListedCheckpoints(pending)) {
+        pending.repeated = true;
+        pending.calls.forEach(this::retryCall);
       }
     }
     scheduleProposal();
@@ -227,7 +230,10 @@ public final class Proposer {
   public Map<Long, List<Long>> listMissingHeaders() {
     Map<Long, List<Long>> heightsByReplica = new TreeMap<>();
     for (PendingBatch pending : pendingBatches.values()) {
-      if (pending.stalled && pending.outcome != null && pending.collector != null) {
+      if (pending.stalled
+          && !pending.repeated
+          && pending.outcome != null
+          && pending.collector != null) {
         for (long replicaId : pending.collector.listMissingSigners()) {
           heightsByReplica
               .computeIfAbsent(replicaId, _ -> new ArrayList<>())
@@ -239,11 +245,11 @@ public final class Proposer {
   }
 
   /**
-   * Slows the proposer of a batch that repeated requests, as replays and useless hedges do.
-   * Call it after {@link #recordExecuted}, which exempts newly signed repeats.
+   * Slows the proposer of a batch that repeated requests, as replays and useless hedges do. Call it
+   * after {@link #recordExecuted}, which exempts newly signed repeats.
    */
   public void chargeBatch(StoredBatch stored) {
-int roundCount = redundancy.chargeBatch(stored.sizeKib, Math.ceilDiv(lastUsefulBytes, 1 << 10));
+    int roundCount = redundancy.chargeBatch(stored.sizeKib, Math.ceilDiv(lastUsefulBytes, 1 << 10));
     voter.chargeProposer(stored, roundCount);
     if (stored.proposerReplicaId == role.getReplicaId()) {
       proposalTokens.takeTokens(roundCount, context.clusterState.getCommitIndex());
@@ -378,6 +384,12 @@ int roundCount = redundancy.chargeBatch(stored.sizeKib, Math.ceilDiv(lastUsefulB
     return waitsForPeers && execution.isCaughtUp() && pending.countTick(context);
   }
 
+  /** Witnesses demand no header of such a height, because members need not keep it. */
+  private boolean precedesListedCheckpoints(PendingBatch pending) {
+    return pending.outcome != null
+        && pending.outcome.header().getHeight() < role.getGroup().getCheckpoints(0).getHeight();
+  }
+
   private long getViewNumber() {
     return role.getGroup().getView().getNumber();
   }
@@ -398,15 +410,22 @@ int roundCount = redundancy.chargeBatch(stored.sizeKib, Math.ceilDiv(lastUsefulB
   private void abandonBatch(PendingBatch pending, boolean retry) {
     pendingBatches.remove(pending.getDigest());
     unorderedBatches.remove(pending.getDigest());
-    for (ClientCall call : pending.calls) {
-      if (retry
-          && call.request.getRequest().getDeadlineMs() > context.clusterState.getLogTimeMs()) {
-        calls.requeueCall(call, context.getNowMs());
-      } else {
-        calls.finishCall(call);
-        call.sendUnknownOutcome();
-      }
+    if (!pending.repeated) {
+      pending.calls.forEach(retry ? this::retryCall : this::abandonCall);
     }
+  }
+
+  private void retryCall(ClientCall call) {
+    if (call.request.getRequest().getDeadlineMs() > context.clusterState.getLogTimeMs()) {
+      calls.requeueCall(call, context.getNowMs());
+    } else {
+      abandonCall(call);
+    }
+  }
+
+  private void abandonCall(ClientCall call) {
+    calls.finishCall(call);
+    call.sendUnknownOutcome();
   }
 
   private void refuseWaitingCalls(Rejection rejection) {
