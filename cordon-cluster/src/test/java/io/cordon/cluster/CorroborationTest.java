@@ -91,7 +91,7 @@ class CorroborationTest {
   @Test
   void hostileBootIdsAroundOneCorrectFailoverVoidNoEvidence() {
     restartDomain(0);
-    driver.bootIds.put(1, BootIds.replaceColdStartId(driver.logTimeMs, /* coldStartId= */ 1));
+    driver.bootIds.put(1, BootIds.replaceColdStartId(/* bootId= */ -1, /* coldStartId= */ 1));
     driver.applyCommit();
     restartDomain(6);
 
