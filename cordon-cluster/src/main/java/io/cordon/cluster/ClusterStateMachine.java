@@ -261,6 +261,11 @@ public final class ClusterStateMachine {
     return new StaleItems(state);
   }
 
+  /** See {@link Suspicion#needsCatchUpReport}. */
+  public boolean needsCatchUpReport(int domain, int reporter) {
+    return state.roster.isActiveDomain(domain) && suspicion.needsCatchUpReport(domain, reporter);
+  }
+
   int getQuota(PayloadSection section) {
     return state.cluster.getPayloadLimits().getQuota(section, state.roster);
   }

@@ -45,6 +45,7 @@ import io.cordon.protocol.proto.StateQuery;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.Environment;
 import io.cordon.protocol.runtime.HostContext;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -360,7 +361,14 @@ final class Standby implements LogApplication {
     }
     if (validator && clusterState.isInitialized() && nowMs >= nextReportMs) {
       List<HostReport> reports =
-          monitor.createReports(getRoster(), clusterState.getStanding().getDownHostsList());
+          new ArrayList<>(
+              monitor.createReports(getRoster(), clusterState.getStanding().getDownHostsList()));
+      for (int host : log.listCatchingUpValidators()) {
+        if (getRoster().isActiveHost(host)
+            && stateMachine.needsCatchUpReport(getRoster().getDomainOf(host), context.domain())) {
+          reports.add(HostReport.newBuilder().setHost(host).build());
+        }
+      }
       if (!reports.isEmpty()) {
         nextReportMs = nowMs + REPORT_INTERVAL_MS;
         queuePayload(context.host(), Payload.newBuilder().addAllHostReports(reports).build());

@@ -3,7 +3,10 @@ package io.cordon.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.cordon.fixtures.Latency;
 import io.cordon.protocol.Batches;
+import io.cordon.protocol.Complaint;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.crypto.Digests;
@@ -24,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -34,6 +38,11 @@ class ProbeTest {
   private static final int OTHER_WITNESS_COUNT = 9;
 
   private final ReplicaHarness harness = new ReplicaHarness(7);
+
+  @BeforeEach
+  void activateLatestProtocol() {
+    harness.log.protocolVersion = Limits.MAX_PROTOCOL_VERSION;
+  }
 
   @ParameterizedTest
   @ValueSource(ints = {3, 4})
@@ -131,6 +140,20 @@ class ProbeTest {
 
     assertThat(harness.getMetric(9, "witness_late_polls")).isPositive();
     assertNoComplaint(0, 7);
+  }
+
+  @Test
+  void membersThatDeliverEverythingLateGetOnlySlowComplaints() {
+    IntStream.range(4, 7)
+        .forEach(
+            host -> harness.getHost(host).getLogStorage().setSyncLatency(Latency.ofMs(700, 700)));
+    sendLoad(12_000);
+
+    for (int host = 4; host < 7; host++) {
+      assertThat(countComplainers(host)).isZero();
+      assertThat(countComplainers(host, /* slow= */ true))
+          .isGreaterThanOrEqualTo(OTHER_WITNESS_COUNT);
+    }
   }
 
   @Test
@@ -325,12 +348,21 @@ class ProbeTest {
   }
 
   private long countComplainers(int host) {
-    return harness.log.countComplainers(harness.group.findMember(host));
+    return countComplainers(host, /* slow= */ false);
+  }
+
+  private long countComplainers(int host, boolean slow) {
+    return harness.log.countComplainers(
+        new Complaint(harness.group.findMember(host).getReplicaId(), slow));
   }
 
   private void assertNoComplaint(int firstHost, int endHost) {
     IntStream.range(firstHost, endHost)
-        .forEach(host -> assertThat(countComplainers(host)).as("host %d", host).isZero());
+        .forEach(
+            host ->
+                assertThat(countComplainers(host) + countComplainers(host, /* slow= */ true))
+                    .as("host %d", host)
+                    .isZero());
   }
 
   private static boolean hasBatches(ProbeMessage message) {

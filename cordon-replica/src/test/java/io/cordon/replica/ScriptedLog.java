@@ -6,6 +6,7 @@ import io.cordon.fixtures.SimulatedCluster;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.ClusterIdentity;
+import io.cordon.protocol.Complaint;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.crypto.Purpose;
@@ -16,7 +17,6 @@ import io.cordon.protocol.proto.ClusterUpdate;
 import io.cordon.protocol.proto.CommitCertificate;
 import io.cordon.protocol.proto.CommitStatement;
 import io.cordon.protocol.proto.ExecutionConfig;
-import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.Membership;
 import io.cordon.protocol.proto.OrderHead;
 import io.cordon.protocol.proto.OrderQuery;
@@ -49,6 +49,8 @@ public final class ScriptedLog {
   public long roundIntervalMs = 20;
   boolean halted;
   long restartView;
+
+  int protocolVersion;
 
   /** If set, every commit announces it, under the newest protocol version. */
   Membership membership;
@@ -93,10 +95,11 @@ public final class ScriptedLog {
     return status.build();
   }
 
-  /** Returns the number of hosts that have complained about {@code member}. */
-  long countComplainers(Member member) {
+  /** Returns the number of hosts that have submitted {@code complaint}. */
+  long countComplainers(Complaint complaint) {
+    long encoding = complaint.encodeComplaint();
     return submissions.stream()
-        .filter(item -> item.payload().getComplaintReplicaIdsList().contains(member.getReplicaId()))
+        .filter(item -> item.payload().getComplaintReplicaIdsList().contains(encoding))
         .map(Submission::host)
         .distinct()
         .count();
@@ -164,6 +167,9 @@ public final class ScriptedLog {
             .setActiveTimeMs(logTimeMs);
     if (restartView != 0) {
       update.getStandingBuilder().setRestartView(restartView);
+    }
+    if (protocolVersion != 0) {
+      update.getStandingBuilder().setProtocolVersion(protocolVersion);
     }
     if (membership != null) {
       update

@@ -7,7 +7,7 @@ public enum ComplaintLevel {
   SUBSTITUTE,
   /** Also a majority of the domains that are not silent, or the member's domain is late. */
   DISPLACE,
-  /** A majority of all domains. */
+  /** A majority of all domains, not counting those that find the member only slow. */
   PURGATORY;
 
   public boolean isAtLeast(ComplaintLevel other) {

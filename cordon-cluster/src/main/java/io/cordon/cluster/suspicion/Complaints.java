@@ -4,6 +4,8 @@ import io.cordon.cluster.state.ClusterState;
 import io.cordon.cluster.state.ComplaintLevel;
 import io.cordon.cluster.state.GroupState;
 import io.cordon.cluster.state.MemberState;
+import io.cordon.protocol.Complaint;
+import io.cordon.protocol.Limits;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -24,10 +26,17 @@ public final class Complaints {
     this.state = state;
   }
 
-  public void applyComplaint(int domain, long replicaId) {
+  public void applyComplaint(int domain, long encoding) {
+    Complaint complaint = Complaint.decodeComplaint(encoding);
+    if (complaint.slow() && !state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)) {
+      return;
+    }
+    long replicaId = complaint.replicaId();
     if (state.findGroupOfReplica(replicaId) instanceof GroupState group
-        && group.findMember(replicaId) instanceof MemberState member) {
+        && group.findMember(replicaId) instanceof MemberState member
+        && !isLagging(member.domain)) {
       member.complaints.set(domain);
+      member.slowComplaints.set(domain, complaint.slow());
     }
   }
 
@@ -74,7 +83,7 @@ public final class Complaints {
     int heardDomainCount = 0;
     for (int domain : state.roster.getActiveDomains()) {
       activeDomains.set(domain);
-      heardDomainCount += state.domains.get(domain).getSilent() ? 0 : 1;
+      heardDomainCount += state.domains.get(domain).getSilent() || isLagging(domain) ? 0 : 1;
     }
     BitSet domains = new BitSet();
     for (GroupState group : state.groups) {
@@ -83,7 +92,10 @@ public final class Complaints {
         domains.or(member.complaints);
         domains.or(member.previousComplaints);
         domains.and(activeDomains);
-        ComplaintLevel level = computeLevel(domains.cardinality(), heardDomainCount);
+        int complaintCount = domains.cardinality();
+        domains.andNot(member.slowComplaints);
+        ComplaintLevel level =
+            computeLevel(complaintCount, domains.cardinality(), heardDomainCount);
         if (state.changes.update.hasMembership() && !member.complaintLevel.isAtLeast(level)) {
           // The member may have recovered long ago. Witnesses that still find it late complain
           // again.
@@ -92,7 +104,8 @@ public final class Complaints {
           level = ComplaintLevel.NONE;
         }
         if (!level.isAtLeast(ComplaintLevel.DISPLACE)
-            && state.hosts.get(member.host).getPurgatory().getDomainLate()) {
+            && (state.hosts.get(member.host).getPurgatory().getDomainLate()
+                || isLagging(member.domain))) {
           level = ComplaintLevel.DISPLACE;
         }
         state.changes.placementRequired |= level != member.complaintLevel;
@@ -114,15 +127,21 @@ public final class Complaints {
     return isMajority(complainantCount);
   }
 
+  /** Such a domain's members are displaceable, so complaints would only add a purgatory. */
+  private boolean isLagging(int domain) {
+    return state.domains.get(domain).getLagging();
+  }
+
   private boolean isMajority(int domainCount) {
     return 2 * domainCount > state.roster.getActiveDomains().size();
   }
 
-  private ComplaintLevel computeLevel(int complaintCount, int heardDomainCount) {
+  private ComplaintLevel computeLevel(
+      int complaintCount, int withholdingCount, int heardDomainCount) {
     if (complaintCount <= state.roster.getMaxFaulty()) {
       return ComplaintLevel.NONE;
     }
-    if (isMajority(complaintCount)) {
+    if (isMajority(withholdingCount)) {
       return ComplaintLevel.PURGATORY;
     }
     return 2 * complaintCount > heardDomainCount

@@ -73,7 +73,11 @@ public final class Suspicion {
     DomainRecord.Builder domain = state.domains.get(block.domain());
     domain.setLastHeardMs(Math.max(domain.getLastHeardMs(), heardMs));
     if (nowMs - heardMs <= timeouts.maxLagMs && isAfterStall(block)) {
-      domain.setSilent(false).setGraceEndMs(shortenGrace(domain.getGraceEndMs()));
+      domain
+          .setSilent(false)
+          .setLagging(false)
+          .clearCatchUpReporters()
+          .setGraceEndMs(shortenGrace(domain.getGraceEndMs()));
     }
     domain.setLastBlockMs(nowMs);
     if (block.twin()) {
@@ -91,6 +95,7 @@ public final class Suspicion {
 
   public void applyHostReport(int domain, HostReport report) {
     if (!state.isHostOfDomain(report.getHost(), domain)) {
+      applyCatchUpReport(domain, report);
       return;
     }
     HostRecord.Builder host = state.hosts.get(report.getHost());
@@ -102,6 +107,40 @@ public final class Suspicion {
       } else {
         recordHostHeard(host);
       }
+    }
+  }
+
+  /**
+   * Returns whether {@code domain} will be silent within half a timeout, and lacks the report of
+   * {@code reporter}. Earlier reports would shorten the rounds of an idle log, and so add to the
+   * lag.
+   */
+  public boolean needsCatchUpReport(int domain, int reporter) {
+    DomainRecord.Builder record = state.domains.get(domain);
+    return state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)
+        && domain != reporter
+        && !record.getSilent()
+        && !record.getCatchUpReportersList().contains(reporter)
+        && state.getActiveMs() + timeouts.suspicionMs / 2
+            >= Math.max(computeSilenceDeadlineMs(record), record.getCatchUpEndMs());
+  }
+
+  /**
+   * The blocks of a validator that is far behind are never committed, so only its peers can show
+   * that it runs. Of more than f reporters, one is correct.
+   */
+  private void applyCatchUpReport(int reporter, HostReport report) {
+    if (report.getDown()
+        || !state.roster.isActiveHost(report.getHost())
+        || !state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)) {
+      return;
+    }
+    DomainRecord.Builder domain = state.domains.get(state.roster.getDomainOf(report.getHost()));
+    if (!domain.getCatchUpReportersList().contains(reporter)) {
+      domain.addCatchUpReporters(reporter);
+    }
+    if (domain.getCatchUpReportersCount() > state.roster.getMaxFaulty()) {
+      domain.clearCatchUpReporters().setCatchUpEndMs(state.getActiveMs() + timeouts.suspicionMs);
     }
   }
 
@@ -168,6 +207,9 @@ public final class Suspicion {
       if (!domain.getSilent()) {
         domain.setLastHeardMs(Math.min(nowMs, domain.getLastHeardMs() + delayMs));
       }
+      if (domain.getCatchUpEndMs() > nowMs - elapsedMs) {
+        domain.setCatchUpEndMs(domain.getCatchUpEndMs() + delayMs);
+      }
     }
     for (RoundSample.Builder sample : state.progress.getRoundSamplesBuilderList()) {
       sample.setActiveMs(sample.getActiveMs() + delayMs);
@@ -200,8 +242,11 @@ public final class Suspicion {
     for (int domain : state.roster.getActiveDomains()) {
       DomainRecord.Builder record = state.domains.get(domain);
       if (!record.getSilent() && nowMs >= computeSilenceDeadlineMs(record)) {
-        record.setSilent(true);
-        convictSilentHosts(state.roster.getActiveHosts(domain), Cause.CAUSE_DOMAIN_SILENT);
+        boolean catchingUp = nowMs < record.getCatchUpEndMs();
+        record.setLagging(catchingUp).setSilent(!catchingUp);
+        if (!catchingUp) {
+          convictSilentHosts(state.roster.getActiveHosts(domain), Cause.CAUSE_DOMAIN_SILENT);
+        }
       }
     }
     for (int domain : state.changes.twinDomains) {

@@ -27,6 +27,9 @@ public final class Peers {
   /** A validator sends to every other validator more often than this. */
   public static final int SILENCE_MS = 500;
 
+  /** A validator that is more than this far behind is catching up. */
+  public static final int MAX_LAG_ROUNDS = 8;
+
   /** What the local host knows about one peer. */
   static final class Peer {
     final int host;
@@ -35,6 +38,7 @@ public final class Peers {
     private long heardTick;
     private long ballot;
     private long requestedIntervalMs;
+    private long catchUpEndTick;
 
     private Peer(int host, int domain) {
       this.host = host;
@@ -51,6 +55,7 @@ public final class Peers {
   private int requestedIntervalMs;
   private int preparedIndex;
   private long tickCount;
+  private boolean hearsQuorum;
 
   public Peers(HostContext context, LocalLog log) {
     this.context = context;
@@ -61,6 +66,7 @@ public final class Peers {
 
   public void onTick() {
     tickCount++;
+    hearsQuorum = validatorBallot != 0 && reachesQuorum();
   }
 
   /** Records that this process has accepted a block of {@code domain}. */
@@ -108,6 +114,11 @@ public final class Peers {
     Roster roster = log.getChain().getRoster();
     Peer peer = peersByHost.computeIfAbsent(host, _ -> new Peer(host, roster.getDomainOf(host)));
     Peer validator = validators[peer.domain];
+    if (message.getHearsQuorum()
+        && isAhead(log.getProgress(), message.getProgress(), MAX_LAG_ROUNDS)) {
+      peer.catchUpEndTick =
+          tickCount + context.cluster().getParameters().getSuspicionTimeoutMs() / 2 / TICK_MS;
+    }
     peer.progress = message.getProgress();
     peer.heardTick = tickCount;
     peer.ballot = message.getValidatorBallot();
@@ -136,6 +147,7 @@ public final class Peers {
         .setProgress(log.getProgress())
         .setValidatorBallot(validatorBallot)
         .setRequestedIntervalMs(requestedIntervalMs)
+        .setHearsQuorum(hearsQuorum)
         .build()
         .toByteString();
   }
@@ -227,6 +239,14 @@ public final class Peers {
   public List<Integer> listUnreachableDomains() {
     return log.getChain().getRoster().getActiveDomains().stream()
         .filter(domain -> domain != context.domain() && findLiveValidator(domain) == null)
+        .toList();
+  }
+
+  /** Returns the validators that were behind, and not cut off, within half a suspicion timeout. */
+  public List<Integer> listCatchingUpValidators() {
+    return peersByHost.values().stream()
+        .filter(peer -> tickCount < peer.catchUpEndTick && isValidator(peer.host))
+        .map(peer -> peer.host)
         .toList();
   }
 

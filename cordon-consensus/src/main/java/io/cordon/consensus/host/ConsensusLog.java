@@ -192,6 +192,11 @@ public final class ConsensusLog {
     return missingDomains;
   }
 
+  /** See {@link Peers#listCatchingUpValidators}. */
+  public List<Integer> listCatchingUpValidators() {
+    return peers.listCatchingUpValidators();
+  }
+
   Dag getDag() {
     return log.getCurrent().dag;
   }

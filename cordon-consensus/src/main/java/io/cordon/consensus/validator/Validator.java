@@ -44,9 +44,6 @@ import org.jspecify.annotations.Nullable;
 public final class Validator {
   private static final int MAX_BLOCKS_PER_PROPOSAL = 32;
 
-  /** The validator is catching up while a correct domain is more than this far ahead. */
-  private static final int MAX_LAG_ROUNDS = 8;
-
   /** The interval between proposals during a catch-up, which a broadcast each round would slow. */
   private static final int CATCH_UP_PROPOSAL_INTERVAL_MS = 250;
 
@@ -244,7 +241,7 @@ public final class Validator {
     long nowMs = environment.getMonotonicTimeMs();
     if (computeDueTimeMs(nowMs) > nowMs) {
       schedulePacing();
-    } else if (!peers.isBehindByRounds(MAX_LAG_ROUNDS) || isCatchUpProposalDue(nowMs)) {
+    } else if (!peers.isBehindByRounds(Peers.MAX_LAG_ROUNDS) || isCatchUpProposalDue(nowMs)) {
       proposeBlocks(nowMs);
     }
   }
@@ -255,7 +252,7 @@ public final class Validator {
    */
   private boolean isCatchUpProposalDue(long nowMs) {
     return nowMs - proposalTimeMs >= CATCH_UP_PROPOSAL_INTERVAL_MS
-        && !peers.isBehindByRounds(Committer.GARBAGE_DEPTH_ROUNDS - MAX_LAG_ROUNDS);
+        && !peers.isBehindByRounds(Committer.GARBAGE_DEPTH_ROUNDS - Peers.MAX_LAG_ROUNDS);
   }
 
   private long computeDueTimeMs(long nowMs) {

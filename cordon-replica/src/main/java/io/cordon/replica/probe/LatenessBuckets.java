@@ -38,6 +38,10 @@ final class LatenessBuckets {
     return latenessMs >= capacityMs;
   }
 
+  void emptyBucket(int object, int domain) {
+    levels.remove(new Key(object, domain));
+  }
+
   void fillBucket(int object, int domain, long activeTimeMs) {
     levels.put(new Key(object, domain), new Level(capacityMs, activeTimeMs));
   }

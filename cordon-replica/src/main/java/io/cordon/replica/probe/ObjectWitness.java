@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** A witness's probes and handovers for one object. */
@@ -32,6 +33,9 @@ final class ObjectWitness {
   private final ProbeClock clock;
   private final WitnessBudget budget;
   private final AnswerValidator validator;
+
+  /** Takes each member that has supplied a demanded item. */
+  private final Consumer<Member> deliveryListener;
 
   /** The latest request of each asker host, until the next query. */
   private final Map<Integer, ProbeRequest> newRequests = new LinkedHashMap<>();
@@ -47,12 +51,14 @@ final class ObjectWitness {
       ProbeContext context,
       ProbeClock clock,
       WitnessBudget budget,
-      AnswerValidator validator) {
+      AnswerValidator validator,
+      Consumer<Member> deliveryListener) {
     this.object = object;
     this.context = context;
     this.clock = clock;
     this.budget = budget;
     this.validator = validator;
+    this.deliveryListener = deliveryListener;
   }
 
   boolean isActive() {
@@ -69,7 +75,7 @@ final class ObjectWitness {
   }
 
   void acceptAnswer(Member accused, Answer answer) {
-    answer.getBatchesList().forEach(this::forwardBatch);
+    answer.getBatchesList().forEach(batch -> forwardBatch(accused, batch));
     if (!(probesByReplica.get(accused.getReplicaId()) instanceof Probe probe)) {
       return;
     }
@@ -79,6 +85,7 @@ final class ObjectWitness {
         if (!validator.isValidHeader(object, accused, header, renumberedHeight)) {
           return;
         }
+        deliveryListener.accept(accused);
         probe.removeHeader(header.getHeader().getHeight());
         askerHosts.forEach(
             host -> context.sendMessage(host, ProbeMessage.newBuilder().addRelayedHeaders(header)));
@@ -89,6 +96,7 @@ final class ObjectWitness {
         if (!validator.isValidExcuse(batch, excuse)) {
           return;
         }
+        deliveryListener.accept(accused);
         probe.removeVotes(batch::equals);
       }
     }
@@ -123,6 +131,9 @@ final class ObjectWitness {
     // This precedes the requests, so that none can continue an item whose tally was evicted.
     for (MemberStatus member : status.getMembersList()) {
       if (probesByReplica.get(member.getMember().getReplicaId()) instanceof Probe probe) {
+        if (probe.hasLoggedItem(status, member)) {
+          deliveryListener.accept(member.getMember());
+        }
         probe.removeObsoleteItems(status, member);
       }
     }
@@ -217,7 +228,7 @@ final class ObjectWitness {
     }
   }
 
-  private void forwardBatch(Batch batch) {
+  private void forwardBatch(Member voter, Batch batch) {
     ByteString digest = MessageDigests.hashBatch(batch);
     handoversByReplica.forEach(
         (replicaId, handover) -> {
@@ -225,6 +236,7 @@ final class ObjectWitness {
               && Batches.isWithinLimits(batch)
               && handover.acceptBatch(digest)
               && context.findReplica(object, replicaId) instanceof Member recipient) {
+            deliveryListener.accept(voter);
             context.sendMessage(
                 recipient.getHost(), ProbeMessage.newBuilder().addRelayedBatches(batch));
           }

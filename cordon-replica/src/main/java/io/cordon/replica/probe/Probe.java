@@ -122,6 +122,16 @@ final class Probe {
     headers.remove(height);
   }
 
+  /** Returns whether the log has a vote or the report that is demanded of {@code member}. */
+  boolean hasLoggedItem(ObjectStatus status, MemberStatus member) {
+    return (reportStart != null && member.getReportedHeight() >= reportHeight)
+        || status.getTalliesList().stream()
+            .anyMatch(
+                tally ->
+                    (tally.getVoterMask() & member.getVoterMask()) != 0
+                        && votes.containsKey(tally.getBatch().getBatchDigest()));
+  }
+
   /**
    * Removes the votes and the report that the log has, and the headers that the member need not
    * keep.

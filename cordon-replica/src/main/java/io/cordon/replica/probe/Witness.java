@@ -1,5 +1,6 @@
 package io.cordon.replica.probe;
 
+import io.cordon.protocol.Complaint;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.crypto.Digests;
@@ -40,6 +41,12 @@ public final class Witness {
   /** Holds about ten such pauses, and not periodic ones. */
   private final LatenessBuckets longTermBuckets;
 
+  /**
+   * As {@link #shortTermBuckets}, but emptied by each item that the member supplies, however late,
+   * and while its domain lags in the log. A host that works off a backlog does not fill it.
+   */
+  private final LatenessBuckets withholdingBuckets;
+
   private final WitnessBudget budget;
   private final AnswerValidator validator;
   private final LongConsumer latenessCounter;
@@ -53,7 +60,7 @@ public final class Witness {
   private long queriedCommitIndex;
   private long nextQueryMs = Long.MIN_VALUE;
 
-  /** {@code complaintSender} submits a complaint about the replica id to the log. */
+  /** {@code complaintSender} submits an encoded {@link Complaint} to the log. */
   public Witness(
       ProbeContext context, Consumer<OrderQuery> querySender, LongConsumer complaintSender) {
     this.context = context;
@@ -63,6 +70,7 @@ public final class Witness {
     long timeoutMs = context.host().cluster().getParameters().getSuspicionTimeoutMs();
     shortTermBuckets = new LatenessBuckets(timeoutMs * 3 / 4, /* leakDivisor= */ 4);
     longTermBuckets = new LatenessBuckets(timeoutMs * 4, /* leakDivisor= */ 64);
+    withholdingBuckets = new LatenessBuckets(timeoutMs * 3 / 4, /* leakDivisor= */ 4);
     budget = new WitnessBudget(context);
     validator = new AnswerValidator(context);
     Metrics metrics = context.host().environment().getMetrics();
@@ -89,10 +97,7 @@ public final class Witness {
         && context.getRoster().isActiveHost(context.host().host())
         && WitnessSelection.selectWitness(context.clusterState(), context.host().domain(), object)
             == context.host().host()) {
-      objects
-          .computeIfAbsent(
-              object, _ -> new ObjectWitness(object, context, clock, budget, validator))
-          .acceptRequest(host, request);
+      objects.computeIfAbsent(object, this::createObjectWitness).acceptRequest(host, request);
     }
   }
 
@@ -128,18 +133,35 @@ public final class Witness {
     submittedComplaints.values().removeIf(clock::isRecordLate);
   }
 
+  private ObjectWitness createObjectWitness(int object) {
+    return new ObjectWitness(
+        object,
+        context,
+        clock,
+        budget,
+        validator,
+        member -> withholdingBuckets.emptyBucket(object, member.getDomain()));
+  }
+
   private void chargeLateness(int object, MemberStatus status, long lateMs, long activeTimeMs) {
     Member member = status.getMember();
     latenessCounter.accept(1);
     boolean full = shortTermBuckets.addLateness(object, member.getDomain(), lateMs, activeTimeMs);
     full |= longTermBuckets.addLateness(object, member.getDomain(), lateMs, activeTimeMs);
+    if (status.getDomainLagging()) {
+      withholdingBuckets.emptyBucket(object, member.getDomain());
+    }
+    boolean slow =
+        !withholdingBuckets.addLateness(object, member.getDomain(), lateMs, activeTimeMs)
+            && context.clusterState().getStanding().getProtocolVersion()
+                >= Limits.PROTOCOL_VERSION_3;
     if (full
-        && !status.getComplained()
+        && (!status.getComplained() || (status.getComplainedAsSlow() && !slow))
         && submittedComplaints.putIfAbsent(member.getReplicaId(), clock.getNow()) == null) {
       // The domain gets no free pause when it returns to the group.
       longTermBuckets.fillBucket(object, member.getDomain(), activeTimeMs);
       complaintCounter.accept(1);
-      complaintSender.accept(member.getReplicaId());
+      complaintSender.accept(new Complaint(member.getReplicaId(), slow).encodeComplaint());
     }
   }
 

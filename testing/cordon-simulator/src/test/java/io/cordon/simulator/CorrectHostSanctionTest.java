@@ -3,7 +3,6 @@ package io.cordon.simulator;
 import static io.cordon.simulator.StagedAttack.pauseHosts;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.SimulatedCluster;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.protocol.proto.Cause;
@@ -14,12 +13,7 @@ import org.junit.jupiter.api.Test;
 
 /** Correct hosts with one busy core each, in seven domains, must stay out of purgatory. */
 class CorrectHostSanctionTest {
-  private static final String COMPLAINTS_PATTERN = "sanctions of correct hosts.*CAUSE_COMPLAINTS";
-
   @Test
-  @ExpectedFailure(
-      reason = "A busy host needs longer to catch up after a pause than witnesses allow",
-      messagePattern = COMPLAINTS_PATTERN)
   void pausesOfTwoSecondsSanctionNobody() {
     AttackScript script = createScript(Attack.NO_BEHAVIOR, 16);
 
@@ -29,9 +23,6 @@ class CorrectHostSanctionTest {
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "With a silent member, the pause of one busy host counts as lateness",
-      messagePattern = COMPLAINTS_PATTERN)
   void pausesOfTwoSecondsDuringAnAttackSanctionNoCorrectHost() {
     AttackScript script = createScript("silent+false-accuse", 12);
 
@@ -46,9 +37,6 @@ class CorrectHostSanctionTest {
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "The load of false accusations counts as the lateness of their victims",
-      messagePattern = COMPLAINTS_PATTERN)
   void falseAccusationsSanctionNoCorrectHost() {
     AttackScript script = createScript("false-accuse", 19);
 
@@ -64,9 +52,6 @@ class CorrectHostSanctionTest {
 
   /** Two JVMs are ten times slower during the 35 s in which they compile. */
   @Test
-  @ExpectedFailure(
-      reason = "A cold start after a power loss can outlast the grace period",
-      messagePattern = "sanctions of correct hosts.*CAUSE_(COMPLAINTS|DOMAIN_SILENT)")
   void aColdStartAfterAPowerLossSanctionsNobody() {
     AttackScript script = createScript(Attack.NO_BEHAVIOR, 8);
     List<SimulatedHost> hosts = script.simulation.cluster.getHosts();
@@ -78,6 +63,21 @@ class CorrectHostSanctionTest {
           listFirstMembers(script).forEach(host -> host.setCpuSlowdown(80));
           hosts.forEach(SimulatedHost::restart);
           runUntilSanction(script, 35_000);
+        });
+
+    assertNoSanction(script);
+  }
+
+  /** Two members have less than half the speed of the others, and the load saturates them. */
+  @Test
+  void overloadAloneSanctionsNobody() {
+    AttackScript script = createScript(Attack.NO_BEHAVIOR, 6);
+    listFirstMembers(script).forEach(host -> host.setCpuSlowdown(14));
+
+    script.runSteps(
+        () -> {
+          script.simulation.workload.startLoad(1_000);
+          runUntilSanction(script, 16_000);
         });
 
     assertNoSanction(script);

@@ -1,0 +1,20 @@
+package io.cordon.protocol;
+
+/**
+ * One element of {@code Payload.complaint_replica_ids}.
+ *
+ * @param slow whether the member is late but does not withhold, so that the complaint does not
+ *     count toward its host's purgatory. It requires protocol version 3.
+ */
+public record Complaint(long replicaId, boolean slow) {
+  /** No replica id has this bit. Both kinds thus share one quota, and the block limit stays. */
+  private static final long SLOW_FLAG = 1L << 63;
+
+  public static Complaint decodeComplaint(long encoding) {
+    return new Complaint(encoding & ~SLOW_FLAG, (encoding & SLOW_FLAG) != 0);
+  }
+
+  public long encodeComplaint() {
+    return slow ? replicaId | SLOW_FLAG : replicaId;
+  }
+}
