@@ -10,3 +10,4 @@ So each standby now syncs that commit and says so in its acknowledgements, and t
 **Cost.** One sync on each standby for each epoch, and two message fields that 0.2.0 ignores.
 
 **Tests.** `EpochEndTest.logResumesWithoutTheRemovedStandbyAfterTheEpochChangeIsLost` was an expected failure, and is unchanged. `aDomainWithoutBlocksAttestsTheLastCommitOnlyOnceItIsDurable` fails without the wait for a majority.
+The finder's script, which had stalled in two of two runs, passes two of two at 0917474c.
