@@ -26,6 +26,15 @@ class JsonTest {
             text, Base64.getEncoder().encodeToString(record));
   }
 
+  /** A name that two parses share is in a table that outlives the request. */
+  @Test
+  void noFieldNameIsRetainedBetweenParses() {
+    byte[] body = ("{\"" + "n".repeat(40_000) + "\":1}").getBytes(UTF_8);
+
+    assertThat(Json.parseObject(body).fieldNames().next())
+        .isNotSameAs(Json.parseObject(body).fieldNames().next());
+  }
+
   @Test
   void encodeTreePreservesUnpairedSurrogates() {
     String high = String.valueOf(Character.MIN_HIGH_SURROGATE);
