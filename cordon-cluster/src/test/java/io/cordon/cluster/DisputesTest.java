@@ -56,6 +56,41 @@ class DisputesTest {
     assertThat(driver.getMembers(0)).isEqualTo(members);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLaterMemberWithAnotherRootLosesOnlyIfItReportsNoSteps(boolean reportsSteps) {
+    StepDemand demand = openDispute(3);
+    addSteps(members.getFirst(), demand, LogDriver.WRONG_ROOT);
+    addSteps(members.getLast(), demand, LogDriver.CORRECT_ROOT);
+    driver.runFor(30_000);
+
+    driver
+        .getPayload(members.get(1).getDomain())
+        .addResignedReplicaIds(members.get(1).getReplicaId());
+    driver.runUntil(() -> !members.containsAll(driver.getMembers(0)), 5_000);
+    Member successor =
+        driver.getMembers(0).stream()
+            .filter(member -> !members.contains(member))
+            .findFirst()
+            .orElseThrow();
+    ByteString thirdRoot = ByteString.copyFromUtf8("3".repeat(32));
+    addReport(
+        successor,
+        demand.getStartHeight(),
+        LogDriver.CORRECT_ROOT,
+        demand.getEndHeight(),
+        thirdRoot);
+    driver.runFor(6_000);
+    assertThat(driver.getMembers(0)).contains(successor);
+    assertThat(getGroup().getStepDemand().getEndHeight()).isEqualTo(demand.getEndHeight());
+    if (reportsSteps) {
+      addSteps(successor, demand, thirdRoot);
+    }
+    driver.runFor(16_000);
+
+    assertThat(driver.getRemovalCauses().contains(Cause.CAUSE_EXPIRED)).isEqualTo(!reportsSteps);
+  }
+
   @Test
   void stepsCountOnlyIfTheyEndInTheReportedRootAndLeaveTimeForAProof() {
     StepDemand demand = openDispute(3);
@@ -77,16 +112,22 @@ class DisputesTest {
 
   private void addSteps(Member member, StepDemand demand, ByteString root) {
     for (long height = demand.getStartHeight() + 1; height <= demand.getEndHeight(); height++) {
-      driver
-          .getPayload(member.getDomain())
-          .addCheckpointReportsBuilder()
-          .setReplicaId(member.getReplicaId())
-          .setStartHeight(height - 1)
-          .setStartStateRoot(height - 1 == demand.getStartHeight() ? LogDriver.CORRECT_ROOT : root)
-          .setHeight(height)
-          .setOrderHash(MessageDigests.hashOrderEntry(driver.findEntry(0, height)))
-          .setStateRoot(root);
+      ByteString startRoot = height - 1 == demand.getStartHeight() ? LogDriver.CORRECT_ROOT : root;
+      addReport(member, height - 1, startRoot, height, root);
     }
+  }
+
+  private void addReport(
+      Member member, long startHeight, ByteString startRoot, long height, ByteString root) {
+    driver
+        .getPayload(member.getDomain())
+        .addCheckpointReportsBuilder()
+        .setReplicaId(member.getReplicaId())
+        .setStartHeight(startHeight)
+        .setStartStateRoot(startRoot)
+        .setHeight(height)
+        .setOrderHash(MessageDigests.hashOrderEntry(driver.findEntry(0, height)))
+        .setStateRoot(root);
   }
 
   private Group getGroup() {

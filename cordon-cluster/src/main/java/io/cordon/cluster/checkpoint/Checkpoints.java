@@ -70,6 +70,7 @@ public final class Checkpoints {
         && report.getStateRoot().size() == Digests.DIGEST_BYTES
         && group.checkpoints.hasValidStart(report)) {
       setReportedHeight(group, member, height);
+      disputes.reopenForNewRoot(group, next.getValue(), report.getStateRoot());
       addReport(next.getValue(), member, report.getStateRoot());
       countReports(group, next.getValue());
       return true;

@@ -8,6 +8,7 @@ import io.cordon.cluster.proto.RootReport;
 import io.cordon.cluster.state.ClusterState;
 import io.cordon.cluster.state.GroupState;
 import io.cordon.cluster.state.OrderedBatch;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.proto.Cause;
@@ -41,8 +42,7 @@ final class Disputes {
   boolean applyStep(GroupState group, CheckpointReport step) {
     if (!(group.checkpoints.findStepDemand(step.getHeight())
             instanceof PendingCheckpoint.Builder pending)
-        // The remaining time is for proving a step wrong.
-        || state.getActiveMs() >= pending.getDisputeEndMs() - 2 * state.timeouts.suspicionMs
+        || isClosedToSteps(pending)
         || step.getStartHeight() != step.getHeight() - 1
         || step.getStateRoot().size() != Digests.DIGEST_BYTES
         || !(group.chain.findByHeight(step.getHeight()) instanceof OrderedBatch ordered)
@@ -65,6 +65,26 @@ final class Disputes {
       }
     }
     return false;
+  }
+
+  /**
+   * Gives a member that reports too late for steps a new period for them. Otherwise every new
+   * member of a diverged object would lose at once, and the view would never stop changing.
+   */
+  void reopenForNewRoot(GroupState group, PendingCheckpoint.Builder pending, ByteString root) {
+    if (state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)
+        && pending.getDisputeEndMs() != 0
+        && isClosedToSteps(pending)
+        && !group.checkpoints.certified.containsKey(pending.getCheckpoint().getHeight())
+        && pending.getReportsList().stream()
+            .noneMatch(report -> report.getStateRoot().equals(root))) {
+      pending.setDisputeEndMs(state.getActiveMs() + state.timeouts.disputeMs);
+    }
+  }
+
+  /** The remaining time is for proving a step wrong. */
+  private boolean isClosedToSteps(PendingCheckpoint.Builder pending) {
+    return state.getActiveMs() >= pending.getDisputeEndMs() - 2 * state.timeouts.suspicionMs;
   }
 
   /**
