@@ -58,6 +58,10 @@ public final class BatchExecutor {
         entry.getHeight(),
         entry.getObject());
     BatchRun run = new BatchRun(state, entry, clients, service);
+    boolean callsService = !UnusedService.isSufficient(clients.getConfig().getService(), batch);
+    if (callsService) {
+      run.applyRetention();
+    }
     List<Result> results = new ArrayList<>(batch.getRequestsCount());
     // The log limits the sizes that votes name, so a larger batch must not add to the work or to a
     // proof.
@@ -67,7 +71,7 @@ public final class BatchExecutor {
       results.add(
           run.executeRequest(request, digest, results.size()).setRequestDigest(digest).build());
     }
-    ObjectState newState = run.state.commitWrites();
+    ObjectState newState = callsService ? run.state.commitWrites() : state;
     MerkleTree resultsTree = MessageDigests.buildResultsTree(results);
     ResultHeader header =
         ResultHeader.newBuilder()
@@ -106,6 +110,9 @@ public final class BatchExecutor {
       this.entry = entry;
       this.clients = clients;
       this.service = service;
+    }
+
+    void applyRetention() {
       usedUnits =
           state.applyRetention(
               ExpiryHorizon.findRetentionMs(service, clients.getConfig().getService()),

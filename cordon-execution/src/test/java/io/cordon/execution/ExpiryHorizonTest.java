@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.protocol.ClientDirectory;
 import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.ExecutionConfig;
+import io.cordon.protocol.proto.SignedRequest;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -85,6 +88,27 @@ class ExpiryHorizonTest {
     assertThat(countVisibleEntries(10_000, 50_000)).isEqualTo(ENTRY_COUNT);
     harness.state = ExpiryHorizon.storeMinHorizon(harness.state, createConfig(EXPIRY_MS));
     assertThat(countVisibleEntries(10_001, 50_000)).isZero();
+  }
+
+  @Test
+  void anEmptyBatchNeedsNoServiceAndKeepsRetainedEntriesFromContainmentVersion1() {
+    ServiceResolver missingJar = _ -> Optional.empty();
+    ExecutionConfig.Builder config = harness.clients.getConfig().toBuilder();
+    Batch empty = Batch.getDefaultInstance();
+    assertThat(missingJar.findService(config.getService(), empty)).isEmpty();
+    config.getServiceBuilder().setContainmentVersion(1);
+    assertThat(missingJar.findService(config.getService(), empty)).isPresent();
+    assertThat(
+            missingJar.findService(
+                config.getService(),
+                Batch.newBuilder().addRequests(SignedRequest.getDefaultInstance()).build()))
+        .isEmpty();
+
+    harness.clients = new ClientDirectory(harness.cluster.getGenesis(), config.build());
+    harness.logTimeMs = EXPIRY_MS + 10_000;
+    harness.executeBatch(List.of());
+
+    assertThat(countVisibleEntries(10_001, 50_000)).isEqualTo(ENTRY_COUNT);
   }
 
   private void setMinHorizon(long horizonMs) {

@@ -7,6 +7,7 @@ import io.cordon.execution.ExecutedBatch;
 import io.cordon.execution.ObjectState;
 import io.cordon.execution.ServiceFailures;
 import io.cordon.protocol.ClientDirectory;
+import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.ResultHeader;
 import io.cordon.replica.host.ReplicaContext;
@@ -183,13 +184,15 @@ public final class ExecutionPipeline {
             instanceof ClientDirectory clients)) {
       return null;
     }
-    Service service = context.services.findService(clients.getConfig().getService()).orElse(null);
+    Batch batch = batches.loadBatch(stored);
+    Service service =
+        context.services.findService(clients.getConfig().getService(), batch).orElse(null);
     if (service == null) {
       return null;
     }
     boolean verified = position.authentic || batches.isAuthentic(position.entry);
     return new Step(
-        new ExecutionInput(position.entry, batches.loadBatch(stored), clients),
+        new ExecutionInput(position.entry, batch, clients),
         service,
         verified ? context.verifiedBatchExecutor : context.executor);
   }
