@@ -2,8 +2,10 @@ package io.cordon.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cordon.protocol.Endorsements;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.MissingBatch;
 import io.cordon.protocol.proto.OperatorChange;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,7 +40,7 @@ class HostileMembersTest {
           .setReplicaId(member.getReplicaId())
           .setHeight(height);
     }
-    driver.applyCommit();
+    runQueryCommits(driver);
     assertThat(driver.entries.getLast().getAbandonedHeight())
         .isEqualTo(claimCount == 2 ? height : 0);
     assertThat(driver.getMembers(0)).hasSize(claimCount == 2 ? 0 : 2);
@@ -105,7 +107,7 @@ class HostileMembersTest {
           .setExpiryMs(driver.clusterState.getActiveTimeMs() + lifetimeMs);
       driver.runFor(lifetimeMs);
     }
-    driver.applyCommit();
+    runQueryCommits(driver);
     assertThat(driver.entries).allMatch(entry -> entry.getAbandonedHeight() == 0);
   }
 
@@ -122,6 +124,38 @@ class HostileMembersTest {
         () -> Views.isPlacedOn(driver.clusterState.getGroup(0), correctVoterHost), 30_000);
     claimLostBatch(driver, height);
     assertThat(driver.entries).allMatch(entry -> entry.getAbandonedHeight() == 0);
+  }
+
+  @Test
+  void aBatchIsNotAbandonedUntilEveryHostSaysThatItHasNotEndorsedIt() {
+    long height = orderUncertifiedBatch(driver, members.subList(0, 5));
+    int endorserHost =
+        IntStream.range(0, 16)
+            .filter(host -> Views.findByHost(members, host) == null)
+            .max()
+            .orElseThrow();
+    driver.holdingEndorserHosts.add(endorserHost);
+    excludeMembers(driver, members.subList(0, 5));
+
+    claimLostBatch(driver, height);
+    MissingBatch answer =
+        Endorsements.createQueryAnswer(driver.clusterState.getGroup(0), endorserHost);
+    driver.getPayload(members.getLast().getDomain()).addMissingBatches(answer);
+    driver
+        .getPayload(endorserHost)
+        .addMissingBatches(answer.toBuilder().setExpiryMs(answer.getExpiryMs() - 1));
+    driver.applyCommit();
+    assertThat(driver.entries).allMatch(entry -> entry.getAbandonedHeight() == 0);
+
+    driver.getPayload(endorserHost).addMissingBatches(answer);
+    driver.applyCommit();
+    assertThat(driver.entries.getLast().getAbandonedHeight()).isEqualTo(height);
+  }
+
+  /** Applies the replicas' claims, and then the answers to the query that they may have started. */
+  private static void runQueryCommits(LogDriver log) {
+    log.applyCommit();
+    log.applyCommit();
   }
 
   private static long orderUncertifiedBatch(LogDriver log, List<Member> voters) {
@@ -148,6 +182,6 @@ class HostileMembersTest {
                     .addMissingBatchesBuilder()
                     .setReplicaId(replica.getReplicaId())
                     .setHeight(height));
-    log.applyCommit();
+    runQueryCommits(log);
   }
 }

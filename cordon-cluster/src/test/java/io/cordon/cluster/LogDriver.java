@@ -79,6 +79,9 @@ public final class LogDriver {
   /** Domains whose reports have the wrong root. */
   final Set<Integer> lyingDomains = new HashSet<>();
 
+  /** Hosts that do not answer a query for a lost batch. */
+  final Set<Integer> holdingEndorserHosts = new HashSet<>();
+
   final Map<Integer, Long> roundLags = new HashMap<>();
   final Map<Integer, Long> bootIds = new HashMap<>();
   final List<DomainBlock> extraBlocks = new ArrayList<>();
@@ -282,6 +285,7 @@ public final class LogDriver {
         submitsEndorsements && object < cluster.getIdentity().getObjectCount();
         object++) {
       endorseCheckpoints(clusterState.getGroup(object));
+      answerLostBatchQuery(object);
     }
     List<DomainBlock> blocks = new ArrayList<>(extraBlocks);
     for (int domain : clusterState.getRoster().getActiveDomains()) {
@@ -402,6 +406,18 @@ public final class LogDriver {
                                   < machine.getQuota(PayloadSection.CHECKPOINT_REPORTS))
                       .limit(clusterState.getRoster().getMaxFaulty() + 1L - Views.getQuorum(view))
                       .forEach(domain -> addEndorsement(domain, object, height, root)));
+    }
+  }
+
+  private void answerLostBatchQuery(int object) {
+    if (Endorsements.hasOpenQuery(clusterState, object)) {
+      for (int host = 0; host < clusterState.getRoster().getHostCount(); host++) {
+        if (!holdingEndorserHosts.contains(host)) {
+          getPayload(clusterState.getRoster().getDomainOf(host))
+              .addMissingBatches(
+                  Endorsements.createQueryAnswer(clusterState.getGroup(object), host));
+        }
+      }
     }
   }
 

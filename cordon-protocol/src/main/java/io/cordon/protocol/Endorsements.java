@@ -1,7 +1,9 @@
 package io.cordon.protocol;
 
 import io.cordon.protocol.proto.CheckpointReport;
+import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.HeaderSignature;
+import io.cordon.protocol.proto.MissingBatch;
 import io.cordon.protocol.proto.ResultHeader;
 import io.cordon.protocol.proto.View;
 import java.util.BitSet;
@@ -43,6 +45,22 @@ public final class Endorsements {
 
   public static boolean isEndorsement(CheckpointReport report) {
     return report.getReplicaId() >= 0 && report.getReplicaId() < Limits.MAX_OBJECTS;
+  }
+
+  /** Returns whether the log awaits answers to the {@code lost_batch_query} of {@code object}. */
+  public static boolean hasOpenQuery(LocalClusterState clusterState, int object) {
+    return clusterState.getActiveTimeMs()
+        < clusterState.getGroup(object).getLostBatchQuery().getExpiryMs();
+  }
+
+  /** Returns the statement that {@code host} does not store the batch of the group's query. */
+  public static MissingBatch createQueryAnswer(Group group, int host) {
+    return MissingBatch.newBuilder()
+        .setReplicaId(group.getView().getObject())
+        .setHeight(group.getLostBatchQuery().getHeight())
+        .setExpiryMs(group.getLostBatchQuery().getExpiryMs())
+        .setEndorserHost(host)
+        .build();
   }
 
   /** Returns the domains of the active hosts that {@code signatures} name. */

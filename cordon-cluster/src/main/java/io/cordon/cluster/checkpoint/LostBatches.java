@@ -13,9 +13,11 @@ import io.cordon.cluster.state.OrderedBatch;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.Cause;
 import io.cordon.protocol.proto.Domain;
+import io.cordon.protocol.proto.LostBatchQuery;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.MissingBatch;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -23,9 +25,10 @@ import java.util.stream.Stream;
  * then executes as the empty batch; the order itself is never rewritten.
  *
  * <p>A quorum of the view that ordered it is excluded, and every other host that could have signed
- * the height says that it lacks the batch, so no correct replica signed it or a later one. All
- * members take new replica ids, so that no id signs on both sides of the height, which the holders
- * of the batch could present as wrong execution.
+ * the height says that it lacks the batch, so no correct replica signed it or a later one. From
+ * protocol version 3, every host also says that it has not endorsed it. All members take new
+ * replica ids, so that no id signs on both sides of the height, which the holders of the batch
+ * could present as wrong execution.
  */
 public final class LostBatches {
   private final ClusterState state;
@@ -47,7 +50,9 @@ public final class LostBatches {
     if (!(state.findGroupOfReplica(replicaId) instanceof GroupState group)) {
       return;
     }
-    if (group.findMember(replicaId, domain) instanceof MemberState member) {
+    if (replicaId == group.object) {
+      countLackingEndorser(domain, group, missing);
+    } else if (group.findMember(replicaId, domain) instanceof MemberState member) {
       countLackingHost(member.host, group, missing);
     } else if (group.findCandidate(replicaId, domain)
         instanceof CandidateRecord.Builder candidate) {
@@ -94,18 +99,60 @@ public final class LostBatches {
     LostBatchRecord.Builder claims = group.lostBatch;
     // The lowest height is tracked. A claim for it is stale once a peer has supplied the batch.
     if (height < claims.getHeight() || state.getActiveMs() >= claims.getExpiryMs()) {
+      if (claims.hasQuery()) {
+        state.changes.markPlacementChanged(group);
+      }
       claims.clear().setHeight(height).setExpiryMs(state.getActiveMs() + state.timeouts.stallMs);
     }
     if (height == claims.getHeight() && !claims.getLackingHostsList().contains(host)) {
       claims.addLackingHosts(host).setExpiryMs(Math.min(claims.getExpiryMs(), expiryMs));
-      if (signers.stream()
-          .allMatch(
-              signer ->
-                  isDisconnected(signer.getDomain())
-                      || claims.getLackingHostsList().contains(signer.getHost()))) {
-        state.changes.lostHeightsByObject.put(group.object, height);
-      }
+      checkAbandonment(group);
     }
+  }
+
+  private void countLackingEndorser(int domain, GroupState group, MissingBatch missing) {
+    LostBatchRecord.Builder claims = group.lostBatch;
+    int host = missing.getEndorserHost();
+    if (claims.hasQuery()
+        && missing.getHeight() == claims.getQuery().getHeight()
+        && missing.getExpiryMs() == claims.getQuery().getExpiryMs()
+        && state.getActiveMs() < claims.getExpiryMs()
+        && state.isHostOfDomain(host, domain)
+        && !claims.getLackingEndorserHostsList().contains(host)) {
+      claims.addLackingEndorserHosts(host);
+      checkAbandonment(group);
+    }
+  }
+
+  /**
+   * A receipt needs only one correct endorser, which any host can have been. So all must answer.
+   */
+  private void checkAbandonment(GroupState group) {
+    LostBatchRecord.Builder claims = group.lostBatch;
+    if (!(group.chain.findByHeight(claims.getHeight()) instanceof OrderedBatch ordered)
+        || !listPossibleSigners(group, ordered.view).stream()
+            .allMatch(
+                signer ->
+                    isDisconnected(signer.getDomain())
+                        || claims.getLackingHostsList().contains(signer.getHost()))) {
+      return;
+    }
+    if (!state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3) || hasEveryAnswer(claims)) {
+      state.changes.lostHeightsByObject.put(group.object, claims.getHeight());
+    } else if (!claims.hasQuery()) {
+      claims.setQuery(
+          LostBatchQuery.newBuilder()
+              .setHeight(claims.getHeight())
+              .setExpiryMs(claims.getExpiryMs()));
+      state.changes.markPlacementChanged(group);
+    }
+  }
+
+  private boolean hasEveryAnswer(LostBatchRecord.Builder claims) {
+    return claims.getLackingEndorserHostsList().stream().filter(state.roster::isActiveHost).count()
+        == IntStream.range(0, state.roster.getHostCount())
+            .filter(state.roster::isActiveHost)
+            .count();
   }
 
   public void abandonLostBatches() {

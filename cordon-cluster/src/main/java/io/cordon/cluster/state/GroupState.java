@@ -219,6 +219,9 @@ public final class GroupState {
             .setQuorumAtRisk(placement.getQuorumAtRisk())
             .addAllCheckpoints(getListedCheckpoints());
     checkpoints.addDisputes(group);
+    if (lostBatch.hasQuery()) {
+      group.setLostBatchQuery(lostBatch.getQuery());
+    }
     candidates.stream()
         .filter(candidate -> !Candidates.pinsCheckpoint(candidate))
         .forEach(spare -> group.addSpareReplicaIds(spare.getMember().getReplicaId()));

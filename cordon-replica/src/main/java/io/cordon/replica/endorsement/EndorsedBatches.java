@@ -48,6 +48,10 @@ final class EndorsedBatches {
     return lastHeight == 0;
   }
 
+  boolean hasBatch(long height) {
+    return storage.get(createKey(height)) != null;
+  }
+
   void recordStored(long height) {
     if (isEmpty()) {
       lastProgressMs = context.getNowMs();
@@ -75,7 +79,7 @@ final class EndorsedBatches {
 
   /**
    * Sends an offer to each member that delays settling. Without a quorum it sends one to every
-   * member and candidate, because the log may be about to abandon a batch that they lack.
+   * member and candidate, because the voters of a batch may all have left.
    */
   void sendOffers(Group group) {
     offeredHosts.clear();

@@ -11,6 +11,7 @@ import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.SignedHeader;
 import io.cordon.protocol.proto.View;
 import io.cordon.replica.execution.ExecutionPipeline;
+import io.cordon.replica.host.FeedMonitor;
 import io.cordon.replica.host.ReplicaContext;
 import io.cordon.replica.ordering.Proposer;
 import io.cordon.replica.ordering.SignatureCollector;
@@ -38,7 +39,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class EndorsementRequester {
   private static final long MIN_TIMEOUT_MS = 100;
-  private static final long MAX_TIMEOUT_MS = 2_000;
+  private static final int TIMEOUT_ROUNDS = 2;
+
+  /** On a host that is short of processor time, more endorsers would only add to the delay. */
+  private static final int SATURATED_TIMEOUT_FACTOR = 4;
+
   private static final long MIN_CHECKPOINT_TIMEOUT_MS = 250;
 
   /**
@@ -204,8 +209,7 @@ public final class EndorsementRequester {
       demand.signerCount = signerHosts.size();
       demand.progressAtMs = nowMs;
     }
-    long timeoutMs =
-        scaleTimeoutMs(demand, Math.max(MIN_TIMEOUT_MS, 2 * context.feed.getRoundIntervalMs()));
+    long timeoutMs = computeTimeoutMs(demand, MIN_TIMEOUT_MS, TIMEOUT_ROUNDS);
     if (nowMs - demand.progressAtMs >= timeoutMs
         || nowMs - demand.askedAtMs >= MAX_TIMEOUT_FACTOR * timeoutMs) {
       int missingCount = collector.countMissingEndorsements();
@@ -251,7 +255,8 @@ public final class EndorsementRequester {
             .filter(member -> Views.getReportedHeight(group, member.getReplicaId()) >= height)
             .map(Member::getHost)
             .toList();
-    long timeoutMs = context.feed.getRepeatIntervalMs(MIN_CHECKPOINT_TIMEOUT_MS);
+    long timeoutMs =
+        computeTimeoutMs(checkpointDemand, MIN_CHECKPOINT_TIMEOUT_MS, FeedMonitor.MIN_STALL_ROUNDS);
     // The remaining members, or the endorsers of the height's receipts, may be about to report.
     boolean expectsReports =
         order.getPosition(height).entry.getBatchKib() > 0
@@ -259,7 +264,7 @@ public final class EndorsementRequester {
     long delayMs =
         checkpointDemand.timeoutCount == 0
             ? timeoutMs * (reporterHosts.indexOf(context.localHost) + (expectsReports ? 1 : 0))
-            : Math.max(timeoutMs, scaleTimeoutMs(checkpointDemand, timeoutMs));
+            : timeoutMs;
     if (context.getNowMs() - checkpointDemand.askedAtMs >= delayMs) {
       checkpointDemand.height = height;
       repeatRequests(checkpointDemand, Math.max(1, countMissingDomains(reporterHosts.size())));
@@ -290,8 +295,10 @@ public final class EndorsementRequester {
     return height > certifiedHeight && order.findHeader(height) != null ? height : 0;
   }
 
-  private static long scaleTimeoutMs(Demand demand, long timeoutMs) {
-    return Math.min(MAX_TIMEOUT_MS, timeoutMs * (1 + demand.timeoutCount));
+  private long computeTimeoutMs(Demand demand, long minimumMs, int roundCount) {
+    return Math.max(minimumMs, roundCount * context.feed.getRoundIntervalMs())
+        * (1 + Math.min(MAX_DOUBLINGS, demand.timeoutCount))
+        * (context.probes.saturation().getAsDouble() >= 1 ? SATURATED_TIMEOUT_FACTOR : 1);
   }
 
   private void repeatRequests(Demand demand, int missingCount) {

@@ -4,6 +4,7 @@ import io.cordon.protocol.Endorsements;
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.ClusterUpdate;
+import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.GroupUpdate;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.ObjectStatus;
@@ -30,7 +31,6 @@ public final class Endorser {
   /** No query of a probe has this sequence. */
   static final long QUERY_SEQUENCE = -1;
 
-  /** Half of the time after an exclusion in which the log abandons no batch, by default. */
   private static final long OFFER_INTERVAL_MS = 500;
 
   private final ReplicaContext context;
@@ -73,6 +73,9 @@ public final class Endorser {
     placementChanged |= update.hasMembership() || update.hasStanding();
     for (GroupUpdate groupUpdate : update.getGroupsList()) {
       placementChanged |= groupUpdate.getPlacementChanged();
+      if (groupUpdate.getPlacementChanged()) {
+        answerLostBatchQuery(groupUpdate.getHead().getObject());
+      }
       if (objects.get(groupUpdate.getHead().getObject()) instanceof ObjectEndorser endorser) {
         endorser.applyUpdate(update.getCommitIndex(), groupUpdate, /* isComplete= */ false);
       }
@@ -109,6 +112,19 @@ public final class Endorser {
       if (objects.get(request.getObject()) instanceof ObjectEndorser endorser) {
         endorser.batches.serveRequest(host, request);
       }
+    }
+  }
+
+  /** A lost answer needs no repeat: the query expires, and the replicas' claims start another. */
+  private void answerLostBatchQuery(int object) {
+    Group group = context.clusterState.getGroup(object);
+    if (Endorsements.hasOpenQuery(context.clusterState, object)
+        && !(objects.get(object) instanceof ObjectEndorser endorser
+            && endorser.batches.hasBatch(group.getLostBatchQuery().getHeight()))) {
+      context
+          .outbox
+          .getPayload()
+          .addMissingBatches(Endorsements.createQueryAnswer(group, context.localHost));
     }
   }
 

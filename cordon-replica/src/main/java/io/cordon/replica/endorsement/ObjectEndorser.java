@@ -24,7 +24,6 @@ import io.cordon.replica.proto.ObjectHeight;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -34,8 +33,8 @@ import org.jspecify.annotations.Nullable;
  * height executes once, whoever asks.
  */
 final class ObjectEndorser {
-  /** Members repeat their requests, and supply a missing proof again. */
-  private static final long MAX_WAIT_MS = 2_000;
+  /** An overloaded endorser that dropped its backlog sooner would have all of it sent again. */
+  private static final long MAX_WAIT_MS = 10_000;
 
   private static final long QUERY_INTERVAL_MS = 200;
   private static final long IDLE_QUERY_INTERVAL_MS = 2_000;
@@ -53,7 +52,17 @@ final class ObjectEndorser {
   /** {@code missingHeight} is the last height whose proof the member was asked for, or 0. */
   private record WaitingRequest(long missingHeight, long expiryMs) {}
 
-  private record Execution(Batch batch, ResultHeader header) {}
+  /** An execution of the proof that a member of {@code domain} has sent. */
+  private record Task(long height, boolean abandoned, ByteString previousRoot, int domain) {}
+
+  private sealed interface Outcome {}
+
+  private record Execution(Batch batch, ResultHeader header) implements Outcome {}
+
+  private enum Failure implements Outcome {
+    INVALID_PROOF,
+    SERVICE_FAILED
+  }
 
   final EndorsedBatches batches;
   private final ReplicaContext context;
@@ -68,7 +77,8 @@ final class ObjectEndorser {
   /** The feed carries the object's entries, which it does from the host's next heartbeat on. */
   private boolean followed;
 
-  private boolean executing;
+  private @Nullable Task task;
+  private long nextExecutionMs = Long.MIN_VALUE;
   private long lastRequestMs;
   private long lastQueryMs = Long.MIN_VALUE / 2;
   private long lastReportMs = Long.MIN_VALUE / 2;
@@ -93,6 +103,10 @@ final class ObjectEndorser {
   void addRequest(Member sender, long height) {
     Key key = new Key(height, sender.getHost(), sender.getDomain());
     lastRequestMs = context.getNowMs();
+    if (followed && requests.isEmpty()) {
+      // The feed is about to deliver the entry.
+      lastQueryMs = lastRequestMs;
+    }
     if (height > 0 && (requests.containsKey(key) || budget.tryReserve(key.domain(), 0))) {
       requests.put(key, new WaitingRequest(0, lastRequestMs + MAX_WAIT_MS));
       if (!followed && height > chain.getHeadHeight()) {
@@ -118,17 +132,22 @@ final class ObjectEndorser {
   void handleTick() {
     long nowMs = context.getNowMs();
     for (Key key : List.copyOf(proofs.keySet())) {
-      if (proofs.get(key) instanceof WaitingProof waiting && nowMs > waiting.expiryMs()) {
+      if (proofs.get(key) instanceof WaitingProof waiting
+          && (nowMs > waiting.expiryMs() || chain.isUnreachable(key.height()))) {
         removeProof(key);
       }
     }
     for (Key key : List.copyOf(requests.keySet())) {
-      if (requests.get(key) instanceof WaitingRequest waiting && nowMs > waiting.expiryMs()) {
+      if (requests.get(key) instanceof WaitingRequest waiting
+          && (nowMs > waiting.expiryMs() || chain.isUnreachable(key.height()))) {
         removeRequest(key);
       }
     }
     if (!requests.isEmpty()) {
-      sendQuery(followed ? QUERY_INTERVAL_MS : ReplicaContext.TICK_MS / 2);
+      sendQuery(
+          followed
+              ? Math.max(QUERY_INTERVAL_MS, 2 * context.feed.getRoundIntervalMs())
+              : ReplicaContext.TICK_MS / 2);
       advanceRequests();
     } else if (!batches.isEmpty()) {
       sendQuery(IDLE_QUERY_INTERVAL_MS);
@@ -140,7 +159,7 @@ final class ObjectEndorser {
   }
 
   boolean isIdle() {
-    return !executing
+    return !isExecuting()
         && proofs.isEmpty()
         && requests.isEmpty()
         && batches.isEmpty()
@@ -149,12 +168,19 @@ final class ObjectEndorser {
 
   /** Answers the requests whose heights are executed, and starts the next execution. */
   void advanceRequests() {
+    // The log may be about to abandon a height, or may have done so in an entry that is missing
+    // here.
+    if (Endorsements.hasOpenQuery(context.clusterState, object)
+        || chain.getHeadHeight() < context.clusterState.getHead(object).getHeight()) {
+      return;
+    }
     Key endKey = new Key(chain.getHeadHeight(), Integer.MAX_VALUE, 0);
     for (Key key : List.copyOf(requests.headMap(endKey).keySet())) {
       if (chain.findHeader(key.height()) instanceof ResultHeader header) {
         removeRequest(key);
-        sendEndorsement(key.host(), header);
-      } else if (!executing
+        context.endorsementTasks.addTask(() -> sendEndorsement(key.host(), header));
+      } else if (!isExecuting()
+          && context.getNowMs() >= nextExecutionMs
           && chain.findEntry(chain.findNextHeight(key.height())) instanceof OrderEntry entry) {
         if (findProofKey(entry.getHeight()) instanceof Key proofKey) {
           startExecution(entry, proofKey);
@@ -213,8 +239,9 @@ final class ObjectEndorser {
     HeightProof proof = removeProof(proofKey);
     ByteString root = Objects.requireNonNull(chain.findRoot(entry.getHeight() - 1));
     boolean abandoned = chain.isAbandoned(entry.getHeight());
-    executing = true;
-    context.environment.<Optional<Execution>>compute(
+    Task started = new Task(entry.getHeight(), abandoned, root, proofKey.domain());
+    task = started;
+    context.environment.<Outcome>compute(
         () -> {
           try {
             Batch batch =
@@ -222,27 +249,36 @@ final class ObjectEndorser {
                     ? Batch.newBuilder().setObject(object).build()
                     : decodeBatch(entry, proof);
             ObjectState state = ObjectState.decodeProof(root, proof.getStateProof());
-            return Optional.of(
-                new Execution(
-                    batch,
-                    context.executor.executeBatch(state, entry, batch, clients, service).header()));
-          } catch (InvalidMessageException
-              | MissingStateException
-              | VirtualMachineError
-              | LinkageError e) {
-            return Optional.empty();
+            return new Execution(
+                batch,
+                context.executor.executeBatch(state, entry, batch, clients, service).header());
+          } catch (InvalidMessageException | MissingStateException e) {
+            return Failure.INVALID_PROOF;
+          } catch (VirtualMachineError | LinkageError e) {
+            return Failure.SERVICE_FAILED;
           }
         },
-        execution -> {
-          executing = false;
-          if (execution.isEmpty()) {
-            context.metrics.rejectedItems.accept(1);
-            budget.recordInvalidProof(proofKey.domain(), context.getNowMs());
-          } else if (chain.addHeader(execution.get().header(), abandoned, root)) {
-            acceptExecution(execution.get());
-          }
-          advanceRequests();
-        });
+        outcome -> finishTask(started, outcome));
+  }
+
+  /** A call that hangs blocks the object only until operators abandon its height or restore it. */
+  private boolean isExecuting() {
+    return task != null
+        && chain.findEntry(task.height()) != null
+        && chain.isAbandoned(task.height()) == task.abandoned();
+  }
+
+  private void finishTask(Task finished, Outcome outcome) {
+    task = finished.equals(task) ? null : task;
+    if (outcome == Failure.INVALID_PROOF) {
+      context.metrics.rejectedItems.accept(1);
+      budget.recordInvalidProof(finished.domain(), context.getNowMs());
+    } else if (!(outcome instanceof Execution execution)) {
+      nextExecutionMs = context.getNowMs() + ProofBudget.PENALTY_MS;
+    } else if (chain.addHeader(execution.header(), finished.abandoned(), finished.previousRoot())) {
+      acceptExecution(execution);
+    }
+    advanceRequests();
   }
 
   private static Batch decodeBatch(OrderEntry entry, HeightProof proof)

@@ -97,9 +97,13 @@ final class ProofSender {
       height++;
     }
     if (byteCount > 0) {
-      context.outbox.sendEndorsement(transfer.host(), message);
+      long lastSentHeight = height - 1;
       context.metrics.proofBytes.accept(byteCount);
-      transfer.callback().accept(height - 1);
+      context.endorsementTasks.addTask(
+          () -> {
+            context.outbox.sendEndorsement(transfer.host(), message);
+            transfer.callback().accept(lastSentHeight);
+          });
     }
     return byteCount > 0;
   }

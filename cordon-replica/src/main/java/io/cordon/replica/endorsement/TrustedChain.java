@@ -91,6 +91,11 @@ final class TrustedChain {
             Objects.requireNonNullElse(certifiedRoots.lowerKey(height), -1L));
   }
 
+  /** Returns whether every root below {@code height} has been dropped. */
+  boolean isUnreachable(long height) {
+    return !certifiedRoots.isEmpty() && findNextHeight(height) == 0;
+  }
+
   /** Keeps {@code header} unless its inputs have changed while it was computed. */
   boolean addHeader(ResultHeader header, boolean wasAbandoned, ByteString previousRoot) {
     long height = header.getHeight();

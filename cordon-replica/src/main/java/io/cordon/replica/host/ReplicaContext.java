@@ -14,6 +14,7 @@ import io.cordon.protocol.runtime.DomainLimiter;
 import io.cordon.protocol.runtime.Environment;
 import io.cordon.protocol.runtime.HostContext;
 import io.cordon.replica.endorsement.SlowSigners;
+import io.cordon.replica.endorsement.TaskBatcher;
 import io.cordon.replica.probe.ProbeContext;
 import io.cordon.replica.store.BatchCache;
 
@@ -76,6 +77,7 @@ public final class ReplicaContext {
   public final SnapshotQueue snapshotQueue = new SnapshotQueue();
   public final BatchCache batchCache = new BatchCache();
   public final SlowSigners slowSigners = new SlowSigners();
+  public final TaskBatcher endorsementTasks = new TaskBatcher(this);
 
   private final ResultHeaders resultHeaders;
   private final ResultHeaders disputedHeaders;
