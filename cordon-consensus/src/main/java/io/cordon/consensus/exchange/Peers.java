@@ -55,7 +55,7 @@ public final class Peers {
   private int requestedIntervalMs;
   private int preparedIndex;
   private long tickCount;
-  private boolean hearsQuorum;
+  private boolean canCatchUp;
 
   public Peers(HostContext context, LocalLog log) {
     this.context = context;
@@ -66,7 +66,10 @@ public final class Peers {
 
   public void onTick() {
     tickCount++;
-    hearsQuorum = validatorBallot != 0 && reachesQuorum();
+    canCatchUp =
+        validatorBallot != 0
+            && reachesQuorum()
+            && context.environment().getLogStorage().isWritable();
   }
 
   /** Records that this process has accepted a block of {@code domain}. */
@@ -114,7 +117,7 @@ public final class Peers {
     Roster roster = log.getChain().getRoster();
     Peer peer = peersByHost.computeIfAbsent(host, _ -> new Peer(host, roster.getDomainOf(host)));
     Peer validator = validators[peer.domain];
-    if (message.getHearsQuorum()
+    if (message.getCanCatchUp()
         && isAhead(log.getProgress(), message.getProgress(), MAX_LAG_ROUNDS)) {
       peer.catchUpEndTick =
           tickCount + context.cluster().getParameters().getSuspicionTimeoutMs() / 2 / TICK_MS;
@@ -147,7 +150,7 @@ public final class Peers {
         .setProgress(log.getProgress())
         .setValidatorBallot(validatorBallot)
         .setRequestedIntervalMs(requestedIntervalMs)
-        .setHearsQuorum(hearsQuorum)
+        .setCanCatchUp(canCatchUp)
         .build()
         .toByteString();
   }
@@ -242,7 +245,9 @@ public final class Peers {
         .toList();
   }
 
-  /** Returns the validators that were behind, and not cut off, within half a suspicion timeout. */
+  /**
+   * Returns the validators that were behind, and able to catch up, within half a suspicion timeout.
+   */
   public List<Integer> listCatchingUpValidators() {
     return peersByHost.values().stream()
         .filter(peer -> tickCount < peer.catchUpEndTick && isValidator(peer.host))
