@@ -2,7 +2,6 @@ package io.cordon.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.protocol.InvalidMessageException;
 import java.util.List;
 import java.util.stream.Stream;
@@ -32,9 +31,6 @@ class HostileCandidatesTest {
 
   /** Five of 16 domains are hostile, and three of them are among the first seven that remain. */
   @Test
-  @ExpectedFailure(
-      reason = "A candidate that claims to be ready overtakes better-ranked, slow transfers",
-      messagePattern = "most hostile members in a view.*5.*3")
   void claimsOfReadinessGainHostileDomainsNoMemberBeyondTheirRank() throws InvalidMessageException {
     LogDriver driver = LogDriver.startGroup(16, 1, 7);
     List<Integer> ranking = driver.getRanking(0);

@@ -106,6 +106,15 @@ class MassReplacementTest {
         .hasSizeLessThan(1_000);
   }
 
+  /** The 189 correct hosts that are no standby receive about 490 states: at best three each. */
+  @ParameterizedTest
+  @EnumSource(names = {"STALL", "FALSE_PROGRESS"})
+  void noHostReceivesMoreThanItsShareOfTheStatesOfThirteenResigningDomains(Attack selected) {
+    transferMs = 9_500;
+
+    assertThat(measureRecoveryFromResignationsMs(selected)).isBetween(transferMs, 30_000L);
+  }
+
   /** The 270 correct hosts finish 18 states a second, as 400 machines did during a flood. */
   @Test
   @ExpectedFailure(

@@ -1,10 +1,13 @@
 package io.cordon.cluster.placement;
 
+import io.cordon.cluster.proto.CandidateRecord;
 import io.cordon.cluster.proto.DomainRecord;
+import io.cordon.cluster.state.Candidates;
 import io.cordon.cluster.state.ClusterState;
 import io.cordon.cluster.state.ComplaintLevel;
 import io.cordon.cluster.state.GroupState;
 import io.cordon.cluster.state.MemberState;
+import io.cordon.protocol.Limits;
 
 /**
  * The replacements that one group needs.
@@ -67,6 +70,29 @@ record Demand(
     return state.getActiveMs() >= record.getGraceEndMs()
         && state.progress.getMeanRoundMs() <= state.timeouts.maxRoundMs
         && state.getActiveMs() - record.getLastHeardMs() > state.timeouts.maxLagMs;
+  }
+
+  /**
+   * Returns whether each urgent vacancy and unresponsive member has a candidate that advances in an
+   * eligible domain.
+   */
+  boolean isCovered(ClusterState state, GroupState group) {
+    return group.candidates.stream()
+            .filter(other -> isAdvancing(state, other))
+            .filter(other -> !Penalties.isIneligible(state, group, other.getMember().getDomain()))
+            .count()
+        >= urgentCount + unresponsiveCount;
+  }
+
+  /** Returns whether the candidate is new, or has claimed progress within attemptMs. */
+  static boolean isAdvancing(ClusterState state, CandidateRecord.Builder candidate) {
+    return state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)
+        && Candidates.pinsCheckpoint(candidate)
+        && !isUnresponsive(state, candidate.getMember().getDomain())
+        && (Candidates.isWithinAttempt(candidate)
+            || state.getActiveMs()
+                < Math.max(candidate.getPlacedMs(), candidate.getLastReportMs())
+                    + state.timeouts.attemptMs);
   }
 
   boolean lacksQuorum() {

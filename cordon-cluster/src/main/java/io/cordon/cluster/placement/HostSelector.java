@@ -82,6 +82,9 @@ public final class HostSelector {
       transferCounts[host]++;
       urgentCount += urgent ? 1 : 0;
       backgroundCount += urgent ? 0 : 1;
+    } else if (urgent && !candidate.getLoaded() && Demand.isAdvancing(state, candidate)) {
+      // A false report occupies only its own host, and none of the budget.
+      transferCounts[host]++;
     }
   }
 

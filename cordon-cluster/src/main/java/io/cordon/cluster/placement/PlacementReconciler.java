@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +47,9 @@ public final class PlacementReconciler {
     this.viewChanges = viewChanges;
     this.purgatory = purgatory;
     this.hostSelector = hostSelector;
-    promotions = new Promotions(state, viewChanges, joins);
+    promotions =
+        new Promotions(
+            state, viewChanges, joins, (group, domain) -> !findFreeHosts(group, domain).isEmpty());
     queue = new TransferQueue(state, viewChanges, hostSelector);
     stalledCandidates = new StalledCandidates(state, viewChanges, hostSelector, queue);
   }
@@ -70,7 +73,7 @@ public final class PlacementReconciler {
         group.placement.clearTriedDomains();
       }
     }
-    queue.placeCandidates();
+    queue.placeCandidates(this::streamFreeDomainHosts);
     state.groups.forEach(this::publishUrgency);
   }
 
@@ -219,6 +222,8 @@ public final class PlacementReconciler {
       Priority priority = Priority.ALTERNATIVE;
       if (quorumMargin < 0) {
         priority = Priority.QUORUM;
+      } else if (demand.isCovered(state, group)) {
+        priority = Priority.REDUNDANT;
       } else if (index < demand.urgentCount() + demand.unresponsiveCount()) {
         priority = Priority.VACANCY;
       }
@@ -373,6 +378,22 @@ public final class PlacementReconciler {
     return acceptsCandidate(group, domain)
         ? hostSelector.findEligibleHosts(group, domain, lastResort)
         : List.of();
+  }
+
+  private Stream<List<Integer>> streamFreeDomainHosts(GroupState group) {
+    return Penalties.rankDomains(state, group).stream().map(domain -> findFreeHosts(group, domain));
+  }
+
+  /**
+   * Returns no host unless the domain is eligible, responsive and without a replica of the group.
+   */
+  private List<Integer> findFreeHosts(GroupState group, int domain) {
+    return group.findMemberInDomain(domain) != null
+            || group.findCandidateInDomain(domain) != null
+            || Demand.isUnresponsive(state, domain)
+            || Penalties.isIneligible(state, group, domain)
+        ? List.of()
+        : findHosts(group, domain, /* lastResort= */ false);
   }
 
   private List<Integer> findSpareHosts(GroupState group, int domain) {

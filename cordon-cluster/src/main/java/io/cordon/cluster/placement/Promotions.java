@@ -6,19 +6,33 @@ import io.cordon.cluster.state.Candidates;
 import io.cordon.cluster.state.ClusterState;
 import io.cordon.cluster.state.GroupState;
 import io.cordon.cluster.state.MemberState;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.Cause;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Makes ready candidates members, in order of rank. */
 final class Promotions {
+  /** Stalling domains can delay a replacement by as many attempts anyway. */
+  private static final int RESERVED_ATTEMPT_COUNT = 4;
+
   private final ClusterState state;
   private final ViewChanges viewChanges;
   private final Joins joins;
+  private final BiPredicate<GroupState, Integer> freeDomainFilter;
 
-  Promotions(ClusterState state, ViewChanges viewChanges, Joins joins) {
+  /**
+   * @param freeDomainFilter whether a domain has no replica of a group, and can take a candidate
+   */
+  Promotions(
+      ClusterState state,
+      ViewChanges viewChanges,
+      Joins joins,
+      BiPredicate<GroupState, Integer> freeDomainFilter) {
+    this.freeDomainFilter = freeDomainFilter;
     this.state = state;
     this.viewChanges = viewChanges;
     this.joins = joins;
@@ -50,7 +64,8 @@ final class Promotions {
                     && demand.waitsFor(group, candidate.getMember().getDomain())
                 ? 1
                 : 0;
-      } else if (mayJoin(group, candidate, demand, awaitedCount)) {
+      } else if (mayJoin(group, candidate, demand, awaitedCount)
+          && !areVacanciesReserved(group, candidate, demand, ranking)) {
         promoteCandidate(group, candidate, ranking);
       }
     }
@@ -90,6 +105,49 @@ final class Promotions {
     // Domains that were ineligible return one at a time, or together they could block again.
     return !Penalties.wasIneligible(group, candidate.getMember().getDomain())
         || state.getActiveMs() >= group.placement.getNextReturnMs();
+  }
+
+  /**
+   * Returns whether {@code candidate} must leave the vacancies to better-ranked domains whose
+   * transfer advances or waits for a slot. A group without a quorum cannot afford that wait.
+   */
+  private boolean areVacanciesReserved(
+      GroupState group, CandidateRecord.Builder candidate, Demand demand, List<Integer> ranking) {
+    if (!state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)
+        || candidate.getState() == State.ACTIVATED
+        || demand.vacancyCount() <= 0
+        || demand.lacksQuorum()
+        || group.placement.getMissedAttemptCount() >= RESERVED_ATTEMPT_COUNT) {
+      return false;
+    }
+    int rank = ranking.indexOf(candidate.getMember().getDomain());
+    if (group.penalties.containsKey(candidate.getMember().getDomain())) {
+      // Otherwise a member could resign to admit a worse-ranked one for the quorum, and return.
+      for (MemberState member : group.members) {
+        if (!Demand.isDisplaceable(member)) {
+          rank = Math.max(rank, ranking.indexOf(member.domain));
+        }
+      }
+    }
+    long reservedCount =
+        ranking.subList(0, rank).stream()
+            .filter(domain -> reservesVacancy(group, demand, domain))
+            .count();
+    return reservedCount
+        >= (demand.urgentCount() > 0 ? demand.urgentCount() : demand.vacancyCount());
+  }
+
+  /** Substitutes have no attempts, so the time of each counts from its placement. */
+  private boolean reservesVacancy(GroupState group, Demand demand, int domain) {
+    if (!(group.findCandidateInDomain(domain) instanceof CandidateRecord.Builder other)) {
+      return demand.urgentCount() > 0 && freeDomainFilter.test(group, domain);
+    }
+    return Demand.isAdvancing(state, other)
+        && !joins.isReady(group, other)
+        && demand.waitsFor(group, domain)
+        && (demand.urgentCount() > 0
+            || state.getActiveMs()
+                < other.getPlacedMs() + RESERVED_ATTEMPT_COUNT * state.timeouts.attemptMs);
   }
 
   private void promoteCandidate(

@@ -39,7 +39,7 @@ final class StalledCandidates {
         // Its timeout starts when the group needs it, or when it expires.
         candidate.clearLastProgressMs();
       } else if (candidate.getLastProgressMs() == 0) {
-        Candidates.recordProgress(state, candidate);
+        candidate.setLastProgressMs(state.getActiveMs());
       } else if (state.getActiveMs() - candidate.getLastProgressMs()
           >= getTimeoutMs(group, candidate)) {
         moveCandidate(group, candidate);

@@ -6,10 +6,13 @@ import io.cordon.cluster.proto.DomainRecord;
 import io.cordon.cluster.state.Candidates;
 import io.cordon.cluster.state.ClusterState;
 import io.cordon.cluster.state.GroupState;
+import io.cordon.protocol.Limits;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * The candidates that all groups request in one reconciliation. A request that gets no transfer
@@ -21,6 +24,8 @@ final class TransferQueue {
     /** A vacancy of a group that lacks a quorum. It needs no transfer slot. */
     QUORUM,
     VACANCY,
+    /** A vacancy whose domain has no transfer slot, in the best-ranked domain that has one. */
+    OVERFLOW,
     /** A spare for a member whose domain is unresponsive. */
     EARLY_SPARE,
     /**
@@ -28,6 +33,11 @@ final class TransferQueue {
      * conviction most attempts are missed for load.
      */
     ALTERNATIVE,
+    /**
+     * Any further candidate of a group whose vacancies all have one that advances. It guards
+     * against false progress reports, and needs an idle host so that it delays no transfer.
+     */
+    REDUNDANT,
     /** A move or spare of a group that has no candidate. */
     FIRST_CANDIDATE,
     /** Any other move or spare. */
@@ -45,7 +55,17 @@ final class TransferQueue {
       GroupState group,
       State initialState,
       List<Integer> hosts,
-      boolean lastResort) {}
+      boolean lastResort) {
+    Request createOverflow(List<Integer> otherHosts) {
+      return new Request(
+          Priority.OVERFLOW,
+          quorumMargin,
+          group,
+          initialState,
+          otherHosts,
+          /* lastResort= */ false);
+    }
+  }
 
   private final ClusterState state;
   private final ViewChanges viewChanges;
@@ -69,23 +89,54 @@ final class TransferQueue {
     requests.add(request);
   }
 
-  void placeCandidates() {
+  /**
+   * @param freeDomainHosts gives the eligible hosts of each domain that could take a further
+   *     candidate of a group, in order of rank
+   */
+  void placeCandidates(Function<GroupState, Stream<List<Integer>>> freeDomainHosts) {
     if (!requests.isEmpty()) {
       hostSelector.countTransfers();
     }
     while (requests.poll() instanceof Request request) {
-      int host = selectHost(request);
-      if (host == HostSelector.NO_HOST
-          || (request.priority() == Priority.EARLY_SPARE
-              && !tryChargeEarlySpare(request.group()))) {
-        continue;
+      if (request.priority() == Priority.OVERFLOW) {
+        placeOverflow(request, freeDomainHosts);
+      } else if (!tryPlaceCandidate(request, selectHost(request))
+          && request.priority() == Priority.VACANCY
+          && request.group().placement.getMissedAttemptCount() > 0
+          && state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)) {
+        requests.add(request.createOverflow(List.of()));
       }
-      freeCapacity(host, request.lastResort());
-      CandidateRecord.Builder candidate = viewChanges.addCandidate(request.group(), host);
-      Candidates.transitionTo(request.initialState(), state, request.group(), candidate);
-      hostSelector.recordCandidate(
-          candidate, /* urgent= */ request.priority().compareTo(Priority.ALTERNATIVE) <= 0);
     }
+  }
+
+  private void placeOverflow(
+      Request request, Function<GroupState, Stream<List<Integer>>> freeDomainHosts) {
+    GroupState group = request.group();
+    if (!Demand.computeDemand(state, group).isCovered(state, group)) {
+      int host =
+          freeDomainHosts
+              .apply(group)
+              .mapToInt(hosts -> selectHost(request.createOverflow(hosts)))
+              .filter(selected -> selected != HostSelector.NO_HOST)
+              .findFirst()
+              .orElse(HostSelector.NO_HOST);
+      tryPlaceCandidate(request, host);
+    }
+  }
+
+  private boolean tryPlaceCandidate(Request request, int host) {
+    if (host == HostSelector.NO_HOST
+        // An overflow can take the domain of a later request.
+        || request.group().findCandidateInDomain(state.roster.getDomainOf(host)) != null
+        || (request.priority() == Priority.EARLY_SPARE && !tryChargeEarlySpare(request.group()))) {
+      return false;
+    }
+    freeCapacity(host, request.lastResort());
+    CandidateRecord.Builder candidate = viewChanges.addCandidate(request.group(), host);
+    Candidates.transitionTo(request.initialState(), state, request.group(), candidate);
+    hostSelector.recordCandidate(
+        candidate, /* urgent= */ request.priority().compareTo(Priority.REDUNDANT) <= 0);
+    return true;
   }
 
   /** Evicts candidates from {@code host}, which has member capacity, until it can take another. */
@@ -96,12 +147,12 @@ final class TransferQueue {
   }
 
   /**
-   * Returns when the group's first attempt began, for a request of priority VACANCY, and otherwise
-   * 0.
+   * Returns when the group's first attempt began, for a request of priority VACANCY or OVERFLOW,
+   * and otherwise 0.
    */
   private long computeVacancyStartMs(Request request) {
     GroupState group = request.group();
-    return request.priority() != Priority.VACANCY
+    return request.priority() != Priority.VACANCY && request.priority() != Priority.OVERFLOW
         ? 0
         : group.placement.getAttemptDeadlineMs()
             - (group.placement.getMissedAttemptCount() + 1) * state.timeouts.attemptMs;
@@ -125,8 +176,9 @@ final class TransferQueue {
     }
     return switch (request.priority()) {
       case QUORUM -> hostSelector.selectUrgentHost(hosts, Integer.MAX_VALUE);
-      case VACANCY, EARLY_SPARE -> hostSelector.selectVacancyHost(hosts);
+      case VACANCY, OVERFLOW, EARLY_SPARE -> hostSelector.selectVacancyHost(hosts);
       case ALTERNATIVE -> hostSelector.selectAlternativeHost(request.group(), hosts);
+      case REDUNDANT -> hostSelector.selectUrgentHost(hosts, /* maxTransferCount= */ 1);
       case FIRST_CANDIDATE, FURTHER_CANDIDATE ->
           hostSelector.selectBackgroundHost(request.group(), hosts);
     };

@@ -45,7 +45,7 @@ public final class Candidates {
   /** Restarts the timeout after which the candidate moves to another host. */
   public static void recordProgress(ClusterState state, CandidateRecord.Builder candidate) {
     if (state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)) {
-      candidate.setLastProgressMs(state.getActiveMs());
+      candidate.setLastProgressMs(state.getActiveMs()).setLastReportMs(state.getActiveMs());
     }
   }
 
