@@ -3,7 +3,10 @@ package io.cordon.replica;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.runtime.Storage;
 import io.cordon.replica.host.ReplicaContext;
+import io.cordon.replica.transfer.JoinRequester;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Tells the log which of the host's candidates are becoming ready. The log moves the others to
@@ -13,6 +16,10 @@ final class ProgressReporter {
   private final ReplicaContext context;
   private final ReplicaSet replicas;
   private final long intervalMs;
+
+  /** By replica id, the fewest unexecuted heights since the candidate last fell behind. */
+  private final Map<Long, Long> minBacklogs = new HashMap<>();
+
   private long previousChunkCount;
   private boolean syncing;
 
@@ -30,6 +37,13 @@ final class ProgressReporter {
     // A download also advances while it waits for the host's other downloads.
     boolean receivesChunks = context.transferPacer.getChunkCount() > previousChunkCount;
     previousChunkCount = context.transferPacer.getChunkCount();
+    minBacklogs
+        .keySet()
+        .retainAll(
+            replicas.listCopies().stream()
+                .filter(ProgressReporter::isReplaying)
+                .map(copy -> copy.role.getReplicaId())
+                .toList());
     List<Long> replicaIds =
         replicas.listCopies().stream()
             .filter(copy -> copy.role.isCandidate() && !replicas.isRepeatedTransfer(copy))
@@ -52,7 +66,23 @@ final class ProgressReporter {
   private boolean isCatchingUp(Replica copy) {
     return !(copy.role.isSpare() && copy.execution.isCaughtUp())
         && copy.fetcher.getStalledMs() < intervalMs
-        && copy.execution.getBlockedMs() < intervalMs;
+        && copy.execution.getBlockedMs() < intervalMs
+        && (!isReplaying(copy) || tryLowerMinBacklog(copy));
+  }
+
+  /** Returns whether the copy has its state and the next entry, but lags too much for a join. */
+  private static boolean isReplaying(Replica copy) {
+    return copy.execution.hasState() && copy.execution.getLagMs() > JoinRequester.MAX_JOIN_LAG_MS;
+  }
+
+  /** A replay that does not gain on the order never ends. */
+  private boolean tryLowerMinBacklog(Replica copy) {
+    long backlog = copy.order.getOrderedHeight() - copy.execution.getExecutedHeight();
+    if (backlog >= minBacklogs.getOrDefault(copy.role.getReplicaId(), Long.MAX_VALUE)) {
+      return false;
+    }
+    minBacklogs.put(copy.role.getReplicaId(), backlog);
+    return true;
   }
 
   private void submitReports(List<Long> replicaIds) {

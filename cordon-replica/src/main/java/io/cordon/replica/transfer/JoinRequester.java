@@ -20,7 +20,7 @@ public final class JoinRequester {
   /** A spare asks only to show that it is alive, well within the lifetime of a candidate. */
   private static final long SPARE_REPEAT_INTERVAL_MS = 5_000;
 
-  private static final long MAX_JOIN_LAG_MS = 300;
+  public static final long MAX_JOIN_LAG_MS = 300;
 
   private final ReplicaContext context;
   private final ReplicaRole role;

@@ -64,7 +64,7 @@ class RebuildTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"full disk", "stalled disk", "partition"})
+  @ValueSource(strings = {"full disk", "stalled disk", "slow execution", "partition"})
   void aHostThatCannotBecomeReadyDoesNotBlockItsDomain(String fault) {
     runStages(
         ObjectState.EMPTY,
@@ -74,6 +74,7 @@ class RebuildTest {
             case "full disk" -> host.setDiskFull(true);
             case "stalled disk" ->
                 host.getLogStorage().setSyncLatency(Latency.ofMs(600_000, 600_000));
+            case "slow execution" -> host.setComputeLatency(Latency.ofMs(900, 900));
             default ->
                 simulation
                     .cluster
