@@ -2,9 +2,9 @@ package io.cordon.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.Views;
+import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.Parameters;
 import org.junit.jupiter.api.Test;
@@ -39,9 +39,6 @@ class UnconfirmedCheckpointTest {
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "an object stops if it orders 32,768 heights while a checkpoint is unconfirmed",
-      messagePattern = "heights ordered in the commit")
   void aLongSuspicionTimeoutDoesNotStopABusyObject() {
     checkOrderingContinues(
         Limits.DEFAULT_PARAMETERS.toBuilder()
@@ -49,6 +46,34 @@ class UnconfirmedCheckpointTest {
             .setGracePeriodMs(40_000)
             .build(),
         /* batchesPerCommit= */ 20);
+  }
+
+  @Test
+  void anObjectThatWouldExhaustItsCheckpointsIsOnlyThrottled() {
+    Parameters parameters =
+        Limits.DEFAULT_PARAMETERS.toBuilder()
+            .setSuspicionTimeoutMs(40_000)
+            .setGracePeriodMs(40_000)
+            .build();
+    LogDriver driver = certifyWithoutLastMember(LogDriver.startGroup(40, 1, 4, parameters));
+    driver.checksRestore = false;
+    driver.joinFilter = _ -> true;
+    driver.stallingDomains.clear();
+
+    for (long endMs = driver.logTimeMs + 240_000; driver.logTimeMs < endMs; ) {
+      for (int index = 0; index < 2; index++) {
+        Batch batch = driver.createBatch(0, driver.getMembers(0).getFirst());
+        for (Member voter : driver.getMembers(0)) {
+          driver
+              .getPayload(voter.getDomain())
+              .addVotes(LogDriver.createVote(batch, voter).toBuilder().setBatchKib(64));
+        }
+      }
+      driver.applyCommit();
+      assertThat(driver.logTimeMs - driver.entries.getLast().getLogTimeMs())
+          .as("time since the last height")
+          .isLessThan(2_000);
+    }
   }
 
   private static void checkOrderingContinues(Parameters parameters, int batchesPerCommit) {

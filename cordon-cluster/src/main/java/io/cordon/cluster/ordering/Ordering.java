@@ -26,6 +26,9 @@ public final class Ordering {
   /** Bounds the batches that one piece of wrong-execution evidence must hold. */
   static final int MAX_CHECKPOINT_DISTANCE = 128;
 
+  /** A proof from a join covers up to six checkpoints, and at most 4,096 heights. */
+  private static final int MAX_RESERVE_DISTANCE = 512;
+
   /** The state proof for this many KiB of requests still fits in one piece of evidence. */
   static final int MAX_CHECKPOINT_KIB = 512;
 
@@ -36,6 +39,9 @@ public final class Ordering {
   public static final int MAX_UNCERTIFIED_HEIGHTS = 4096;
 
   private static final int MAX_PENDING_CHECKPOINTS = 256;
+
+  /** The last this many of them must outlast an unconfirmed checkpoint. */
+  private static final int RESERVED_CHECKPOINTS = MAX_PENDING_CHECKPOINTS / 2;
 
   /** A height that stays pending pins every later certified checkpoint. */
   private static final int MAX_CERTIFIED_CHECKPOINTS = 512;
@@ -228,11 +234,30 @@ public final class Ordering {
 
   /** The second half of the limit lasts twice as long as a checkpoint can be unconfirmed. */
   private long getCheckpointIntervalMs(GroupState group) {
-    int reserveCount = MAX_PENDING_CHECKPOINTS / 2;
-    return group.checkpoints.pending.size() >= reserveCount
-            && state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)
-        ? Math.max(checkpointIntervalMs, 2 * state.timeouts.disputeMs / reserveCount)
+    return usesReserve(group)
+        ? Math.max(checkpointIntervalMs, 2 * state.timeouts.disputeMs / RESERVED_CHECKPOINTS)
         : checkpointIntervalMs;
+  }
+
+  /** The time for a dispute's steps, one a height, grows with the suspicion timeout too. */
+  private int getCheckpointDistance(GroupState group) {
+    long scaledDistance =
+        MAX_CHECKPOINT_DISTANCE
+            * state.timeouts.suspicionMs
+            / Limits.DEFAULT_PARAMETERS.getSuspicionTimeoutMs();
+    return usesReserve(group)
+        ? Math.clamp(scaledDistance, MAX_CHECKPOINT_DISTANCE, MAX_RESERVE_DISTANCE)
+        : MAX_CHECKPOINT_DISTANCE;
+  }
+
+  private boolean usesReserve(GroupState group) {
+    return group.checkpoints.pending.size() >= MAX_PENDING_CHECKPOINTS - RESERVED_CHECKPOINTS
+        && state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3);
+  }
+
+  private boolean isCheckpointDistanceReached(GroupState group) {
+    return group.chain.getHeight() + 1 - group.chain.lastCheckpointHeight
+        >= getCheckpointDistance(group);
   }
 
   private static boolean hasRoomForCheckpoint(GroupState group) {
@@ -241,19 +266,29 @@ public final class Ordering {
   }
 
   /**
-   * Delays the batch that would force a checkpoint, so that witnesses can supply starved members.
+   * Delays the batch that would force a checkpoint, so that witnesses can supply starved members
+   * and the reserved checkpoints last.
    */
   private boolean isThrottled(GroupState group) {
-    if (group.chain.kibSinceCheckpoint + (Limits.MAX_BATCH_BYTES >> 10) < MAX_CHECKPOINT_KIB) {
+    long elapsedMs = state.getLogTimeMs() - group.chain.lastCheckpointLogTimeMs;
+    if (usesReserve(group)
+        && elapsedMs < state.timeouts.disputeMs / RESERVED_CHECKPOINTS
+        && (isCheckpointDistanceReached(group) || isCheckpointSizeNear(group))) {
+      return true;
+    }
+    if (!isCheckpointSizeNear(group)) {
       return false;
     }
-    long elapsedMs = state.getLogTimeMs() - group.chain.lastCheckpointLogTimeMs;
     int witnessCount = state.roster.getActiveDomains().size() / 2 + 1 - state.roster.getMaxFaulty();
     int uncertifiedCount =
         group.checkpoints.pending.tailMap(group.checkpoints.getLatestHeight(), false).size();
     return (group.checkpoints.pending.size() >= MAX_UNTHROTTLED_PENDING
             && elapsedMs < PENDING_INTERVAL_MS / witnessCount)
         || (uncertifiedCount >= MAX_UNTHROTTLED_UNCERTIFIED && elapsedMs < UNCERTIFIED_INTERVAL_MS);
+  }
+
+  private static boolean isCheckpointSizeNear(GroupState group) {
+    return group.chain.kibSinceCheckpoint + (Limits.MAX_BATCH_BYTES >> 10) >= MAX_CHECKPOINT_KIB;
   }
 
   private boolean canOrder(GroupState group) {
@@ -270,7 +305,7 @@ public final class Ordering {
         entry.getCheckpoint()
             || chain.kibSinceCheckpoint >= MAX_CHECKPOINT_KIB
             || chain.getHeight() == 0
-            || chain.getHeight() + 1 - chain.lastCheckpointHeight >= MAX_CHECKPOINT_DISTANCE
+            || isCheckpointDistanceReached(group)
             || state.getLogTimeMs() - chain.lastCheckpointLogTimeMs
                 >= getCheckpointIntervalMs(group);
     long configVersion = state.configs.getCurrent().getVersion();
