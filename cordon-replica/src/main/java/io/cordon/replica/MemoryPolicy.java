@@ -13,15 +13,26 @@ import org.jspecify.annotations.Nullable;
 final class MemoryPolicy {
   private MemoryPolicy() {}
 
-  /** Returns a spare or an unfinished candidate that does not fit beside the members, or null. */
+  /**
+   * Returns a spare or an unfinished candidate that does not fit beside the members, or null. A
+   * spare also yields to a retired copy that is loaded beyond the limit.
+   */
   static @Nullable Replica selectExcessCandidate(List<Replica> copies, long limitBytes) {
     List<Replica> active = copies.stream().filter(MemoryPolicy::isActive).toList();
-    if (active.stream().mapToLong(MemoryPolicy::getMemoryBytes).sum() <= limitBytes) {
+    long activeBytes = active.stream().mapToLong(MemoryPolicy::getMemoryBytes).sum();
+    long sourceBytes =
+        copies.stream()
+            .filter(
+                copy -> copy.role.hasGroup() && isEvictable(copy) && mayExceedLimit(copy, copies))
+            .mapToLong(copy -> copy.loader.getStoredBytes())
+            .max()
+            .orElse(0);
+    if (activeBytes + sourceBytes <= limitBytes) {
       return null;
     }
     return active.stream()
         .filter(copy -> copy.role.isCandidate() && getMemoryBytes(copy) > 0)
-        .filter(copy -> copy.role.isSpare() || isUnfinished(copy))
+        .filter(copy -> copy.role.isSpare() || (activeBytes > limitBytes && isUnfinished(copy)))
         .max(
             Comparator.<Replica, Boolean>comparing(copy -> copy.role.isSpare())
                 .thenComparingLong(copy -> copy.role.getRecord().getCommitIndex()))

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cordon.execution.ObjectState;
 import io.cordon.execution.StateBuilder;
 import io.cordon.execution.StateChunk;
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.Latency;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.proto.ReplicaStatus;
@@ -79,6 +80,30 @@ class HostResourceTest {
     harness.cluster.runForMs(100);
     assertThat(harness.waitForCount(harness.sendRequest(5, harness.createRequest(0, object, ""))))
         .isEqualTo(2);
+  }
+
+  @Test
+  void aSpareYieldsItsMemoryToTheOnlySourceOfAnotherObject() {
+    harness.waitUntil(() -> harness.getMetric(4, "replica_snapshots") == OBJECT_COUNT, 10_000);
+    harness.group.removeReplica(harness.group.findMember(4).getReplicaId());
+    harness.group.acceptsJoins = false;
+    harness.group.spareReplicaId = harness.group.addCandidate(4);
+
+    loadOnlySourceOnHost4();
+
+    assertThat(listLoadedObjects(4)).containsExactly(1, 2);
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "the only source of a group without a quorum is loaded beyond the memory limit",
+      messagePattern = "states in memory")
+  void anOnlySourceBesideMembersStaysWithinTheMemoryLimit() {
+    harness.waitUntil(() -> harness.getMetric(4, "replica_snapshots") == OBJECT_COUNT, 10_000);
+
+    loadOnlySourceOnHost4();
+
+    assertThat(listLoadedObjects(4)).as("states in memory").hasSizeLessThanOrEqualTo(2);
   }
 
   @ParameterizedTest
@@ -163,6 +188,20 @@ class HostResourceTest {
     setMemory(4, COPY_BYTES);
     harness.log.groups.forEach(group -> group.removeReplica(group.findMember(4).getReplicaId()));
     harness.cluster.runForMs(500);
+  }
+
+  /** The host has memory for two states, and its copy of the last object starts on disk only. */
+  private void loadOnlySourceOnHost4() {
+    ScriptedGroup group = harness.log.groups.getLast();
+    group.removeReplica(group.findMember(4).getReplicaId());
+    harness.cluster.runForMs(100);
+    setMemory(4, 2 * COPY_BYTES);
+    harness.cluster.runForMs(500);
+    assertThat(listLoadedObjects(4)).containsExactly(0, 1);
+    for (int host = 0; host < 4; host++) {
+      group.removeReplica(group.findMember(host).getReplicaId());
+    }
+    harness.cluster.runForMs(1_000);
   }
 
   private void setMemory(int host, long byteCount) {
