@@ -2,8 +2,10 @@ package io.cordon.cli;
 
 import io.cordon.cli.backup.NewerCopies;
 import io.cordon.cli.backup.ObjectBackup;
+import io.cordon.cli.backup.RestoreMemory;
 import io.cordon.client.CordonClient;
 import io.cordon.client.VerifiedState;
+import io.cordon.execution.StateChunk;
 import io.cordon.manager.HostDirectory;
 import io.cordon.manager.StateFile;
 import io.cordon.protocol.Views;
@@ -59,8 +61,7 @@ final class RestoreObjectsCommand implements Callable<Integer> {
     try (CordonClient client = genesis.connectClient()) {
       List<Integer> objects = objectOptions.listObjects(client.getCluster());
       VerifiedState state = client.fetchStatus(TIMEOUT_MS);
-      Map<Integer, HostStatus> statuses =
-          discardsMembers ? Map.of() : client.queryHosts(TIMEOUT_MS);
+      Map<Integer, HostStatus> statuses = client.queryHosts(TIMEOUT_MS);
       BackupReport report = new BackupReport(output, objects);
       OperatorChange.Builder change =
           OperatorChange.newBuilder().setSequence(state.getStanding().getOperatorSequence());
@@ -77,7 +78,11 @@ final class RestoreObjectsCommand implements Callable<Integer> {
         ObjectBackup backup =
             uncertifiedOptions.openBackup(client.getCluster(), backupDirectory).readObject(object);
         report.addObject(backup);
-        NewerCopies.checkNoNewerCopy(state.getRoster(), statuses, object, backup.getHeight());
+        if (!discardsMembers) {
+          NewerCopies.checkNoNewerCopy(state.getRoster(), statuses, object, backup.getHeight());
+        }
+        long stateBytes = (long) backup.state().getChunkCount() * StateChunk.SPAN_BYTES;
+        RestoreMemory.checkStateFits(state.getRoster(), statuses, view, stateBytes);
         long height = state.getHead(object).getHeight();
         output.printProgress(
             "The restore discards %d later heights. Before submitting, copy %s into %s/ of every host directory."

@@ -218,6 +218,7 @@ public final class Node implements EventHandler {
             .setLogTimeMs(clusterState.getLogTimeMs())
             .setClockOffsetMs(clockMonitor.getOffsetMs())
             .setDrainNonce(drain.getNonce())
+            .setStateMemoryBytes(context.environment().getStateMemoryBytes())
             .setMaxProtocolVersion(Limits.MAX_PROTOCOL_VERSION)
             .addAllServiceJarDigests(services.listJarDigests())
             .addAllReplicas(replicaStatuses);
