@@ -9,7 +9,7 @@ final class Branch extends TrieNode {
 
   Branch(TrieNode left, TrieNode right) {
     super(
-        hashChildren(left, right),
+        StateHashes.computeHash(StateHashes.BRANCH_TAG, encodeSummaries(left, right)),
         left.entryCount + right.entryCount,
         left.byteCount + right.byteCount,
         Math.min(left.minExpiryMs, right.minExpiryMs));
@@ -17,10 +17,10 @@ final class Branch extends TrieNode {
     this.right = right;
   }
 
-  private static byte[] hashChildren(TrieNode left, TrieNode right) {
+  static byte[] encodeSummaries(TrieNode left, TrieNode right) {
     ByteBuffer summaries = ByteBuffer.allocate(2 * SUMMARY_BYTES);
     left.writeSummary(summaries);
     right.writeSummary(summaries);
-    return StateHashes.computeHash(StateHashes.BRANCH_TAG, summaries.array());
+    return summaries.array();
   }
 }

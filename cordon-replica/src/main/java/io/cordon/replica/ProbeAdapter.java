@@ -81,4 +81,9 @@ record ProbeAdapter(ReplicaContext context, Replica copy, Voter voter) implement
         && copy.execution.hasReachedCatchUpHeight()
         && copy.execution.getExecutedHeight() >= copy.role.getJoinHeight();
   }
+
+  @Override
+  public @Nullable ByteString findMemoryExcuse(ByteString digest, Batch batch) {
+    return copy.storedResults.findExcuse(copy, digest, batch);
+  }
 }

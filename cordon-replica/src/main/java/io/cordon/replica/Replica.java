@@ -70,6 +70,7 @@ final class Replica implements ExecutionPipeline.Listener {
   final HistoryFetcher fetcher;
   final Responder responder;
   final Asker asker;
+  final StoredResultLimit storedResults;
   final EndorsementRequester endorsements;
   private final CheckpointReporter reporter;
 
@@ -91,7 +92,9 @@ final class Replica implements ExecutionPipeline.Listener {
       ReplicaContext context,
       ReplicaRole role,
       List<StorageKey> batchKeys,
-      MissingBatchClaims missingBatchClaims) {
+      MissingBatchClaims missingBatchClaims,
+      StoredResultLimit storedResults) {
+    this.storedResults = storedResults;
     this.missingBatchClaims = missingBatchClaims;
     this.context = context;
     this.role = role;
@@ -154,7 +157,8 @@ final class Replica implements ExecutionPipeline.Listener {
     if (batches.isMissing(digest)) {
       storeBatch(digest, batch);
       execution.advanceExecution();
-    } else if (context.environment.getLogStorage().isWritable()) {
+    } else if (context.environment.getLogStorage().isWritable()
+        && storedResults.findExcuse(this, digest, batch) == null) {
       voter.acceptProposal(host, digest, batch, tags);
     }
   }

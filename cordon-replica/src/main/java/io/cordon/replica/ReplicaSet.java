@@ -35,6 +35,7 @@ final class ReplicaSet {
   private final ReplicaContext context;
   private final ReplicaStorage storage;
   private final MissingBatchClaims missingBatchClaims;
+  private final StoredResultLimit storedResults;
 
   /** Each list is immutable, and the oldest copy comes first. */
   private final TreeMap<Integer, List<Replica>> copiesByObject = new TreeMap<>();
@@ -55,6 +56,7 @@ final class ReplicaSet {
     this.context = context;
     storage = new ReplicaStorage(context.environment);
     missingBatchClaims = new MissingBatchClaims(context, this::getCopies);
+    storedResults = new StoredResultLimit(context, this);
   }
 
   void recoverCopies() {
@@ -68,6 +70,10 @@ final class ReplicaSet {
 
   List<Replica> getCopies(int object) {
     return copiesByObject.getOrDefault(object, List.of());
+  }
+
+  StoredResultLimit getStoredResultLimit() {
+    return storedResults;
   }
 
   List<Replica> listCopies() {
@@ -304,7 +310,7 @@ final class ReplicaSet {
   }
 
   private Replica openCopy(ReplicaRole role, List<StorageKey> batchKeys) {
-    Replica copy = new Replica(context, role, batchKeys, missingBatchClaims);
+    Replica copy = new Replica(context, role, batchKeys, missingBatchClaims, storedResults);
     List<Replica> copies = new ArrayList<>(getCopies(role.getObject()));
     copies.add(copy);
     copiesByObject.put(role.getObject(), List.copyOf(copies));

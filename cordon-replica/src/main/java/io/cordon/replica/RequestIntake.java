@@ -70,7 +70,7 @@ final class RequestIntake {
   RequestIntake(ReplicaContext context, ReplicaSet replicas) {
     this.context = context;
     this.replicas = replicas;
-    storedResults = new StoredResultLimit(context, replicas);
+    storedResults = replicas.getStoredResultLimit();
   }
 
   void acceptCall(ClientCall call) {

@@ -1,21 +1,24 @@
 package io.cordon.replica;
 
+import static io.cordon.replica.probe.StoredResultExcuses.RESERVE_DIVISOR;
+
+import com.google.protobuf.ByteString;
 import io.cordon.execution.ObjectState;
+import io.cordon.execution.StoredResultProof;
+import io.cordon.protocol.Limits;
+import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.Request;
 import io.cordon.replica.host.ReplicaContext;
+import io.cordon.replica.probe.StoredResultExcuses;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Limits the results that objects store for repeats, whose number and lifetime clients choose. A
- * host that is short of memory admits no request to an object that stores more than its share of
- * them.
+ * host that is short of memory admits no request, and votes for no batch, of an object that stores
+ * more than its share of them.
  */
 final class StoredResultLimit {
-  /**
-   * This part of the state memory is divided among the copies, and is closed to requests with a
-   * retention.
-   */
-  private static final int RESERVE_DIVISOR = 4;
 
   private final ReplicaContext context;
   private final ReplicaSet replicas;
@@ -41,6 +44,39 @@ final class StoredResultLimit {
     // Only batches purge, and a batch of one request can purge more than it stores.
     return state.hasPurgeableResult(context.clusterState.getLogTimeMs())
         && member.proposer.getUnansweredCount() == 0;
+  }
+
+  /**
+   * Returns null if {@code member} votes for {@code batch}, or else the proof that witnesses
+   * require. Voters allow half of the reserve more than proposers, so that an admitted request gets
+   * its votes.
+   */
+  @Nullable ByteString findExcuse(Replica member, ByteString digest, Batch batch) {
+    measureCopies();
+    long limitBytes = context.environment.getStateMemoryBytes();
+    if (usedBytes <= limitBytes - limitBytes / RESERVE_DIVISOR / 2
+        || (usedBytes <= limitBytes
+            && batch.getRequestsList().stream()
+                .allMatch(signed -> signed.getRequest().getRetentionMs() == 0))
+        || context.clusterState.getStanding().getProtocolVersion() < Limits.PROTOCOL_VERSION_3
+        || member.batches.findBatch(digest) != null
+        || isPurgingBatch(member, batch)) {
+      return null;
+    }
+    return member.checkpoints.findState(member.role.getLatestCheckpoint().getHeight())
+                instanceof ObjectState certified
+            && StoredResultExcuses.exceedsShare(
+                context.probes, context.localHost, certified.getStoredResultBytes())
+        ? StoredResultProof.createProof(certified)
+        : null;
+  }
+
+  /** Returns whether {@link #admitsRequest} lets a proposer without memory send {@code batch}. */
+  private boolean isPurgingBatch(Replica member, Batch batch) {
+    return batch.getRequestsCount() == 1
+        && member.batches.getUnorderedCount(batch.getProposerReplicaId()) == 0
+        && member.execution.findState() instanceof ObjectState state
+        && state.hasPurgeableResult(context.clusterState.getLogTimeMs());
   }
 
   private void measureCopies() {

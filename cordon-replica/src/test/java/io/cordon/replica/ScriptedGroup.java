@@ -204,6 +204,7 @@ final class ScriptedGroup {
             .setLastCheckpointHeight(getLastCheckpointHeight())
             .setSettledHeight(getSettledHeight())
             .setRenumberedHeight(renumberedHeight)
+            .setCertifiedStateRoot(createGroup().getCheckpointsList().getLast().getStateRoot())
             .setOldestListedHeight(
                 Math.min(getSettledHeight(), createGroup().getCheckpoints(0).getHeight()));
     for (Member member : view.getMembersList()) {

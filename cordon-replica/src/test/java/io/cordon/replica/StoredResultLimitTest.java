@@ -2,10 +2,10 @@ package io.cordon.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.protocol.proto.ManagerMessage;
 import io.cordon.protocol.proto.Request;
 import io.cordon.replica.host.InitialStateSource;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class StoredResultLimitTest {
@@ -34,25 +34,70 @@ class StoredResultLimitTest {
 
   /** Host 0 proposes, and applies no limit. */
   @Test
-  @ExpectedFailure(
-      reason = "only the proposer limits stored results, so a hostile one fills its voters' memory",
-      messagePattern = "stored result bytes.*less than")
   void aHostileProposerCannotStoreResultsBeyondTheMemoryOfItsVoters() {
     for (int host = 1; host < 4; host++) {
       harness.getHost(host).getHandler(TestHost.class).stateMemoryBytes = MEMORY_BYTES;
     }
     int storedBytes = 0;
-    while (storedBytes < 2 * MEMORY_BYTES && sendRetainedRequest().hasReceipt()) {
+    while (storedBytes < 2 * MEMORY_BYTES && isRetainedRequestCertified()) {
       storedBytes += MIN_RESULT_BYTES;
     }
     assertThat(storedBytes).as("stored result bytes").isLessThan(MEMORY_BYTES);
   }
 
+  @Test
+  void votersWithoutMemoryGetNoComplaintsAndVoteAgainAfterTheExpiry() {
+    for (int host = 1; host < 10; host++) {
+      harness.getHost(host).getHandler(TestHost.class).stateMemoryBytes = MEMORY_BYTES;
+    }
+    for (int count = 0; isRetainedRequestCertified(); count++) {
+      assertThat(count * MIN_RESULT_BYTES).isLessThan(MEMORY_BYTES);
+    }
+
+    for (int index = 0; index < 4; index++) {
+      assertThat(isRetainedRequestCertified()).isFalse();
+    }
+
+    assertThat(countComplaints()).isZero();
+    harness.waitForReceipt(harness.sendIncrement(1));
+    harness.cluster.runForMs(RETENTION_MS + 10_000);
+    assertThat(isRetainedRequestCertified()).isTrue();
+  }
+
+  @Test
+  void witnessesRejectAnExcuseForResultsWithinTheShareOfTheirOwnMemory() {
+    aHostileProposerCannotStoreResultsBeyondTheMemoryOfItsVoters();
+
+    assertThat(isRetainedRequestCertified()).isFalse();
+
+    assertThat(countComplaints()).isPositive();
+  }
+
+  /** Omits the proposer's own witness. */
+  private long countComplaints() {
+    return IntStream.range(1, 10)
+        .mapToLong(host -> harness.getMetric(host, "witness_complaints"))
+        .sum();
+  }
+
+  /** The proposer of a batch without a quorum of votes does not reply within the timeout. */
+  private boolean isRetainedRequestCertified() {
+    long callId = startRetainedRequest();
+    for (int elapsedMs = 0; elapsedMs < 5_000 && !harness.hasReply(callId); elapsedMs += 10) {
+      harness.cluster.runForMs(10);
+    }
+    return harness.hasReply(callId) && harness.waitForReply(callId).hasReceipt();
+  }
+
   private ManagerMessage sendRetainedRequest() {
+    return harness.waitForReply(startRetainedRequest());
+  }
+
+  private long startRetainedRequest() {
     Request request =
         harness.createRequest(0, 0, "").getRequest().toBuilder()
             .setRetentionMs(RETENTION_MS)
             .build();
-    return harness.waitForReply(harness.sendRequest(0, harness.testCluster.signRequest(request)));
+    return harness.sendRequest(0, harness.testCluster.signRequest(request));
   }
 }

@@ -6,6 +6,7 @@ import io.cordon.cluster.state.GroupState;
 import io.cordon.cluster.state.MemberState;
 import io.cordon.cluster.state.OrderedBatch;
 import io.cordon.cluster.state.VoteTallies;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.MemberStatus;
 import io.cordon.protocol.proto.ObjectQuery;
 import io.cordon.protocol.proto.ObjectStatus;
@@ -70,6 +71,10 @@ public final class OrderQueries {
               .setDomainLagging(lagMs > state.timeouts.maxLagMs)
               .setComplainedAsSlow(member.slowComplaints.get(domain))
               .setComplained(member.complaints.get(domain)));
+    }
+    if (state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)) {
+      status.setCertifiedStateRoot(
+          group.checkpoints.certified.lastEntry().getValue().getCheckpoint().getStateRoot());
     }
     return status;
   }

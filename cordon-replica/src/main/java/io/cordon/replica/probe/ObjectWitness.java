@@ -33,6 +33,7 @@ final class ObjectWitness {
   private final ProbeClock clock;
   private final WitnessBudget budget;
   private final AnswerValidator validator;
+  private final StoredResultExcuses memoryExcuses;
 
   /** Takes each member that has supplied a demanded item. */
   private final Consumer<Member> deliveryListener;
@@ -58,6 +59,7 @@ final class ObjectWitness {
     this.clock = clock;
     this.budget = budget;
     this.validator = validator;
+    memoryExcuses = new StoredResultExcuses(context, clock);
     this.deliveryListener = deliveryListener;
   }
 
@@ -93,7 +95,11 @@ final class ObjectWitness {
     }
     for (VoteExcuse excuse : answer.getVoteExcusesList()) {
       if (probe.findBatch(excuse.getBatchDigest()) instanceof ProbedBatch batch) {
-        if (!validator.isValidExcuse(batch, excuse)) {
+        boolean valid =
+            excuse.hasStoredResultProof()
+                ? memoryExcuses.acceptExcuse(accused.getHost(), excuse.getStoredResultProof())
+                : validator.isValidExcuse(batch, excuse);
+        if (!valid) {
           return;
         }
         deliveryListener.accept(accused);
@@ -126,6 +132,7 @@ final class ObjectWitness {
   /** Sends the demands that are due, and returns the members that are late. */
   List<MemberStatus> applyStatus(ObjectStatus status) {
     renumberedHeight = status.getRenumberedHeight();
+    memoryExcuses.setCertifiedRoot(status.getCertifiedStateRoot());
     handoversByReplica.keySet().removeIf(id -> context.findReplica(object, id) == null);
     handoversByReplica.forEach((id, handover) -> advanceHandover(id, handover, status));
     // This precedes the requests, so that none can continue an item whose tally was evicted.

@@ -44,4 +44,7 @@ public interface ProbedCopy {
 
   /** Returns whether {@link #voteForBatch} may be called. */
   boolean canVote();
+
+  /** Returns the proof that excuses the copy if it lacks memory for {@code batch}, or else null. */
+  @Nullable ByteString findMemoryExcuse(ByteString digest, Batch batch);
 }

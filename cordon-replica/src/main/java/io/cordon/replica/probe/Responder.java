@@ -1,5 +1,6 @@
 package io.cordon.replica.probe;
 
+import com.google.protobuf.ByteString;
 import io.cordon.protocol.Batches;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.Group;
@@ -127,6 +128,11 @@ public final class Responder {
     if (accepted == null) {
       if (!isCurrent(reservation)
           || !Reservations.isValidBatch(context, copy.getObject(), probed)) {
+        return;
+      }
+      if (copy.findMemoryExcuse(reservation.getBatchDigest(), probed.getBatch())
+          instanceof ByteString proof) {
+        sendExcuse(host, reservation, VoteExcuse.newBuilder().setStoredResultProof(proof));
         return;
       }
       for (Accepted other : reservations.values()) {
