@@ -70,7 +70,10 @@ public final class Complaints {
       }
     }
     return state.roster.getActiveDomains().stream()
-        .filter(domain -> isLate(state.roster.getActiveHosts(domain), complainantsByHost))
+        .filter(
+            domain ->
+                isLate(state.roster.getActiveHosts(domain), complainantsByHost)
+                    || isSoleHostLate(domain, complainantsByHost))
         .toList();
   }
 
@@ -125,6 +128,30 @@ public final class Complaints {
       complainantCount += hostCount >= minHostCount ? 1 : 0;
     }
     return isMajority(complainantCount);
+  }
+
+  /** In a domain of one host, members that withhold count in place of hosts. Slow ones do not. */
+  private boolean isSoleHostLate(int domain, BitSet[] complainantsByHost) {
+    List<Integer> hosts = state.roster.getActiveHosts(domain);
+    if (hosts.size() != 1
+        || !isMajority(complainantsByHost[hosts.getFirst()].cardinality())
+        || !state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)) {
+      return false;
+    }
+    int[] memberCounts = new int[state.domains.size()];
+    for (GroupState group : state.groups) {
+      if (group.findMemberInDomain(domain) instanceof MemberState member) {
+        BitSet complainants = (BitSet) member.complaints.clone();
+        complainants.or(member.previousComplaints);
+        complainants.andNot(member.slowComplaints);
+        complainants.stream().forEach(complainant -> memberCounts[complainant]++);
+      }
+    }
+    return isMajority(
+        (int)
+            state.roster.getActiveDomains().stream()
+                .filter(complainant -> memberCounts[complainant] >= MIN_LATE_HOSTS)
+                .count());
   }
 
   /** Such a domain's members are displaceable, so complaints would only add a purgatory. */

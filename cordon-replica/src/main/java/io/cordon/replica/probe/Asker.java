@@ -84,6 +84,8 @@ public final class Asker {
   public void recordDelivery(int host) {
     if (host != context.host().host()) {
       deliveringDomains.add(context.getRoster().getDomainOf(host));
+    } else {
+      context.askerBudget().setLate(copy.getObject(), false);
     }
   }
 
@@ -104,10 +106,10 @@ public final class Asker {
     // saturated.
     if (!context.isSaturated() && (hasGap || !awaitsSubstitutes())) {
       overdueTicks = Math.min(2 * RAMP_TICKS, overdueTicks + 1);
-      double fullRate =
-          stalled || hasGap
-              ? Math.ceilDiv(context.getRoster().getActiveDomains().size(), TICKS_PER_ROTATION)
-              : REPORT_REQUESTS_PER_TICK;
+      double fullRate = overdue.unreportedReplicaIds().isEmpty() ? 0 : REPORT_REQUESTS_PER_TICK;
+      if (hasGap || (stalled && isWithinBudget())) {
+        fullRate = Math.ceilDiv(context.getRoster().getActiveDomains().size(), TICKS_PER_ROTATION);
+      }
       requestCredit +=
           Math.min(fullRate, 2.0 * overdueTicks / RAMP_TICKS) / context.getLoadFactor();
     }
@@ -115,6 +117,15 @@ public final class Asker {
     if (!domains.isEmpty()) {
       sendRequests(overdue, domains);
     }
+  }
+
+  private boolean isWithinBudget() {
+    return context
+        .askerBudget()
+        .admitsObject(
+            copy.getObject(),
+            context.clusterState().getCommitIndex(),
+            /* idle= */ context.getLoadFactor() <= 1);
   }
 
   /** Returns whether the log already treats the group as one without a quorum, and repairs it. */

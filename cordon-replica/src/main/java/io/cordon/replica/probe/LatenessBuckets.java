@@ -1,7 +1,11 @@
 package io.cordon.replica.probe;
 
+import io.cordon.protocol.LocalClusterState;
+import io.cordon.protocol.proto.Member;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * One leaky bucket of lateness for each object and domain, so that a new replica id or another host
@@ -14,6 +18,7 @@ final class LatenessBuckets {
   private record Level(long latenessMs, long timeMs) {}
 
   private final Map<Key, Level> levels = new HashMap<>();
+  private final Map<Key, Long> accusedReplicaIds = new HashMap<>();
   private final long capacityMs;
   private final int leakDivisor;
 
@@ -42,7 +47,32 @@ final class LatenessBuckets {
     levels.remove(new Key(object, domain));
   }
 
-  void fillBucket(int object, int domain, long activeTimeMs) {
-    levels.put(new Key(object, domain), new Level(capacityMs, activeTimeMs));
+  /** Returns the lateness that fitted into the bucket when it was last added to. */
+  long getRemainingMs(int object, int domain) {
+    return capacityMs
+        - (levels.get(new Key(object, domain)) instanceof Level level ? level.latenessMs() : 0);
+  }
+
+  /** Fills the bucket of {@code member}, which then leaks only while its domain is in the group. */
+  void fillBucket(int object, Member member, long activeTimeMs) {
+    Key key = new Key(object, member.getDomain());
+    levels.put(key, new Level(capacityMs, activeTimeMs));
+    accusedReplicaIds.put(key, member.getReplicaId());
+  }
+
+  /** Refills the buckets of the domains that have left their group after {@link #fillBucket}. */
+  void refillAbsentDomains(LocalClusterState clusterState) {
+    for (Key key : List.copyOf(accusedReplicaIds.keySet())) {
+      Member member =
+          clusterState.getGroup(key.object()).getView().getMembersList().stream()
+              .filter(other -> other.getDomain() == key.domain())
+              .findFirst()
+              .orElse(null);
+      if (member == null) {
+        levels.put(key, new Level(capacityMs, clusterState.getActiveTimeMs()));
+      } else if (!Objects.equals(accusedReplicaIds.get(key), member.getReplicaId())) {
+        accusedReplicaIds.remove(key);
+      }
+    }
   }
 }

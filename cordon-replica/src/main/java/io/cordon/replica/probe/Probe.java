@@ -139,7 +139,11 @@ final class Probe {
   void removeObsoleteItems(ObjectStatus status, MemberStatus member) {
     removeVotes(
         batch -> !DemandRules.isVoteRequired(batch, status, member, clock.getNow().round()));
-    headers.headMap(status.getOldestListedHeight()).clear();
+    // The member had the header when it was demanded, and must not escape by reporting checkpoints.
+    headers
+        .headMap(status.getOldestListedHeight())
+        .values()
+        .removeIf(item -> clock.hasTimedOut(item.start()));
     if (Math.max(member.getReportedHeight(), status.getSettledHeight()) >= reportHeight) {
       reportStart = null;
     }

@@ -87,4 +87,9 @@ final class ProbeClock {
     return isMessageLate(start)
         && now.round() - Math.max(start.round(), epochStart.round()) > LOG_ALLOWANCE_ROUNDS;
   }
+
+  /** Returns whether the suspicion timeout, which exceeds every tolerated delay, has passed. */
+  boolean hasTimedOut(Instant start) {
+    return now.timeMs() - start.timeMs() > 8 * allowanceMs;
+  }
 }

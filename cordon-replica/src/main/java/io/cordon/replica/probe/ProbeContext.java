@@ -30,7 +30,16 @@ public record ProbeContext(
     HostContext host,
     LocalClusterState clusterState,
     BiConsumer<Integer, ProbeMessage.Builder> sender,
-    DoubleSupplier saturation) {
+    DoubleSupplier saturation,
+    AskerBudget askerBudget) {
+  public ProbeContext(
+      HostContext host,
+      LocalClusterState clusterState,
+      BiConsumer<Integer, ProbeMessage.Builder> sender,
+      DoubleSupplier saturation) {
+    this(host, clusterState, sender, saturation, new AskerBudget());
+  }
+
   /** Returns whether this host is short of processor time. */
   boolean isSaturated() {
     return saturation.getAsDouble() >= 1;

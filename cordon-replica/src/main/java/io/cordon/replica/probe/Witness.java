@@ -80,7 +80,15 @@ public final class Witness {
   }
 
   public void start() {
-    context.host().environment().scheduleRepeating(POLL_INTERVAL_MS, this::sendQuery);
+    context
+        .host()
+        .environment()
+        .scheduleRepeating(
+            POLL_INTERVAL_MS,
+            () -> {
+              longTermBuckets.refillAbsentDomains(context.clusterState());
+              sendQuery();
+            });
   }
 
   /** Takes an untrusted request of {@code host}. */
@@ -125,9 +133,9 @@ public final class Witness {
         witness
             .applyStatus(objectStatus)
             .forEach(
-                member ->
+                delay ->
                     chargeLateness(
-                        objectStatus.getObject(), member, elapsedMs, status.getActiveTimeMs()));
+                        objectStatus.getObject(), delay, elapsedMs, status.getActiveTimeMs()));
       }
     }
     submittedComplaints.values().removeIf(clock::isRecordLate);
@@ -143,11 +151,20 @@ public final class Witness {
         member -> withholdingBuckets.emptyBucket(object, member.getDomain()));
   }
 
-  private void chargeLateness(int object, MemberStatus status, long lateMs, long activeTimeMs) {
+  private void chargeLateness(
+      int object, ObjectWitness.Delay delay, long elapsedMs, long activeTimeMs) {
+    MemberStatus status = delay.member();
     Member member = status.getMember();
-    latenessCounter.accept(1);
-    boolean full = shortTermBuckets.addLateness(object, member.getDomain(), lateMs, activeTimeMs);
-    full |= longTermBuckets.addLateness(object, member.getDomain(), lateMs, activeTimeMs);
+    long lateMs = delay.late() ? elapsedMs : 0;
+    if (delay.late()) {
+      latenessCounter.accept(1);
+      context.askerBudget().setLate(object, true);
+    }
+    boolean full = false;
+    for (LatenessBuckets buckets : List.of(shortTermBuckets, longTermBuckets)) {
+      buckets.addLateness(object, member.getDomain(), lateMs, activeTimeMs);
+      full |= buckets.getRemainingMs(object, member.getDomain()) <= delay.gapMs();
+    }
     if (status.getDomainLagging()) {
       withholdingBuckets.emptyBucket(object, member.getDomain());
     }
@@ -159,7 +176,7 @@ public final class Witness {
         && (!status.getComplained() || (status.getComplainedAsSlow() && !slow))
         && submittedComplaints.putIfAbsent(member.getReplicaId(), clock.getNow()) == null) {
       // The domain gets no free pause when it returns to the group.
-      longTermBuckets.fillBucket(object, member.getDomain(), activeTimeMs);
+      longTermBuckets.fillBucket(object, member, activeTimeMs);
       complaintCounter.accept(1);
       complaintSender.accept(new Complaint(member.getReplicaId(), slow).encodeComplaint());
     }
