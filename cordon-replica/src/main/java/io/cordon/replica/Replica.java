@@ -158,7 +158,7 @@ final class Replica implements ExecutionPipeline.Listener {
       storeBatch(digest, batch);
       execution.advanceExecution();
     } else if (context.environment.getLogStorage().isWritable()
-        && storedResults.findExcuse(this, digest, batch) == null) {
+        && !storedResults.refusesBatch(this, digest, batch)) {
       voter.acceptProposal(host, digest, batch, tags);
     }
   }

@@ -47,11 +47,10 @@ final class StoredResultLimit {
   }
 
   /**
-   * Returns null if {@code member} votes for {@code batch}, or else the proof that witnesses
-   * require. Voters allow half of the reserve more than proposers, so that an admitted request gets
-   * its votes.
+   * Returns whether {@code member} refuses {@code batch}. Voters allow half of the reserve more
+   * than proposers, so that an admitted request gets its votes.
    */
-  @Nullable ByteString findExcuse(Replica member, ByteString digest, Batch batch) {
+  boolean refusesBatch(Replica member, ByteString digest, Batch batch) {
     measureCopies();
     long limitBytes = context.environment.getStateMemoryBytes();
     if (usedBytes <= limitBytes - limitBytes / RESERVE_DIVISOR / 2
@@ -61,12 +60,19 @@ final class StoredResultLimit {
         || context.clusterState.getStanding().getProtocolVersion() < Limits.PROTOCOL_VERSION_3
         || member.batches.findBatch(digest) != null
         || isPurgingBatch(member, batch)) {
-      return null;
+      return false;
     }
-    return member.checkpoints.findState(member.role.getLatestCheckpoint().getHeight())
+    return member.execution.findState() instanceof ObjectState state && exceedsShare(state);
+  }
+
+  /**
+   * Returns the proof that witnesses require for a refusal, or null if {@code member} must vote.
+   */
+  @Nullable ByteString findExcuse(Replica member, ByteString digest, Batch batch) {
+    return refusesBatch(member, digest, batch)
+            && member.checkpoints.findState(member.role.getLatestCheckpoint().getHeight())
                 instanceof ObjectState certified
-            && StoredResultExcuses.exceedsShare(
-                context.probes, context.localHost, certified.getStoredResultBytes())
+            && exceedsShare(certified)
         ? StoredResultProof.createProof(certified)
         : null;
   }
@@ -77,6 +83,11 @@ final class StoredResultLimit {
         && member.batches.getUnorderedCount(batch.getProposerReplicaId()) == 0
         && member.execution.findState() instanceof ObjectState state
         && state.hasPurgeableResult(context.clusterState.getLogTimeMs());
+  }
+
+  private boolean exceedsShare(ObjectState state) {
+    return StoredResultExcuses.exceedsShare(
+        context.probes, context.localHost, state.getStoredResultBytes());
   }
 
   private void measureCopies() {

@@ -2,10 +2,12 @@ package io.cordon.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.ManagerMessage;
 import io.cordon.protocol.proto.Request;
 import io.cordon.replica.host.InitialStateSource;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class StoredResultLimitTest {
@@ -15,6 +17,11 @@ class StoredResultLimitTest {
 
   private final ReplicaHarness harness =
       new ReplicaHarness(ReplicaHarness.createBuilder(4), _ -> InitialStateSource.NONE, 1);
+
+  @BeforeEach
+  void activateProtocol() {
+    harness.log.protocolVersion = Limits.PROTOCOL_VERSION_3;
+  }
 
   @Test
   void requestsWithARetentionAreRefusedBeforeMemoryIsFullAndAdmittedAfterTheExpiry() {
