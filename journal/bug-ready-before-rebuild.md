@@ -9,6 +9,6 @@ group has one member in a domain. It does not wait for a group without candidate
 
 Applying this to every host at all times was rejected: one dead domain would make nearly all hosts unready. The end of a drain does not wait for it, because a draining host gets no replica.
 
-**Cost.** Such a host can be unready for its whole purgatory, and for as long as an object is lost. A host that starts with an old disk does not wait.
+**Cost.** Such a host can be unready for its whole purgatory, and for as long as an object is lost. [A later fix](bug-ready-with-old-disk.md) covers old disks, and removed the marker.
 
 **Test.** `HostMaintenanceTest.anEmptiedHostIsNotReadyUntilItsCopiesAreReplacedEvenAfterASecondRestart` failed without the fix. The finder's script exits 0, with 40 of 40 writes readable.

@@ -15,7 +15,7 @@ A report follows a sync of both stores, so no disk fault needs its own detection
 | 10 s without a vacancy too | By calculation, 13 stalling domains would cause about 70 moves a second. That timeout starts at 60 s and doubles. |
 
 **Cost.** A rule of the log, and two syncs every 2 s on a host with an unfinished candidate. Each faulty host that is tried costs a group 10 s.
-A host that executes too slowly ever to catch up still reports progress, because moves would add transfers to an overload.
+A host that executed too slowly ever to catch up still reported progress, until [a later fix](bug-candidate-never-catches-up.md).
 
 **Tests.** Four tests of `StalledCandidatesTest` and the three cases of `RebuildTest.aHostThatCannotBecomeReadyDoesNotBlockItsDomain` failed without the fix. The finders' scripts pass at
 d57ed741, with recoveries of 11, 11, 14 and 12 s. The slow correct candidates of `LogDriver`, `MassReplacementTest` and `EligibilityTest` now send reports, as real hosts do; their assertions are unchanged.

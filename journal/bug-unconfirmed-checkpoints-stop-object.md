@@ -9,4 +9,4 @@ Ending the wait at the limit was rejected on paper: a captured group could then 
 
 **Test.** `UnconfirmedCheckpointTest.aShortCheckpointInterval…` fails without the fix. In one rerun of the finder's reproduction script, the longest gap was 0.8 s.
 
-**Open.** Every 128th height is a checkpoint too. With a timeout of 40 s and 200 heights a second, the object still stops until the wait ends. `aLongSuspicionTimeout…` is an expected failure.
+Every 128th height is a checkpoint too, which needed [another fix](bug-busy-object-exhausts-checkpoints.md).

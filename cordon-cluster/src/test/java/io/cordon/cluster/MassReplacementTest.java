@@ -115,7 +115,7 @@ class MassReplacementTest {
     assertThat(measureRecoveryFromResignationsMs(selected)).isBetween(transferMs, 30_000L);
   }
 
-  /** The 270 correct hosts finish 18 states a second, as 400 machines did during a flood. */
+  /** On 400 machines under a flood, a transfer took about 10.5 s on average, and up to 25 s. */
   @Test
   @ExpectedFailure(
       reason = "With transfers that a flood has slowed, a mass replacement takes over 30 s",

@@ -1,0 +1,10 @@
+# Removed hosts and domains count toward the limits
+
+**Found by** a model, reading the code. **It is open.** With 400 hosts, the tenth rotation of all keys reaches 4,096 entries, and every later addition is refused. No data is lost.
+
+**Cause.** Evidence, receipts and records name hosts and domains by index, so no index is reused.
+
+**Options,** none of them tried. Reusing an index needs an epoch in every such name, or an old key's signature could be held against its successor. Higher limits only delay the refusal,
+and every cluster state holds the whole membership.
+
+**Tests.** Both tests of `RemovedEntriesTest` are expected failures.
