@@ -93,9 +93,10 @@ final class ObjectWitness {
       Set<Integer> askerHosts = probe.getAskerHosts(header.getHeader().getHeight());
       if (!askerHosts.isEmpty()) {
         if (!validator.isValidHeader(object, accused, header, renumberedHeight)) {
+          probe.recordInvalidAnswer();
           return;
         }
-        deliveryListener.accept(accused);
+        recordDelivery(accused);
         probe.removeHeader(header.getHeader().getHeight());
         askerHosts.forEach(
             host -> context.sendMessage(host, ProbeMessage.newBuilder().addRelayedHeaders(header)));
@@ -110,7 +111,7 @@ final class ObjectWitness {
         if (!valid) {
           return;
         }
-        deliveryListener.accept(accused);
+        recordDelivery(accused);
         probe.removeVotes(batch::equals);
       }
     }
@@ -147,7 +148,7 @@ final class ObjectWitness {
     for (MemberStatus member : status.getMembersList()) {
       if (probesByReplica.get(member.getMember().getReplicaId()) instanceof Probe probe) {
         if (probe.hasLoggedItem(status, member)) {
-          deliveryListener.accept(member.getMember());
+          recordDelivery(member.getMember());
         }
         probe.removeObsoleteItems(status, member);
       }
@@ -255,11 +256,19 @@ final class ObjectWitness {
               && Batches.isWithinLimits(batch)
               && handover.acceptBatch(digest)
               && context.findReplica(object, replicaId) instanceof Member recipient) {
-            deliveryListener.accept(voter);
+            recordDelivery(voter);
             context.sendMessage(
                 recipient.getHost(), ProbeMessage.newBuilder().addRelayedBatches(batch));
           }
         });
+  }
+
+  /** No backlog explains an invalid answer, so later items of that probe do not count. */
+  private void recordDelivery(Member member) {
+    if (!(probesByReplica.get(member.getReplicaId()) instanceof Probe probe
+        && probe.hasInvalidAnswer())) {
+      deliveryListener.accept(member);
+    }
   }
 
   private void sendDemand(Member accused, Demand demand) {

@@ -42,6 +42,7 @@ final class Probe {
   private ProbeClock.@Nullable Instant reportStart;
   private long reportHeight;
   private long repeatAtMs;
+  private boolean invalidAnswerSeen;
 
   Probe(ProbeClock clock) {
     this.clock = clock;
@@ -166,6 +167,14 @@ final class Probe {
     return reportStart != null
         && clock.isRecordLate(
             reportStart.addTime(Math.max(2 * extensionMs, clock.getCrashAllowanceMs())));
+  }
+
+  void recordInvalidAnswer() {
+    invalidAnswerSeen = true;
+  }
+
+  boolean hasInvalidAnswer() {
+    return invalidAnswerSeen;
   }
 
   boolean isEmpty() {
