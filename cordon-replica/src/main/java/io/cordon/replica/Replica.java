@@ -278,7 +278,7 @@ final class Replica implements ExecutionPipeline.Listener {
    * the latest one can be a version that the copy has dropped from memory.
    */
   boolean needsReplay() {
-    if (order.isReplayRequired()) {
+    if (order.isReplayRequired() || checkpoints.hasDroppedListedState()) {
       return true;
     }
     Checkpoint latest = role.getLatestCheckpoint();

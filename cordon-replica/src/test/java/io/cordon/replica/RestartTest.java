@@ -76,6 +76,41 @@ class RestartTest {
   }
 
   @Test
+  void aReplayKeepsNoMoreStateVersionsThanSteadyLoad() {
+    runBursts();
+    harness.getHost(1).crash();
+    harness.getHost(1).setComputeLatency(Latency.ofMs(5, 5));
+    harness.getHost(1).restart();
+
+    for (int elapsedMs = 0; elapsedMs < 1_000; elapsedMs++) {
+      harness.cluster.runForMs(1);
+      assertThat(harness.getMetric(1, "replica_state_versions"))
+          .isLessThanOrEqualTo(MAX_STATE_VERSIONS);
+    }
+    assertThat(harness.getStatus(1).getPhase()).isEqualTo("serving");
+  }
+
+  @Test
+  void aReplayThatPrecedesTheFeedEndsWithEveryListedState() {
+    harness.group.listedCheckpointCount = 30;
+    runBursts();
+    harness.getHost(1).crash();
+    harness.getHost(1).restart();
+    harness.cluster.runForMs(2_000);
+
+    assertThat(harness.getMetric(1, "replica_state_versions")).isGreaterThanOrEqualTo(30);
+    assertThat(harness.getStatus(1).getPhase()).isEqualTo("serving");
+  }
+
+  /** Each burst has a checkpoint, and all of them are too small for a snapshot. */
+  private void runBursts() {
+    for (int burst = 0; burst < 40; burst++) {
+      harness.runLoad(0, 100);
+      harness.cluster.runForMs(1_000);
+    }
+  }
+
+  @Test
   void aFormerMemberPinsNeitherHistoryNorState() {
     harness.runLoad(0, COMPACTION_MS);
     int earlierCount = countLogKeys();

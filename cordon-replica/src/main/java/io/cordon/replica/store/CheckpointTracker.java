@@ -22,6 +22,9 @@ public final class CheckpointTracker {
   /** A busy object can have 32 checkpoints ordered and not certified, and an idle one fewer. */
   private static final int MAX_UNLISTED_STATES = 48;
 
+  /** A replay can precede the feed. Steady load was measured to keep this many states. */
+  private static final int MAX_STATES_WITHOUT_GROUP = 6;
+
   private static final long PIN_IDLE_MS = 5_000;
   private static final long MAX_PIN_MS = 120_000;
 
@@ -44,6 +47,9 @@ public final class CheckpointTracker {
   private final ArrayDeque<Sample> auditSamples = new ArrayDeque<>();
   private @Nullable Checkpoint lastAgreed;
   private @Nullable Checkpoint firstDisputed;
+
+  /** The highest state that was dropped before the listed checkpoints were known. */
+  private long droppedWithoutGroupHeight = -1;
 
   public CheckpointTracker(ReplicaRole role, OrderLog order) {
     this.role = role;
@@ -154,6 +160,12 @@ public final class CheckpointTracker {
         pinsByHost.values().stream().mapToLong(Pin::height).min().orElse(Long.MAX_VALUE));
   }
 
+  /** Returns whether a replay that preceded the feed has dropped a state that may be needed. */
+  public boolean hasDroppedListedState() {
+    return role.hasGroup()
+        && role.getGroup().getCheckpoints(0).getHeight() <= droppedWithoutGroupHeight;
+  }
+
   public int getStateCount() {
     return states.size();
   }
@@ -164,16 +176,26 @@ public final class CheckpointTracker {
 
   /**
    * Keeps the listed, pinned and last agreed states, and the newest of the others that may yet be
-   * certified.
+   * certified. A replay passes many checkpoints below the listed ones, and needs only its newest.
    */
   private void dropStates() {
     long agreedHeight = lastAgreed == null ? -1 : lastAgreed.getHeight();
+    long floorHeight =
+        role.hasGroup()
+                && states.floorKey(role.getGroup().getCheckpoints(0).getHeight() - 1)
+                    instanceof Long replayedHeight
+            ? Math.max(agreedHeight, replayedHeight)
+            : agreedHeight;
+    int maxUnlistedCount = role.hasGroup() ? MAX_UNLISTED_STATES : MAX_STATES_WITHOUT_GROUP;
     int unlistedCount = 0;
     for (long height : List.copyOf(states.descendingKeySet())) {
       if (height != agreedHeight
           && !isListedOrPinned(height)
-          && (height < agreedHeight || ++unlistedCount > MAX_UNLISTED_STATES)) {
+          && (height < floorHeight || ++unlistedCount > maxUnlistedCount)) {
         states.remove(height);
+        if (!role.hasGroup()) {
+          droppedWithoutGroupHeight = Math.max(droppedWithoutGroupHeight, height);
+        }
       }
     }
   }
