@@ -1,5 +1,6 @@
 package io.cordon.manager;
 
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.runtime.Environment;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -12,7 +13,10 @@ final class WorkerPool implements AutoCloseable {
   /** Even on one core, a long task such as a snapshot must not delay a batch's execution. */
   static final int MIN_THREADS = 3;
 
-  private static final int MAX_THREADS = 64;
+  private static final int MAX_BASE_THREADS = 16;
+
+  /** A service can hang on every object, and each object has one task at a time. */
+  private static final int MAX_THREADS = 4 * MAX_BASE_THREADS + Limits.MAX_OBJECTS;
 
   private final EventLoop loop;
   private final int baseThreadCount;
@@ -21,7 +25,7 @@ final class WorkerPool implements AutoCloseable {
 
   WorkerPool(EventLoop loop, int processorCount) {
     this.loop = loop;
-    baseThreadCount = Math.clamp(processorCount, MIN_THREADS, MAX_THREADS / 4);
+    baseThreadCount = Math.clamp(processorCount, MIN_THREADS, MAX_BASE_THREADS);
     executor =
         new ThreadPoolExecutor(
             baseThreadCount,
