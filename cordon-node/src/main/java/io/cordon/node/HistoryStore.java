@@ -72,6 +72,16 @@ final class HistoryStore {
     return completeFrom;
   }
 
+  /** Counts keys, because {@link #findGapEnd} reads only one page of stored records a call. */
+  long countMissingRecords() {
+    return completeFrom == 0
+        ? 0
+        : completeFrom
+            - storage.listKeys(Table.MANAGEMENT_HISTORY).stream()
+                .filter(key -> key.sequence() < completeFrom)
+                .count();
+  }
+
   /** Stores a peer's records, which must descend from the end of the gap. */
   void fillGap(List<LinkedRecord> records) throws InvalidMessageException {
     for (LinkedRecord linked : records) {

@@ -98,7 +98,7 @@ public final class Node implements EventHandler {
     configServer = new ConfigServer(context.cluster(), context.environment(), standby::readHistory);
     stallMonitor = new StallMonitor(context, feed::getUpdateAgeMs, timeline);
     evidenceRepair = new EvidenceRepair(context.environment(), standby, relay);
-    rebuild = new RebuildMonitor(context, clusterState);
+    rebuild = new RebuildMonitor(context, clusterState, standby::countMissingRecords);
     // A draining host gets no replica, so the end of a drain must not wait for a rebuild.
     drain =
         new DrainController(context, clusterState, standby, this::isServing, feed::submitPayload);

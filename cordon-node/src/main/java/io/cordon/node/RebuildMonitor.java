@@ -9,20 +9,25 @@ import io.cordon.protocol.proto.View;
 import io.cordon.protocol.runtime.HostContext;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 
 /**
  * Keeps a host from being ready after its start until the copies that it may have lost are
- * replaced, here or elsewhere. Operators replace the next disk once this host is ready. Every start
- * waits, because an old disk has no record of the copies that were placed later.
+ * replaced, here or elsewhere, and until a standby has the management history. Operators replace
+ * the next disk once this host is ready. Every start waits, because an old disk has no record of
+ * the copies that were placed later.
  */
 final class RebuildMonitor {
   private static final long CHECK_INTERVAL_MS = 200;
 
   private final HostContext context;
   private final LocalClusterState clusterState;
+  private final LongSupplier missingRecordCount;
   private boolean rebuilding = true;
 
-  RebuildMonitor(HostContext context, LocalClusterState clusterState) {
+  RebuildMonitor(
+      HostContext context, LocalClusterState clusterState, LongSupplier missingRecordCount) {
+    this.missingRecordCount = missingRecordCount;
     this.context = context;
     this.clusterState = clusterState;
   }
@@ -41,7 +46,7 @@ final class RebuildMonitor {
             });
   }
 
-  /** Returns the group that the rebuild waits for, or an empty string. */
+  /** Returns what the rebuild waits for, or an empty string. */
   String findNotReadyReason(List<ReplicaStatus> replicas) {
     for (int object = 0; rebuilding && object < context.cluster().getObjectCount(); object++) {
       View view = clusterState.getGroup(object).getView();
@@ -59,7 +64,10 @@ final class RebuildMonitor {
             .formatted(object, view.getMembersCount(), view.getReplicaCount());
       }
     }
-    return "";
+    long recordCount = rebuilding ? missingRecordCount.getAsLong() : 0;
+    return recordCount == 0
+        ? ""
+        : "the standby lacks %d records of the management history".formatted(recordCount);
   }
 
   /** A host whose capacity is used has as many copies as it can have lost. */

@@ -226,6 +226,10 @@ final class Standby implements LogApplication {
     return history.readPage(firstSequence, 1).stream().map(LinkedRecord::getRecord).toList();
   }
 
+  long countMissingRecords() {
+    return isListed() ? history.countMissingRecords() : 0;
+  }
+
   HistoryPage answerHistoryQuery(HistoryQuery query) {
     return history.answerQuery(query, getChain());
   }

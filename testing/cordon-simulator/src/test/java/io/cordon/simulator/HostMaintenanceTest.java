@@ -88,6 +88,29 @@ class HostMaintenanceTest {
   }
 
   @Test
+  void anEmptiedStandbyIsNotReadyUntilItHasTheManagementHistory() {
+    runUnderLoad(
+        4,
+        1,
+        () -> {
+          SimulatedNetwork.Filter noHistory = (_, _, channel, _) -> channel != Channel.HISTORY;
+          simulation.cluster.getNetwork().addFilter(noHistory);
+          setDraining(simulation.cluster.getHost(1), true);
+          setDraining(simulation.cluster.getHost(1), false);
+          // The blocks of those records are then pruned, so the standby starts from a snapshot.
+          simulation.runForMs(45_000);
+          SimulatedHost host = simulation.cluster.getHost(0);
+          replaceDisk(host);
+          simulation.runForMs(60_000);
+          assertThat(getStatus(host).getNotReadyReason()).contains("management history");
+
+          simulation.cluster.getNetwork().removeFilter(noHistory);
+          simulation.runForMs(5_000);
+          assertThat(getStatus(host).getNotReadyReason()).isEmpty();
+        });
+  }
+
+  @Test
   void clientsAndTheHistoryFollowAChangeOfEveryStandby() {
     runUnderLoad(
         4,
