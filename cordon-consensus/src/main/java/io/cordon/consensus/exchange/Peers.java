@@ -4,11 +4,13 @@ import com.google.protobuf.ByteString;
 import io.cordon.consensus.dag.IndexSet;
 import io.cordon.consensus.dag.Vertex;
 import io.cordon.consensus.log.LocalLog;
+import io.cordon.consensus.proto.Announcement;
 import io.cordon.consensus.proto.BlockReference;
 import io.cordon.consensus.proto.ConsensusMessage;
 import io.cordon.consensus.proto.HoldingQuery;
 import io.cordon.consensus.proto.Progress;
 import io.cordon.protocol.Limits;
+import io.cordon.protocol.Quorums;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.HostContext;
@@ -30,6 +32,9 @@ public final class Peers {
   /** A validator that is more than this far behind is catching up. */
   public static final int MAX_LAG_ROUNDS = 8;
 
+  /** An ordinary election ends before the first announcement. */
+  private static final int ELECTION_ANNOUNCEMENT_INTERVAL_MS = 2 * SILENCE_MS;
+
   /** What the local host knows about one peer. */
   static final class Peer {
     final int host;
@@ -39,6 +44,7 @@ public final class Peers {
     private long ballot;
     private long requestedIntervalMs;
     private long catchUpEndTick;
+    private long electionEndTick;
 
     private Peer(int host, int domain) {
       this.host = host;
@@ -56,6 +62,7 @@ public final class Peers {
   private int preparedIndex;
   private long tickCount;
   private boolean canCatchUp;
+  private long nextElectionAnnouncementMs = Long.MIN_VALUE;
 
   public Peers(HostContext context, LocalLog log) {
     this.context = context;
@@ -66,10 +73,7 @@ public final class Peers {
 
   public void onTick() {
     tickCount++;
-    canCatchUp =
-        validatorBallot != 0
-            && reachesQuorum()
-            && context.environment().getLogStorage().isWritable();
+    canCatchUp = validatorBallot != 0 && isReachableAndWritable();
   }
 
   /** Records that this process has accepted a block of {@code domain}. */
@@ -117,10 +121,15 @@ public final class Peers {
     Roster roster = log.getChain().getRoster();
     Peer peer = peersByHost.computeIfAbsent(host, _ -> new Peer(host, roster.getDomainOf(host)));
     Peer validator = validators[peer.domain];
+    long endTick =
+        tickCount + context.cluster().getParameters().getSuspicionTimeoutMs() / 2 / TICK_MS;
     if (message.getCanCatchUp()
-        && isAhead(log.getProgress(), message.getProgress(), MAX_LAG_ROUNDS)) {
-      peer.catchUpEndTick =
-          tickCount + context.cluster().getParameters().getSuspicionTimeoutMs() / 2 / TICK_MS;
+        && (message.getValidatorBallot() == 0
+            || isAhead(log.getProgress(), message.getProgress(), MAX_LAG_ROUNDS))) {
+      peer.catchUpEndTick = endTick;
+    }
+    if (message.hasPrepare() || message.hasPromise()) {
+      peer.electionEndTick = endTick;
     }
     peer.progress = message.getProgress();
     peer.heardTick = tickCount;
@@ -150,7 +159,7 @@ public final class Peers {
         .setProgress(log.getProgress())
         .setValidatorBallot(validatorBallot)
         .setRequestedIntervalMs(requestedIntervalMs)
-        .setCanCatchUp(canCatchUp)
+        .setCanCatchUp(canCatchUp || message.getCanCatchUp())
         .build()
         .toByteString();
   }
@@ -246,13 +255,48 @@ public final class Peers {
   }
 
   /**
-   * Returns the validators that were behind, and able to catch up, within half a suspicion timeout.
+   * Returns the standbys that were behind or in an election, and able to catch up, within half a
+   * suspicion timeout.
    */
   public List<Integer> listCatchingUpValidators() {
     return peersByHost.values().stream()
-        .filter(peer -> tickCount < peer.catchUpEndTick && isValidator(peer.host))
+        .filter(
+            peer ->
+                tickCount < peer.catchUpEndTick && log.getChain().getRoster().isStandby(peer.host))
         .map(peer -> peer.host)
         .toList();
+  }
+
+  /**
+   * Call it at each tick. If a majority of the standbys take part in elections, they are only slow,
+   * which the other domains can learn in no other way.
+   */
+  public void announceSlowElection(boolean lacksValidator) {
+    long nowMs = context.environment().getMonotonicTimeMs();
+    if (lacksValidator && nowMs < nextElectionAnnouncementMs) {
+      return;
+    }
+    nextElectionAnnouncementMs = nowMs + ELECTION_ANNOUNCEMENT_INTERVAL_MS;
+    if (!lacksValidator) {
+      return;
+    }
+    List<Integer> standbys = log.getChain().getRoster().getStandbys(context.domain());
+    long peerCount =
+        standbys.stream()
+            .filter(
+                host ->
+                    peersByHost.get(host) instanceof Peer peer && tickCount < peer.electionEndTick)
+            .count();
+    if (peerCount + 1 >= Quorums.getMajority(standbys.size()) && isReachableAndWritable()) {
+      sendToValidators(
+          ConsensusMessage.newBuilder()
+              .setAnnouncement(Announcement.getDefaultInstance())
+              .setCanCatchUp(true));
+    }
+  }
+
+  private boolean isReachableAndWritable() {
+    return reachesQuorum() && context.environment().getLogStorage().isWritable();
   }
 
   /** Returns whether the recently heard validators and this domain are Q domains. */

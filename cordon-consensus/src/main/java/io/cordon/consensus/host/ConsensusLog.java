@@ -241,6 +241,7 @@ public final class ConsensusLog {
     failover.onTick();
     failover.advanceFailover();
     handler.onTick();
+    peers.announceSlowElection(failover.isStandby() && failover.getValidatorHost().isEmpty());
     if (++tickCount % TICKS_PER_PREPARED_CONNECTION == 0 && failover.isStandby()) {
       peers.prepareNextConnection();
     }

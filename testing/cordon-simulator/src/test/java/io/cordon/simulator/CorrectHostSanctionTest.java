@@ -3,11 +3,13 @@ package io.cordon.simulator;
 import static io.cordon.simulator.StagedAttack.pauseHosts;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.SimulatedCluster;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.protocol.proto.Cause;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.PurgatoryChange;
+import io.cordon.protocol.proto.Removal;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -81,6 +83,50 @@ class CorrectHostSanctionTest {
         });
 
     assertNoSanction(script);
+  }
+
+  /** The validator resigns for its lag, and the elections time out beyond the grace period. */
+  @Test
+  void standbysThatAreTooSlowToElectAValidatorAreNotSanctioned() {
+    AttackScript script = new AttackScript(Attack.NO_BEHAVIOR, 7, 3, 5, List.of(1, 1, 1));
+    script.simulation.cluster.getHostsOfDomain(1).forEach(host -> host.setCpuSlowdown(60));
+
+    script.runSteps(() -> runUntilSanction(script, 20_000));
+
+    assertNoSanction(script);
+  }
+
+  @Test
+  void aValidatorThatSendsButDoesNotReceiveIsSilent() {
+    AttackScript script = createScript(Attack.NO_BEHAVIOR, 0);
+
+    script.runSteps(
+        () -> {
+          script
+              .simulation
+              .cluster
+              .getNetwork()
+              .addFilter((sender, receiver, _, _) -> sender == 0 || receiver != 0);
+          script.simulation.runForMs(4_750);
+        });
+
+    assertThat(listSanctions(script)).containsExactly(Cause.CAUSE_DOMAIN_SILENT);
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "A busy host blocks its groups for longer than witnesses allow while it catches up",
+      messagePattern = "causes of removals.*CAUSE_COMPLAINTS")
+  void pausesOfTwoSecondsDisplaceNoMember() {
+    AttackScript script = createScript(Attack.NO_BEHAVIOR, 16);
+
+    script.runSteps(() -> pauseMembers(script, 2));
+
+    assertThat(script.simulation.monitor.getLog().getRecords())
+        .flatMap(record -> record.getViewChange().getRemovalsList())
+        .map(Removal::getCause)
+        .as("causes of removals")
+        .doesNotContain(Cause.CAUSE_COMPLAINTS);
   }
 
   private static AttackScript createScript(String behavior, int cpuSlowdown) {
