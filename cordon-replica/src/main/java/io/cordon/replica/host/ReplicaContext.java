@@ -13,8 +13,6 @@ import io.cordon.protocol.proto.SignedHeader;
 import io.cordon.protocol.runtime.DomainLimiter;
 import io.cordon.protocol.runtime.Environment;
 import io.cordon.protocol.runtime.HostContext;
-import io.cordon.replica.endorsement.SlowSigners;
-import io.cordon.replica.endorsement.TaskBatcher;
 import io.cordon.replica.probe.ProbeContext;
 import io.cordon.replica.store.BatchCache;
 

@@ -1,6 +1,5 @@
-package io.cordon.replica.endorsement;
+package io.cordon.replica.host;
 
-import io.cordon.replica.host.ReplicaContext;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -19,7 +18,7 @@ public final class TaskBatcher {
     this.context = context;
   }
 
-  void addTask(Runnable task) {
+  public void addTask(Runnable task) {
     tasks.add(task);
     if (tasks.size() == 1) {
       long delayMs = context.feed.getRoundIntervalMs() / BATCHES_PER_ROUND;

@@ -1,4 +1,4 @@
-package io.cordon.replica.endorsement;
+package io.cordon.replica.host;
 
 import java.util.HashMap;
 import java.util.Map;
@@ -10,15 +10,15 @@ public final class SlowSigners {
 
   private final Map<Integer, Long> expiryTimesMsByHost = new HashMap<>();
 
-  void recordSlow(int host, long nowMs) {
+  public void recordSlow(int host, long nowMs) {
     expiryTimesMsByHost.put(host, nowMs + AVOIDANCE_MS);
   }
 
-  void recordTimely(int host) {
+  public void recordTimely(int host) {
     expiryTimesMsByHost.remove(host);
   }
 
-  boolean isSlow(int host, long nowMs) {
+  public boolean isSlow(int host, long nowMs) {
     return nowMs < expiryTimesMsByHost.getOrDefault(host, Long.MIN_VALUE);
   }
 }
