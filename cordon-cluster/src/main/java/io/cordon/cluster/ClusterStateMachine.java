@@ -40,6 +40,7 @@ import io.cordon.protocol.Limits;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.PayloadSection;
+import io.cordon.protocol.Version3Fields;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.BlockRecord;
@@ -381,9 +382,14 @@ public final class ClusterStateMachine {
 
   private Payload parsePayload(DomainBlock block) {
     try {
-      return block.twin() || block.payload().isEmpty()
-          ? Payload.getDefaultInstance()
-          : state.cluster.getPayloadLimits().parsePayload(block.payload(), state.roster);
+      if (block.twin() || block.payload().isEmpty()) {
+        return Payload.getDefaultInstance();
+      }
+      ByteString bytes =
+          state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)
+              ? block.payload()
+              : Version3Fields.removeFields(Payload.getDescriptor(), block.payload());
+      return state.cluster.getPayloadLimits().parsePayload(bytes, state.roster);
     } catch (InvalidMessageException e) {
       return Payload.getDefaultInstance();
     }

@@ -11,12 +11,12 @@ import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Messages;
+import io.cordon.protocol.Version3Fields;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.Cause;
 import io.cordon.protocol.proto.ChangeFragment;
 import io.cordon.protocol.proto.ExecutionConfig;
 import io.cordon.protocol.proto.ManagementRecord;
-import io.cordon.protocol.proto.OperatorAction;
 import io.cordon.protocol.proto.OperatorChange;
 import io.cordon.protocol.proto.OperatorChangeOutcome;
 import io.cordon.protocol.proto.OperatorPolicy;
@@ -124,17 +124,11 @@ public final class OperatorChanges {
 
   /** A build with only protocol version 2 discards the fields of later versions. */
   private SignedOperatorChange parseChange(ByteString encoding) throws InvalidMessageException {
-    SignedOperatorChange.Builder change =
-        Messages.parseMessage(SignedOperatorChange.parser(), encoding).toBuilder();
-    if (change.hasChange() && !state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)) {
-      change.getChangeBuilder().clearAllowLossOfObjects().clearPreviousRetentionMs();
-      for (OperatorAction.Builder action : change.getChangeBuilder().getActionsBuilderList()) {
-        if (action.hasSetService()) {
-          action.getSetServiceBuilder().clearContainmentVersion();
-        }
-      }
-    }
-    return change.build();
+    return Messages.parseMessage(
+        SignedOperatorChange.parser(),
+        state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)
+            ? encoding
+            : Version3Fields.removeFields(SignedOperatorChange.getDescriptor(), encoding));
   }
 
   /** A refused change uses up its sequence number too, so it cannot take effect later. */

@@ -1,0 +1,65 @@
+package io.cordon.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
+import io.cordon.fixtures.TestCluster;
+import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.OperatorChange;
+import io.cordon.protocol.proto.Payload;
+import java.util.function.Consumer;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Under protocol version 2, a block counts exactly if it does for a build without version 3. */
+class MixedVersionPayloadTest {
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void laterFieldsCountTowardARecordsSizeOnlyFromVersion3(int version) {
+    assertThat(
+            isBlockApplied(
+                version,
+                payload ->
+                    payload
+                        .addMissingBatchesBuilder()
+                        .setReplicaId(-1)
+                        .setHeight(-1)
+                        .setExpiryMs(1)))
+        .isEqualTo(version == 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void aMalformedLaterFieldInvalidatesABlockOnlyFromVersion3(int version) {
+    ByteString truncatedVarint = ByteString.fromHex("80");
+    UnknownFieldSet fields =
+        UnknownFieldSet.newBuilder()
+            .addField(
+                OperatorChange.ALLOW_LOSS_OF_OBJECTS_FIELD_NUMBER,
+                UnknownFieldSet.Field.newBuilder().addLengthDelimited(truncatedVarint).build())
+            .build();
+
+    assertThat(
+            isBlockApplied(
+                version,
+                payload ->
+                    payload
+                        .addOperatorChangesBuilder()
+                        .getChangeBuilder()
+                        .setUnknownFields(fields)))
+        .isEqualTo(version == 2);
+  }
+
+  private static boolean isBlockApplied(int version, Consumer<Payload.Builder> addRecord) {
+    LogDriver driver =
+        new LogDriver(
+            TestCluster.newBuilder().setProtocolVersion(version).setDomains(7, 1).setObjects(1, 4));
+    driver.applyCommit();
+    Member member = driver.getMembers(0).getFirst();
+    addRecord.accept(
+        driver.getPayload(member.getDomain()).addResignedReplicaIds(member.getReplicaId()));
+    driver.applyCommit();
+    return !driver.getMembers(0).contains(member);
+  }
+}
