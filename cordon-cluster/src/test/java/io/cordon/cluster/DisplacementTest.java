@@ -3,6 +3,7 @@ package io.cordon.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.fixtures.TestCluster;
+import io.cordon.protocol.Complaint;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.Views;
@@ -162,6 +163,32 @@ class DisplacementTest {
     }
 
     assertThat(driver.getRemovalCauses()).containsExactly(Cause.CAUSE_COMPLAINTS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false, false", "2, true, false", "2, false, true"})
+  void aDomainOfOneHostIsLateIfTwoOfItsMembersWithhold(
+      int memberCount, boolean slow, boolean late) {
+    driver = new LogDriver(TestCluster.newBuilder().setDomains(10, 1).setObjects(20, 4));
+    driver.runFor(25_000);
+    List<Member> members =
+        IntStream.range(0, 20)
+            .boxed()
+            .flatMap(object -> driver.getMembers(object).stream())
+            .filter(other -> other.getDomain() == 0)
+            .toList();
+
+    for (int complainant = 1; complainant <= 6; complainant++) {
+      for (int index = 0; index < memberCount; index++) {
+        long replicaId = members.get((complainant + index) % members.size()).getReplicaId();
+        driver
+            .getPayload(complainant)
+            .addComplaintReplicaIds(new Complaint(replicaId, slow).encodeComplaint());
+      }
+    }
+    driver.runFor(30_000);
+
+    assertThat(listMembersByHost(0).isEmpty()).isEqualTo(late);
   }
 
   @Test

@@ -12,9 +12,12 @@ import io.cordon.protocol.Messages;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.Batch;
+import io.cordon.protocol.proto.ObjectQuery;
+import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.ResultHeader;
 import io.cordon.protocol.proto.SignedRequest;
 import io.cordon.protocol.runtime.Channel;
+import io.cordon.replica.host.InitialStateSource;
 import io.cordon.replica.probe.Reservations;
 import io.cordon.replica.proto.Answer;
 import io.cordon.replica.proto.MissingHeaders;
@@ -25,6 +28,8 @@ import io.cordon.replica.proto.Reservation;
 import io.cordon.replica.proto.SignedReservation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -127,6 +132,40 @@ class ProbeTest {
       harness.sendMessage(sender, receiver, Channel.PROBE, message.build());
     }
     return changed;
+  }
+
+  @Test
+  void aBatchIsProposedAgainOnceItsHeadersCannotBeDemanded() {
+    AtomicBoolean withholding = new AtomicBoolean(true);
+    harness
+        .cluster
+        .getNetwork()
+        .addFilter(
+            (from, _, channel, _) ->
+                !withholding.get()
+                    || from < 4
+                    || from > 6
+                    || (channel != Channel.REPLICA && channel != Channel.PROBE));
+    harness.sendIncrement(0);
+    harness.cluster.runForMs(100);
+    long callId = harness.sendIncrement(0);
+    for (int elapsedMs = 0;
+        harness.group.answerQuery(ObjectQuery.getDefaultInstance()).getOldestListedHeight() <= 2;
+        elapsedMs += 100) {
+      assertThat(elapsedMs).isLessThan(8_000);
+      sendLoad(100);
+    }
+    harness.cluster.runForMs(5_000);
+    assertThat(harness.hasReply(callId)).isFalse();
+
+    withholding.set(false);
+
+    harness.waitForReceipt(callId);
+  }
+
+  @Test
+  void timelyRelaysOfManyObjectsLoadOtherWitnessesLikeThoseOfOne() {
+    assertThat(countRemoteRequests(8)).isLessThan(2 * countRemoteRequests(1));
   }
 
   @Test
@@ -363,6 +402,38 @@ class ProbeTest {
                 assertThat(countComplainers(host) + countComplainers(host, /* slow= */ true))
                     .as("host %d", host)
                     .isZero());
+  }
+
+  /** Three members of each object answer only witnesses. */
+  private static int countRemoteRequests(int objectCount) {
+    ReplicaHarness harness =
+        new ReplicaHarness(
+            ReplicaHarness.createBuilder(7).setObjects(objectCount, 7),
+            _ -> InitialStateSource.NONE,
+            1);
+    AtomicInteger requestCount = new AtomicInteger();
+    harness
+        .cluster
+        .getNetwork()
+        .addFilter(
+            (from, to, channel, frame) -> {
+              if (channel == Channel.PROBE && from != to) {
+                requestCount.addAndGet(
+                    Messages.parseTrusted(ProbeMessage.parser(), frame).getRequestsCount());
+              }
+              return channel != Channel.REPLICA || Math.max(from, to) < 4;
+            });
+    List<Long> callIds = new ArrayList<>();
+    for (int step = 0; step < 15; step++) {
+      for (int object = 0; object < objectCount; object++) {
+        Request request =
+            harness.createRequest(0, 0, "").getRequest().toBuilder().setObject(object).build();
+        callIds.add(harness.sendRequest(0, harness.testCluster.signRequest(request)));
+      }
+      harness.cluster.runForMs(200);
+    }
+    callIds.forEach(callId -> assertThat(harness.waitForReply(callId).hasReceipt()).isTrue());
+    return requestCount.get();
   }
 
   private static boolean hasBatches(ProbeMessage message) {

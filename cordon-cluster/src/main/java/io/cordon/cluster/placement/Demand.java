@@ -53,7 +53,9 @@ record Demand(
 
   /** Returns whether the member stays only until a candidate is ready. */
   static boolean isLeaving(ClusterState state, MemberState member) {
-    return isDisplaceable(member) || state.hosts.get(member.host).getDraining();
+    return isDisplaceable(member)
+        || (state.hosts.get(member.host).getDraining()
+            && state.getActiveMs() >= member.earliestDrainMs);
   }
 
   static boolean hasRemainingMember(ClusterState state, GroupState group, int domain) {

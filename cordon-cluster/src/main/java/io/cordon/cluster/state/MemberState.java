@@ -33,6 +33,7 @@ public final class MemberState {
 
   public long graceEndMs;
   public long nextMarkerMs;
+  public long earliestDrainMs;
 
   public MemberState(ReplicaRecord record) {
     member = record.getMember();
@@ -45,6 +46,7 @@ public final class MemberState {
     copyId = record.getCopyId();
     graceEndMs = record.getGraceEndMs();
     nextMarkerMs = record.getNextMarkerMs();
+    earliestDrainMs = record.getEarliestDrainMs();
     reportedHeight = record.getReportedHeight();
     complaints = BitSet.valueOf(record.getComplaints().asReadOnlyByteBuffer());
     previousComplaints = BitSet.valueOf(record.getPreviousComplaints().asReadOnlyByteBuffer());
@@ -58,6 +60,7 @@ public final class MemberState {
         .setCopyId(copyId)
         .setVoterBit(Long.numberOfTrailingZeros(voterMask))
         .setNextMarkerMs(nextMarkerMs)
+        .setEarliestDrainMs(earliestDrainMs)
         .setGraceEndMs(graceEndMs)
         .setReportedHeight(reportedHeight)
         .setComplaints(ByteString.copyFrom(complaints.toByteArray()))

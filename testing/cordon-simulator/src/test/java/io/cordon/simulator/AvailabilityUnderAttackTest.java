@@ -48,17 +48,17 @@ class AvailabilityUnderAttackTest {
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "The delays that witnesses tolerate add up to more than a request's timeout",
-      messagePattern = FAILURE_PATTERN)
   void feignedGapsFailNoRequestAfterFifteenSeconds() {
     assertNoFailure(new AttackScript("feign-gap", 7, 1, 5, List.of(2)), MAX_BLOCKED_MS, 60_000);
   }
 
+  /** In the first pause, clients also have to find a correct proposer. */
   @Test
-  @ExpectedFailure(
-      reason = "A domain escapes complaints by draining from host to host",
-      messagePattern = FAILURE_PATTERN)
+  void delayedAnswersFailNoRequestAfterTheFirstPause() {
+    assertNoFailure(new AttackScript("delay-answers", 13, 1, 7, List.of(3, 4, 4)), 5_000, 36_000);
+  }
+
+  @Test
   void rotatingHostsFailNoRequestAfterFifteenSeconds() {
     assertNoFailure(
         new AttackScript("rotate-hosts", 13, 12, 7, List.of(4)), MAX_BLOCKED_MS, 25_000);
