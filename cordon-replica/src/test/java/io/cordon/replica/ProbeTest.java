@@ -13,7 +13,6 @@ import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.ObjectQuery;
-import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.ResultHeader;
 import io.cordon.protocol.proto.SignedRequest;
 import io.cordon.protocol.runtime.Channel;
@@ -426,9 +425,7 @@ class ProbeTest {
     List<Long> callIds = new ArrayList<>();
     for (int step = 0; step < 15; step++) {
       for (int object = 0; object < objectCount; object++) {
-        Request request =
-            harness.createRequest(0, 0, "").getRequest().toBuilder().setObject(object).build();
-        callIds.add(harness.sendRequest(0, harness.testCluster.signRequest(request)));
+        callIds.add(harness.sendRequest(0, harness.createRequest(0, object, "")));
       }
       harness.cluster.runForMs(200);
     }
