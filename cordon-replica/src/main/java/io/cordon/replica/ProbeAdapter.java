@@ -7,6 +7,7 @@ import io.cordon.protocol.proto.SignedHeader;
 import io.cordon.replica.host.ReplicaContext;
 import io.cordon.replica.ordering.Voter;
 import io.cordon.replica.probe.ProbedCopy;
+import io.cordon.replica.proto.MemoryProof;
 import io.cordon.replica.store.BatchStore;
 import io.cordon.replica.store.OrderLog;
 import java.util.List;
@@ -83,7 +84,7 @@ record ProbeAdapter(ReplicaContext context, Replica copy, Voter voter) implement
   }
 
   @Override
-  public @Nullable ByteString findMemoryExcuse(ByteString digest, Batch batch) {
+  public @Nullable MemoryProof findMemoryExcuse(ByteString digest, Batch batch) {
     return copy.storedResults.findExcuse(copy, digest, batch);
   }
 }

@@ -4,12 +4,13 @@ import static io.cordon.replica.probe.StoredResultExcuses.RESERVE_DIVISOR;
 
 import com.google.protobuf.ByteString;
 import io.cordon.execution.ObjectState;
-import io.cordon.execution.StoredResultProof;
+import io.cordon.execution.StateSizes;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.Request;
 import io.cordon.replica.host.ReplicaContext;
 import io.cordon.replica.probe.StoredResultExcuses;
+import io.cordon.replica.proto.MemoryProof;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -68,12 +69,27 @@ final class StoredResultLimit {
   /**
    * Returns the proof that witnesses require for a refusal, or null if {@code member} must vote.
    */
-  @Nullable ByteString findExcuse(Replica member, ByteString digest, Batch batch) {
-    return refusesBatch(member, digest, batch)
-            && member.checkpoints.findState(member.role.getLatestCheckpoint().getHeight())
-                instanceof ObjectState certified
-            && exceedsShare(certified)
-        ? StoredResultProof.createProof(certified)
+  @Nullable MemoryProof findExcuse(Replica member, ByteString digest, Batch batch) {
+    if (!refusesBatch(member, digest, batch)) {
+      return null;
+    }
+    MemoryProof.Builder proof = MemoryProof.newBuilder();
+    long totalBytes = 0;
+    boolean exceedsShare = false;
+    for (Replica copy : replicas.listCopies()) {
+      if (copy.role.isMember()
+          && copy.checkpoints.findState(copy.role.getLatestCheckpoint().getHeight())
+              instanceof ObjectState certified) {
+        proof
+            .addStatesBuilder()
+            .setObject(copy.role.getObject())
+            .setProof(StateSizes.createProof(certified));
+        totalBytes += certified.getByteCount();
+        exceedsShare |= copy.equals(member) && exceedsShare(certified);
+      }
+    }
+    return exceedsShare && StoredResultExcuses.reachesReserve(context.probes, totalBytes)
+        ? proof.build()
         : null;
   }
 

@@ -195,6 +195,10 @@ final class ScriptedGroup {
     }
   }
 
+  ByteString getCertifiedRoot() {
+    return createGroup().getCheckpointsList().getLast().getStateRoot();
+  }
+
   ObjectStatus answerQuery(ObjectQuery query) {
     ObjectStatus.Builder status =
         ObjectStatus.newBuilder()
@@ -204,7 +208,6 @@ final class ScriptedGroup {
             .setLastCheckpointHeight(getLastCheckpointHeight())
             .setSettledHeight(getSettledHeight())
             .setRenumberedHeight(renumberedHeight)
-            .setCertifiedStateRoot(createGroup().getCheckpointsList().getLast().getStateRoot())
             .setOldestListedHeight(
                 Math.min(getSettledHeight(), createGroup().getCheckpoints(0).getHeight()));
     for (Member member : view.getMembersList()) {

@@ -18,6 +18,8 @@ import io.cordon.protocol.proto.CommitCertificate;
 import io.cordon.protocol.proto.CommitStatement;
 import io.cordon.protocol.proto.ExecutionConfig;
 import io.cordon.protocol.proto.Membership;
+import io.cordon.protocol.proto.ObjectQuery;
+import io.cordon.protocol.proto.ObjectStatus;
 import io.cordon.protocol.proto.OrderHead;
 import io.cordon.protocol.proto.OrderQuery;
 import io.cordon.protocol.proto.OrderStatus;
@@ -89,9 +91,12 @@ public final class ScriptedLog {
             .setSequence(query.getSequence())
             .setCommitIndex(round)
             .setActiveTimeMs(cluster.getScheduler().getWallTimeMs());
-    query
-        .getObjectsList()
-        .forEach(item -> status.addObjects(groups.get(item.getObject()).answerQuery(item)));
+    for (ObjectQuery item : query.getObjectsList()) {
+      ObjectStatus.Builder answer = groups.get(item.getObject()).answerQuery(item).toBuilder();
+      item.getRootObjectsList()
+          .forEach(object -> answer.addCertifiedStateRoots(groups.get(object).getCertifiedRoot()));
+      status.addObjects(answer);
+    }
     return status.build();
   }
 

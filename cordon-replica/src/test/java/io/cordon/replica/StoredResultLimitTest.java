@@ -57,9 +57,7 @@ class StoredResultLimitTest {
     for (int host = 1; host < 10; host++) {
       harness.getHost(host).getHandler(TestHost.class).stateMemoryBytes = MEMORY_BYTES;
     }
-    for (int count = 0; isRetainedRequestCertified(); count++) {
-      assertThat(count * MIN_RESULT_BYTES).isLessThan(MEMORY_BYTES);
-    }
+    storeResultsUntilRefusal();
 
     for (int index = 0; index < 4; index++) {
       assertThat(isRetainedRequestCertified()).isFalse();
@@ -71,13 +69,24 @@ class StoredResultLimitTest {
     assertThat(isRetainedRequestCertified()).isTrue();
   }
 
+  /** The results exceed their share, but hosts 2 and 3 act as if they had half of their memory. */
   @Test
-  void witnessesRejectAnExcuseForResultsWithinTheShareOfTheirOwnMemory() {
-    aHostileProposerCannotStoreResultsBeyondTheMemoryOfItsVoters();
+  void membersThatFeignALackOfMemoryGetComplaints() {
+    for (int host = 0; host < 10; host++) {
+      harness.getHost(host).getHandler(TestHost.class).stateMemoryBytes =
+          host == 2 || host == 3 ? MEMORY_BYTES : 2 * MEMORY_BYTES;
+    }
+    storeResultsUntilRefusal();
 
-    assertThat(isRetainedRequestCertified()).isFalse();
+    isRetainedRequestCertified();
 
     assertThat(countComplaints()).isPositive();
+  }
+
+  private void storeResultsUntilRefusal() {
+    for (int count = 0; isRetainedRequestCertified(); count++) {
+      assertThat(count * MIN_RESULT_BYTES).isLessThan(MEMORY_BYTES);
+    }
   }
 
   /** Omits the proposer's own witness. */

@@ -1,12 +1,12 @@
 package io.cordon.cluster.ordering;
 
+import com.google.protobuf.ByteString;
 import io.cordon.cluster.proto.CertifiedCheckpoint;
 import io.cordon.cluster.state.ClusterState;
 import io.cordon.cluster.state.GroupState;
 import io.cordon.cluster.state.MemberState;
 import io.cordon.cluster.state.OrderedBatch;
 import io.cordon.cluster.state.VoteTallies;
-import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.MemberStatus;
 import io.cordon.protocol.proto.ObjectQuery;
 import io.cordon.protocol.proto.ObjectStatus;
@@ -34,6 +34,10 @@ public final class OrderQueries {
             .filter(vote -> vote.getExpiryMs() >= state.getLogTimeMs())
             .forEach(vote -> addTally(group, vote, objectStatus));
         objectQuery.getHeightsList().forEach(height -> addHeight(group, height, objectStatus));
+        objectQuery
+            .getRootObjectsList()
+            .forEach(
+                object -> objectStatus.addCertifiedStateRoots(findCertifiedRoot(state, object)));
         if (objectQuery.hasKnownHeight()) {
           objectStatus
               .getUpdateBuilder()
@@ -72,10 +76,7 @@ public final class OrderQueries {
               .setComplainedAsSlow(member.slowComplaints.get(domain))
               .setComplained(member.complaints.get(domain)));
     }
-    if (state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)) {
-      status.setCertifiedStateRoot(
-          group.checkpoints.certified.lastEntry().getValue().getCheckpoint().getStateRoot());
-    }
+
     return status;
   }
 
@@ -107,5 +108,11 @@ public final class OrderQueries {
               .setVoterMask(batch.voterMask)
               .setBatchKib(batch.batchKib));
     }
+  }
+
+  private static ByteString findCertifiedRoot(ClusterState state, int object) {
+    return state.findGroup(object) instanceof GroupState group
+        ? group.checkpoints.certified.lastEntry().getValue().getCheckpoint().getStateRoot()
+        : ByteString.EMPTY;
   }
 }

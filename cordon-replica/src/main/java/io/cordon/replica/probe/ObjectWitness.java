@@ -67,7 +67,7 @@ final class ObjectWitness {
     this.clock = clock;
     this.budget = budget;
     this.validator = validator;
-    memoryExcuses = new StoredResultExcuses(context, clock);
+    memoryExcuses = new StoredResultExcuses(object, context, clock);
     this.deliveryListener = deliveryListener;
   }
 
@@ -105,8 +105,8 @@ final class ObjectWitness {
     for (VoteExcuse excuse : answer.getVoteExcusesList()) {
       if (probe.findBatch(excuse.getBatchDigest()) instanceof ProbedBatch batch) {
         boolean valid =
-            excuse.hasStoredResultProof()
-                ? memoryExcuses.acceptExcuse(accused.getHost(), excuse.getStoredResultProof())
+            excuse.hasMemoryProof()
+                ? memoryExcuses.acceptExcuse(accused.getHost(), excuse.getMemoryProof())
                 : validator.isValidExcuse(batch, excuse);
         if (!valid) {
           return;
@@ -135,13 +135,13 @@ final class ObjectWitness {
         .flatMap(handover -> handover.prepareQuery().stream())
         .distinct()
         .forEach(query::addHeights);
-    return query.build();
+    return query.addAllRootObjects(memoryExcuses.prepareQuery()).build();
   }
 
   /** Sends the demands that are due, and returns the delays of the members. */
   List<Delay> applyStatus(ObjectStatus status) {
     renumberedHeight = status.getRenumberedHeight();
-    memoryExcuses.setCertifiedRoot(status.getCertifiedStateRoot());
+    memoryExcuses.applyRoots(status.getCertifiedStateRootsList());
     handoversByReplica.keySet().removeIf(id -> context.findReplica(object, id) == null);
     handoversByReplica.forEach((id, handover) -> advanceHandover(id, handover, status));
     // This precedes the requests, so that none can continue an item whose tally was evicted.

@@ -3,6 +3,7 @@ package io.cordon.replica.probe;
 import com.google.protobuf.ByteString;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.SignedHeader;
+import io.cordon.replica.proto.MemoryProof;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -46,5 +47,5 @@ public interface ProbedCopy {
   boolean canVote();
 
   /** Returns the proof that excuses the copy if it lacks memory for {@code batch}, or else null. */
-  @Nullable ByteString findMemoryExcuse(ByteString digest, Batch batch);
+  @Nullable MemoryProof findMemoryExcuse(ByteString digest, Batch batch);
 }

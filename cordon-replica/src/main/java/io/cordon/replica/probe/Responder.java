@@ -1,11 +1,11 @@
 package io.cordon.replica.probe;
 
-import com.google.protobuf.ByteString;
 import io.cordon.protocol.Batches;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.Group;
 import io.cordon.replica.proto.Answer;
 import io.cordon.replica.proto.Demand;
+import io.cordon.replica.proto.MemoryProof;
 import io.cordon.replica.proto.ProbeMessage;
 import io.cordon.replica.proto.ProbedBatch;
 import io.cordon.replica.proto.Reservation;
@@ -131,8 +131,8 @@ public final class Responder {
         return;
       }
       if (copy.findMemoryExcuse(reservation.getBatchDigest(), probed.getBatch())
-          instanceof ByteString proof) {
-        sendExcuse(host, reservation, VoteExcuse.newBuilder().setStoredResultProof(proof));
+          instanceof MemoryProof proof) {
+        sendExcuse(host, reservation, VoteExcuse.newBuilder().setMemoryProof(proof));
         return;
       }
       for (Accepted other : reservations.values()) {

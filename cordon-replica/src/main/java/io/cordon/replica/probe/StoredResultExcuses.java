@@ -1,11 +1,17 @@
 package io.cordon.replica.probe;
 
 import com.google.protobuf.ByteString;
-import io.cordon.execution.StoredResultProof;
+import io.cordon.execution.StateSizes;
+import io.cordon.protocol.Limits;
+import io.cordon.replica.proto.MemoryProof;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Judges the members of one object that refuse votes for a lack of memory. A witness cannot see
- * their memory, so it requires stored results that would exceed their share of its own.
+ * their memory, so it requires proof of states that would exhaust its own.
  */
 public final class StoredResultExcuses {
   /**
@@ -14,16 +20,26 @@ public final class StoredResultExcuses {
    */
   public static final int RESERVE_DIVISOR = 4;
 
+  /** The sizes of an object, which are 0 until a proof is valid. */
+  private record Claim(StateSizes sizes, ProbeClock.Instant time) {}
+
+  private final int object;
   private final ProbeContext context;
   private final ProbeClock clock;
-  private ByteString certifiedRoot = ByteString.EMPTY;
-  private long provenBytes;
-  private ProbeClock.Instant proofTime;
+  private final Map<Integer, Claim> claimsByObject = new TreeMap<>();
+  private List<Integer> queriedObjects = List.of();
+  private final Map<Integer, ByteString> rootsByObject = new TreeMap<>();
 
-  StoredResultExcuses(ProbeContext context, ProbeClock clock) {
+  StoredResultExcuses(int object, ProbeContext context, ProbeClock clock) {
+    this.object = object;
     this.context = context;
     this.clock = clock;
-    proofTime = clock.getNow();
+  }
+
+  /** Returns whether states of {@code totalBytes} would leave this host less than the reserve. */
+  public static boolean reachesReserve(ProbeContext context, long totalBytes) {
+    long limitBytes = context.host().environment().getStateMemoryBytes();
+    return totalBytes > limitBytes - limitBytes / RESERVE_DIVISOR;
   }
 
   /**
@@ -36,17 +52,47 @@ public final class StoredResultExcuses {
         > context.host().environment().getStateMemoryBytes() / RESERVE_DIVISOR / replicaCount;
   }
 
-  void setCertifiedRoot(ByteString root) {
-    certifiedRoot = root;
+  /** Returns the objects whose certified roots {@link #applyRoots} takes. */
+  List<Integer> prepareQuery() {
+    claimsByObject.values().removeIf(claim -> clock.hasTimedOut(claim.time()));
+    queriedObjects = List.copyOf(claimsByObject.keySet());
+    return queriedObjects;
   }
 
-  /** A recent proof still counts, because hosts learn of a new checkpoint at different times. */
-  boolean acceptExcuse(int host, ByteString proof) {
-    long storedBytes = StoredResultProof.readProvenBytes(certifiedRoot, proof);
-    if (storedBytes > 0) {
-      provenBytes = storedBytes;
-      proofTime = clock.getNow();
+  void applyRoots(List<ByteString> roots) {
+    rootsByObject.clear();
+    for (int index = 0; index < Math.min(roots.size(), queriedObjects.size()); index++) {
+      rootsByObject.put(queriedObjects.get(index), roots.get(index));
     }
-    return !clock.hasTimedOut(proofTime) && exceedsShare(context, host, provenBytes);
+  }
+
+  /**
+   * The first excuse only starts the query, and its repeat is accepted. Recent proofs still count,
+   * because hosts learn of a new checkpoint at different times.
+   */
+  boolean acceptExcuse(int host, MemoryProof proof) {
+    if (context.clusterState().getStanding().getProtocolVersion() < Limits.PROTOCOL_VERSION_3) {
+      return false;
+    }
+    BitSet uncountedObjects = context.clusterState().getPlacedObjects(host);
+    long totalBytes = 0;
+    for (MemoryProof.State state : proof.getStatesList()) {
+      if (state.getObject() >= 0 && uncountedObjects.get(state.getObject())) {
+        uncountedObjects.clear(state.getObject());
+        totalBytes += recordClaim(state).sizes().totalBytes();
+      }
+    }
+    return reachesReserve(context, totalBytes)
+        && claimsByObject.get(object) instanceof Claim claim
+        && exceedsShare(context, host, claim.sizes().storedResultBytes());
+  }
+
+  private Claim recordClaim(MemoryProof.State state) {
+    ByteString root = rootsByObject.getOrDefault(state.getObject(), ByteString.EMPTY);
+    if (StateSizes.verifyProof(root, state.getProof()) instanceof StateSizes sizes) {
+      claimsByObject.put(state.getObject(), new Claim(sizes, clock.getNow()));
+    }
+    return claimsByObject.computeIfAbsent(
+        state.getObject(), _ -> new Claim(new StateSizes(0, 0), clock.getNow()));
   }
 }
