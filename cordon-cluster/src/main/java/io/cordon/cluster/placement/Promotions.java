@@ -153,7 +153,7 @@ final class Promotions {
   private void promoteCandidate(
       GroupState group, CandidateRecord.Builder candidate, List<Integer> ranking) {
     MemberState displaced = group.findMemberInDomain(candidate.getMember().getDomain());
-    boolean movesWithinDomain = displaced != null;
+
     if (displaced == null && group.members.size() == group.placement.getTargetCount()) {
       displaced = selectDisplaced(group, candidate, ranking);
       if (displaced == null) {
@@ -167,8 +167,8 @@ final class Promotions {
           Demand.isDisplaceable(displaced) ? Cause.CAUSE_COMPLAINTS : Cause.CAUSE_DISPLACED);
     }
     viewChanges.promoteCandidate(group, candidate);
-    // Each move ends the member's probes and complaints, so the next one waits until they can act.
-    if (movesWithinDomain && state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)) {
+    // Leaving ends a member's probes and complaints, so a drain waits until they can act.
+    if (state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)) {
       group.members.getLast().earliestDrainMs = state.getActiveMs() + state.timeouts.observationMs;
     }
     if (Penalties.wasIneligible(group, candidate.getMember().getDomain())) {
