@@ -198,6 +198,27 @@ class EligibilityTest {
     return driver.getMembers(0).get(driver.getMemberDomains(0).indexOf(domain));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aDomainCannotChangeItsMemberFasterThanProbesJudgeIt(int spareCount) {
+    driver =
+        LogDriver.startGroup(
+            13, 10, 7, Limits.DEFAULT_PARAMETERS.toBuilder().setSpareCount(spareCount).build());
+    driver.transferMs = 200;
+    driver.runFor(2_000);
+    Member first = getMember();
+    requestDrain(first.getHost(), true);
+    driver.runFor(2_000);
+    Member second = getMember();
+    assertThat(second).isNotEqualTo(first);
+
+    requestDrain(second.getHost(), true);
+    driver.runFor(7_000);
+
+    assertThat(getMember()).isEqualTo(second);
+    driver.runUntil(() -> !driver.getMembers(0).contains(second), 4_000);
+  }
+
   private void requestDrain(int host, boolean draining) {
     driver
         .getPayload(driver.clusterState.getRoster().getDomainOf(host))
