@@ -149,12 +149,13 @@ class EligibilityTest {
       int host = getMember().getHost();
       requestDrain(host, true);
       drainCount++;
-      driver.runFor(4_100);
+driver.runFor(11_000);
+assertThat(driver.getMembers(0)).noneMatch(member -> member.getHost() == host);
       requestDrain(host, false);
     }
 
-    // Ten for the hosts, one that 30 s have refilled, and two offences.
-    assertThat(drainCount).isEqualTo(13);
+    // Ten for the hosts, five that 176 s have refilled, and two offences.
+    assertThat(drainCount).isEqualTo(17);
     assertThat(driver.getMemberDomains(0)).hasSize(7).doesNotContain(domain);
   }
 

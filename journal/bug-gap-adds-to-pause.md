@@ -1,0 +1,24 @@
+# A feigned gap added to the tolerated pause
+
+A model found it while reviewing probes. Under `feign-gap`, members delayed each header by the allowance and a gap's extension, so requests took 2.6 s.
+A pause of 2.7 s then failed them, every 15 s, and was tolerated.
+
+**Fix.** While a blocked group waits for a member's extension, that member's buckets hold as much less. The long-term bucket of a displaced domain no longer
+leaks during its absence, so on its return the first use of an extension in a blocked group causes complaints.
+
+**Rejected by reasoning.** Counting every extension as lateness would let a captured group displace the members that it starves. Granting none where q > f would
+pass the small tests and change nothing with 40 domains.
+
+| simulated `feign-gap`, no processor time | failed | the last was sent after |
+|---|---|---|
+| 7 domains, four seeds, 100 s | 6 to 9 of about 2,100 | 12.8 s |
+| 19 domains, two seeds, 65 s | 19 and 25 of about 1,450 | 13.7 s |
+| 40 domains, one seed, 36 s | 15 of 773 | 12.7 s |
+| 13 domains, two seeds, 50 s, with pauses shortened to 1.8 s to fit the new tolerance | 0 and 1 of about 1,200 | 6.3 s |
+
+The unchanged behavior now exceeds the tolerance, and is displaced in its second pause. The requests that are open then still fail. An attacker can choose that moment,
+as it can choose when to fall silent, and pays with its members.
+
+**Test.** `AvailabilityUnderAttackTest.feignedGapsFailNoRequestAfterFifteenSeconds` was an expected failure.
+
+**Cost.** A correct member that lacks batches in a blocked group is displaced after 2 s of lateness instead of 3.

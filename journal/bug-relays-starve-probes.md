@@ -1,0 +1,24 @@
+# Relays for many objects starved the probes of blocked ones
+
+A model found it while testing 40 real managers with 300 objects. Under `withhold-replies`, objects with three hostile members failed requests until the load ended.
+
+**Reproduction.** With 40 simulated domains and 60 objects, all failures ended within 2 s at a CPU slowdown of 0 and 2. At 4, where the busiest host is saturated but serves
+without an attack, no member was displaced in 39 s.
+
+**Causes.** Two thirds of the attacked groups answer witnesses just in time. Each of their proposers asked all 40 witnesses once a second, although its own witness relayed
+everything. Loaded hosts shrink their probe budgets and stop their clocks, so the groups that answered nobody gathered no majority. The rule for
+[late domains](late-domains.md), which bounds that work, needed two hosts, and these domains had one. [Checkpoints also ended demands](bug-checkpoints-end-header-demands.md).
+
+**Fix.** A host asks other domains about every object in which its own witness finds a member late, and about at most one other (`AskerBudget`). From protocol version 3,
+a domain of one host is late if a majority each complain that two of its members withhold.
+
+| 40 domains, 60 objects, slowdown 2, one seed | median | busiest host | view changes |
+|---|---|---|---|
+| Before, 25 s | 1,244 ms | 89% | 46 |
+| After, 18 s, with other changes of the release | 196 ms | 72% | 153 |
+
+The gains were not measured separately.
+
+**Tests.** `ProbeTest.timelyRelaysOfManyObjectsLoadOtherWitnessesLikeThoseOfOne` and `DisplacementTest.aDomainOfOneHostIsLateIfTwoOfItsMembersWithhold` fail without the fixes.
+
+**Cost.** On a busy host, other witnesses are asked one allowance later. A late domain of one host stays in purgatory for 4 minutes instead of 30 s.
