@@ -146,11 +146,13 @@ class EligibilityTest {
     driver.transferMs = 200;
     int drainCount = 0;
     while (driver.machine.listIneligibleDomains(0).isEmpty() && drainCount < 100) {
+      // A new member stays for 10 s.
+      driver.runFor(6_900);
       int host = getMember().getHost();
       requestDrain(host, true);
       drainCount++;
-driver.runFor(11_000);
-assertThat(driver.getMembers(0)).noneMatch(member -> member.getHost() == host);
+      driver.runFor(4_100);
+      assertThat(driver.getMembers(0)).noneMatch(member -> member.getHost() == host);
       requestDrain(host, false);
     }
 
