@@ -1,5 +1,6 @@
 package io.cordon.node;
 
+import io.cordon.consensus.log.LogClock;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.runtime.Environment;
 import java.util.OptionalLong;
@@ -7,12 +8,18 @@ import java.util.OptionalLong;
 /**
  * Decides whether log time may lack a downtime of the cluster. Once the wall clock has agreed with
  * log time, the monotonic clock measures the time that passes, so a later step does not count.
+ *
+ * <p>A wall clock that any commit is ahead of has lost time. Its agreement with an earlier commit,
+ * as in a replay, or with the last one after a stall, says nothing about the downtime.
  */
 final class DowntimeDetector {
   private final Environment environment;
 
   /** The wall clock minus the monotonic clock when the former first agreed with log time. */
   private OptionalLong agreedOffsetMs = OptionalLong.empty();
+
+  /** The lowest offset with which the wall clock would not have been behind any commit. */
+  private long minOffsetMs = Long.MIN_VALUE;
 
   private boolean clockAhead;
 
@@ -23,8 +30,12 @@ final class DowntimeDetector {
   void compareClock(long logTimeMs) {
     long monotonicMs = environment.getMonotonicTimeMs();
     long offsetMs = environment.getWallTimeMs() - monotonicMs;
+    minOffsetMs = Math.max(minOffsetMs, logTimeMs - monotonicMs - LogClock.COMMIT_DELAY_MS);
+    if (agreedOffsetMs.orElse(minOffsetMs) < minOffsetMs) {
+      agreedOffsetMs = OptionalLong.empty();
+    }
     long lagMs = monotonicMs + Math.min(offsetMs, agreedOffsetMs.orElse(offsetMs)) - logTimeMs;
-    if (agreedOffsetMs.isEmpty() && Math.abs(lagMs) <= Limits.MAX_CLOCK_STEP_MS) {
+    if (agreedOffsetMs.isEmpty() && offsetMs >= minOffsetMs && lagMs <= Limits.MAX_CLOCK_STEP_MS) {
       agreedOffsetMs = OptionalLong.of(offsetMs);
     }
     clockAhead = lagMs > Limits.MAX_CLOCK_STEP_MS;

@@ -26,7 +26,7 @@ public final class LogClock {
   private static final long SLEW_INTERVAL_MS = 100;
 
   /** Committed log time trails a correct wall clock by less than this while the log runs. */
-  private static final long COMMIT_DELAY_MS = 1_000;
+  public static final long COMMIT_DELAY_MS = 1_000;
 
   /**
    * The domain's first blocks can have parents from before a downtime, for three rounds. The other

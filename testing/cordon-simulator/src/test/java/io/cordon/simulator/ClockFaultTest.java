@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -67,6 +68,33 @@ class ClockFaultTest {
           simulation.runForMs(2_000);
           assertThat(isServing()).isTrue();
           assertThat(getLogTimeErrorMs()).isBetween(-1_000L, 1_000L);
+        });
+  }
+
+  /** Machines without a hardware clock boot with a time that they saved before the power loss. */
+  @ParameterizedTest
+  @CsvSource({"10000, 1200000", "60000, 1200000", "10000, 300000", "60000, 300000"})
+  void clocksThatStartBehindLogTimeHideNoDowntimeAfterTheirCorrection(
+      long behindMs, long downtimeMs) {
+    runUnderLoad(
+        () -> {
+          simulation.runForMs(15_000);
+          simulation.workload.stopLoad();
+          simulation.cluster.getHosts().forEach(SimulatedHost::crash);
+          setSkew(4, -downtimeMs - behindMs);
+          restartCluster(downtimeMs);
+          setSkew(4, 0);
+          simulation.runForMs(3_000);
+          boolean needsConfirmation = downtimeMs > Limits.MAX_CLOCK_STEP_MS;
+          assertThat(simulation.getClusterState().getStanding().getTimeUnconfirmed())
+              .isEqualTo(needsConfirmation);
+          if (needsConfirmation) {
+            simulation.faults.sendOperatorChange(
+                OperatorAction.newBuilder().setConfirmTimeMs(getWallTimeMs()).build());
+            simulation.runForMs(3_000);
+          }
+          assertThat(getLogTimeErrorMs()).isBetween(-1_000L, 0L);
+          simulation.workload.startLoad(10);
         });
   }
 
