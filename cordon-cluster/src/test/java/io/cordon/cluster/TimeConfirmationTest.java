@@ -44,6 +44,30 @@ class TimeConfirmationTest {
     assertThreeCorrectReportsCount();
   }
 
+  @Test
+  void theReportOfADomainThatStoppedBeforeAStallExpires() {
+    driver.getPayload(2).addClockAheadReports(true);
+    driver.applyCommit();
+    driver.silentDomains.add(2);
+    driver.logTimeMs += 4_000;
+    List.of(3, 4).forEach(domain -> driver.getPayload(domain).addClockAheadReports(true));
+    driver.runFor(5_000);
+
+    assertThat(driver.clusterState.getStanding().getTimeUnconfirmed()).isFalse();
+  }
+
+  @Test
+  void aDomainThatStopsAfterReportingADowntimeDoesNotConfirmLogTime() {
+    driver.silentDomains.addAll(List.of(5, 6));
+    driver.logTimeMs += 4_000;
+    assertThreeCorrectReportsCount();
+    driver.silentDomains.clear();
+    driver.silentDomains.add(2);
+    driver.runFor(30_000);
+
+    assertThat(driver.clusterState.getStanding().getTimeUnconfirmed()).isTrue();
+  }
+
   private void assertThreeCorrectReportsCount() {
     List.of(2, 3, 4).forEach(domain -> driver.getPayload(domain).addClockAheadReports(true));
     driver.applyCommit();

@@ -1,5 +1,6 @@
 package io.cordon.cluster.operator;
 
+import io.cordon.cluster.proto.DomainRecord;
 import io.cordon.cluster.state.ClusterState;
 import io.cordon.protocol.Limits;
 
@@ -25,7 +26,11 @@ public final class TimeConfirmation {
   public boolean countReports() {
     int aheadCount = 0;
     for (int domain : state.roster.getActiveDomains()) {
-      aheadCount += state.domains.get(domain).getClockAhead() ? 1 : 0;
+      DomainRecord.Builder record = state.domains.get(domain);
+      if (record.getClockAhead() && isReportExpired(record)) {
+        record.clearClockAhead();
+      }
+      aheadCount += record.getClockAhead() ? 1 : 0;
     }
     boolean unconfirmed = aheadCount > state.roster.getMaxFaulty();
     if (unconfirmed == state.progress.getTimeUnconfirmed()
@@ -37,6 +42,19 @@ public final class TimeConfirmation {
     state.progress.setTimeUnconfirmed(unconfirmed);
     state.changes.markStandingChanged();
     return !unconfirmed;
+  }
+
+  /**
+   * A stopped domain cannot withdraw its report. That expires, unless log time is unconfirmed and
+   * the domain has run since the last stall or restart, so that it may have seen a real downtime.
+   */
+  private boolean isReportExpired(DomainRecord.Builder domain) {
+    long referenceMs =
+        state.progress.getTimeUnconfirmed()
+            ? Math.min(state.getActiveMs(), state.progress.getInterruptionEndMs())
+            : state.getActiveMs();
+    return state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)
+        && domain.getLastHeardMs() + state.timeouts.suspicionMs < referenceMs;
   }
 
   /** Counts the running domains whose clocks agree with log time. */
