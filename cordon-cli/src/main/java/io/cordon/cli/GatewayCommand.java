@@ -31,7 +31,6 @@ import picocli.CommandLine.Spec;
     name = "gateway",
     description = "Serve HTTP/JSON for one or many client keys, and verify every receipt.")
 final class GatewayCommand implements Callable<Integer> {
-  private static final long REFRESH_INTERVAL_MS = 2_000;
   private static final int MAX_PORT = 65_535;
   private static final Pattern HOST_AND_PORT = Pattern.compile("(.+):(\\d{1,5})");
 
@@ -136,7 +135,7 @@ final class GatewayCommand implements Callable<Integer> {
       EpochFileUpdater epochFile =
           new EpochFileUpdater(client, genesis.file, command.commandLine().getErr()::println);
       while (true) {
-        Thread.sleep(REFRESH_INTERVAL_MS);
+        Thread.sleep(ActiveCodec.REFRESH_INTERVAL_MS);
         refreshRevocations(client);
         client.findTrackedState().ifPresent(epochFile::updateFile);
         codec.refreshCodec();

@@ -11,6 +11,7 @@ import io.cordon.gateway.Json;
 import io.cordon.gateway.JsonRequest;
 import io.cordon.gateway.Problem;
 import io.cordon.gateway.ReceiptJson;
+import io.cordon.gateway.VersionedCodec;
 import io.cordon.protocol.files.DurableFiles;
 import io.cordon.protocol.files.InvalidFileException;
 import java.io.IOException;
@@ -76,7 +77,8 @@ final class RequestCommand implements Callable<Integer> {
                 settings.timeoutMs(), idempotencyKey, settings.retentionMs());
     try (CordonClient client = genesis.connectClient()) {
       ActiveCodec codec = new ActiveCodec(client, services.createCatalog(genesis.file));
-      while (codec.getCodecs().isEmpty()) {
+      List<VersionedCodec> codecs = codec.getCodecs();
+      while (codecs.isEmpty()) {
         if (options.timeoutMs() <= Gateway.VERSION_POLL_INTERVAL_MS) {
           return printProblem(
               Problem.UNAVAILABLE, "Refused, not executed", Gateway.UNKNOWN_VERSION_REASON);
@@ -84,13 +86,14 @@ final class RequestCommand implements Callable<Integer> {
         long startNs = System.nanoTime();
         Thread.sleep(Gateway.VERSION_POLL_INTERVAL_MS);
         codec.refreshCodec();
+        codecs = codec.getCodecs();
         options =
             options.subtractTimeout(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs));
       }
       GatewayBackend backend = GatewayBackend.createForClient(client);
       ClientKey key = client.loadKey(keyFile);
       JsonRequest.Reply reply =
-          new JsonRequest(request, codec.getCodecs(), options).submitRequest(backend, key).join();
+          new JsonRequest(request, codecs, options).submitRequest(backend, key).join();
       return switch (client.resolveRevocation(key, reply.outcome())) {
         case Outcome.Certified certified -> {
           try {

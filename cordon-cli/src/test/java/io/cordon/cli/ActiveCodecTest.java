@@ -4,18 +4,63 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.client.ClientOptions;
 import io.cordon.client.CordonClient;
+import io.cordon.client.VerifiedState;
+import io.cordon.fixtures.ScriptedAuthority;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.manager.ServiceCatalog;
 import io.cordon.manager.ServiceJar;
+import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.proto.CertifiedState;
 import io.cordon.protocol.proto.Genesis;
+import io.cordon.protocol.proto.Standing;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ActiveCodecTest {
+  private long logTimeMs = 1_000_000;
+  private boolean reachable = true;
+  private CertifiedState reply;
+
+  /** A standby on the gateway's side of a partition still answers, with its last state. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCodecExpiresInAPartition(boolean standbyAnswers, @TempDir Path directory)
+      throws IOException {
+    TestCluster cluster = TestCluster.newBuilder().build();
+    ScriptedAuthority authority = new ScriptedAuthority(cluster);
+    ServiceJar firstJar =
+        ServiceJar.readJar(CounterJars.buildJar(directory.resolve("v1.jar"), "1", ""));
+    ServiceJar secondJar =
+        ServiceJar.readJar(CounterJars.buildJar(directory.resolve("v2.jar"), "2", ""));
+    activateJar(authority, firstJar);
+    ActiveCodec codec =
+        new ActiveCodec(
+            cluster.getIdentity(),
+            _ -> fetchState(cluster),
+            () -> logTimeMs,
+            new ServiceCatalog(directory));
+
+    reachable = standbyAnswers;
+    logTimeMs += 2 * ActiveCodec.REFRESH_INTERVAL_MS;
+    codec.refreshCodec();
+    assertThat(codec.getCodecs().getFirst().jarDigest()).isEqualTo(firstJar.getDigest());
+
+    logTimeMs += 3_000;
+    codec.refreshCodec();
+    assertThat(codec.getCodecs()).isEmpty();
+
+    reachable = true;
+    activateJar(authority, secondJar);
+    codec.refreshCodec();
+    assertThat(codec.getCodecs().getFirst().jarDigest()).isEqualTo(secondJar.getDigest());
+  }
+
   @Test
   void noVersionIsSelectedWhileTheClusterIsUnreachable(@TempDir Path directory) throws IOException {
     ServiceCatalog catalog = new ServiceCatalog(null);
@@ -38,6 +83,24 @@ class ActiveCodecTest {
             ServiceJar.readJar(CounterJars.buildJar(directory.resolve("v2.jar"), "2", "")));
         assertThat(new ActiveCodec(client, catalog).getCodecs()).isEmpty();
       }
+    }
+  }
+
+  private void activateJar(ScriptedAuthority authority, ServiceJar jar) {
+    Standing.Builder standing = Standing.newBuilder();
+    standing.getServiceBuilder().setName("counter").setJarDigest(jar.getDigest());
+    authority.setStanding(standing.build());
+    reply = authority.certifyState(logTimeMs);
+  }
+
+  private VerifiedState fetchState(TestCluster cluster) throws IOException {
+    if (!reachable) {
+      throw new IOException("connection failed");
+    }
+    try {
+      return VerifiedState.verifyState(cluster.getIdentity(), null, true, reply);
+    } catch (InvalidMessageException e) {
+      throw new AssertionError(e);
     }
   }
 }

@@ -47,7 +47,7 @@ public final class Gateway implements AutoCloseable {
   static final int MAX_IDEMPOTENCY_KEY_LENGTH = 255;
 
   public static final String UNKNOWN_VERSION_REASON =
-      "not sent: no standby has reported the active service version, or services/ lacks its jar with a ServiceCodec";
+      "not sent: no recent certified state names the active service version, or services/ lacks its jar with a ServiceCodec";
 
   public static final long VERSION_POLL_INTERVAL_MS = 500;
 
