@@ -149,7 +149,7 @@ public final class CordonClient implements AutoCloseable {
   /** The default revocation listener. */
   public static void logRevocation(RevokedReceipt revoked) {
     LOGGER.error(
-        "The receipt for request id {} of client {} (object {}, height {}) may be wrong: all its signers are excluded",
+        "The receipt for request id {} of client {} (object {}, height {}) may be wrong: its signers are excluded or removed, or their exclusion is pending",
         Digests.formatHex(revoked.requestId()),
         revoked.client(),
         revoked.object(),

@@ -96,7 +96,8 @@ public final class ClientCore {
             environment,
             tracker::getRoster,
             tracker::getState,
-            () -> tracker.findStaleReason() == null);
+            () -> tracker.findStaleReason() == null,
+            tracker::hasExclusionAlarm);
     checker = new ReceiptChecker(environment, verifier, tracker, auditor);
   }
 

@@ -1,6 +1,7 @@
 package io.cordon.client.core;
 
 import com.google.protobuf.ByteString;
+import io.cordon.client.DomainExclusion;
 import io.cordon.client.RevokedReceipt;
 import io.cordon.client.VerifiedState;
 import io.cordon.protocol.Limits;
@@ -9,6 +10,7 @@ import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.AuditResult;
 import io.cordon.protocol.proto.ClientMessage;
 import io.cordon.protocol.proto.HeaderReference;
+import io.cordon.protocol.proto.HeaderSignature;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.Receipt;
 import io.cordon.protocol.proto.ReceiptAudit;
@@ -79,7 +81,13 @@ public final class ReceiptAuditor {
     final List<RevokedReceipt> receipts = new ArrayList<>(1);
     long nextQueryMs;
 
-    /** The signers were excluded at the last sweep, which asked the members a last time. */
+    /** The epoch of the state against which the receipt was verified. */
+    long epoch;
+
+    /** An exclusion has been pending since then. */
+    boolean alarmObserved;
+
+    /** The revocation became due at the last sweep, which asked the members a last time. */
     boolean signersExcluded;
 
     /** Each query allows one sample, which bounds what a host can make the client send. */
@@ -115,6 +123,11 @@ public final class ReceiptAuditor {
   private final Supplier<Roster> roster;
   private final Supplier<@Nullable VerifiedState> latestState;
   private final BooleanSupplier isLogRunning;
+  private final BooleanSupplier hasExclusionAlarm;
+
+  /** The first epoch of each domain's latest exclusion, which the roster may no longer show. */
+  private final Map<Integer, Integer> exclusionEpochsByDomain = new TreeMap<>();
+
   private final LinkedHashMap<ByteString, Audit> auditsByDigest = new LinkedHashMap<>();
 
   /**
@@ -125,6 +138,7 @@ public final class ReceiptAuditor {
   private int expiredReceiptCount;
   private long lastCheckedEpoch;
   private boolean stalled;
+  private boolean alarmRaised;
   private Consumer<RevokedReceipt> listener = _ -> {};
   private boolean timerRunning;
 
@@ -132,7 +146,9 @@ public final class ReceiptAuditor {
       ClientEnvironment environment,
       Supplier<Roster> roster,
       Supplier<@Nullable VerifiedState> latestState,
-      BooleanSupplier isLogRunning) {
+      BooleanSupplier isLogRunning,
+      BooleanSupplier hasExclusionAlarm) {
+    this.hasExclusionAlarm = hasExclusionAlarm;
     this.latestState = latestState;
     this.isLogRunning = isLogRunning;
     this.environment = environment;
@@ -233,6 +249,7 @@ public final class ReceiptAuditor {
 
   private Audit createAudit(VerifiedState state, Receipt receipt, long requestedAtMs) {
     Audit audit = new Audit(receipt, requestedAtMs, environment.getMonotonicTimeMs());
+    audit.epoch = state.getRoster().getEpoch();
     receipt.getSignaturesList().forEach(signature -> audit.knownHosts.set(signature.getHost()));
     List<View> views = state.getObjectViews(receipt.getHeader().getObject()).getViewsList();
     for (View view : views) {
@@ -273,6 +290,7 @@ public final class ReceiptAuditor {
         audit.nextQueryMs = nowMs;
       }
       audit.interrupted = stalled;
+      audit.alarmObserved |= alarmRaised;
       long ageMs = nowMs - audit.receivedAtMs;
       if (audit.signersExcluded) {
         revoked.addAll(audit.receipts);
@@ -281,7 +299,7 @@ public final class ReceiptAuditor {
         entries.remove();
         continue;
       }
-      audit.signersExcluded = areSignersExcluded(audit.sample);
+      audit.signersExcluded = areSignersExcluded(audit);
       if (!audit.signersExcluded && ageMs > LIFETIME_MS) {
         retainExpiredAudit(entry.getKey(), audit);
         entries.remove();
@@ -323,14 +341,22 @@ public final class ReceiptAuditor {
   private void reopenAudits() {
     boolean wasStalled = stalled;
     stalled = !isLogRunning.getAsBoolean();
-    if (stalled == wasStalled && roster.get().getEpoch() == lastCheckedEpoch) {
+    boolean wasAlarmRaised = alarmRaised;
+    alarmRaised = hasExclusionAlarm.getAsBoolean();
+    if (!(latestState.get() instanceof VerifiedState state)
+        || (stalled == wasStalled
+            && alarmRaised == wasAlarmRaised
+            && state.getRoster().getEpoch() == lastCheckedEpoch)) {
       return;
     }
-    lastCheckedEpoch = roster.get().getEpoch();
+    lastCheckedEpoch = state.getRoster().getEpoch();
+    DomainExclusion.listExclusions(state.getChain())
+        .forEach(exclusion -> exclusionEpochsByDomain.put(exclusion.domain(), exclusion.epoch()));
     for (var entries = expiredAudits.entrySet().iterator(); entries.hasNext(); ) {
       Map.Entry<ByteString, Audit> entry = entries.next();
       Audit audit = entry.getValue();
-      if ((audit.interrupted && !stalled) || areSignersExcluded(audit.sample)) {
+      audit.alarmObserved |= alarmRaised;
+      if ((audit.interrupted && !stalled) || areSignersExcluded(audit)) {
         expiredReceiptCount -= audit.receipts.size();
         if (auditsByDigest.put(entry.getKey(), audit) instanceof Audit later) {
           audit.receipts.addAll(later.receipts);
@@ -340,12 +366,26 @@ public final class ReceiptAuditor {
     }
   }
 
-  private boolean areSignersExcluded(Receipt receipt) {
+  /**
+   * A wrong header convicts all its signers, but the log can leave an exclusion pending, and
+   * operators can remove a signer first. The alarm names no domain, so it stands for the other
+   * signers of a receipt with an excluded one. Removals alone are no sign of a fault.
+   */
+  private boolean areSignersExcluded(Audit audit) {
     Roster current = roster.get();
-    return receipt.getSignaturesList().stream()
-        .allMatch(
-            signature ->
-                current.getDomain(current.getDomainOf(signature.getHost())).hasExclusion());
+    boolean hasExcludedSigner = false;
+    boolean hasRemainingSigner = false;
+    for (HeaderSignature signature : audit.sample.getSignaturesList()) {
+      int domain = current.getDomainOf(signature.getHost());
+      boolean excluded =
+          current.getDomain(domain).hasExclusion()
+              || exclusionEpochsByDomain.getOrDefault(domain, 0) > audit.epoch;
+      hasExcludedSigner |= excluded;
+      hasRemainingSigner |= !excluded && current.isActiveHost(signature.getHost());
+    }
+    return hasRemainingSigner
+        ? hasExcludedSigner && alarmRaised
+        : hasExcludedSigner || audit.alarmObserved;
   }
 
   private void sendQueries(int host, List<HeaderReference> references) {

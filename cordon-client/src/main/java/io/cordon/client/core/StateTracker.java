@@ -104,6 +104,10 @@ final class StateTracker {
     return Objects.requireNonNull(detailedState).getStanding().getProtocolVersion();
   }
 
+  boolean hasExclusionAlarm() {
+    return detailedState != null && detailedState.getStanding().getExclusionAlarm();
+  }
+
   long getLogTimeMs() {
     return environment.getLogTimeEstimator().getLogTimeMs();
   }

@@ -7,6 +7,7 @@ import io.cordon.client.Outcome;
 import io.cordon.client.RevokedReceipt;
 import io.cordon.protocol.proto.AuditResult;
 import io.cordon.protocol.proto.Receipt;
+import io.cordon.protocol.proto.Standing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -85,6 +86,47 @@ class ReceiptAuditorTest {
     assertThat(hosts.samples).hasSizeBetween(6, 12);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {0, 120_000})
+  void anExclusionAlarmRevokesAReceiptWithAnExcludedSigner(long delayMs) {
+    hosts.auditBehaviors.put(6, ReceiptAuditorTest::contestHeaders);
+    hosts.runRequest();
+    excludeDomains(0, 4);
+    hosts.scheduler.runForMs(delayMs);
+    setExclusionAlarm(true);
+
+    assertThat(revoked).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anExclusionStillCountsAfterAReadmissionOrRemoval(boolean removed) {
+    hosts.auditBehaviors.put(6, ReceiptAuditorTest::contestHeaders);
+    hosts.runRequest();
+    hosts.authority.excludeDomain(0, List.of(), hosts.getWallTimeMs());
+    hosts.authority.resetDomain(0, removed, hosts.getWallTimeMs());
+    excludeDomains(1, 5);
+
+    assertThat(revoked).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false, 0", "0, true, 1", "4, false, 1"})
+  void removedSignersCountOnlyAfterAnExclusionOrAnAlarm(
+      int excludedCount, boolean alarm, int expectedCount) {
+    hosts.auditBehaviors.put(6, ReceiptAuditorTest::contestHeaders);
+    hosts.runRequest();
+    excludeDomains(0, excludedCount);
+    setExclusionAlarm(alarm);
+    setExclusionAlarm(false);
+    assertThat(revoked).isEmpty();
+    IntStream.range(excludedCount, 5)
+        .forEach(domain -> hosts.authority.resetDomain(domain, true, hosts.getWallTimeMs()));
+    hosts.scheduler.runForMs(5_000);
+
+    assertThat(revoked).hasSize(expectedCount);
+  }
+
   @Test
   void aConfirmedReceiptOutlastsTheExclusionOfItsSigners() {
     hosts.runRequest();
@@ -143,6 +185,11 @@ class ReceiptAuditorTest {
   private static ScriptedHosts.Reply contestHeaders(List<ByteString> digests) {
     return ScriptedHosts.createAuditReply(
         AuditResult.newBuilder().addAllUnconfirmedDigests(digests));
+  }
+
+  private void setExclusionAlarm(boolean alarm) {
+    hosts.authority.setStanding(Standing.newBuilder().setExclusionAlarm(alarm).build());
+    hosts.scheduler.runForMs(5_000);
   }
 
   private void excludeDomains(int firstDomain, int endDomain) {
