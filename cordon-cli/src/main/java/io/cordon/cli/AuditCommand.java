@@ -8,6 +8,7 @@ import io.cordon.client.History;
 import io.cordon.client.audit.Finding;
 import io.cordon.client.audit.HistoryAuditor;
 import io.cordon.gateway.Json;
+import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.Role;
 import java.io.IOException;
@@ -37,7 +38,8 @@ final class AuditCommand implements Callable<Integer> {
       ClientKey key = audit.loadKey(client, genesis.file).orElse(null);
       History history = client.fetchHistory(audit.timeoutMs);
       if (key != null) {
-        checkAuditRole(history.listClients(client.getCluster().getGenesis()), key);
+        checkAuditRole(
+            client.getCluster(), history.listClients(client.getCluster().getGenesis()), key);
       }
       long logTimeMs = history.state().getLogTimeMs();
       List<Finding> findings =
@@ -84,13 +86,17 @@ final class AuditCommand implements Callable<Integer> {
   }
 
   /** Hosts refuse evidence to any other key, which would be reported as a violation of P3. */
-  private static void checkAuditRole(Map<Integer, Client> clients, ClientKey key) {
+  static void checkAuditRole(ClusterIdentity cluster, Map<Integer, Client> clients, ClientKey key) {
     Client client = clients.get(key.clientId());
     if (client == null || client.getRevoked() || !client.getRolesList().contains(Role.ROLE_AUDIT)) {
       throw new IllegalArgumentException(
           "the key is that of client "
               + key.clientId()
               + ", which is revoked or lacks the audit role");
+    }
+    if (!key.isValidFor(cluster, client)) {
+      throw new IllegalArgumentException(
+          "the key is not the current one of client " + key.clientId() + "; give that with --key");
     }
   }
 
@@ -105,6 +111,8 @@ final class AuditCommand implements Callable<Integer> {
       try {
         checker.exportExclusion(client, key, exclusion, audit.timeoutMs);
         verifiedCount++;
+      } catch (RecordChecker.UndecidedRecordException e) {
+        throw e;
       } catch (IOException e) {
         findings.add(new Finding("P3", null, "epoch " + exclusion.epoch() + ": " + e.getMessage()));
       }

@@ -25,6 +25,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Verifies every kind of record offline. */
 public final class RecordChecker {
+  /** A standby returned a record that may be valid, and this process cannot verify it. */
+  static final class UndecidedRecordException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    UndecidedRecordException(String message, IOException cause) {
+      super(message, cause);
+    }
+  }
+
   private final ClusterIdentity cluster;
   private final RecordVerifier verifier;
 
@@ -70,10 +79,21 @@ public final class RecordChecker {
       return client.exportExclusion(
           auditKey, domainName, maxEpoch, timeoutMs, record -> isValidExclusion(record, errors));
     } catch (IOException e) {
-      throw errors.isEmpty()
-          ? e
-          : new IOException(e.getMessage() + "; a copy was rejected: " + errors.getFirst(), e);
+      throw explainFailure(e, errors);
     }
+  }
+
+  /** Adds the {@code errors} of the downloaded copies to the {@code failure} of an export. */
+  static IOException explainFailure(IOException failure, List<String> errors) {
+    for (String error : errors) {
+      if (error.startsWith(RecordVerifier.UNDECIDED_PREFIX)) {
+        return new UndecidedRecordException(error + "; see --service-jar", failure);
+      }
+    }
+    return errors.isEmpty()
+        ? failure
+        : new IOException(
+            failure.getMessage() + "; a copy was rejected: " + errors.getFirst(), failure);
   }
 
   /** Verifies an exclusion record, a receipt record or a gateway response, and describes it. */

@@ -1,8 +1,6 @@
 package io.cordon.client;
 
-import com.google.protobuf.ByteString;
 import io.cordon.protocol.ClusterIdentity;
-import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.ManagementRecord;
 import java.io.IOException;
@@ -30,7 +28,7 @@ final class Revocations {
   /** The entries that operator changes wrote, by client id. */
   private record Changes(Map<Integer, KeyChange> clients, long operatorSequence) {}
 
-  /** A cached result of {@link #acceptsKey}. */
+  /** A cached result of {@link ClientKey#isValidFor}. */
   private record KeyCheck(Client client, ClientKey key, boolean accepted) {}
 
   private final ClusterIdentity cluster;
@@ -95,7 +93,7 @@ final class Revocations {
     }
     KeyCheck check = checksByClient.get(key.clientId());
     if (check == null || !check.client().equals(client) || !check.key().equals(key)) {
-      check = new KeyCheck(client, key, acceptsKey(client, key));
+      check = new KeyCheck(client, key, key.isValidFor(cluster, client));
       checksByClient.put(key.clientId(), check);
     }
     return !check.accepted();
@@ -142,15 +140,5 @@ final class Revocations {
       }
     }
     return lastRefreshSucceeded;
-  }
-
-  private boolean acceptsKey(Client client, ClientKey key) {
-    ByteString digest = cluster.getClusterId();
-    return !client.getRevoked()
-        && cluster.isValidSignature(
-            client.getPublicKey(),
-            Purpose.REQUEST,
-            digest,
-            key.signer().signDigest(Purpose.REQUEST, digest));
   }
 }

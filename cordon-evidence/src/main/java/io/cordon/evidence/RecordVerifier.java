@@ -22,6 +22,9 @@ import java.util.stream.Stream;
  * makes it invalid: the encoding must be canonical, and every field is signed, hashed or compared.
  */
 public final class RecordVerifier {
+  /** Starts the error of a record that may be valid, as when its service jar is missing. */
+  public static final String UNDECIDED_PREFIX = "evidence cannot be verified: ";
+
   private final ClusterIdentity cluster;
   private final EvidenceVerifier evidenceVerifier;
 
@@ -79,8 +82,7 @@ public final class RecordVerifier {
     try {
       evidenceVerifier.verifyEvidence(evidence, chain);
     } catch (UndecidedException e) {
-      throw new InvalidMessageException(
-          "evidence cannot be verified: %s", Objects.toString(e.getMessage()));
+      throw new InvalidMessageException(UNDECIDED_PREFIX + "%s", Objects.toString(e.getMessage()));
     }
     // The commit of the exclusion may also remove the host, so the earlier roster decides.
     int host = EvidenceVerifier.getAccusedHost(evidence, before);

@@ -1,0 +1,60 @@
+package io.cordon.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import com.google.protobuf.ByteString;
+import io.cordon.client.ClientKey;
+import io.cordon.evidence.RecordVerifier;
+import io.cordon.fixtures.TestCluster;
+import io.cordon.manager.ClusterFiles;
+import io.cordon.protocol.proto.Client;
+import io.cordon.protocol.proto.Role;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** A wrong input of the auditor is an error, and no violation of P3. */
+class AuditCommandTest {
+  private static final Path FIXTURES = Path.of("../test-vectors/release-0.1.0");
+
+  @Test
+  void aReplacedKeyIsRefused() {
+    TestCluster cluster =
+        TestCluster.newBuilder().setClientCount(2).addClientRole(Role.ROLE_AUDIT).build();
+    Client original = cluster.getGenesis().getClients(0);
+    Client replaced =
+        original.toBuilder()
+            .setPublicKey(cluster.getGenesis().getClients(1).getPublicKey())
+            .build();
+    ClientKey key = new ClientKey(0, cluster.createClientSigner(0));
+
+    AuditCommand.checkAuditRole(cluster.getIdentity(), Map.of(0, original), key);
+    assertThatThrownBy(
+            () -> AuditCommand.checkAuditRole(cluster.getIdentity(), Map.of(0, replaced), key))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("--key");
+  }
+
+  @Test
+  void aMissingServiceIsDistinguishedFromAnInvalidRecord() throws IOException {
+    ByteString file = ByteString.copyFrom(Files.readAllBytes(FIXTURES.resolve("exclusion.record")));
+
+    assertThat(verifyWithoutService(file))
+        .isInstanceOf(RecordChecker.UndecidedRecordException.class);
+    assertThat(verifyWithoutService(file.substring(1))).isExactlyInstanceOf(IOException.class);
+  }
+
+  private static IOException verifyWithoutService(ByteString file) throws IOException {
+    RecordVerifier verifier =
+        new RecordVerifier(
+            ClusterFiles.readIdentity(FIXTURES.resolve("genesis.json")), _ -> Optional.empty());
+    String error = catchThrowable(() -> verifier.verifyExclusion(file)).getMessage();
+    return RecordChecker.explainFailure(new IOException("no valid copy"), List.of(error));
+  }
+}
