@@ -44,6 +44,7 @@ import io.cordon.replica.proto.ObjectHeight;
 import io.cordon.replica.proto.ProbeMessage;
 import io.cordon.replica.proto.ReplicaMessage;
 import io.cordon.replica.proto.TransferMessage;
+import io.cordon.replica.transfer.HistoryFetcher;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -64,6 +65,7 @@ public final class ReplicaHost {
   private final TransferServer transferServer;
   private final LocalStates localStates;
   private final UnlistedSources unlistedSources;
+  private final CandidateReports candidateReports;
   private final Witness witness;
   private final Endorser endorser;
   private final long startTimeMs;
@@ -82,7 +84,8 @@ public final class ReplicaHost {
     intake = new RequestIntake(context, replicas);
     startTimeMs = context.getNowMs();
     processId = context.environment.getRandom().nextLong() | 1;
-    transferServer = new TransferServer(context, replicas);
+    candidateReports = new CandidateReports(context, replicas);
+    transferServer = new TransferServer(context, replicas, candidateReports);
     localStates = new LocalStates(context, replicas);
     unlistedSources = new UnlistedSources(context, replicas);
     endorser = new Endorser(context);
@@ -102,6 +105,8 @@ public final class ReplicaHost {
     context.environment.scheduleRepeating(ReplicaContext.TICK_MS, replicas::handleTick);
     context.environment.scheduleRepeating(
         UnlistedSources.OFFER_INTERVAL_MS, unlistedSources::sendOffers);
+    context.environment.scheduleRepeating(
+        CandidateReports.REPORT_INTERVAL_MS, candidateReports::refreshReports);
     registerGauge("copies", "Local copies, retired ones included", _ -> 1);
     registerGauge("state_bytes", "Size of the copies' states", c -> c.execution.getStateBytes());
     registerGauge("unanswered_calls", "Admitted requests", c -> c.proposer.getUnansweredCount());
@@ -172,6 +177,14 @@ public final class ReplicaHost {
 
   /** Takes the answer to {@link ReplicaOutputs#sendOrderQuery}. */
   public void onOrderStatus(OrderStatus status) {
+    if (status.getSequence() == HistoryFetcher.QUERY_SEQUENCE) {
+      TransferMessage.Builder entries = TransferMessage.newBuilder();
+      status
+          .getObjectsList()
+          .forEach(object -> entries.addAllEntries(object.getUpdate().getEntriesList().reversed()));
+      handleTransferMessage(context.localHost, entries.build());
+      return;
+    }
     witness.applyStatus(status);
     endorser.applyStatus(status);
   }
@@ -185,14 +198,17 @@ public final class ReplicaHost {
     return endorser.getFollowedObjects();
   }
 
-  /** Returns whether {@code host} is a recent peer or a source of a local copy. */
+  /**
+   * Returns whether {@code host} is a recent peer, a source or a reported candidate of a local
+   * copy.
+   */
   public boolean isGroupPeer(int host) {
     for (Replica copy : replicas.listCopies()) {
       if (copy.role.isRecentPeer(host) || copy.role.offeredSources.hasHost(host)) {
         return true;
       }
     }
-    return false;
+    return candidateReports.hasCandidate(host);
   }
 
   /** Answers with a receipt or a refusal, or not at all if the outcome is unknown. */
@@ -369,6 +385,7 @@ public final class ReplicaHost {
   }
 
   private void handleTransferMessage(int host, TransferMessage message) {
+    message.getCandidateReportsList().forEach(r -> candidateReports.acceptReport(host, r));
     message.getHistoryRequestsList().forEach(r -> transferServer.serveHistory(host, r));
     message.getChunkRequestsList().forEach(r -> transferServer.serveChunk(host, r));
     message.getChunkRequestsList().forEach(r -> unlistedSources.openRequestedFile(host, r));

@@ -32,11 +32,13 @@ final class TransferServer {
   private final ReplicaContext context;
   private final ReplicaSet replicas;
 
+  private final CandidateReports candidateReports;
   private final TransferQuotas quotas;
 
-  TransferServer(ReplicaContext context, ReplicaSet replicas) {
+  TransferServer(ReplicaContext context, ReplicaSet replicas, CandidateReports candidateReports) {
     this.context = context;
     this.replicas = replicas;
+    this.candidateReports = candidateReports;
     this.quotas = new TransferQuotas(context);
   }
 
@@ -45,12 +47,13 @@ final class TransferServer {
         || !context.clusterState.getRoster().isKnownHost(host)) {
       return;
     }
+    boolean reported = candidateReports.findCandidate(request.getObject(), host) != null;
     Set<ByteString> servedDigests = new HashSet<>();
     for (Replica replica : replicas.getCopies(request.getObject())) {
-      if (replica.role.isRecentPeer(host)) {
+      if (reported || replica.role.isRecentPeer(host)) {
         TransferMessage.Builder reply = TransferMessage.newBuilder();
         addEntries(host, replica.order, request, reply);
-        addBatches(host, replica, request.getBatchDigestsList(), servedDigests, reply);
+        addBatches(host, reported, replica, request.getBatchDigestsList(), servedDigests, reply);
         if (reply.getEntriesCount() + reply.getBatchesCount() > 0) {
           context.outbox.sendTransfer(host, reply);
         }
@@ -63,16 +66,20 @@ final class TransferServer {
       return;
     }
     ChunkReply.Builder reply = ChunkReply.newBuilder().setRequest(request);
+    // Only a group without a quorum has reported candidates.
+    Member reported = candidateReports.findCandidate(request.getObject(), host);
     for (Replica replica : replicas.getCopies(request.getObject())) {
-      if (findRequester(replica.role, host, request.getHeight()) instanceof Member requester
+      Member requester =
+          reported != null ? reported : findRequester(replica.role, host, request.getHeight());
+      if (requester != null
           && replica.checkpoints.pinState(
                   host, request.getHeight(), request.getStateRoot(), context.getNowMs())
               instanceof ObjectState state
           && !request.getPinOnly()
           && quotas.tryAdmitChunk(
               requester,
-              isUrgent(replica.role, requester),
-              RetirementPolicy.mayBeOnlySource(replica),
+              reported != null || isUrgent(replica.role, requester),
+              reported != null || RetirementPolicy.mayBeOnlySource(replica),
               state)) {
         int index = request.getIndex() % state.getChunkCount();
         context.exportQueue.addJob(
@@ -138,6 +145,7 @@ final class TransferServer {
 
   private void addBatches(
       int host,
+      boolean reported,
       Replica replica,
       List<ByteString> digests,
       Set<ByteString> servedDigests,
@@ -146,7 +154,7 @@ final class TransferServer {
     int byteCount = 0;
     for (ByteString digest : digests) {
       if (batches.findBatch(digest) instanceof StoredBatch stored
-          && replica.role.mayRead(host, stored)
+          && (reported || replica.role.mayRead(host, stored))
           && servedDigests.add(digest)) {
         byteCount += stored.sizeBytes;
         if (byteCount > MAX_BATCH_BYTES_PER_REPLY) {

@@ -1,6 +1,9 @@
 package io.cordon.replica.transfer;
 
 import com.google.protobuf.ByteString;
+import io.cordon.protocol.Limits;
+import io.cordon.protocol.Views;
+import io.cordon.protocol.proto.OrderQuery;
 import io.cordon.replica.host.ReplicaContext;
 import io.cordon.replica.probe.ProbedCopy;
 import io.cordon.replica.proto.HistoryRequest;
@@ -23,6 +26,9 @@ import java.util.function.LongConsumer;
  */
 public final class HistoryFetcher {
   public static final int MAX_DIGESTS_PER_REQUEST = 256;
+
+  /** The sequence of a query for missing entries, which no witness or endorser uses. */
+  public static final long QUERY_SEQUENCE = -2;
 
   private static final long RETRY_MS = 100;
   private static final long MAX_RETRY_MS = 1_000;
@@ -137,11 +143,25 @@ public final class HistoryFetcher {
     if (gap != null && context.getNowMs() >= gapRetryAtMs) {
       gapRetryAtMs = getRetryTimeMs(gapAttemptCount++);
       request.setFirstHeight(gap.firstHeight()).setLastHeight(gap.lastHeight());
+      queryValidator(gap);
     }
     addDueBatches(request);
     if (request.getLastHeight() > 0 || request.getBatchDigestsCount() > 0) {
       requestTimeMs = context.getNowMs();
       sendRequest(request);
+    }
+  }
+
+  /** The last holder can lack the newest entries, if it has lost its feed. */
+  private void queryValidator(OrderLog.Gap gap) {
+    if (getStalledMs() > STALLED_REQUEST_INTERVAL_MS
+        && role.isCandidate()
+        && !Views.hasQuorum(role.getGroup().getView())
+        && gap.lastHeight() > role.getLatestCheckpoint().getHeight()
+        && context.clusterState.getStanding().getProtocolVersion() >= Limits.PROTOCOL_VERSION_3) {
+      OrderQuery.Builder query = OrderQuery.newBuilder().setSequence(QUERY_SEQUENCE);
+      query.addObjectsBuilder().setObject(role.getObject()).setKnownHeight(gap.firstHeight() - 1);
+      context.outputs.sendOrderQuery(query.build());
     }
   }
 

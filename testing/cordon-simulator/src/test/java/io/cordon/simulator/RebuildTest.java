@@ -86,6 +86,26 @@ class RebuildTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHolderWhoseDomainHasNoValidatorRebuildsItsGroup(boolean holderRestarts) {
+    runStages(
+        ObjectState.EMPTY,
+        () -> {
+          List<SimulatedHost> members = listMemberHosts();
+          SimulatedHost holder = members.getFirst();
+          simulation.cluster.getHostsOfDomain(holder.getDomain()).getFirst().crash();
+          members.subList(1, members.size()).forEach(SimulatedHost::crash);
+          if (holderRestarts) {
+            simulation.runForMs(1_000);
+            holder.restart();
+          }
+          simulation.runForMs(30_000);
+
+          assertThat(listMemberHosts()).hasSize(4).doesNotContainAnyElementsOf(members);
+        });
+  }
+
   @Test
   void aSlowDownloadStaysOnItsHost() {
     StateBuilder builder = new StateBuilder();
