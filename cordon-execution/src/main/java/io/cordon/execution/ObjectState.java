@@ -2,6 +2,7 @@ package io.cordon.execution;
 
 import com.google.protobuf.ByteString;
 import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.proto.Request;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
@@ -57,6 +58,12 @@ public final class ObjectState {
   /** Returns the size of the deduplication table, or 0 if the whole state is one page. */
   public long getStoredResultBytes() {
     return rootNode instanceof Branch root ? root.right.byteCount : 0;
+  }
+
+  /** Returns whether a stored result answers {@code request} up to its deadline. */
+  public boolean hasStoredResult(Request request) {
+    KeyHash key = KeyHash.hashRequestKey(request.getClient(), request.getRequestId());
+    return reader.findEntry(rootNode, key).entry().isVisible(request.getDeadlineMs());
   }
 
   /** Returns whether a batch at {@code logTimeMs} would find a stored result to purge. */

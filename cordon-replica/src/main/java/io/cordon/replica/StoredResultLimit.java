@@ -8,6 +8,7 @@ import io.cordon.execution.StateSizes;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.Request;
+import io.cordon.protocol.proto.SignedRequest;
 import io.cordon.replica.host.ReplicaContext;
 import io.cordon.replica.probe.StoredResultExcuses;
 import io.cordon.replica.proto.MemoryProof;
@@ -17,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Limits the results that objects store for repeats, whose number and lifetime clients choose. A
  * host that is short of memory admits no request, and votes for no batch, of an object that stores
- * more than its share of them.
+ * more than its share of them. Repeats are exempt: they store nothing, and a request whose repeats
+ * were refused for its whole retention would execute again.
  */
 final class StoredResultLimit {
 
@@ -39,7 +41,8 @@ final class StoredResultLimit {
     if (usedBytes <= limitBytes - (request.getRetentionMs() == 0 ? 0 : reserveBytes)
         || !(member.execution.findState() instanceof ObjectState state)
         || state.getStoredResultBytes() * copyCount
-            <= Math.max(reserveBytes, usedBytes / RESERVE_DIVISOR)) {
+            <= Math.max(reserveBytes, usedBytes / RESERVE_DIVISOR)
+        || state.hasStoredResult(request)) {
       return true;
     }
     // Only batches purge, and a batch of one request can purge more than it stores.
@@ -55,15 +58,20 @@ final class StoredResultLimit {
     measureCopies();
     long limitBytes = context.environment.getStateMemoryBytes();
     if (usedBytes <= limitBytes - limitBytes / RESERVE_DIVISOR / 2
-        || (usedBytes <= limitBytes
-            && batch.getRequestsList().stream()
-                .allMatch(signed -> signed.getRequest().getRetentionMs() == 0))
         || context.clusterState.getStanding().getProtocolVersion() < Limits.PROTOCOL_VERSION_3
         || member.batches.findBatch(digest) != null
-        || isPurgingBatch(member, batch)) {
+        || !(member.execution.findState() instanceof ObjectState state)
+        || !exceedsShare(state)) {
       return false;
     }
-    return member.execution.findState() instanceof ObjectState state && exceedsShare(state);
+    List<Request> newRequests =
+        batch.getRequestsList().stream()
+            .map(SignedRequest::getRequest)
+            .filter(request -> !state.hasStoredResult(request))
+            .toList();
+    return newRequests.stream()
+            .anyMatch(request -> usedBytes > limitBytes || request.getRetentionMs() != 0)
+        && !(newRequests.size() == 1 && isPurgingBatch(member, batch));
   }
 
   /**
@@ -95,8 +103,7 @@ final class StoredResultLimit {
 
   /** Returns whether {@link #admitsRequest} lets a proposer without memory send {@code batch}. */
   private boolean isPurgingBatch(Replica member, Batch batch) {
-    return batch.getRequestsCount() == 1
-        && member.batches.getUnorderedCount(batch.getProposerReplicaId()) == 0
+    return member.batches.getUnorderedCount(batch.getProposerReplicaId()) == 0
         && member.execution.findState() instanceof ObjectState state
         && state.hasPurgeableResult(context.clusterState.getLogTimeMs());
   }

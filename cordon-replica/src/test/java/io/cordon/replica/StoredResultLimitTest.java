@@ -2,13 +2,17 @@ package io.cordon.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.ManagerMessage;
+import io.cordon.protocol.proto.Receipt;
 import io.cordon.protocol.proto.Request;
 import io.cordon.replica.host.InitialStateSource;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StoredResultLimitTest {
   private static final int MEMORY_BYTES = 8 << 10;
@@ -37,6 +41,25 @@ class StoredResultLimitTest {
     for (int index = 0; index < admittedCount / 2; index++) {
       assertThat(sendRetainedRequest().hasReceipt()).isTrue();
     }
+  }
+
+  /** With {@code firstLimitedHost} 1, only the voters lack memory. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aRepeatGetsItsStoredResultWhileNewRequestsAreRefused(int firstLimitedHost) {
+    for (int host = firstLimitedHost; host < 10; host++) {
+      harness.getHost(host).getHandler(TestHost.class).stateMemoryBytes = MEMORY_BYTES;
+    }
+    ByteString requestId = ByteString.copyFromUtf8("repeated");
+    Receipt first =
+        harness.waitForReceipt(startRequest(createRetainedRequest().setRequestId(requestId)));
+    storeResultsUntilRefusal();
+
+    Receipt repeat =
+        harness.waitForReceipt(startRequest(createRetainedRequest().setRequestId(requestId)));
+
+    assertThat(repeat.getResult().getHeight()).isEqualTo(first.getResult().getHeight());
+    assertThat(isRetainedRequestCertified()).isFalse();
   }
 
   /** Host 0 proposes, and applies no limit. */
@@ -110,10 +133,14 @@ class StoredResultLimitTest {
   }
 
   private long startRetainedRequest() {
-    Request request =
-        harness.createRequest(0, 0, "").getRequest().toBuilder()
-            .setRetentionMs(RETENTION_MS)
-            .build();
-    return harness.sendRequest(0, harness.testCluster.signRequest(request));
+    return startRequest(createRetainedRequest());
+  }
+
+  private Request.Builder createRetainedRequest() {
+    return harness.createRequest(0, 0, "").getRequest().toBuilder().setRetentionMs(RETENTION_MS);
+  }
+
+  private long startRequest(Request.Builder request) {
+    return harness.sendRequest(0, harness.testCluster.signRequest(request.build()));
   }
 }
