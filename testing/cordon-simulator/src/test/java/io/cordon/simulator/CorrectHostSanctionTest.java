@@ -4,12 +4,14 @@ import static io.cordon.simulator.StagedAttack.pauseHosts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.fixtures.ExpectedFailure;
+import io.cordon.fixtures.Latency;
 import io.cordon.fixtures.SimulatedCluster;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.protocol.proto.Cause;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.PurgatoryChange;
 import io.cordon.protocol.proto.Removal;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -127,6 +129,24 @@ class CorrectHostSanctionTest {
         .map(Removal::getCause)
         .as("causes of removals")
         .doesNotContain(Cause.CAUSE_COMPLAINTS);
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "Slow members on several hosts make their domain late, like a broad attack",
+      messagePattern = "sanctions of correct hosts.*CAUSE_COMPLAINTS")
+  void anOverloadOfSeveralHostsOfADomainSanctionsNobody() {
+    AttackScript script = new AttackScript(Attack.NO_BEHAVIOR, 7, 3, 5, Collections.nCopies(6, 1));
+
+    script.runSteps(
+        () -> {
+          script.simulation.cluster.getHosts().stream()
+              .filter(host -> host.getDomain() == 0 || host.getDomain() == 2)
+              .forEach(host -> host.setComputeLatency(Latency.ofMs(900, 900)));
+          runUntilSanction(script, 20_000);
+        });
+
+    assertNoSanction(script);
   }
 
   private static AttackScript createScript(String behavior, int cpuSlowdown) {
