@@ -3,6 +3,7 @@ package io.cordon.simulator;
 import static io.cordon.simulator.StagedAttack.pauseHosts;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cordon.execution.ObjectState;
 import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.Latency;
 import io.cordon.fixtures.SimulatedCluster;
@@ -15,8 +16,10 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Correct hosts with one busy core each, in seven domains, must stay out of purgatory. */
+/** Correct hosts with one busy core each must stay out of purgatory. */
 class CorrectHostSanctionTest {
+  private static final String DISPLACEMENT_PATTERN = "causes of removals.*CAUSE_COMPLAINTS";
+
   @Test
   void pausesOfTwoSecondsSanctionNobody() {
     AttackScript script = createScript(Attack.NO_BEHAVIOR, 16);
@@ -118,13 +121,36 @@ class CorrectHostSanctionTest {
   @Test
   @ExpectedFailure(
       reason = "A busy host blocks its groups for longer than witnesses allow while it catches up",
-      messagePattern = "causes of removals.*CAUSE_COMPLAINTS")
+      messagePattern = DISPLACEMENT_PATTERN)
   void pausesOfTwoSecondsDisplaceNoMember() {
     AttackScript script = createScript(Attack.NO_BEHAVIOR, 16);
 
     script.runSteps(() -> pauseMembers(script, 2));
 
-    assertThat(script.simulation.monitor.getLog().getRecords())
+    assertNoDisplacement(script.simulation);
+  }
+
+  /** Three correct hosts share six groups with four hostile members. */
+  @Test
+  @ExpectedFailure(
+      reason = "The load of feigned gaps counts as the lateness of the voters that serve them",
+      messagePattern = DISPLACEMENT_PATTERN)
+  void feignedGapsCauseNeitherPurgatoryNorDisplacement() {
+    List<Integer> ranking = List.of(0, 1, 2, 3, 4, 5, 6);
+    Simulation simulation =
+        StagedAttack.createSimulation(
+            StagedAttack.createCluster(1, 6, ranking, ObjectState.EMPTY), "flood-gaps");
+    simulation.cluster.getHosts().subList(4, 7).forEach(host -> host.setCpuSlowdown(8));
+
+    StagedAttack.runStages(simulation, () -> simulation.runForMs(3_000));
+
+    assertThat(StagedAttack.listSanctionedHosts(simulation))
+        .isSubsetOf(StagedAttack.HOSTILE_DOMAINS);
+    assertNoDisplacement(simulation);
+  }
+
+  private static void assertNoDisplacement(Simulation simulation) {
+    assertThat(simulation.monitor.getLog().getRecords())
         .flatMap(record -> record.getViewChange().getRemovalsList())
         .map(Removal::getCause)
         .as("causes of removals")
