@@ -143,7 +143,7 @@ final class PlanReport {
     lines.addAll(
         List.of(
             "",
-            "Captured: a coalition holds an object's quorum, and can forge its receipts until a lie is proven."));
+            "Captured: a coalition holds an object's quorum, and can stop it, or destroy it if it holds every copy."));
     lines.add(
         "Blocked: it can withhold a quorum, which slows the object until its replicas are replaced.");
     lines.add(

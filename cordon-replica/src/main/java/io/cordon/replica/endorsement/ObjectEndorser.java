@@ -61,7 +61,7 @@ final class ObjectEndorser {
 
   private enum Failure implements Outcome {
     INVALID_PROOF,
-    SERVICE_FAILED
+    SERVICE_UNAVAILABLE
   }
 
   final EndorsedBatches batches;
@@ -230,10 +230,8 @@ final class ObjectEndorser {
       context.configs.requestClients(entry, configCallback);
       return;
     }
-    Service service = context.services.findService(clients.getConfig().getService()).orElse(null);
-    if (service == null
-        || context.serviceFaults.isHung(entry)
-        || !context.environment.getLogStorage().isWritable()) {
+
+    if (context.serviceFaults.isHung(entry) || !context.environment.getLogStorage().isWritable()) {
       return;
     }
     HeightProof proof = removeProof(proofKey);
@@ -248,6 +246,11 @@ final class ObjectEndorser {
                 abandoned
                     ? Batch.newBuilder().setObject(object).build()
                     : decodeBatch(entry, proof);
+            Service service =
+                context.services.findService(clients.getConfig().getService(), batch).orElse(null);
+            if (service == null) {
+              return Failure.SERVICE_UNAVAILABLE;
+            }
             ObjectState state = ObjectState.decodeProof(root, proof.getStateProof());
             return new Execution(
                 batch,
@@ -255,7 +258,7 @@ final class ObjectEndorser {
           } catch (InvalidMessageException | MissingStateException e) {
             return Failure.INVALID_PROOF;
           } catch (VirtualMachineError | LinkageError e) {
-            return Failure.SERVICE_FAILED;
+            return Failure.SERVICE_UNAVAILABLE;
           }
         },
         outcome -> finishTask(started, outcome));

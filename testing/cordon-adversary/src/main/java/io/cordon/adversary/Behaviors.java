@@ -103,6 +103,7 @@ public final class Behaviors {
                       new FalseWitnessBehavior(attack), new FalseComplaintsBehavior(attack)),
               "false_demands",
               "complaints"),
+          defineBehavior("false-endorse", FalseEndorseBehavior::new, "proofs_invented"),
           defineBehavior("hold-vacancy", HoldVacancyBehavior::new, "resignations", "false_joins"),
           defineBehavior(
               "rotate-hosts", RotateHostsBehavior::new, "messages_dropped", "drain_requests"),

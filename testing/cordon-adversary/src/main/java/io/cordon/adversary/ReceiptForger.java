@@ -15,9 +15,7 @@ import io.cordon.protocol.proto.View;
 import java.util.List;
 import java.util.stream.Stream;
 
-/**
- * Alters the result of a receipt, and signs it with every key of the group that the coalition has.
- */
+/** Alters the result of a receipt, and signs it with every key that the coalition has. */
 record ReceiptForger(AttackContext attack) {
   Receipt forgeReceipt(Receipt receipt) {
     Result result =
@@ -44,10 +42,22 @@ record ReceiptForger(AttackContext attack) {
     return receipt.toBuilder()
         .setResult(result)
         .setHeader(header)
+        .clearEndorsements()
+        .addAllEndorsements(endorseAsCoalition(header))
+        .addAllEndorsements(receipt.getEndorsementsList())
         .clearSignatures()
         .addAllSignatures(
             Stream.concat(colluderSignatures, padding).limit(Views.getQuorum(group)).toList())
         .build();
+  }
+
+  private List<HeaderSignature> endorseAsCoalition(ResultHeader header) {
+    List<ResultHeaders.Unsigned> unsigned =
+        List.of(ResultHeaders.Unsigned.createEndorsement(header));
+    return attack.coalition().getHosts().stream()
+        .map(host -> ResultHeaders.signHeaders(attack.coalition().getSigner(host), host, unsigned))
+        .map(signed -> signed.getFirst().getSignature())
+        .toList();
   }
 
   private HeaderSignature signAsMember(Member member, ResultHeader header) {

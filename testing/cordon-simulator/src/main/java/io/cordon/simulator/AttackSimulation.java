@@ -3,6 +3,7 @@ package io.cordon.simulator;
 import io.cordon.adversary.Behaviors;
 import io.cordon.fixtures.Scheduler;
 import io.cordon.fixtures.SimulatedHost;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.Quorums;
 import io.cordon.protocol.proto.Cause;
 import io.cordon.protocol.proto.ManagementRecord;
@@ -39,8 +40,12 @@ public final class AttackSimulation {
   private long attackStartMs;
 
   public AttackSimulation(Attack attack, TraceOptions traceOptions) {
+    this(attack, Limits.MAX_PROTOCOL_VERSION, traceOptions);
+  }
+
+  AttackSimulation(Attack attack, int protocolVersion, TraceOptions traceOptions) {
     this.attack = attack;
-    scenario = attack.createScenario();
+    scenario = attack.createScenario(protocolVersion);
     simulation = new Simulation(scenario, traceOptions);
     if (STARVING_BEHAVIORS.contains(attack.behavior())) {
       simulation.workload.assumeTruthfulCoalition();

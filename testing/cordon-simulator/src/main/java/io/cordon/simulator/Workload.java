@@ -10,6 +10,7 @@ import io.cordon.fixtures.TestCluster;
 import io.cordon.prescriptions.PrescriptionRequest;
 import io.cordon.prescriptions.PrescriptionResult;
 import io.cordon.prescriptions.Status;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.SignedRequest;
 import io.cordon.simulator.checks.Invariant;
@@ -62,6 +63,8 @@ final class Workload {
     this.generator = new RequestGenerator(random);
     this.checker = checker;
     this.trace = trace;
+    // From protocol version 3, a receipt must be right whoever signed it.
+    truthfulCoalition = keys.getGenesis().getFormatVersion() >= Limits.PROTOCOL_VERSION_3;
     // The second client shares the wall clock of host 0, so clock faults reach it.
     clients =
         List.of(

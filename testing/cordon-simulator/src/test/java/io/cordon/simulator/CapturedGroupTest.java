@@ -8,6 +8,7 @@ import io.cordon.client.RevokedReceipt;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Group;
+import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.runtime.StorageKey;
 import io.cordon.protocol.runtime.Table;
 import java.util.List;
@@ -19,7 +20,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Three of an object's four members are hostile. */
+/**
+ * Three of an object's four members are hostile. Under protocol version 2 the client returns their
+ * wrong receipt and revokes it. Under version 3 it rejects the receipt, which still excludes them.
+ */
 class CapturedGroupTest {
   @ParameterizedTest
   @EnumSource
@@ -129,8 +133,21 @@ class CapturedGroupTest {
     assertThat(runForgery(forgery, /* isExclusionLate= */ false, fault)).hasSize(1);
   }
 
+  /** Runs the forgery under both protocol versions, and returns what version 2 revoked. */
   private static List<RevokedReceipt> runForgery(
       Forgery forgery, boolean isExclusionLate, BiConsumer<Simulation, SimulatedHost> fault) {
+    List<RevokedReceipt> revoked = runForgery(3, forgery, isExclusionLate, fault);
+    if (!isExclusionLate) {
+      assertThat(revoked).isEmpty();
+    }
+    return runForgery(2, forgery, isExclusionLate, fault);
+  }
+
+  private static List<RevokedReceipt> runForgery(
+      int protocolVersion,
+      Forgery forgery,
+      boolean isExclusionLate,
+      BiConsumer<Simulation, SimulatedHost> fault) {
     CoreLogging.disableLogging();
     // An even seed has a spare.
     Scenario scenario =
@@ -138,7 +155,8 @@ class CapturedGroupTest {
             .map(index -> isExclusionLate ? 12 * index : index)
             .mapToObj(
                 seed ->
-                    new Attack("forge-receipt", 10, 1, 4, List.of(3), false, seed).createScenario())
+                    new Attack("forge-receipt", 10, 1, 4, List.of(3), false, seed)
+                        .createScenario(protocolVersion))
             .filter(
                 drawn ->
                     ForgeReceiptBehavior.selectForgery(drawn.cluster().getGenesis(), 0) == forgery)
@@ -152,16 +170,33 @@ class CapturedGroupTest {
         simulation,
         scenario,
         () -> {
+          int correctHost = scenario.cluster().getGenesis().getObjects(0).getPinnedDomains(3);
+          if (isExclusionLate) {
+            delayForgery(simulation, correctHost);
+          }
+          // Clients that prefer the correct member would give no liar a request to answer.
+          simulation.cluster.getNetwork().setClientsBlocked(correctHost, true);
           assertThat(simulation.cluster.runUntil(() -> forgedCount.getAsLong() > 0, 10_000))
               .isTrue();
-          fault.accept(
-              simulation,
-              simulation.cluster.getHost(
-                  scenario.cluster().getGenesis().getObjects(0).getPinnedDomains(3)));
+          simulation.cluster.getNetwork().setClientsBlocked(correctHost, false);
+          fault.accept(simulation, simulation.cluster.getHost(correctHost));
         });
-    // Each liar forges once, so another can follow before a late exclusion.
-    assertThat(forgedCount.getAsLong()).isBetween(1L, isExclusionLate ? 3L : 1L);
+    // Each liar forges once, so another can follow before a late exclusion, or after a rejection.
+    assertThat(forgedCount.getAsLong())
+        .isBetween(1L, isExclusionLate || protocolVersion > 2 ? 3L : 1L);
     return simulation.workload.revokedReceipts;
+  }
+
+  /** Version 2 takes a stall within T of the liars' restart for a rollback, and drops the proof. */
+  private static void delayForgery(Simulation simulation, int correctHost) {
+    List<Integer> hostileHosts =
+        StagedAttack.listMembers(simulation, 0).stream()
+            .map(Member::getHost)
+            .filter(host -> host != correctHost)
+            .toList();
+    hostileHosts.forEach(host -> simulation.cluster.getNetwork().setClientsBlocked(host, true));
+    simulation.runForMs(5_000);
+    hostileHosts.forEach(host -> simulation.cluster.getNetwork().setClientsBlocked(host, false));
   }
 
   /** Checks that the liars are excluded, and that the final state is that of the order. */

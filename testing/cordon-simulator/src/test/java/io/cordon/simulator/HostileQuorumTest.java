@@ -3,12 +3,25 @@ package io.cordon.simulator;
 import static io.cordon.simulator.StagedAttack.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import io.cordon.adversary.Behavior;
+import io.cordon.adversary.Behavior.PeerMessageSink;
 import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.fixtures.SimulatedNetwork;
+import io.cordon.protocol.LocalClusterState;
+import io.cordon.protocol.Messages;
+import io.cordon.protocol.Views;
+import io.cordon.protocol.crypto.Digests;
+import io.cordon.protocol.proto.CheckpointReport;
+import io.cordon.protocol.proto.Group;
+import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.runtime.Channel;
+import io.cordon.replica.probe.WitnessSelection;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -17,13 +30,11 @@ import org.junit.jupiter.api.Test;
  * one member. Receipts must still be right, and their writes must read back.
  */
 class HostileQuorumTest {
+  private static final ByteString WRONG_ROOT = ByteString.copyFrom(new byte[Digests.DIGEST_BYTES]);
   private static final Set<Channel> BATCH_CHANNELS =
       Set.of(Channel.REPLICA, Channel.TRANSFER, Channel.PROBE);
 
   @Test
-  @ExpectedFailure(
-      reason = "The client returns a captured group's wrong result before its audit ends",
-      messagePattern = "wrong receipts that the client returned.*RevokedReceipt")
   void theClientReturnsNoWrongReceipt() {
     AttackScript script = new AttackScript("forge-receipt", 10, 1, 4, List.of(3));
 
@@ -39,49 +50,142 @@ class HostileQuorumTest {
         .isEmpty();
   }
 
+  /** The simulation compares every returned receipt with the sequential replay. */
   @Test
-  @ExpectedFailure(
-      reason = "Nobody audits the receipts of a group without a correct member",
-      messagePattern = "revoked receipts.*not to be empty")
-  void aWrongReceiptOfAGroupWithoutACorrectMemberIsRevoked() {
+  void theClientReturnsNoWrongReceiptOfAGroupWithoutACorrectMember() {
     AttackScript script = new AttackScript("forge-receipt", 10, 1, 3, List.of(3));
 
     script.runSteps(
         () -> {
           forgeReceipt(script);
-          script.simulation.runForMs(40_000);
+          script.simulation.runForMs(10_000);
         });
-
-    assertThat(script.simulation.workload.revokedReceipts).as("revoked receipts").isNotEmpty();
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "An audit that reaches no correct member in time is never completed",
-      messagePattern = "revoked receipts.*not to be empty")
-  void aWrongReceiptIsRevokedAfterItsClientWasCutOffFromTheCorrectMember() {
+  void theClientReturnsNoWrongReceiptWhileItIsCutOffFromTheCorrectMember() {
     AttackScript script = new AttackScript("forge-receipt", 10, 1, 4, List.of(3));
     SimulatedNetwork network = script.simulation.cluster.getNetwork();
 
     script.runSteps(
         () -> {
-          int correctHost = script.listCorrectMembers().getFirst().getIndex();
-          network.setClientsBlocked(correctHost, true);
+          network.setClientsBlocked(script.listCorrectMembers().getFirst().getIndex(), true);
           forgeReceipt(script);
-          script.simulation.runForMs(40_000);
-          network.setClientsBlocked(correctHost, false);
           script.simulation.runForMs(10_000);
         });
+  }
 
-    assertThat(script.simulation.workload.revokedReceipts).as("revoked receipts").isNotEmpty();
+  @Test
+  void aGroupWithoutACorrectMemberCertifiesNoForkedResultOrCheckpoint() {
+    AttackScript script = new AttackScript("fork", 10, 1, 3, List.of(3));
+    Simulation simulation = script.simulation;
+
+    script.runSteps(
+        () -> {
+          script.compromiseDomains();
+          waitUntil(
+              simulation,
+              () -> simulation.attackCounters.getCounts().containsKey("fork.writes_discarded"),
+              20_000);
+          long forkHeight = simulation.getClusterState().getHead(0).getHeight();
+          simulation.runForMs(8_000);
+
+          Group group = simulation.getClusterState().getGroup(0);
+          assertThat(group.getReportedHeightsList()).allMatch(height -> height > forkHeight);
+          assertThat(group.getCheckpointsList().getLast().getHeight()).isLessThan(forkHeight);
+        });
   }
 
   @Test
   @ExpectedFailure(
-      reason = "A captured group that withholds an ordered batch stops its object",
+      reason = "A group without a correct member can destroy every copy of its object",
       messagePattern = "certified writes that do not read back")
-  void writesReadBackAfterACapturedGroupWithholdsABatch() {
+  void writesReadBackAfterAGroupWithoutACorrectMemberDeletesItsState() {
+    AttackScript script = new AttackScript("slow", 10, 1, 3, List.of(3));
+
+    script.runSteps(
+        () -> {
+          script.compromiseDomains();
+          script.simulation.runForMs(4_000);
+          for (SimulatedHost host : script.simulation.cluster.getHosts()) {
+            if (!script.isCorrectHost(host.getIndex())) {
+              host.crash();
+              host.eraseDisk();
+            }
+          }
+          readBackWrites(script);
+        });
+
+    assertNoPendingRead(script);
+  }
+
+  @Test
+  void writesReadBackAfterACapturedGroupWithholdsABatchFromItsCorrectMember() {
     assertWritesReadBack(new AttackScript("slow", 10, 1, 4, List.of(3)), 0, _ -> {});
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "A captured group that shows an ordered batch to no correct host stops its object",
+      messagePattern = "certified writes that do not read back")
+  void writesReadBackAfterACapturedGroupWithholdsABatchFromEveryCorrectHost() {
+    AttackScript script = new AttackScript("slow", 10, 1, 4, List.of(3));
+    SimulatedNetwork network = script.simulation.cluster.getNetwork();
+
+    script.runSteps(
+        () -> {
+          script.compromiseDomains();
+          routeClients(script, /* toCorrectHosts= */ false);
+          script.simulation.runForMs(4_000);
+          withholdBatches(script, List.of());
+          network.addFilter(
+              (sender, _, channel, _) ->
+                  channel != Channel.ENDORSEMENT || script.isCorrectHost(sender));
+          script.simulation.runForMs(4_000);
+          routeClients(script, /* toCorrectHosts= */ true);
+          readBackWrites(script);
+        });
+
+    assertNoPendingRead(script);
+  }
+
+  /** The hostile members have themselves excluded, so that the log would abandon their batches. */
+  @Test
+  void writesReadBackAfterTheirOnlyCorrectHoldersWereDownDuringTheExclusionOfTheGroup() {
+    AttackScript script = new AttackScript("slow", 10, 4, 4, List.of(3));
+    Simulation simulation = script.simulation;
+    AtomicBoolean lying = new AtomicBoolean();
+    simulation.addBehavior(_ -> new WrongReporter(lying::get));
+
+    script.runSteps(
+        () -> {
+          List<SimulatedHost> endorsers = listCorrectEndorsers(script);
+          script.compromiseDomains();
+          routeClients(script, /* toCorrectHosts= */ false);
+          simulation.runForMs(4_000);
+          SimulatedNetwork.Filter evidenceFilter =
+              (_, _, channel, _) -> channel != Channel.EVIDENCE;
+          simulation.cluster.getNetwork().addFilter(evidenceFilter);
+          lying.set(true);
+          waitUntil(
+              simulation,
+              () -> simulation.getClusterState().getGroup(0).getDisputedHeightsCount() > 1,
+              10_000);
+          withholdBatches(script, List.of());
+          waitForNewReceipt(script);
+          endorsers.forEach(SimulatedHost::crash);
+          routeClients(script, /* toCorrectHosts= */ true);
+          simulation.cluster.getNetwork().removeFilter(evidenceFilter);
+          waitUntil(
+              simulation,
+              () -> simulation.getClusterState().getRoster().getActiveDomains().size() == 7,
+              15_000);
+          simulation.runForMs(6_000);
+          endorsers.forEach(SimulatedHost::restart);
+          readBackWrites(script);
+        });
+
+    assertNoPendingRead(script);
   }
 
   @Test
@@ -120,8 +224,6 @@ class HostileQuorumTest {
   private static void assertWritesReadBack(
       AttackScript script, int holderCount, Consumer<SimulatedHost> diskFault) {
     Simulation simulation = script.simulation;
-    Workload workload = simulation.workload;
-    workload.assumeTruthfulCoalition();
     script.runSteps(
         () -> {
           List<SimulatedHost> holders = script.listCorrectMembers().subList(0, holderCount);
@@ -137,27 +239,49 @@ class HostileQuorumTest {
                       || !script.isCorrectHost(receiver)
                       || sender == receiver;
           simulation.cluster.getNetwork().addFilter(fetchFilter);
-          long startMs = script.getTimeMs();
-          waitUntil(
-              simulation,
-              () ->
-                  workload.getCompletions().stream()
-                      .anyMatch(request -> request.certified() && request.sendTimeMs() > startMs),
-              10_000);
+          waitForNewReceipt(script);
           withholdBatches(script, List.of());
           routeClients(script, /* toCorrectHosts= */ true);
           holders.forEach(SimulatedHost::crash);
           holders.forEach(diskFault);
           simulation.cluster.getNetwork().removeFilter(fetchFilter);
           holders.forEach(SimulatedHost::restart);
-          workload.stopLoad();
-          workload.readBackWrites();
-          assertThat(workload.getPendingReadCount()).isPositive();
-          simulation.cluster.runUntil(() -> workload.getPendingReadCount() == 0, 45_000);
+          readBackWrites(script);
         });
-    assertThat(workload.getPendingReadCount())
+    assertNoPendingRead(script);
+  }
+
+  private static void waitForNewReceipt(AttackScript script) {
+    long startMs = script.getTimeMs();
+    waitUntil(
+        script.simulation,
+        () ->
+            script.simulation.workload.getCompletions().stream()
+                .anyMatch(request -> request.certified() && request.sendTimeMs() > startMs),
+        10_000);
+  }
+
+  private static void readBackWrites(AttackScript script) {
+    Workload workload = script.simulation.workload;
+    workload.stopLoad();
+    workload.readBackWrites();
+    assertThat(workload.getPendingReadCount()).isPositive();
+    script.simulation.cluster.runUntil(() -> workload.getPendingReadCount() == 0, 45_000);
+  }
+
+  private static void assertNoPendingRead(AttackScript script) {
+    assertThat(script.simulation.workload.getPendingReadCount())
         .as("certified writes that do not read back")
         .isZero();
+  }
+
+  private static List<SimulatedHost> listCorrectEndorsers(AttackScript script) {
+    LocalClusterState state = script.simulation.getClusterState();
+    return state.getRoster().getActiveDomains().stream()
+        .map(domain -> WitnessSelection.selectWitness(state, domain, 0))
+        .filter(host -> script.isCorrectHost(host) && !Views.isPlacedOn(state.getGroup(0), host))
+        .map(script.simulation.cluster::getHost)
+        .toList();
   }
 
   /** From now on, hostile hosts send batches to no correct host but {@code recipients}. */
@@ -179,6 +303,33 @@ class HostileQuorumTest {
     for (SimulatedHost host : script.simulation.cluster.getHosts()) {
       network.setClientsBlocked(
           host.getIndex(), script.isCorrectHost(host.getIndex()) != toCorrectHosts);
+    }
+  }
+
+  /** Reports wrong checkpoint roots while {@code isLying} holds, and signs right headers. */
+  private static final class WrongReporter implements Behavior {
+    private final BooleanSupplier isLying;
+    private long firstWrongHeight = Long.MAX_VALUE;
+
+    WrongReporter(BooleanSupplier isLying) {
+      this.isLying = isLying;
+    }
+
+    @Override
+    public void sendToPeer(int host, Channel channel, ByteString message, PeerMessageSink next) {
+      if (channel != Channel.SUBMISSION || !isLying.getAsBoolean()) {
+        next.acceptMessage(host, channel, message);
+        return;
+      }
+      Payload.Builder payload = Messages.parseTrusted(Payload.parser(), message).toBuilder();
+      for (CheckpointReport.Builder report : payload.getCheckpointReportsBuilderList()) {
+        firstWrongHeight = Math.min(firstWrongHeight, report.getHeight());
+        report.setStateRoot(WRONG_ROOT);
+        if (report.getStartHeight() >= firstWrongHeight) {
+          report.setStartStateRoot(WRONG_ROOT);
+        }
+      }
+      next.acceptMessage(host, channel, payload.build().toByteString());
     }
   }
 }

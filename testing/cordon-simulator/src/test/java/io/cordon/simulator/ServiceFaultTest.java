@@ -82,6 +82,17 @@ class ServiceFaultTest {
   }
 
   @Test
+  void endorsersFollowTheAbandonmentOfAFailedObject() {
+    simulation = createSimulation(Limits.DEFAULT_PARAMETERS.toBuilder(), 10, 3);
+    FailureCaseTest.runUnderLoad(
+        simulation,
+        _ -> {
+          submitAbandonment(injectFaultAndPrepareChange(25_000));
+          assertThat(getLastChangeError()).isEmpty();
+        });
+  }
+
+  @Test
   void aCertifiedHeightCannotBeAbandoned() {
     FailureCaseTest.runUnderLoad(
         simulation,

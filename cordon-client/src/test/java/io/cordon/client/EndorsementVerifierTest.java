@@ -1,0 +1,75 @@
+package io.cordon.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.cordon.fixtures.ScriptedAuthority;
+import io.cordon.fixtures.TestCluster;
+import io.cordon.protocol.Endorsements;
+import io.cordon.protocol.ResultHeaders;
+import io.cordon.protocol.Roster;
+import io.cordon.protocol.proto.HeaderSignature;
+import io.cordon.protocol.proto.Receipt;
+import io.cordon.protocol.proto.Request;
+import io.cordon.protocol.proto.ResultHeader;
+import io.cordon.protocol.proto.SignedHeader;
+import java.util.BitSet;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** With 13 domains, a receipt of three members needs two further domains. */
+class EndorsementVerifierTest {
+  private final TestCluster cluster =
+      TestCluster.newBuilder().setDomains(13, 2).setObjects(1, 3).build();
+  private final Roster roster = cluster.getRoster();
+  private final ReceiptVerifier verifier = new ReceiptVerifier(cluster.getIdentity());
+  private final Receipt receipt =
+      new ScriptedAuthority(cluster).createReceipt(Request.getDefaultInstance(), ByteString.EMPTY);
+  private final BitSet memberDomains =
+      Endorsements.collectDomains(roster, receipt.getSignaturesList());
+  private final List<Integer> otherDomains =
+      roster.getActiveDomains().stream().filter(domain -> !memberDomains.get(domain)).toList();
+  private final HeaderSignature first =
+      signEndorsement(otherDomains.get(0), 0, receipt.getHeader());
+  private final HeaderSignature second =
+      signEndorsement(otherDomains.get(1), 0, receipt.getHeader());
+
+  @Test
+  void moreThanFDomainsAreRequiredFromProtocolVersion3() {
+    assertThat(verifier.hasEnoughDomains(receipt, List.of(), roster, 2)).isTrue();
+    assertThat(verifier.hasEnoughDomains(receipt, List.of(first), roster, 3)).isFalse();
+    assertThat(verifier.hasEnoughDomains(receipt, List.of(first, second), roster, 3)).isTrue();
+  }
+
+  @Test
+  void aDomainCountsOnceAndOnlyWithAValidSignatureOfTheHeader() {
+    ResultHeader otherHeader = receipt.getHeader().toBuilder().setHeight(Long.MAX_VALUE).build();
+
+    assertThat(
+            List.of(
+                first,
+                signEndorsement(otherDomains.get(0), 1, receipt.getHeader()),
+                signEndorsement(memberDomains.nextSetBit(0), 0, receipt.getHeader()),
+                signEndorsement(otherDomains.get(1), 0, otherHeader),
+                second.toBuilder().setReplicaId(1).build(),
+                second.toBuilder().setHost(-1).build()))
+        .noneMatch(other -> verifier.hasEnoughDomains(receipt, List.of(first, other), roster, 3));
+  }
+
+  @Test
+  void anEndorsementIsNotValidAsASignedHeaderInEvidence() {
+    SignedHeader signed =
+        SignedHeader.newBuilder().setHeader(receipt.getHeader()).setSignature(first).build();
+
+    assertThat(new ResultHeaders(cluster.getIdentity()).isValidHeader(roster, signed)).isFalse();
+  }
+
+  private HeaderSignature signEndorsement(int domain, int hostIndex, ResultHeader header) {
+    int host = roster.getActiveHosts(domain).get(hostIndex);
+    List<ResultHeaders.Unsigned> unsigned =
+        List.of(ResultHeaders.Unsigned.createEndorsement(header));
+    return ResultHeaders.signHeaders(cluster.createHostSigner(host), host, unsigned)
+        .getFirst()
+        .getSignature();
+  }
+}
