@@ -10,6 +10,7 @@ import io.cordon.client.audit.HistoryAuditor;
 import io.cordon.gateway.Json;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.proto.Client;
+import io.cordon.protocol.proto.Genesis;
 import io.cordon.protocol.proto.Role;
 import java.io.IOException;
 import java.time.Instant;
@@ -25,6 +26,13 @@ import picocli.CommandLine.Mixin;
     description =
         "Download the certified management history and check P2, P3, P4 and capacity. Exits 1 on a violation.")
 final class AuditCommand implements Callable<Integer> {
+  private static final long POLL_INTERVAL_MS = 5_000;
+
+  /** Returns the history after {@link #POLL_INTERVAL_MS}. */
+  interface HistoryPoll {
+    History fetchNextHistory() throws IOException, InterruptedException;
+  }
+
   @Mixin GenesisOptions genesis;
   @Mixin ServiceOptions services;
 
@@ -33,10 +41,17 @@ final class AuditCommand implements Callable<Integer> {
   @Mixin OutputOptions output;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     try (CordonClient client = genesis.connectClient()) {
       ClientKey key = audit.loadKey(client, genesis.file).orElse(null);
-      History history = client.fetchHistory(audit.timeoutMs);
+      History history =
+          awaitConclusiveHistory(
+              client.getCluster().getGenesis(),
+              client.fetchHistory(audit.timeoutMs),
+              () -> {
+                Thread.sleep(POLL_INTERVAL_MS);
+                return client.fetchHistory(audit.timeoutMs);
+              });
       if (key != null) {
         checkAuditRole(
             client.getCluster(), history.listClients(client.getCluster().getGenesis()), key);
@@ -83,6 +98,33 @@ final class AuditCommand implements Callable<Integer> {
       output.printReport(report, lines);
       return findings.isEmpty() ? CordonCommand.EXIT_SUCCESS : CordonCommand.EXIT_FAILURE;
     }
+  }
+
+  /**
+   * Only records have active times, so the log time since the last one may be a stall. While a
+   * finding depends on that time, this polls for a later record, for as long as P4 allows.
+   */
+  static History awaitConclusiveHistory(Genesis genesis, History first, HistoryPoll poll)
+      throws IOException, InterruptedException {
+    History history = first;
+    for (long waitedMs = 0;
+        waitedMs < HistoryAuditor.REPLACEMENT_LIMIT_MS && !isConclusive(genesis, history);
+        waitedMs += POLL_INTERVAL_MS) {
+      history = poll.fetchNextHistory();
+    }
+    return history;
+  }
+
+  private static boolean isConclusive(Genesis genesis, History history) {
+    return history.records().isEmpty()
+        || countViolations(genesis, history, history.records().getLast().getLogTimeMs())
+            == countViolations(genesis, history, history.state().getLogTimeMs());
+  }
+
+  private static long countViolations(Genesis genesis, History history, long endLogTimeMs) {
+    return HistoryAuditor.auditHistory(genesis, history.records(), endLogTimeMs).stream()
+        .filter(finding -> finding.unreadyDomains().isEmpty())
+        .count();
   }
 
   /** Hosts refuse evidence to any other key, which would be reported as a violation of P3. */

@@ -6,9 +6,13 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import io.cordon.client.ClientKey;
+import io.cordon.client.History;
+import io.cordon.client.VerifiedState;
 import io.cordon.evidence.RecordVerifier;
+import io.cordon.fixtures.ScriptedAuthority;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.manager.ClusterFiles;
+import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.Role;
 import java.io.IOException;
@@ -19,7 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
-/** A wrong input of the auditor is an error, and no violation of P3. */
+/** Neither a wrong input nor the time of an audit causes a violation. */
 class AuditCommandTest {
   private static final Path FIXTURES = Path.of("../test-vectors/release-0.1.0");
 
@@ -48,6 +52,35 @@ class AuditCommandTest {
     assertThat(verifyWithoutService(file))
         .isInstanceOf(RecordChecker.UndecidedRecordException.class);
     assertThat(verifyWithoutService(file.substring(1))).isExactlyInstanceOf(IOException.class);
+  }
+
+  @Test
+  void aStallAfterTheLastRecordIsResolvedByTheNextOne() throws Exception {
+    TestCluster cluster = TestCluster.newBuilder().setDomains(7, 1).setObjects(1, 4).build();
+    ScriptedAuthority authority = new ScriptedAuthority(cluster);
+    authority.changeView(0, List.of(0, 1, 2), 1_000);
+    History afterStall = createHistory(cluster, authority, 61_000);
+    authority.changeView(0, List.of(0, 1, 2, 4), 62_000);
+    History afterJoin = createHistory(cluster, authority, 63_000);
+
+    assertThat(
+            AuditCommand.awaitConclusiveHistory(cluster.getGenesis(), afterStall, () -> afterJoin))
+        .isSameAs(afterJoin);
+    assertThat(
+            AuditCommand.awaitConclusiveHistory(cluster.getGenesis(), afterStall, () -> afterStall))
+        .isSameAs(afterStall);
+    assertThat(
+            AuditCommand.awaitConclusiveHistory(cluster.getGenesis(), afterJoin, () -> afterStall))
+        .isSameAs(afterJoin);
+  }
+
+  private static History createHistory(
+      TestCluster cluster, ScriptedAuthority authority, long logTimeMs)
+      throws InvalidMessageException {
+    return new History(
+        VerifiedState.verifyState(
+            cluster.getIdentity(), null, true, authority.certifyState(logTimeMs)),
+        authority.getHistory());
   }
 
   private static IOException verifyWithoutService(ByteString file) throws IOException {
