@@ -13,6 +13,7 @@ import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.crypto.Digests;
+import io.cordon.protocol.proto.Cause;
 import io.cordon.protocol.proto.CheckpointReport;
 import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.Payload;
@@ -130,7 +131,6 @@ class HostileQuorumTest {
       messagePattern = "certified writes that do not read back")
   void writesReadBackAfterACapturedGroupWithholdsABatchFromEveryCorrectHost() {
     AttackScript script = new AttackScript("slow", 10, 1, 4, List.of(3));
-    SimulatedNetwork network = script.simulation.cluster.getNetwork();
 
     script.runSteps(
         () -> {
@@ -138,9 +138,7 @@ class HostileQuorumTest {
           routeClients(script, /* toCorrectHosts= */ false);
           script.simulation.runForMs(4_000);
           withholdBatches(script, List.of());
-          network.addFilter(
-              (sender, _, channel, _) ->
-                  channel != Channel.ENDORSEMENT || script.isCorrectHost(sender));
+          withholdProofs(script);
           script.simulation.runForMs(4_000);
           routeClients(script, /* toCorrectHosts= */ true);
           readBackWrites(script);
@@ -173,6 +171,7 @@ class HostileQuorumTest {
               10_000);
           withholdBatches(script, List.of());
           waitForNewReceipt(script);
+          withholdProofs(script);
           endorsers.forEach(SimulatedHost::crash);
           routeClients(script, /* toCorrectHosts= */ true);
           simulation.cluster.getNetwork().removeFilter(evidenceFilter);
@@ -181,6 +180,10 @@ class HostileQuorumTest {
               () -> simulation.getClusterState().getRoster().getActiveDomains().size() == 7,
               15_000);
           simulation.runForMs(6_000);
+          assertThat(simulation.monitor.getLog().getRecords())
+              .flatMap(record -> record.getViewChange().getRemovalsList())
+              .as("removals by an abandonment")
+              .noneMatch(removal -> removal.getCause() == Cause.CAUSE_CHECKPOINT_VOIDED);
           endorsers.forEach(SimulatedHost::restart);
           readBackWrites(script);
         });
@@ -296,6 +299,16 @@ class HostileQuorumTest {
                     || script.isCorrectHost(sender)
                     || !script.isCorrectHost(receiver)
                     || recipients.stream().anyMatch(host -> host.getIndex() == receiver));
+  }
+
+  private static void withholdProofs(AttackScript script) {
+    script
+        .simulation
+        .cluster
+        .getNetwork()
+        .addFilter(
+            (sender, _, channel, _) ->
+                channel != Channel.ENDORSEMENT || script.isCorrectHost(sender));
   }
 
   private static void routeClients(AttackScript script, boolean toCorrectHosts) {

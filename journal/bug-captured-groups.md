@@ -1,0 +1,67 @@
+# A captured group could certify a wrong result
+
+Models found this while designing the system, and documented it as a limit. Another model that checked the documents against the promises listed it as a bug.
+
+## How it showed
+
+With 13 domains and a group of four hostile members, `forge-receipt` gave the client three wrong results on real processes, and nobody was excluded.
+
+## Cause
+
+The bound on hostile domains does not bound a group. Where q is at most f, the attacker can hold every key behind a receipt and every report behind a
+checkpoint. Audits told the client only after it had returned the result, and in six cases never.
+
+## Options
+
+| option | outcome |
+|---|---|
+| Groups with q above f | 20 copies of each object at 40 domains, not five to seven |
+| Spares that sign | Hostile ones withhold, so it needs 2f + 1 copies |
+| Await the audit | The same as requiring all n members, so one crash stops the object |
+| Accept all n signatures, and otherwise ask witnesses | Cheapest without faults. But where n is at most f, an attacker that chooses n domains still forges results. |
+| **Always require more than f domains** | Chosen. It equals the previous option where n exceeds f. |
+
+A witness needs a root that it can trust:
+
+| source of the root | outcome |
+|---|---|
+| The group's own statement | Liars invent the state, and can hang the service on it |
+| A certificate of the previous height, kept by members | It must survive restarts, transfers, restores and the removal of its signers, and upgraded objects have none |
+| The settled checkpoint | Wrong if the group has no correct member, or that is away for 5T |
+| **A checkpoint that more than f domains reported in the log** | Chosen. Members already keep its state and all later batches. |
+
+An endorser's report reuses `CheckpointReport`, because a new payload section would have changed the block limits that 0.2.0 applies. Proofs have a channel of
+their own: one can have 13 MiB, which a control connection does not carry.
+
+## Fix
+
+[Endorsements](../docs/endorsements.md), and two related rules of protocol version 3:
+
+- The votes of all n members no longer skip signature checks. A group without a correct member could have had forged requests endorsed.
+- The log abandons a batch only after every host has said that it has not endorsed it. Otherwise the group could obtain a receipt, cut off the one correct
+  endorser and have itself excluded, and the log would discard the write. The price is that one silent host blocks an abandonment until operators remove it.
+
+No undetected case gives the client a wrong result now. Their liars can still escape exclusion.
+
+## What failed
+
+The first version capped its timeouts at 2 s, and dropped waiting proofs after 2 s. Forty managers that were short of processor time had rounds of up to 1 s, and fell to about 15
+requests/s where the unchanged code had 450. Timeouts now scale with the round and the host's load, proofs wait for 10 s, and a commit's proofs and signatures share frames.
+Under a similar shortage, about nine endorsers then executed each batch, where eight are intended.
+
+Not tried: ordering a batch only once more than f domains store it. That would end the withholding of ordered batches, but doubles the votes in the log at 40 domains.
+
+## Tests
+
+`HostileQuorumTest`, `EndorsementTest`, `CheckpointEndorsementTest`, `EndorsementVerifierTest`, `TrustedChainTest` and the behavior `false-endorse`. The simulator and
+`bin/attack-matrix --captured` no longer exempt receipts without a correct signer.
+
+| real processes, 13 domains, one run each | result |
+|---|---|
+| `forge-receipt` by all four members of four groups | Three violations before the fix; none after it, and no failed request |
+| `--captured`, groups of 5: `forge-receipt`, `fork`, `covert-fork`, `wrong-reply` | No violation, and four exclusions in each. Two of 10,000 requests failed. |
+
+## Cost
+
+See [performance](../docs/performance.md#endorsements). The 40-domain run certified all 120,000 requests, with 25 signature verifications for each. It has no baseline under equal
+conditions. Requests and state pages now reach the endorsers' domains.
