@@ -42,3 +42,5 @@ With the rules on and off, three seeds each, `silent` and `withhold-replies` los
 
 - A hostile member that delivers late, as under `feign-gap`, or delays its domain's blocks by a second, is displaced without a purgatory. Its host keeps its spares unless its domain is late.
 - **Busy hosts are still displaced:** up to 12 members in a simulated run, and 32 in the first real run, both before and after. `pausesOfTwoSecondsDisplaceNoMember` is the expected failure.
+- The [review's command](review-probes.md#open-1) with `--interruption PAUSE` still fails 3 of 8 seeds, now for a displaced member, on hosts that are half busy.
+  The [one with slow standbys](simulator-cpu-model.md#the-pause-failure) passes 10 of 10.
