@@ -112,7 +112,9 @@ public final class LogClock {
 
   private void adjustTime() {
     long minimumMs = Math.max(committedTimeMs, genesis.getMinLogTimeMs());
-    long confirmedMs = Math.max(confirmedTimeMs.getAsLong(), genesis.getConfirmedTimeMs());
+    // A restore confirms only the downtime before the first commit. Its clock may be far ahead.
+    long restoreTimeMs = committedTimeMs == 0 ? genesis.getConfirmedTimeMs() : 0;
+    long confirmedMs = Math.max(confirmedTimeMs.getAsLong(), restoreTimeMs);
     long wallTimeMs = environment.getWallTimeMs();
     long nowMs = environment.getMonotonicTimeMs();
     boolean hasRecords = minimumMs > 0 || confirmedMs > 0;
