@@ -1,6 +1,7 @@
 package io.cordon.cli;
 
 import com.google.protobuf.ByteString;
+import io.cordon.cli.setup.ChangeReader;
 import io.cordon.client.CordonClient;
 import io.cordon.client.History;
 import io.cordon.client.VerifiedState;
@@ -18,7 +19,9 @@ import io.cordon.protocol.proto.OperatorChange;
 import io.cordon.protocol.proto.Standing;
 import io.cordon.protocol.proto.View;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -59,6 +62,7 @@ final class ChangeChecks {
   }
 
   void checkChange(CordonClient client, History history, OperatorChange change) throws IOException {
+    checkSeparateActivation(change);
     Map<Integer, HostStatus> statuses = client.queryHosts(HOST_TIMEOUT_MS);
     try {
       RetiredKeys.checkChange(client.getCluster().getGenesis(), change);
@@ -80,6 +84,9 @@ final class ChangeChecks {
             status -> status.getServiceJarDigestsList().contains(digest),
             "jar " + Digests.formatHex(digest) + " in their services directory");
       }
+      if (action.hasConfirmTimeMs()) {
+        checkConfirmedTime(action.getConfirmTimeMs(), roster, statuses);
+      }
       if (action.hasSetProtocolVersion()) {
         int version = action.getSetProtocolVersion();
         if (version > Limits.MAX_PROTOCOL_VERSION) {
@@ -91,6 +98,42 @@ final class ChangeChecks {
             status -> status.getMaxProtocolVersion() >= version,
             "a release with protocol version " + version);
       }
+    }
+  }
+
+  static void checkSeparateActivation(OperatorChange change) {
+    if (change.getActionsCount() > 1
+        && change.getActionsList().stream().anyMatch(OperatorAction::hasSetProtocolVersion)) {
+      throw new IllegalArgumentException(
+          "set_protocol_version must be the only action, because the others would follow the previous version's rules; apply it first");
+    }
+  }
+
+  /** Compares the time with the median of the domains' clocks, as this machine's may be wrong. */
+  static void checkConfirmedTime(long timeMs, Roster roster, Map<Integer, HostStatus> statuses)
+      throws IOException {
+    Map<Integer, Long> clocksByDomain = new HashMap<>();
+    statuses.forEach(
+        (host, status) -> {
+          if (status.getLogTimeMs() > 0) {
+            clocksByDomain.merge(
+                roster.getDomainOf(host),
+                status.getLogTimeMs() + status.getClockOffsetMs(),
+                Math::max);
+          }
+        });
+    if (clocksByDomain.isEmpty()) {
+      throw new IOException("confirm_time cannot be checked: no host reported its clock");
+    }
+    long medianMs =
+        clocksByDomain.values().stream().sorted().toList().get(clocksByDomain.size() / 2);
+    if (timeMs - ChangeReader.MAX_CONFIRMATION_LEAD.toMillis() > medianMs) {
+      throw new IOException(
+          "confirm_time is %s, expected at most %d hours after the hosts' clocks, %s; correct this machine's clock or theirs"
+              .formatted(
+                  Instant.ofEpochMilli(timeMs),
+                  ChangeReader.MAX_CONFIRMATION_LEAD.toHours(),
+                  Instant.ofEpochMilli(medianMs)));
     }
   }
 

@@ -1,17 +1,21 @@
 package io.cordon.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.Limits;
+import io.cordon.protocol.Roster;
 import io.cordon.protocol.files.JsonFiles;
 import io.cordon.protocol.proto.GroupTransition;
 import io.cordon.protocol.proto.HostStatus;
+import io.cordon.protocol.proto.OperatorChange;
 import io.cordon.protocol.proto.SignedOperatorChange;
 import io.cordon.protocol.proto.View;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -35,6 +39,29 @@ class ChangeInputsTest {
     assertThat(transitions.getTargetCount(view.build())).isEqualTo(5);
     assertThat(transitions.getTargetCount(view.setObject(1).build())).isEqualTo(4);
     assertThat(transitions.listFormerHosts(0)).containsExactly(1);
+  }
+
+  @Test
+  void aProtocolVersionIsActivatedByAChangeOfItsOwn() {
+    OperatorChange.Builder change = OperatorChange.newBuilder();
+    change.addActionsBuilder().setSetProtocolVersion(3);
+    ChangeChecks.checkSeparateActivation(change.build());
+    change.addActionsBuilder().getSetServiceBuilder().setName("prescriptions");
+    assertThatThrownBy(() -> ChangeChecks.checkSeparateActivation(change.build()))
+        .hasMessageContaining("set_protocol_version must be the only action");
+  }
+
+  @Test
+  void aConfirmedTimeIsAtMostADayAfterTheClocksOfMostDomains() throws IOException {
+    long dayMs = 86_400_000;
+    Roster roster = TestCluster.newBuilder().setDomains(4, 1).build().getRoster();
+    HostStatus correct =
+        HostStatus.newBuilder().setLogTimeMs(10 * dayMs).setClockOffsetMs(5 * dayMs).build();
+    HostStatus ahead = correct.toBuilder().setClockOffsetMs(1_000 * dayMs).build();
+    Map<Integer, HostStatus> statuses = Map.of(0, correct, 1, correct, 2, correct, 3, ahead);
+    ChangeChecks.checkConfirmedTime(16 * dayMs, roster, statuses);
+    assertThatThrownBy(() -> ChangeChecks.checkConfirmedTime(16 * dayMs + 1, roster, statuses))
+        .hasMessageContaining("24 hours after the hosts' clocks");
   }
 
   @Test

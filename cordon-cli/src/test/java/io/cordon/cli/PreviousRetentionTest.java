@@ -18,7 +18,8 @@ class PreviousRetentionTest {
   private static final OperatorChange CHANGE =
       OperatorChange.newBuilder()
           .addActions(
-              OperatorAction.newBuilder().setSetService(ServiceVersion.getDefaultInstance()))
+              OperatorAction.newBuilder()
+                  .setSetService(ServiceVersion.newBuilder().setName(PrescriptionService.NAME)))
           .build();
 
   private final Standing.Builder standing =
@@ -39,6 +40,18 @@ class PreviousRetentionTest {
         .isEqualTo(Duration.ofDays(365).toMillis());
     standing.setProtocolVersion(2);
     assertThat(prepareChange(false)).isEqualTo(CHANGE);
+  }
+
+  @Test
+  void aLongerRetentionUnderProtocolVersion2NeedsForce() {
+    Standing active = standing.setProtocolVersion(2).build();
+    OperatorChange.Builder change = CHANGE.toBuilder();
+    change.getActionsBuilder(0).getSetServiceBuilder().setRevision(1);
+    ServiceCatalog services = new ServiceCatalog(null);
+    assertThatThrownBy(() -> PreviousRetention.addToChange(change.build(), active, services, false))
+        .hasMessageContaining("set_protocol_version: 3");
+    assertThat(PreviousRetention.addToChange(change.build(), active, services, true))
+        .isEqualTo(change.build());
   }
 
   @Test

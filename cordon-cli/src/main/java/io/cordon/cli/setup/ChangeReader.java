@@ -42,7 +42,7 @@ public final class ChangeReader {
   }
 
   /** Log time follows any wall clock up to a confirmed time, so that time must be near. */
-  private static final Duration MAX_CONFIRMATION_LEAD = Duration.ofHours(24);
+  public static final Duration MAX_CONFIRMATION_LEAD = Duration.ofHours(24);
 
   private final CurrentState current;
   private final OperatorChange.Builder change = OperatorChange.newBuilder();
