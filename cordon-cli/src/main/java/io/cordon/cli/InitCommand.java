@@ -21,7 +21,7 @@ final class InitCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     NewClusterReport.printCluster(
         ClusterInitializer.initializeCluster(
-            clusterOptions.readSpec(), destination.getEmptyDirectory()),
+            clusterOptions.readSpec(/* readsService= */ true), destination.getEmptyDirectory()),
         output);
     return CordonCommand.EXIT_SUCCESS;
   }

@@ -17,8 +17,8 @@ final class NewClusterOptions {
       description = "Without --spec: the first of two ports per host. Default: a free range.")
   @Nullable Integer basePort;
 
-  ClusterSpec readSpec() throws IOException {
-    ClusterSpec spec = specOptions.readSpec();
+  ClusterSpec readSpec(boolean readsService) throws IOException {
+    ClusterSpec spec = specOptions.readSpec(readsService);
     if (specOptions.specFile == null) {
       spec.setLoopbackPorts(
           basePort != null ? basePort : LoopbackPorts.findFreeRange(2 * spec.getHostCount()));

@@ -52,7 +52,7 @@ final class PlanCommand implements Callable<Integer> {
     Genesis genesis =
         genesisFile != null
             ? ClusterFiles.readIdentity(genesisFile).getGenesis()
-            : GenesisBuilder.buildGenesis(specOptions.readSpec()).genesis();
+            : GenesisBuilder.buildGenesis(specOptions.readSpec(/* readsService= */ true)).genesis();
     Roster roster = new Roster(genesis.getMembership());
     if (coalitionSize != null && (coalitionSize < 1 || coalitionSize > roster.getDomainCount())) {
       throw new IllegalArgumentException(

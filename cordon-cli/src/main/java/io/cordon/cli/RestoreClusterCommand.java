@@ -51,7 +51,7 @@ final class RestoreClusterCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Path outputDirectory = destination.getEmptyDirectory();
     ClusterIdentity source = genesis.readIdentity();
-    ClusterSpec spec = clusterOptions.readSpec();
+    ClusterSpec spec = clusterOptions.readSpec(/* readsService= */ false);
     if (spec.getObjectCount() != source.getObjectCount()) {
       throw new IllegalArgumentException(
           "the new cluster has %d objects, expected the backup's %d, by which keys are routed"

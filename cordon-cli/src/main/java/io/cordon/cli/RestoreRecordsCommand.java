@@ -35,7 +35,7 @@ final class RestoreRecordsCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Path outputDirectory = destination.getEmptyDirectory();
-    ClusterSpec spec = clusterOptions.readSpec();
+    ClusterSpec spec = clusterOptions.readSpec(/* readsService= */ true);
     // Refuses an invalid spec before the file is read.
     GenesisBuilder.buildGenesis(spec);
 

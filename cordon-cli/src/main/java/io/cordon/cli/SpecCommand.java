@@ -1,12 +1,16 @@
 package io.cordon.cli;
 
+import com.google.protobuf.ByteString;
 import io.cordon.cli.backup.BackupDirectory;
 import io.cordon.cli.setup.CertifiedSpec;
 import io.cordon.client.CordonClient;
 import io.cordon.client.History;
 import io.cordon.client.VerifiedState;
 import io.cordon.gateway.Json;
+import io.cordon.manager.ServiceCatalog;
+import io.cordon.manager.ServiceJar;
 import io.cordon.protocol.ClusterIdentity;
+import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.files.DurableFiles;
 import io.cordon.protocol.proto.Genesis;
 import java.io.IOException;
@@ -59,7 +63,10 @@ final class SpecCommand {
                   .omitLostObjects(new BackupDirectory(cluster, backupDirectory))
                   .readNewestSnapshot()
                   .describeCluster(cluster.getGenesis());
-      DurableFiles.writePrivateFile(specFile, spec.formatYaml().getBytes(StandardCharsets.UTF_8));
+      DurableFiles.writePrivateFile(
+          specFile,
+          spec.formatYaml(findJarFile(spec.service().getJarDigest()))
+              .getBytes(StandardCharsets.UTF_8));
       int domainCount = spec.listTrustedDomains().size();
       output.printReport(
           Json.createObject().put("file", specFile.toString()).put("domain_count", domainCount),
@@ -67,6 +74,20 @@ final class SpecCommand {
               "Wrote %s with the %d domains that are neither excluded nor removed."
                   .formatted(specFile, domainCount)));
       return CordonCommand.EXIT_SUCCESS;
+    }
+
+    /** A missing jar gets the path at which init installs it. */
+    private @Nullable Path findJarFile(ByteString digest) {
+      if (digest.isEmpty()) {
+        return null;
+      }
+      Path directory = genesis.file.resolveSibling(ServiceCatalog.DIRECTORY_NAME);
+      return new ServiceCatalog(directory)
+          .listJars().stream()
+              .filter(jar -> jar.getDigest().equals(digest))
+              .map(ServiceJar::getFile)
+              .findFirst()
+              .orElse(directory.resolve(Digests.formatHex(digest) + ".jar"));
     }
 
     private CertifiedSpec fetchSpec() throws IOException {

@@ -61,12 +61,12 @@ final class SpecOptions {
         .anyMatch(Objects::nonNull);
   }
 
-  ClusterSpec readSpec() throws InvalidFileException {
+  ClusterSpec readSpec(boolean readsService) throws InvalidFileException {
     if (specFile != null) {
       if (hasCountOptions()) {
         throw new IllegalArgumentException("--spec cannot be combined with the count options");
       }
-      return SpecReader.readSpec(specFile);
+      return SpecReader.readSpec(specFile, readsService);
     }
     if (domainCount == null) {
       throw new IllegalArgumentException("either --spec or --domains is required");

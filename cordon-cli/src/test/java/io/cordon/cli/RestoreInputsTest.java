@@ -102,6 +102,22 @@ class RestoreInputsTest {
   }
 
   @Test
+  void anExportOfAJarIsNotImportedUnderTheBuiltInServiceOfThatName() throws IOException {
+    String digest = "ab".repeat(32);
+    Files.writeString(
+        exportFile,
+        Files.readString(exportFile).replaceFirst("(service_jar_digest.:.)", "$1" + digest));
+    assertThat(runRestore("records", spec).assertExitCode(2).error()).contains(digest);
+  }
+
+  @Test
+  void aRestoreOfABackupDoesNotNeedTheJarOfTheSpec() throws IOException {
+    String withJar = spec.replace("service:\n", "service:\n  jar: missing.jar\n");
+    assertThat(runRestore("records", withJar).assertExitCode(2).error()).contains("missing.jar");
+    runRestore("cluster", withJar).assertExitCode(0);
+  }
+
+  @Test
   void hostsWithGeneratedKeysAreAccepted() {
     runCommand(
             "restore records --domains 4 --objects 2 --replicas 4 --output %s %s",

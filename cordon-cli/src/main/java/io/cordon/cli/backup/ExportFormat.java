@@ -21,7 +21,7 @@ import java.util.zip.CRC32C;
 
 /** The lines of an export. docs/backup.md defines them. */
 public final class ExportFormat {
-  /** Version 1 has no keys in its header, and no checksums. */
+  /** Version 1 has no keys or jar digest in its header, and no checksums. */
   static final int FORMAT_VERSION = 2;
 
   static final String KIND = "kind";

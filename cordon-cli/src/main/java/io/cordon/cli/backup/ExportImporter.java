@@ -11,6 +11,7 @@ import io.cordon.execution.ObjectState;
 import io.cordon.execution.OfflineObject;
 import io.cordon.execution.ServiceEntries.HashedEntry;
 import io.cordon.gateway.Json;
+import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.proto.Client;
 import java.util.HexFormat;
 import java.util.List;
@@ -106,7 +107,7 @@ final class ExportImporter implements LineImporter {
         "The clients are those of the export, not of the spec; existing client keys stay valid.");
     if (formatVersion == 1) {
       progress.accept(
-          "An export of format_version 1 lists no retired key, so the spec's hosts and operators are not checked; export the backup again to check them.");
+          "An export of format_version 1 lists no retired key and no jar, so the spec's hosts, operators and jar are not checked; export the backup again to check them.");
     }
   }
 
@@ -119,6 +120,7 @@ final class ExportImporter implements LineImporter {
     }
     if (formatVersion > 1) {
       ExportFormat.removeKeys(line).applyToSpec(clusterSpec, hasNewOperators);
+      checkJarDigest(removeField(line, "service_jar_digest", String.class));
     }
     String service = removeField(line, "service", String.class);
     if (!service.equals(codec.getServiceName())) {
@@ -134,6 +136,16 @@ final class ExportImporter implements LineImporter {
     removeField(line, "cluster_id", String.class);
     logTimeMs = removeLong(line, "log_time_ms");
     exportedObjectCount = removeLong(line, "object_count");
+  }
+
+  /** Jars with other rules can have the same service name, even that of a built-in service. */
+  private void checkJarDigest(String exportedDigest) {
+    String digest = Digests.formatHex(clusterSpec.getService().version().getJarDigest());
+    if (!digest.equalsIgnoreCase(exportedDigest)) {
+      throw new IllegalArgumentException(
+          "service_jar_digest is '%s', but the spec's service has '%s' ('' is the built-in service); give the spec the exported cluster's service, as 'cordon spec export' does"
+              .formatted(exportedDigest, digest));
+    }
   }
 
   private void addClient(Client client) {

@@ -63,6 +63,7 @@ public final class RecordExporter {
               .put("log_time_ms", snapshot.getStatement().getLogTimeMs())
               .put("object_count", objectCount)
               .put("service", codec.getServiceName())
+              .put("service_jar_digest", Digests.formatHex(service.version().getJarDigest()))
               .put("retention_ms", retentionMs.orElse(0))
               .setAll(
                   ExportFormat.formatKeys(

@@ -9,6 +9,7 @@ import io.cordon.protocol.proto.ObjectSpec;
 import io.cordon.protocol.proto.OperatorAction;
 import io.cordon.protocol.proto.OperatorPolicy;
 import io.cordon.protocol.proto.ServiceVersion;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.LinkedHashMap;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.yaml.snakeyaml.DumperOptions;
 import org.yaml.snakeyaml.Yaml;
 
@@ -36,8 +38,11 @@ public record CertifiedSpec(
     ServiceVersion service,
     List<Integer> replicaCounts,
     List<Integer> pendingExclusions) {
-  /** Returns a spec that keeps every current key. Excluded domains are left out. */
-  public String formatYaml() {
+  /**
+   * Returns a spec that keeps every current key. Excluded domains are left out. {@code jarFile} is
+   * the service's jar, or null for a built-in service.
+   */
+  public String formatYaml(@Nullable Path jarFile) {
     Map<String, Object> spec = new LinkedHashMap<>();
     spec.put("name", genesis.getName());
     spec.put("objects", genesis.getObjectsCount());
@@ -51,9 +56,7 @@ public record CertifiedSpec(
             .map(domain -> roster.getDomain(domain).getName())
             .toList());
     spec.put("operators", describeOperators());
-    if (service.getJarDigest().isEmpty()) {
-      spec.put("service", describeService());
-    }
+    spec.put("service", describeService(jarFile));
     spec.put("parameters", describeParameters());
     spec.put("domains", listTrustedDomains().stream().map(this::describeDomain).toList());
     DumperOptions options = new DumperOptions();
@@ -107,12 +110,17 @@ public record CertifiedSpec(
     return fields;
   }
 
-  private Map<String, Object> describeService() {
+  private Map<String, Object> describeService(@Nullable Path jarFile) {
     Map<String, String> settings = new LinkedHashMap<>();
     service
         .getSettingsList()
         .forEach(setting -> settings.put(setting.getName(), setting.getValue()));
-    return new TreeMap<>(Map.of("name", service.getName(), "settings", settings));
+    Map<String, Object> fields =
+        new TreeMap<>(Map.of("name", service.getName(), "settings", settings));
+    if (jarFile != null) {
+      fields.put("jar", jarFile.toAbsolutePath().toString());
+    }
+    return fields;
   }
 
   private Map<String, Object> describeParameters() {

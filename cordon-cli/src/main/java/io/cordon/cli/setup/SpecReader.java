@@ -52,6 +52,11 @@ public final class SpecReader {
   }
 
   public static ClusterSpec readSpec(Path file) throws InvalidFileException {
+    return readSpec(file, /* readsService= */ true);
+  }
+
+  /** Unless {@code readsService}, the service is the default, and the spec's jar need not exist. */
+  public static ClusterSpec readSpec(Path file, boolean readsService) throws InvalidFileException {
     SpecReader reader = new SpecReader(SpecFiles.readYaml(file));
     reader.root.checkKeys(ROOT_KEYS);
     try {
@@ -59,7 +64,9 @@ public final class SpecReader {
       reader.readDomains();
       reader.readClients();
       reader.readOperators();
-      reader.readService();
+      if (readsService) {
+        reader.readService();
+      }
       reader.readParameters();
     } catch (IllegalArgumentException e) {
       throw new InvalidFileException(file, String.valueOf(e.getMessage()));

@@ -49,7 +49,7 @@ class CertifiedSpecTest {
     for (int domain = 0; domain < 2; domain++) {
       state.getDomainsBuilder(3).addAccusationsBuilder().getCorroboratorBuilder().setDomain(domain);
     }
-    assertThat(describeCluster().formatYaml()).contains("d02-h00").doesNotContain("d03-h00");
+    assertThat(describeCluster().formatYaml(null)).contains("d02-h00").doesNotContain("d03-h00");
     assertThat(describeCluster().collectKeys().retiredKeys())
         .contains(state.getMembership().getHosts(3).getPublicKey());
   }
@@ -77,7 +77,7 @@ class CertifiedSpecTest {
         .setValue("5");
     ClusterSpec spec =
         SpecReader.readSpec(
-            Files.writeString(directory.resolve("spec.yaml"), describeCluster().formatYaml()));
+            Files.writeString(directory.resolve("spec.yaml"), describeCluster().formatYaml(null)));
     assertThat(spec.getService().findRetentionMs()).hasValue(5);
 
     describeCluster().collectKeys().applyToSpec(spec, /* hasNewOperators= */ false);
