@@ -101,6 +101,7 @@ final class DrainCommand implements Callable<Integer> {
 
   private List<String> waitForHosts(CordonClient client, List<Integer> hosts)
       throws IOException, InterruptedException {
+    client.fetchStatusFromQuorum(QUERY_TIMEOUT_MS);
     long startTimeMs = client.getMaxLogTimeMs();
     long endNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMs);
     List<String> previous = List.of();

@@ -121,6 +121,10 @@ final class ClientLoop implements ClientEnvironment, ClientTransport.Listener {
         .whenComplete((_, _) -> calls.remove(callId));
   }
 
+  long getReceivedBytes(int host) {
+    return transport.getReceivedBytes(host);
+  }
+
   /** Blocks until no audit is open or the loop is closed, so the loop itself must not call it. */
   void awaitAudits() {
     CompletableFuture<Boolean> finished = new CompletableFuture<>();

@@ -22,14 +22,17 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -45,8 +48,11 @@ final class ClusterQueries {
   /** A host's reply, or null with the reason. */
   record Reply(int host, @Nullable ManagerMessage message, String error) {}
 
-  private static final long CALL_TIMEOUT_MS = 5_000;
+  static final long CALL_TIMEOUT_MS = 5_000;
   private static final long GROUP_INTERVAL_MS = 500;
+
+  /** The transport closes a connection whose frame is incomplete for this long. */
+  private static final long MAX_TRANSFER_MS = 30_000;
 
   /** After a recent state, slower standbys get this long to offer a newer one. */
   private static final long STRAGGLER_WAIT_MS = 200;
@@ -57,11 +63,21 @@ final class ClusterQueries {
   private final ClusterIdentity cluster;
   private final LogTimeEstimator logTime;
   private final HostCaller caller;
+  private final IntToLongFunction receivedBytes;
   private volatile @Nullable VerifiedState newestState;
   private volatile @Nullable VerifiedState newestDetailedState;
   private volatile @Nullable History knownOperatorChanges;
 
   ClusterQueries(ClusterIdentity cluster, LogTimeEstimator logTime, HostCaller caller) {
+    this(cluster, logTime, caller, _ -> 0);
+  }
+
+  ClusterQueries(
+      ClusterIdentity cluster,
+      LogTimeEstimator logTime,
+      HostCaller caller,
+      IntToLongFunction receivedBytes) {
+    this.receivedBytes = receivedBytes;
     this.logTime = logTime;
     this.cluster = cluster;
     this.caller = caller;
@@ -106,6 +122,13 @@ final class ClusterQueries {
 
   /** Asks f + 1 more domains at a time, until one has a recent state or all standbys were asked. */
   VerifiedState fetchState(Deadline deadline) throws IOException {
+    return fetchState(deadline, /* needsQuorum= */ false);
+  }
+
+  /**
+   * If {@code needsQuorum}, a recent state ends the query only once 2f + 1 domains have answered.
+   */
+  VerifiedState fetchState(Deadline deadline, boolean needsQuorum) throws IOException {
     Deque<Integer> unasked = new ArrayDeque<>(shuffleStandbys());
     VerifiedState known = newestState;
     StateQuery query = VerifiedState.createQuery(cluster, known, true);
@@ -114,13 +137,14 @@ final class ClusterQueries {
     Deadline endDeadline = deadline;
     Deadline nextGroupDeadline = new Deadline(0);
     int outstandingCount = 0;
-    boolean answered = false;
+    Set<Integer> answeredDomains = new HashSet<>();
     String lastError = "no reply";
     while (!endDeadline.hasPassed() && outstandingCount + unasked.size() > 0) {
       if (outstandingCount == 0 || nextGroupDeadline.hasPassed()) {
         for (int i = 0; i <= getRoster().getMaxFaulty() && !unasked.isEmpty(); i++) {
           ClientMessage.Builder call = ClientMessage.newBuilder().setStateQuery(query);
-          startCall(unasked.removeFirst(), call, ReplyCase.STATE, deadline, replies);
+          startCall(
+              unasked.removeFirst(), call, ReplyCase.STATE, deadline, /* transferMs= */ 0, replies);
           outstandingCount++;
         }
         nextGroupDeadline = deadline.limitTo(GROUP_INTERVAL_MS);
@@ -135,11 +159,12 @@ final class ClusterQueries {
             VerifiedState.verifyState(
                 cluster, known, true, requireMessage(reply).getState(), newestState);
         adoptState(state);
-        answered = true;
+        answeredDomains.add(getRoster().getDomainOf(reply.host()));
         long ageMs = requireMessage(reply).getState().getAgeMs();
         long roundTripMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs);
         if (logTime.addReport(reply.host(), state, ageMs, roundTripMs)
-            && state.isRecent(getParameters(), getLogTimeMs())) {
+            && state.isRecent(getParameters(), getLogTimeMs())
+            && (!needsQuorum || answeredDomains.size() > 2 * getRoster().getMaxFaulty())) {
           unasked.clear();
           endDeadline = endDeadline.limitTo(STRAGGLER_WAIT_MS);
         }
@@ -147,7 +172,7 @@ final class ClusterQueries {
         lastError = describeError(reply.host(), e);
       }
     }
-    if (!answered) {
+    if (answeredDomains.isEmpty()) {
       throw new IOException("no standby returned a certified state; last error: " + lastError);
     }
     VerifiedState newest = Objects.requireNonNull(newestDetailedState);
@@ -215,7 +240,8 @@ final class ClusterQueries {
       ReplyCase expectedReply,
       Deadline deadline) {
     BlockingQueue<Reply> replies = new LinkedBlockingQueue<>();
-    hosts.forEach(host -> startCall(host, message, expectedReply, deadline, replies));
+    hosts.forEach(
+        host -> startCall(host, message, expectedReply, deadline, /* transferMs= */ 0, replies));
     return replies;
   }
 
@@ -225,6 +251,32 @@ final class ClusterQueries {
       throws InvalidMessageException, InterruptedIOException {
     Reply reply = deadline.pollQueue(callHosts(List.of(host), message, expectedReply, deadline));
     return requireMessage(reply == null ? new Reply(host, null, "no reply in time") : reply);
+  }
+
+  /**
+   * As {@link #callHost}, for a large reply. The bytes that arrive from the host extend the timeout
+   * by their duration on the slowest supported link, up to {@link #MAX_TRANSFER_MS}.
+   */
+  ManagerMessage downloadFromHost(
+      int host, ClientMessage.Builder message, ReplyCase expectedReply, Deadline deadline)
+      throws InvalidMessageException, InterruptedIOException {
+    BlockingQueue<Reply> replies = new LinkedBlockingQueue<>();
+    long countedBytes = getReceivedBytes(host);
+    startCall(host, message, expectedReply, deadline, MAX_TRANSFER_MS, replies);
+    Reply reply = deadline.limitTo(CALL_TIMEOUT_MS).pollQueue(replies);
+    while (reply == null) {
+      long newBytes = getReceivedBytes(host) - countedBytes;
+      if (newBytes < MaintenanceCalls.MIN_BYTES_PER_MS) {
+        throw new InvalidMessageException("no reply in time");
+      }
+      countedBytes += newBytes;
+      reply = new Deadline(newBytes / MaintenanceCalls.MIN_BYTES_PER_MS).pollQueue(replies);
+    }
+    return requireMessage(reply);
+  }
+
+  long getReceivedBytes(int host) {
+    return receivedBytes.applyAsLong(host);
   }
 
   String describeError(int host, InvalidMessageException error) {
@@ -237,12 +289,13 @@ final class ClusterQueries {
       ClientMessage.Builder call,
       ReplyCase expectedReply,
       Deadline deadline,
+      long transferMs,
       BlockingQueue<Reply> replies) {
     Deadline callDeadline = deadline.limitTo(CALL_TIMEOUT_MS);
     // A retry runs on another thread, and builders are not thread-safe.
     ClientMessage repeatedCall = call.build();
     caller
-        .callHost(host, getRoster().getHost(host), call, callDeadline.getRemainingMs())
+        .callHost(host, getRoster().getHost(host), call, callDeadline.getRemainingMs() + transferMs)
         .whenComplete(
             (message, failure) -> {
               if (failure != null) {
@@ -258,6 +311,7 @@ final class ClusterQueries {
                                 repeatedCall.toBuilder(),
                                 expectedReply,
                                 callDeadline,
+                                transferMs,
                                 replies));
               } else if (message.getReplyCase() != expectedReply) {
                 replies.add(new Reply(host, null, Refusals.describeReply(message)));

@@ -91,7 +91,8 @@ public final class CordonClient implements AutoCloseable {
             cluster,
             logTime,
             (host, endpoint, message, timeoutMs) ->
-                loops.getFirst().callHost(host, endpoint, message, timeoutMs));
+                loops.getFirst().callHost(host, endpoint, message, timeoutMs),
+            host -> loops.getFirst().getReceivedBytes(host));
     ReceiptVerifier verifier = new ReceiptVerifier(cluster);
     for (int i = 0; i < Math.max(1, options.threadCount() / WORKERS_PER_LOOP); i++) {
       loops.add(
@@ -165,7 +166,10 @@ public final class CordonClient implements AutoCloseable {
     return logTime.getLogTimeMs();
   }
 
-  /** Returns a log time that is after every commit so far. Call it after {@link #fetchStatus}. */
+  /**
+   * Returns a log time that is after every commit so far. Call it after {@link
+   * #fetchStatusFromQuorum}.
+   */
   public long getMaxLogTimeMs() {
     return logTime.getLogTimeMs() + LogTimeEstimator.TOLERANCE_MS;
   }
@@ -267,6 +271,14 @@ public final class CordonClient implements AutoCloseable {
   /** Returns the newest certified state, with details. It is old if the log is stalled. */
   public VerifiedState fetchStatus(long timeoutMs) throws IOException {
     return queries.fetchState(new Deadline(timeoutMs));
+  }
+
+  /**
+   * As {@link #fetchStatus}, but waits for 2f + 1 domains unless too many fail, so that a wrong
+   * local clock and one old state cannot decide the estimate of log time.
+   */
+  public VerifiedState fetchStatusFromQuorum(long timeoutMs) throws IOException {
+    return queries.fetchState(new Deadline(timeoutMs), /* needsQuorum= */ true);
   }
 
   /** Downloads the management history of the newest certified state. */

@@ -53,7 +53,8 @@ final class ExclusionExporter {
   }
 
   private VerifiableRecord fetchRecord(
-      EpochChain chain, DomainExclusion exclusion, Deadline deadline) throws IOException {
+      EpochChain chain, DomainExclusion exclusion, Deadline initialDeadline) throws IOException {
+    Deadline deadline = initialDeadline;
     Map<Integer, ByteString> digestsByDomain = new HashMap<>();
     for (Corroborator corroborator : exclusion.details().getCorroboratorsList()) {
       digestsByDomain.put(corroborator.getDomain(), corroborator.getEvidenceDigest());
@@ -74,6 +75,7 @@ final class ExclusionExporter {
       if (deadline.hasPassed()) {
         break;
       }
+      long remainingMs = deadline.getRemainingMs();
       try {
         VerifiableRecord record =
             VerifiableRecord.newBuilder()
@@ -90,6 +92,10 @@ final class ExclusionExporter {
         throw new InvalidMessageException("its evidence does not verify");
       } catch (InvalidMessageException e) {
         lastError = queries.describeError(host, e);
+        // A source that sends slowly uses no more of the timeout than a silent one.
+        deadline =
+            new Deadline(
+                Math.max(deadline.getRemainingMs(), remainingMs - ClusterQueries.CALL_TIMEOUT_MS));
       }
     }
     throw new IOException(
@@ -115,7 +121,9 @@ final class ExclusionExporter {
             .setEvidenceQuery(
                 EvidenceQuery.newBuilder().setRequest(request).setSignature(signature));
     Evidence evidence =
-        queries.callHost(host, query, ManagerMessage.ReplyCase.EVIDENCE, deadline).getEvidence();
+        queries
+            .downloadFromHost(host, query, ManagerMessage.ReplyCase.EVIDENCE, deadline)
+            .getEvidence();
     if (!MessageDigests.hashEvidence(evidence).equals(digest)) {
       throw new InvalidMessageException("evidence does not match the corroborated digest");
     }

@@ -73,10 +73,11 @@ final class HistoryDownload {
     Deadline deadline = initialDeadline;
     long sourceTimeoutMs = deadline.getRemainingMs() / SOURCES_PER_TIMEOUT;
     String lastError = "timeout";
-    for (int host : queries.shuffleStandbys()) {
-      if (deadline.hasPassed()) {
-        break;
-      }
+    Deque<Integer> sources = new ArrayDeque<>(queries.shuffleStandbys());
+    while (!sources.isEmpty() && !deadline.hasPassed()) {
+      int host = sources.removeFirst();
+      long initialEndSequence = endSequence;
+      long rangeDurationMs = 0;
       Deadline sourceDeadline = deadline.limitTo(sourceTimeoutMs);
       try {
         while (!endDigest.equals(prefix.getHistoryDigest())) {
@@ -85,13 +86,23 @@ final class HistoryDownload {
             prefix = emptyPrefix;
             prefixRecords = List.of();
           }
-          long extensionMs = downloadRange(host, sourceDeadline) / EXPECTED_BYTES_PER_MS;
-          deadline = deadline.extendBy(extensionMs);
-          sourceDeadline = sourceDeadline.extendBy(extensionMs);
+          long remainingMs = sourceDeadline.getRemainingMs();
+          if (remainingMs < rangeDurationMs) {
+            // An abandoned page would share the link with that of the next source.
+            throw new InvalidMessageException("timeout before record %d", endSequence);
+          }
+          long byteCount = downloadRange(host, sourceDeadline);
+          rangeDurationMs = remainingMs - sourceDeadline.getRemainingMs();
+          deadline = deadline.extendBy(byteCount / MaintenanceCalls.MIN_BYTES_PER_MS);
+          sourceDeadline = sourceDeadline.extendBy(byteCount / EXPECTED_BYTES_PER_MS);
         }
         return Stream.concat(prefixRecords.stream(), records.stream()).toList();
       } catch (InvalidMessageException e) {
         lastError = queries.describeError(host, e);
+        if (endSequence < initialEndSequence) {
+          // The slow link may be this client's own.
+          sources.addLast(host);
+        }
       }
     }
     throw new IOException("no standby returned the certified history; last error: " + lastError);

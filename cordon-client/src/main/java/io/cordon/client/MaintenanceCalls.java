@@ -22,6 +22,9 @@ import java.util.List;
 
 /** Signed calls to one host. A failure names the host and its reason. It is thread-safe. */
 public final class MaintenanceCalls {
+  /** The slowest supported link, 512 kbit/s. A backup's four parallel chunks then take 33 s. */
+  public static final int MIN_BYTES_PER_MS = 64;
+
   private static final long CALL_TIMEOUT_MS = 5_000;
   private static final long QUERY_LIFETIME_MS = 10_000;
 
@@ -100,6 +103,11 @@ public final class MaintenanceCalls {
     return queries.shuffleStandbys();
   }
 
+  /** Returns the bytes that {@code host} has sent so far, including incomplete replies. */
+  public long getReceivedBytes(int host) {
+    return queries.getReceivedBytes(host);
+  }
+
   private ClientMessage.Builder signBackupQuery(
       int host, ClientKey key, BackupRequest.Builder request) {
     request
@@ -120,7 +128,7 @@ public final class MaintenanceCalls {
       throw new IOException("host " + host + " is not in the known membership");
     }
     try {
-      return queries.callHost(host, call, expectedReply, new Deadline(CALL_TIMEOUT_MS));
+      return queries.downloadFromHost(host, call, expectedReply, new Deadline(CALL_TIMEOUT_MS));
     } catch (InvalidMessageException e) {
       throw new IOException(queries.describeError(host, e), e);
     }

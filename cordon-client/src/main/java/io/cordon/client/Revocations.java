@@ -20,6 +20,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Revocations {
   private static final long QUERY_TIMEOUT_MS = 5_000;
+
+  /** Each source gets a quarter, in which a page arrives at 1 Mbit/s. */
+  private static final long HISTORY_TIMEOUT_MS = 10_000;
+
   private static final long MAX_AGE_NS = TimeUnit.SECONDS.toNanos(2);
 
   /** A client's current entry, and the sequence of the record that wrote it. */
@@ -110,7 +114,7 @@ final class Revocations {
     long operatorSequence = queries.getKnownStanding().getOperatorSequence();
     Changes known = changes;
     if (operatorSequence > (known == null ? 0 : known.operatorSequence())) {
-      adoptHistory(queries.fetchOperatorChanges(new Deadline(QUERY_TIMEOUT_MS)));
+      adoptHistory(queries.fetchOperatorChanges(new Deadline(HISTORY_TIMEOUT_MS)));
     } else if (known == null && queries.findNewestState() != null) {
       changes = new Changes(Map.of(), 0);
     }

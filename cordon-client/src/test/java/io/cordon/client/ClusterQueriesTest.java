@@ -23,6 +23,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -68,6 +71,50 @@ class ClusterQueriesTest {
             });
 
     assertThat(delayedQueries.fetchState(new Deadline(20_000)).getLogTimeMs()).isEqualTo(nowMs);
+  }
+
+  @Test
+  void oneOldStateThatAgreesWithASlowClockDoesNotDecideTheLogTimeOfAQuorumQuery()
+      throws IOException {
+    long nowMs = System.currentTimeMillis();
+    long slowTimeMs = nowMs - 60_000;
+    AtomicInteger callCount = new AtomicInteger();
+    ClusterQueries slowClockQueries =
+        new ClusterQueries(
+            cluster.getIdentity(),
+            new LogTimeEstimator(() -> slowTimeMs, () -> 0),
+            (_, _, _, _) -> {
+              boolean isLagging = callCount.getAndIncrement() == 0;
+              ManagerMessage reply =
+                  ManagerMessage.newBuilder()
+                      .setState(authority.certifyState(isLagging ? slowTimeMs : nowMs))
+                      .build();
+              return new CompletableFuture<ManagerMessage>()
+                  .completeOnTimeout(reply, isLagging ? 0 : 2_000, TimeUnit.MILLISECONDS);
+            });
+    slowClockQueries.fetchState(new Deadline(20_000), /* needsQuorum= */ true);
+    assertThat(slowClockQueries.getLogTimeMs()).isEqualTo(nowMs);
+  }
+
+  @Test
+  void aDownloadOutlastsItsTimeoutOnlyWhileBytesArrive() throws Exception {
+    ManagerMessage reply = ManagerMessage.newBuilder().setEvidence(evidence).build();
+    AtomicLong receivedBytes = new AtomicLong();
+    ClusterQueries slowLinkQueries =
+        new ClusterQueries(
+            cluster.getIdentity(),
+            new LogTimeEstimator(() -> 0, () -> 0),
+            (_, _, _, timeoutMs) ->
+                new CompletableFuture<ManagerMessage>()
+                    .completeOnTimeout(reply, 2, TimeUnit.SECONDS)
+                    .orTimeout(timeoutMs, TimeUnit.MILLISECONDS),
+            host -> host == 0 ? receivedBytes.addAndGet(10_000) : 0);
+    ClientMessage.Builder call = ClientMessage.newBuilder();
+    assertThat(slowLinkQueries.downloadFromHost(0, call, reply.getReplyCase(), new Deadline(10)))
+        .isEqualTo(reply);
+    assertThatThrownBy(
+            () -> slowLinkQueries.downloadFromHost(1, call, reply.getReplyCase(), new Deadline(10)))
+        .hasMessageContaining("no reply in time");
   }
 
   @Test

@@ -74,6 +74,14 @@ class HistoryDownloadTest {
   }
 
   @Test
+  void aHistoryArrivesAtTwoMegabitsPerSecondFromEveryStandby() throws IOException {
+    enrolClients(15, "x".repeat(256 << 10));
+    queries.fetchState(new Deadline(60_000));
+    pageDelayMs = 1_000;
+    assertThat(queries.fetchHistory(new Deadline(10_000)).records()).hasSize(16);
+  }
+
+  @Test
   void operatorChangesAreDownloadedOnce() throws IOException {
     enrolClients(10, "shop");
     queries.fetchOperatorChanges(new Deadline(60_000));

@@ -9,16 +9,25 @@ import io.cordon.protocol.proto.StateOffers;
 import io.cordon.replica.host.ReplicaContext;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Offers a backup the states of the host's copies, whether or not they are certified. */
 final class LocalStates {
   /** More than the listed and unlisted checkpoints that one copy keeps. */
   private static final int MAX_OFFERS = 512;
 
+  /** A chunk takes 8 s on the slowest supported link, and shares that link with hedged calls. */
+  private static final long PIN_IDLE_MS = 30_000;
+
+  /** The one state that a client is downloading. A busy copy drops it within seconds. */
+  private record Pin(ObjectState state, long expiryMs) {}
+
+  private final Map<Integer, Pin> pinsByClient = new HashMap<>();
   private final ReplicaContext context;
   private final ReplicaSet replicas;
 
@@ -49,17 +58,37 @@ final class LocalStates {
    * Passes the chunk to {@code callback}, or returns false if the host does not offer its state.
    */
   boolean exportChunk(int client, BackupChunk chunk, Consumer<ByteString> callback) {
+    ObjectState state = findState(client, chunk);
+    if (state == null || chunk.getIndex() < 0 || chunk.getIndex() >= state.getChunkCount()) {
+      return false;
+    }
+    if (pinsByClient.put(client, new Pin(state, context.getNowMs() + PIN_IDLE_MS)) == null) {
+      expirePin(client);
+    }
+    context.exportQueue.addJob(-1 - client, () -> state.exportChunk(chunk.getIndex()), callback);
+    return true;
+  }
+
+  private @Nullable ObjectState findState(int client, BackupChunk chunk) {
+    if (pinsByClient.get(client) instanceof Pin pin && pin.state().hasRoot(chunk.getStateRoot())) {
+      return pin.state();
+    }
     for (Replica copy : replicas.getCopies(chunk.getObject())) {
       if (collectStates(copy).get(chunk.getHeight()) instanceof ObjectState state
-          && state.hasRoot(chunk.getStateRoot())
-          && chunk.getIndex() >= 0
-          && chunk.getIndex() < state.getChunkCount()) {
-        context.exportQueue.addJob(
-            -1 - client, () -> state.exportChunk(chunk.getIndex()), callback);
-        return true;
+          && state.hasRoot(chunk.getStateRoot())) {
+        return state;
       }
     }
-    return false;
+    return null;
+  }
+
+  /** Removes the client's pin at its expiry, which each chunk postpones. */
+  private void expirePin(int client) {
+    if (pinsByClient.get(client) instanceof Pin pin && pin.expiryMs() > context.getNowMs()) {
+      context.environment.schedule(pin.expiryMs() - context.getNowMs(), () -> expirePin(client));
+    } else {
+      pinsByClient.remove(client);
+    }
   }
 
   /**

@@ -277,8 +277,8 @@ public final class ReplicaHost {
    * state.
    */
   public boolean exportBackupChunk(int client, BackupChunk chunk, Consumer<ByteString> callback) {
-    return transferServer.exportBackupChunk(client, chunk, callback)
-        || localStates.exportChunk(client, chunk, callback);
+    return localStates.exportChunk(client, chunk, callback)
+        || transferServer.exportBackupChunk(client, chunk, callback);
   }
 
   public StateOffers listStateOffers(int object) {

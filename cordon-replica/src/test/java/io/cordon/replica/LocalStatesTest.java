@@ -48,6 +48,23 @@ class LocalStatesTest {
     assertThat(harness.getReplicas(0).listStateOffers(-1).getOffersList()).isEmpty();
   }
 
+  @Test
+  void aBusyCopyKeepsAStateForAsLongAsABackupReadsIt() throws Exception {
+    ResultHeader header = writeBeyondCheckpoint();
+    for (int chunkCount = 0; chunkCount < 16; chunkCount++) {
+      assertStateIsSupplied(header);
+      harness.incrementCounter(0);
+      harness.cluster.runForMs(9_000);
+    }
+    harness.cluster.runForMs(30_000);
+    BackupChunk request =
+        BackupChunk.newBuilder()
+            .setHeight(header.getHeight())
+            .setStateRoot(header.getStateRoot())
+            .build();
+    assertThat(harness.getReplicas(0).exportBackupChunk(0, request, _ -> {})).isFalse();
+  }
+
   private ResultHeader writeBeyondCheckpoint() {
     harness.incrementCounter(0);
     ResultHeader header = harness.waitForReceipt(harness.sendIncrement(0)).getHeader();

@@ -7,7 +7,9 @@ import io.cordon.protocol.proto.Host;
 import io.cordon.protocol.runtime.Channel;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * A client's connections to hosts, opened on demand. Each host is pinned to its key; the client is
@@ -28,17 +30,19 @@ public final class ClientTransport implements AutoCloseable {
   }
 
   private final IoLoop loop = new IoLoop("cordon-client");
-  private final Link.Context linkContext;
+  private final Dialer dialer;
   private final Listener listener;
   private final Map<Integer, Link> linksByHost = new HashMap<>();
+  private final Map<Integer, AtomicLong> receivedBytesByHost = new ConcurrentHashMap<>();
 
   public ClientTransport(ClusterIdentity cluster, Listener listener) {
     this.listener = listener;
-    this.linkContext =
-        new Link.Context(
-            loop,
-            new Dialer(loop, cluster, null, null),
-            TransportCounters.createDiscardingCounters());
+    this.dialer = new Dialer(loop, cluster, null, null);
+  }
+
+  /** Returns the bytes that {@code host} has sent so far, including incomplete messages. */
+  public long getReceivedBytes(int host) {
+    return getByteCounter(host).get();
   }
 
   /** Returns the executor that runs the listener. Code that runs on it sends without a handoff. */
@@ -65,6 +69,10 @@ public final class ClientTransport implements AutoCloseable {
   @Override
   public void close() {
     loop.close();
+  }
+
+  private AtomicLong getByteCounter(int host) {
+    return receivedBytesByHost.computeIfAbsent(host, _ -> new AtomicLong());
   }
 
   private void reportFailure(int host) {
@@ -108,7 +116,10 @@ public final class ClientTransport implements AutoCloseable {
           }
         };
     return new Link(
-        linkContext,
+        new Link.Context(
+            loop,
+            dialer,
+            TransportCounters.createDiscardingCounters(getByteCounter(host)::addAndGet)),
         endpoint,
         ConnectionKind.CLIENT,
         limits,

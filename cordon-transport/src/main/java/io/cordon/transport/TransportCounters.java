@@ -17,12 +17,15 @@ record TransportCounters(
     LongConsumer rejectedConnections,
     LongConsumer failedDials) {
 
+  private static final String RECEIVED_BYTES = "transport_received_bytes";
+
   static TransportCounters registerCounters(Metrics metrics) {
     return createCounters(metrics::registerCounter);
   }
 
-  static TransportCounters createDiscardingCounters() {
-    return createCounters((_, _) -> _ -> {});
+  /** Discards every measurement except the received bytes. */
+  static TransportCounters createDiscardingCounters(LongConsumer receivedBytes) {
+    return createCounters((name, _) -> name.equals(RECEIVED_BYTES) ? receivedBytes : _ -> {});
   }
 
   private static TransportCounters createCounters(
@@ -32,7 +35,7 @@ record TransportCounters(
         factory.apply("transport_sent_bytes", "Frame bytes passed to TLS."),
         factory.apply("transport_flushes", "Socket flushes; each costs at least one packet."),
         factory.apply("transport_received_messages", "Messages delivered to the host."),
-        factory.apply("transport_received_bytes", "Encrypted bytes read after handshakes."),
+        factory.apply(RECEIVED_BYTES, "Encrypted bytes read after handshakes."),
         factory.apply(
             "transport_dropped_messages",
             "Messages discarded by a limit, a failed dial or a closed connection."),

@@ -11,13 +11,16 @@ import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.BackupChunk;
 import io.cordon.protocol.proto.Checkpoint;
 import io.cordon.protocol.proto.StateOffer;
+import io.cordon.protocol.proto.StateOffers;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -47,7 +50,7 @@ public final class BackupDownloader {
   private final BackupHosts hosts;
   private final Options options;
   private final Consumer<String> progress;
-  private final HedgedCalls calls = new HedgedCalls();
+  private final HedgedCalls calls;
   private @Nullable CertifiedSnapshot newestSnapshot;
   private long newestSnapshotNs;
 
@@ -55,6 +58,7 @@ public final class BackupDownloader {
     this.hosts = hosts;
     this.options = options;
     this.progress = progress;
+    calls = new HedgedCalls(hosts::getReceivedBytes);
   }
 
   /**
@@ -121,8 +125,7 @@ public final class BackupDownloader {
     StateOffer settled = getSettledState(snapshot, object);
     List<RankedOffer> offers =
         OfferRanking.rankOffers(
-            calls.callAllHosts(
-                listSourceHosts(roster), host -> hosts.fetchStateOffers(host, object)),
+            fetchOffers(roster, object),
             settled,
             /* trustsHosts= */ !options.sourceNames().isEmpty(),
             snapshot.reader().listGroupHosts(object),
@@ -151,6 +154,22 @@ public final class BackupDownloader {
     }
     return new ObjectBackup(
         object, snapshot, downloadFromAnyHost(best.hosts(), object, best.offer()), uncertified);
+  }
+
+  /** Every named source must answer, because any of them may have the newest state. */
+  private Map<Integer, StateOffers> fetchOffers(Roster roster, int object)
+      throws IOException, InterruptedException {
+    Map<Integer, StateOffers> offersByHost =
+        calls.callAllHosts(listSourceHosts(roster), host -> hosts.fetchStateOffers(host, object));
+    Set<String> silentNames = new TreeSet<>(options.sourceNames());
+    offersByHost.keySet().forEach(host -> silentNames.remove(roster.getHost(host).getName()));
+    if (!silentNames.isEmpty()) {
+      throw new IOException(
+          "hosts "
+              + silentNames
+              + " of --source list no states and may have newer writes; start them, or omit them");
+    }
+    return offersByHost;
   }
 
   private List<Integer> listSourceHosts(Roster roster) {

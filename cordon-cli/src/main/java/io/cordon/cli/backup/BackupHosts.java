@@ -14,6 +14,9 @@ public interface BackupHosts {
 
   List<Integer> shuffleStandbys();
 
+  /** Includes the bytes of incomplete replies. */
+  long getReceivedBytes(int host);
+
   /** Returns a verified cluster state that is no older than the backup's start. */
   CertifiedSnapshot fetchSnapshot(int host) throws IOException, InvalidMessageException;
 

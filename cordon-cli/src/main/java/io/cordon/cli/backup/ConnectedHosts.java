@@ -32,7 +32,7 @@ public final class ConnectedHosts implements BackupHosts {
     this.key = key;
 
     long startNs = System.nanoTime();
-    VerifiedState state = client.fetchStatus(QUERY_TIMEOUT_MS);
+    VerifiedState state = client.fetchStatusFromQuorum(QUERY_TIMEOUT_MS);
     long startTimeMs = client.getMaxLogTimeMs();
     while (!allowsStale && state.getLogTimeMs() < startTimeMs) {
       if (BackupDownloader.hasElapsed(startNs, Math.max(timeoutMs, QUERY_TIMEOUT_MS))) {
@@ -74,6 +74,11 @@ public final class ConnectedHosts implements BackupHosts {
   @Override
   public ByteString fetchChunk(int host, BackupChunk chunk) throws IOException {
     return calls.fetchChunk(host, key, chunk);
+  }
+
+  @Override
+  public long getReceivedBytes(int host) {
+    return calls.getReceivedBytes(host);
   }
 
   @Override

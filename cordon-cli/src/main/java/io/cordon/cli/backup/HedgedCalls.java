@@ -1,5 +1,6 @@
 package io.cordon.cli.backup;
 
+import io.cordon.client.MaintenanceCalls;
 import io.cordon.protocol.InvalidMessageException;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -17,6 +18,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Sends one blocking call to many hosts, so that hosts which time out delay it little. */
@@ -34,6 +36,13 @@ final class HedgedCalls {
    * for.
    */
   private final Set<Integer> unresponsiveHosts = ConcurrentHashMap.newKeySet();
+
+  private final IntToLongFunction receivedBytes;
+
+  /** {@code receivedBytes} gives the bytes that a host has sent so far. */
+  HedgedCalls(IntToLongFunction receivedBytes) {
+    this.receivedBytes = receivedBytes;
+  }
 
   /** Returns the first result and its host. Each failure or hedge delay adds the next host. */
   <T> Map.Entry<Integer, T> callUntilSuccess(List<Integer> hosts, Call<T> call)
@@ -67,7 +76,7 @@ final class HedgedCalls {
         int host = unasked.removeFirst();
         outstanding.put(host, replies.submit(() -> executeCall(host, call)));
       }
-      Future<Reply<T>> completed = replies.poll(HEDGE_DELAY_MS, TimeUnit.MILLISECONDS);
+      Future<Reply<T>> completed = pollReply(replies, outstanding.keySet());
       if (completed != null) {
         Reply<T> reply = getReply(completed);
         outstanding.keySet().remove(reply.host());
@@ -88,6 +97,23 @@ final class HedgedCalls {
               : String.join("; ", errors.stream().limit(MAX_REPORTED_ERRORS).toList()));
     }
     return results;
+  }
+
+  /** Waits for as long as replies are arriving, because further calls would share their link. */
+  private <T> @Nullable Future<T> pollReply(CompletionService<T> replies, Set<Integer> hosts)
+      throws InterruptedException {
+    while (true) {
+      long minBytes =
+          sumReceivedBytes(hosts) + HEDGE_DELAY_MS * MaintenanceCalls.MIN_BYTES_PER_MS / 2;
+      Future<T> completed = replies.poll(HEDGE_DELAY_MS, TimeUnit.MILLISECONDS);
+      if (completed != null || sumReceivedBytes(hosts) < minBytes) {
+        return completed;
+      }
+    }
+  }
+
+  private long sumReceivedBytes(Set<Integer> hosts) {
+    return hosts.stream().mapToLong(receivedBytes::applyAsLong).sum();
   }
 
   private <T> Reply<T> executeCall(int host, Call<T> call) {

@@ -29,8 +29,13 @@ public final class NewerCopies {
         });
     if (!heightsByHost.isEmpty()) {
       throw new IOException(
-          "the backup has object %d at height %d, but hosts have newer copies: %s; save one with 'cordon backup --allow-stale --object %d', or see --discard-members"
-              .formatted(object, backupHeight, heightsByHost, object));
+          "the backup has object %d at height %d, but hosts have newer copies: %s; save one with 'cordon backup --allow-stale --object %d --source %s', naming those that you trust, or see --discard-members"
+              .formatted(
+                  object,
+                  backupHeight,
+                  heightsByHost,
+                  object,
+                  String.join(",", heightsByHost.keySet())));
     }
   }
 }

@@ -22,6 +22,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -115,6 +117,27 @@ class BackupDownloaderTest {
   }
 
   @Test
+  void aNamedSourceThatDoesNotAnswerFailsTheObject() {
+    storeStates(0, SETTLED_HEIGHT, 12);
+    storeStates(1, SETTLED_HEIGHT, 15);
+    downHosts.add(1);
+    assertThatThrownBy(() -> downloadObject(true, "d00-h00", "d01-h00"))
+        .hasMessageContaining("hosts [d01-h00] of --source");
+  }
+
+  @Test
+  void noFurtherHostIsAskedWhileAReplyArrives() throws Exception {
+    AtomicLong receivedBytes = new AtomicLong();
+    CompletableFuture<Integer> slowReply =
+        new CompletableFuture<Integer>().completeOnTimeout(0, 2, TimeUnit.SECONDS);
+    assertThat(
+            new HedgedCalls(_ -> receivedBytes.addAndGet(100_000))
+                .callUntilSuccess(HOSTS, host -> host == 0 ? slowReply.join() : host)
+                .getKey())
+        .isZero();
+  }
+
+  @Test
   void anObjectWithoutACopyFails() {
     assertThatThrownBy(() -> downloadObject(true))
         .hasMessageContaining("object 0 cannot be backed up: no host that answered has a copy");
@@ -172,6 +195,11 @@ class BackupDownloaderTest {
     @Override
     public List<Integer> shuffleStandbys() {
       return HOSTS;
+    }
+
+    @Override
+    public long getReceivedBytes(int host) {
+      return 0;
     }
 
     @Override

@@ -21,6 +21,7 @@ class NewerCopiesTest {
     Map<Integer, HostStatus> statuses = Map.of(2, status.build());
     NewerCopies.checkNoNewerCopy(roster, statuses, 0, 23);
     assertThatThrownBy(() -> NewerCopies.checkNoNewerCopy(roster, statuses, 0, 22))
-        .hasMessageContaining("{d02-h00=23}");
+        .hasMessageContaining("{d02-h00=23}")
+        .hasMessageContaining("--object 0 --source d02-h00'");
   }
 }
