@@ -94,6 +94,7 @@ SCENARIOS = {
         conditions=[
             c.check_all_decided,
             c.check_no_overload_failure,
+            c.check_no_correct_host_in_purgatory,
             partial(c.check_service_from, start_ms=19_000),
         ],
     ),

@@ -45,6 +45,13 @@ def check_only_targets_in_purgatory(result: RunResult) -> Verdict:
     return not others, f"hosts in purgatory without a fault: {others}"
 
 
+def check_no_correct_host_in_purgatory(result: RunResult) -> Verdict:
+    attacks = [fault for fault in result.faults if fault["action"] == "compromise"]
+    hostile = tuple(target for attack in attacks for target in attack["targets"])
+    correct = [host for host in result.report["purgatory_hosts"] if not host.startswith(hostile)]
+    return not correct, f"correct hosts in purgatory: {correct}"
+
+
 def check_no_conviction(result: RunResult) -> Verdict:
     causes = Counter(cause for view in result.views for cause in view.removal_causes)
     return not causes, f"removed replicas: {dict(causes)}"

@@ -87,7 +87,8 @@ class LocalClusterIT {
     assertThat(runCommand(request, genesis, key, "c", REGISTER).assertExitCode(1).output())
         .contains("key-revoked", "is revoked");
     checkGatewayReadiness(genesis, key);
-    runCommand("audit --genesis %s", genesis).assertExitCode(0);
+    assertThat(runCommand("audit --genesis %s", genesis).assertExitCode(0).output())
+        .doesNotContain("warning:");
     assertThat(
             runCommand("audit --genesis %s --key %s", genesis, directory.resolve("backup.key"))
                 .assertExitCode(2)

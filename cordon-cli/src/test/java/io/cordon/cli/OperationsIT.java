@@ -78,7 +78,8 @@ class OperationsIT {
       assertThat(cluster.fetchStatus().path("domains")).hasSize(5);
     }
     cluster.assertNoSanction();
-    runCommand("audit --genesis %s", cluster.genesis).assertExitCode(0);
+    assertThat(runCommand("audit --genesis %s", cluster.genesis).assertExitCode(0).output())
+        .doesNotContain("warning:");
   }
 
   @Test
@@ -258,7 +259,8 @@ class OperationsIT {
                 .assertExitCode(0)
                 .output())
         .contains("wrong_execution");
-    runCommand("audit --genesis %s", cluster.genesis).assertExitCode(0);
+    assertThat(runCommand("audit --genesis %s", cluster.genesis).assertExitCode(0).output())
+        .doesNotContain("warning:");
   }
 
   @Test

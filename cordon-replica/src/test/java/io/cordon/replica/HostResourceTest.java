@@ -141,20 +141,29 @@ class HostResourceTest {
 
   @Test
   void theDownloadOfABestRankedCandidatePrecedesThatOfAnotherGroupsSecond() {
-    // A download with a quarter of its chunks has precedence, so its first burst must be smaller.
-    StateBuilder largeState = new StateBuilder();
-    byte[] value = new byte[1_000];
-    for (int key = 0; key < 40_000; key++) {
-      largeState.put(Digests.encodeLong(key).toByteArray(), value);
-    }
-    harness = createHarness(largeState.buildState());
-    harness.runLoad(0, 1_500);
-    harness.getHost(CANDIDATE).setComputeLatency(Latency.ofMs(30, 30));
-    harness.group.acceptsJoins = false;
+    startWithLargeStates();
     harness.group.addCandidate(CANDIDATE - 1);
     harness.group.addCandidate(CANDIDATE);
     harness.log.groups.getLast().addCandidate(CANDIDATE);
     harness.waitUntil(() -> !listLoadedObjects(CANDIDATE).isEmpty(), 3_000);
+    assertThat(listLoadedObjects(CANDIDATE)).containsExactly(OBJECT_COUNT - 1);
+  }
+
+  @Test
+  void theCandidateForASecondVacancyPrecedesAnotherGroupsAlternative() {
+    startWithLargeStates();
+    ScriptedGroup last = harness.log.groups.getLast();
+    for (ScriptedGroup group : List.of(harness.group, last)) {
+      // One and two members are missing for the quorum of four.
+      for (int host = 0; host < (group == last ? 3 : 2); host++) {
+        group.removeReplica(group.findMember(host).getReplicaId());
+      }
+      group.addCandidate(CANDIDATE - 1);
+      group.addCandidate(CANDIDATE);
+    }
+
+    harness.waitUntil(() -> !listLoadedObjects(CANDIDATE).isEmpty(), 3_000);
+
     assertThat(listLoadedObjects(CANDIDATE)).containsExactly(OBJECT_COUNT - 1);
   }
 
@@ -168,6 +177,19 @@ class HostResourceTest {
     assertThat(harness.getMetric(CANDIDATE, "replica_transferred_bytes"))
         .isLessThan(COPY_BYTES * 5 / 2);
     harness.waitUntil(() -> listLoadedObjects(CANDIDATE).size() == OBJECT_COUNT, 3_000);
+  }
+
+  private void startWithLargeStates() {
+    // A download with a quarter of its chunks has precedence, so its first burst must be smaller.
+    StateBuilder largeState = new StateBuilder();
+    byte[] value = new byte[1_000];
+    for (int key = 0; key < 40_000; key++) {
+      largeState.put(Digests.encodeLong(key).toByteArray(), value);
+    }
+    harness = createHarness(largeState.buildState());
+    harness.runLoad(0, 1_500);
+    harness.getHost(CANDIDATE).setComputeLatency(Latency.ofMs(30, 30));
+    harness.group.acceptsJoins = false;
   }
 
   private static ReplicaHarness createHarness(ObjectState initialState) {

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 /** Checks whether the cluster has recovered, and whether each replacement meets its deadline. */
 public final class RecoveryChecker {
   private static final long REPLACEMENT_DEADLINE_MS = 30_000;
+  private static final String MISSING_QUORUM_PATTERN =
+      "the replica of object %1$d is uncertified|object %1$d has .* members, and its quorum is .*";
 
   private final SimulatedCluster cluster;
   private final ClusterIdentity identity;
@@ -90,8 +92,7 @@ public final class RecoveryChecker {
       }
       for (Member member : view.getMembersList()) {
         boolean stopped = !cluster.getHost(member.getHost()).isRunning();
-        boolean mustServe = correctDomain.test(member.getDomain()) && Views.hasQuorum(view);
-        if (stopped || (mustServe && !isServing(member))) {
+        if (stopped || (correctDomain.test(member.getDomain()) && !isRecovered(member, view))) {
           return "replica %d of object %d on host %d is not serving"
               .formatted(member.getReplicaId(), object, member.getHost());
         }
@@ -100,9 +101,7 @@ public final class RecoveryChecker {
     for (SimulatedHost host : hosts) {
       String reason = host.getHandler(Node.class).getStatus().getNotReadyReason();
       // In an outage, the running hosts can lack the capacity for an object's quorum.
-      if (!reason.isEmpty()
-          && !(reason.matches(".*(its quorum is|is uncertified).*")
-              && isMemberWithoutQuorum(host.getIndex()))) {
+      if (!reason.isEmpty() && !isCausedByMissingQuorum(reason)) {
         return "host " + host.getIndex() + " is not ready: " + reason;
       }
     }
@@ -160,18 +159,21 @@ public final class RecoveryChecker {
     return placement.computeRanking(object, state.getRoster().getDomainCount());
   }
 
-  private boolean isMemberWithoutQuorum(int host) {
+  private boolean isCausedByMissingQuorum(String notReadyReason) {
     return IntStream.range(0, identity.getObjectCount())
-        .mapToObj(object -> state.getGroup(object).getView())
-        .anyMatch(
-            view ->
-                !Views.hasQuorum(view) && Views.findByHost(view.getMembersList(), host) != null);
+        .filter(object -> !Views.hasQuorum(state.getGroup(object).getView()))
+        .anyMatch(object -> notReadyReason.matches(MISSING_QUORUM_PATTERN.formatted(object)));
   }
 
-  private boolean isServing(Member member) {
+  /** Without a quorum no checkpoint is certified, but each member must still have caught up. */
+  private boolean isRecovered(Member member, View view) {
     SimulatedHost host = cluster.getHost(member.getHost());
     return host.getHandler(Node.class).getStatus().getReplicasList().stream()
-        .anyMatch(status -> status.getReplicaId() == member.getReplicaId() && status.getServing());
+        .filter(status -> status.getReplicaId() == member.getReplicaId())
+        .anyMatch(
+            status ->
+                status.getServing()
+                    || (!Views.hasQuorum(view) && status.getPhase().equals("uncertified")));
   }
 
   private long countSpareDomains(View view, IntPredicate eligibleHost) {

@@ -1,0 +1,49 @@
+package io.cordon.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cordon.fixtures.ExpectedFailure;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Every quorum needs a hostile member. The simulation then tolerates failed requests for 15 s;
+ * these tests tolerate none.
+ */
+class BlockingMembersTest {
+  /** These run one at a time, because large batches need much heap. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "large-batches",
+        "outrun-members",
+        "repeat-heights",
+        "flood-gaps",
+        "flood+withhold-replies"
+      })
+  void costlyAttacksOfTwoMembersOfFiveFailNoRequest(String behavior) {
+    assertNoRequestFails(new Attack(behavior, 7, 1, 5, List.of(2), false, 1));
+  }
+
+  @Test
+  void fourStallingMembersOfSevenFailNoRequest() {
+    assertNoRequestFails(new Attack("stall", 13, 1, 7, List.of(4, 4, 4), false, 1));
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "Members that block a quorum are replaced only after the first requests time out",
+      messagePattern = "failed requests of")
+  void fourWithholdingMembersOfSevenFailNoRequest() {
+    assertNoRequestFails(new Attack("withhold-replies", 13, 1, 7, List.of(4, 4, 4), false, 1));
+  }
+
+  private static void assertNoRequestFails(Attack attack) {
+    CoreLogging.disableLogging();
+    RunResult result = new AttackSimulation(attack, TraceOptions.SILENT).runAttack();
+    assertThat(result.failure()).as("%s", attack).isNull();
+    assertThat(result.counts().get("requests_failed")).as("failed requests of %s", attack).isZero();
+  }
+}
