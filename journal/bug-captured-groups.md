@@ -61,6 +61,8 @@ Not tried: ordering a batch only once more than f domains store it. That would e
 | `forge-receipt` by all four members of four groups | Three violations before the fix; none after it, and no failed request |
 | `--captured`, groups of 5: `forge-receipt`, `fork`, `covert-fork`, `wrong-reply` | No violation, and four exclusions in each. Two of 10,000 requests failed. |
 
+A cluster of 10 domains with a group of 2 answered clients of 0.2.0 and 0.3.0 with mixed managers, and after `set_protocol_version`, `set_service` and `restore objects`.
+
 ## Cost
 
 See [performance](../docs/performance.md#endorsements). The 40-domain run certified all 120,000 requests, with 25 signature verifications for each. It has no baseline under equal
