@@ -13,6 +13,7 @@ import io.cordon.protocol.proto.View;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Refuses the removal of a running copy while too few other members answer. The log counts a dead
@@ -28,6 +29,7 @@ final class RunningCopyChecks {
     context.validateChange(change);
 
     Roster roster = context.planRoster(change);
+    validateHistoryHolders(context.roster(), roster, statuses);
     Set<Integer> affectedObjects =
         statuses.entrySet().stream()
             .filter(entry -> !roster.isActiveHost(entry.getKey()))
@@ -40,6 +42,32 @@ final class RunningCopyChecks {
       if (affectedObjects.contains(object.view().getObject()) && Views.hasQuorum(object.view())) {
         validateRemainingMembers(object.view(), roster, statuses);
       }
+    }
+  }
+
+  /** New standbys copy the history from current and former ones, which may be any removed host. */
+  private static void validateHistoryHolders(
+      Roster current, Roster planned, Map<Integer, HostStatus> statuses)
+      throws InvalidMessageException {
+    if (IntStream.range(0, current.getHostCount())
+        .filter(current::isActiveHost)
+        .allMatch(planned::isActiveHost)) {
+      return;
+    }
+    long holderCount =
+        current.getActiveDomains().stream()
+            .filter(
+                domain ->
+                    current.getStandbys(domain).stream()
+                        .filter(planned::isActiveHost)
+                        .map(host -> statuses.getOrDefault(host, HostStatus.getDefaultInstance()))
+                        .anyMatch(status -> status.getMissingRecordCount() == 0))
+            .count();
+    int requiredCount = Math.min(current.getMaxFaulty(), planned.getMaxFaulty()) + 1;
+    if (holderCount < requiredCount) {
+      throw new InvalidMessageException(
+          "the remaining standbys of at most %d domains have the whole management history, expected at least %d; try again when they have copied it",
+          holderCount, requiredCount);
     }
   }
 

@@ -62,6 +62,16 @@ class RunningCopyChecksTest {
         .hasMessageStartingWith("1 remaining members of object 0");
   }
 
+  @Test
+  void noHostIsRemovedWhileTooFewStandbysHaveTheHistory() {
+    HostStatus incomplete = HostStatus.newBuilder().setMissingRecordCount(9).build();
+    List.of(0, 1)
+        .forEach(domain -> statuses.put(roster.getStandbys(domain).getFirst(), incomplete));
+    assertThatCode(this::validateChange).doesNotThrowAnyException();
+    statuses.put(roster.getStandbys(2).getFirst(), incomplete);
+    assertThatThrownBy(this::validateChange).hasMessageContaining("management history");
+  }
+
   private void validateChange() throws InvalidMessageException {
     ObjectStatus object = new ObjectStatus(view, 0, 0, 0, view.getReplicaCount(), List.of());
     ChangeContext context =

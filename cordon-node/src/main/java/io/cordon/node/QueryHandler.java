@@ -110,7 +110,9 @@ final class QueryHandler {
     ManagerMessage.Builder reply = ManagerMessage.newBuilder();
     if (call.hasHostQuery()) {
       return reply.setHostStatus(
-          statusSupplier.get().toBuilder().addAllGroupTransitions(standby.listGroupTransitions()));
+          statusSupplier.get().toBuilder()
+              .addAllGroupTransitions(standby.listGroupTransitions())
+              .setMissingRecordCount(standby.countMissingRecords()));
     }
     if (call.hasDrainCommand()) {
       return applyDrainCommand(call.getDrainCommand());

@@ -13,6 +13,7 @@ import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.ClientMessage;
 import io.cordon.protocol.proto.DrainInstruction;
 import io.cordon.protocol.proto.HistoryQuery;
+import io.cordon.protocol.proto.HostQuery;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.ManagerMessage;
 import io.cordon.protocol.proto.OperatorAction;
@@ -103,6 +104,9 @@ class HostMaintenanceTest {
           replaceDisk(host);
           simulation.runForMs(60_000);
           assertThat(getStatus(host).getNotReadyReason()).contains("management history");
+          ClientMessage.Builder query =
+              ClientMessage.newBuilder().setHostQuery(HostQuery.getDefaultInstance());
+          assertThat(callHost(0, query).getHostStatus().getMissingRecordCount()).isPositive();
 
           simulation.cluster.getNetwork().removeFilter(noHistory);
           simulation.runForMs(5_000);
