@@ -1,0 +1,11 @@
+# An import replaced a jar with the built-in service
+
+**Found** by a model, testing. A cluster ran a jar named `prescriptions`. After `spec export`, `export` and `restore records`, it approved a claim that the jar denies.
+
+**Cause.** The exported spec had no `service` for a jar, and the import compared only names.
+
+**Fix.** The spec has the jar's path and settings, and the import compares the digest in the export's header. `restore cluster`, which takes the service from the backup, no longer opens the spec's jar.
+
+**Tests.** `RestoreInputsTest.anExportOfAJar…` and `aRestoreOfABackup…` fail without the fix. The finder's reproduction script exits 0; it alone covers the path in the exported spec.
+
+**Cost.** The header of export version 2 has one more field. Version 1 cannot be checked, and the import says so.
