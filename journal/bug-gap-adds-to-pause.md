@@ -19,6 +19,9 @@ pass the small tests and change nothing with 40 domains.
 The unchanged behavior now exceeds the tolerance, and is displaced in its second pause. The requests that are open then still fail. An attacker can choose that moment,
 as it can choose when to fall silent, and pays with its members.
 
+**Still open.** With 13 domains, `--hostile-members 3,4,4` and seed 2, one object's members were displaced only in the third pause, so requests that were sent
+after 28 s failed.
+
 **Test.** `AvailabilityUnderAttackTest.feignedGapsFailNoRequestAfterFifteenSeconds` was an expected failure.
 
 **Cost.** A correct member that lacks batches in a blocked group is displaced after 2 s of lateness instead of 3.

@@ -17,7 +17,10 @@ a domain of one host is late if a majority each complain that two of its members
 | Before, 25 s | 1,244 ms | 89% | 46 |
 | After, 18 s, with other changes of the release | 196 ms | 72% | 153 |
 
-The gains were not measured separately.
+The gains were not measured separately. The finder's script has not been rerun for this entry.
+
+**Still open.** At slowdown 4, displacements now begin after about 20 s, but requests failed for over a minute (4,961 of 23,855), and the read-back timed out.
+`AvailabilityUnderAttackTest.withheldRepliesOnSaturatedHostsFailNoRequestAfterFifteenSeconds` is a small expected failure for saturated hosts.
 
 **Tests.** `ProbeTest.timelyRelaysOfManyObjectsLoadOtherWitnessesLikeThoseOfOne` and `DisplacementTest.aDomainOfOneHostIsLateIfTwoOfItsMembersWithhold` fail without the fixes.
 

@@ -59,6 +59,16 @@ class AvailabilityUnderAttackTest {
   }
 
   @Test
+  @ExpectedFailure(
+      reason = "Saturated hosts neither ask other witnesses nor count lateness",
+      messagePattern = FAILURE_PATTERN)
+  void withheldRepliesOnSaturatedHostsFailNoRequestAfterFifteenSeconds() {
+    AttackScript script = new AttackScript("withhold-replies", 7, 1, 5, List.of(2, 2, 2));
+    script.setCpuSlowdown(24);
+    assertNoFailure(script, MAX_BLOCKED_MS, 25_000);
+  }
+
+  @Test
   void rotatingHostsFailNoRequestAfterFifteenSeconds() {
     assertNoFailure(
         new AttackScript("rotate-hosts", 13, 12, 7, List.of(4)), MAX_BLOCKED_MS, 25_000);
