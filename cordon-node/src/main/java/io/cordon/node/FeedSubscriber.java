@@ -1,6 +1,7 @@
 package io.cordon.node;
 
 import com.google.protobuf.ByteString;
+import io.cordon.cluster.state.ReplicaIds;
 import io.cordon.consensus.TimelinePosition;
 import io.cordon.node.proto.FeedMessage;
 import io.cordon.node.proto.FeedPage;
@@ -8,11 +9,13 @@ import io.cordon.node.proto.Heartbeat;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Roster;
+import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.CertifiedState;
 import io.cordon.protocol.proto.ClusterUpdate;
 import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.OrderQuery;
 import io.cordon.protocol.proto.Payload;
+import io.cordon.protocol.proto.View;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.Environment;
 import io.cordon.protocol.runtime.HistoryConflictException;
@@ -79,6 +82,7 @@ final class FeedSubscriber {
             environment,
             context.cluster().getParameters().getRoundIntervalMs() / SUBMISSIONS_PER_ROUND,
             clusterState::getLogTimeMs,
+            this::isMember,
             encoding -> sendToValidator(Channel.SUBMISSION, encoding));
   }
 
@@ -235,5 +239,10 @@ final class FeedSubscriber {
 
   private void sendToValidator(Channel channel, ByteString message) {
     validatorHost.ifPresent(host -> environment.getNetwork().send(host, channel, message));
+  }
+
+  private boolean isMember(long replicaId) {
+    View view = clusterState.getGroup(ReplicaIds.getObject(replicaId)).getView();
+    return Views.findByReplicaId(view.getMembersList(), replicaId) != null;
   }
 }

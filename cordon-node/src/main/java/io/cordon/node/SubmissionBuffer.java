@@ -6,6 +6,7 @@ import io.cordon.protocol.proto.Vote;
 import io.cordon.protocol.runtime.Environment;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 
 /**
@@ -25,6 +26,7 @@ final class SubmissionBuffer {
   private final Environment environment;
   private final long intervalMs;
   private final LongSupplier logTimeMs;
+  private final LongPredicate isMember;
   private final Consumer<ByteString> sender;
   private final Payload.Builder buffered = Payload.newBuilder();
   private int bufferedBytes;
@@ -38,10 +40,12 @@ final class SubmissionBuffer {
       Environment environment,
       long intervalMs,
       LongSupplier logTimeMs,
+      LongPredicate isMember,
       Consumer<ByteString> sender) {
     this.environment = environment;
     this.intervalMs = intervalMs;
     this.logTimeMs = logTimeMs;
+    this.isMember = isMember;
     this.sender = sender;
   }
 
@@ -105,12 +109,12 @@ final class SubmissionBuffer {
         > 0;
   }
 
-  /** Drops the votes that have expired meanwhile, because their batches may be deleted. */
+  /** Drops expired votes and those of former members, because their batches may be deleted. */
   private void sendBuffered() {
     List<Vote> votes = List.copyOf(buffered.getVotesList());
     buffered.clearVotes();
     for (Vote vote : votes) {
-      if (vote.getExpiryMs() >= logTimeMs.getAsLong()) {
+      if (vote.getExpiryMs() >= logTimeMs.getAsLong() && isMember.test(vote.getReplicaId())) {
         buffered.addVotes(vote);
       }
     }

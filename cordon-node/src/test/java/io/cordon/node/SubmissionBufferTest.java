@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 
 class SubmissionBufferTest {
   private static final int INTERVAL_MS = 10;
+  private static final int FORMER_MEMBER_ID = 99;
 
   private final SimulatedCluster cluster =
       new SimulatedCluster(TestCluster.newBuilder().build(), 1);
@@ -24,6 +25,7 @@ class SubmissionBufferTest {
           cluster.getHost(0).startProcess().environment(),
           INTERVAL_MS,
           () -> this.logTimeMs,
+          replicaId -> replicaId != FORMER_MEMBER_ID,
           encoding -> sent.add(Messages.parseTrusted(Payload.parser(), encoding)));
 
   @Test
@@ -83,6 +85,16 @@ class SubmissionBufferTest {
     logTimeMs = 1;
     cluster.runForMs(2 * INTERVAL_MS);
     assertThat(sent).containsExactly(createVotes(1), current);
+  }
+
+  @Test
+  void bufferedVoteOfAFormerMemberIsDropped() {
+    buffer.addPayload(createVotes(1));
+    buffer.addPayload(createVotes(FORMER_MEMBER_ID, 2));
+
+    cluster.runForMs(2 * INTERVAL_MS);
+
+    assertThat(sent).containsExactly(createVotes(1), createVotes(2));
   }
 
   @Test

@@ -5,9 +5,7 @@ import io.cordon.cluster.state.ReplicaIds;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.node.Node;
 import io.cordon.protocol.Messages;
-import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Batch;
-import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.Join;
 import io.cordon.protocol.proto.ReplicaStatus;
 import io.cordon.protocol.proto.Vote;
@@ -43,7 +41,7 @@ final class VoteChecker {
   void checkVote(Vote vote) {
     long replicaId = vote.getReplicaId();
     Invariant.DURABLE_BEFORE_VOTE.checkCondition(
-        isDurable(vote.getBatchDigest()) || hasLeftGroup(replicaId),
+        isDurable(vote.getBatchDigest()),
         "replica %d on host %d votes for a batch that a crash would lose",
         replicaId,
         host.getIndex());
@@ -95,15 +93,6 @@ final class VoteChecker {
         .mapToLong(ReplicaStatus::getExecutedHeight)
         .findFirst()
         .orElse(Long.MAX_VALUE);
-  }
-
-  /** A queued vote can leave after its copy is deleted. The log ignores a former member's vote. */
-  private boolean hasLeftGroup(long replicaId) {
-    Group group =
-        host.getHandler(Node.class).getClusterState().getGroup(ReplicaIds.getObject(replicaId));
-    return histories.findJoinedReplica(replicaId) != null
-        && Views.findByReplicaId(group.getView().getMembersList(), replicaId) == null
-        && Views.findByReplicaId(group.getCandidatesList(), replicaId) == null;
   }
 
   private boolean isDurable(ByteString digest) {
