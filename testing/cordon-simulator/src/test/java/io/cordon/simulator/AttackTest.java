@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.adversary.Behaviors;
 import io.cordon.protocol.Limits;
-import io.cordon.simulator.checks.Invariant;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
@@ -20,6 +19,7 @@ class AttackTest {
       List.of(
           "select-witnesses",
           "delay-answers",
+          "feign-gap",
           "fill-probes",
           "false-witness",
           "starve-members",
@@ -36,10 +36,7 @@ class AttackTest {
     assertOnlySilenceFailsRequests(
         Behaviors.getNames().stream()
             .filter(
-                name ->
-                    !Behaviors.COSTLY_NAMES.contains(name)
-                        && !PROBE_BEHAVIORS.contains(name)
-                        && !name.equals("feign-gap"))
+                name -> !Behaviors.COSTLY_NAMES.contains(name) && !PROBE_BEHAVIORS.contains(name))
             .map(name -> new Attack(name, 10, 1, 7, List.of(3), false, 1)));
   }
 
@@ -47,18 +44,6 @@ class AttackTest {
   void attacksOnProbesFailAgainstGroupsWithTwoHostileMembersOfFive() {
     runAttacks(
         PROBE_BEHAVIORS.stream().map(name -> new Attack(name, 7, 1, 5, List.of(2), false, 1)));
-  }
-
-  /** The allowances and one tolerated pause add up to more than a request's timeout. */
-  @Test
-  void feignedGapsCauseNoSanctionOfCorrectHostsAndFailAMinorityOfRequests() {
-    Attack attack = new Attack("feign-gap", 7, 1, 5, List.of(2), false, 1);
-
-    RunResult result = new AttackSimulation(attack, TraceOptions.SILENT).runAttack();
-
-    assertThat(result.getFailureKind()).isIn("", Invariant.AVAILABLE_UNDER_ATTACK.name());
-    assertThat(result.counts().get("requests_failed"))
-        .isLessThan(result.counts().get("requests_certified"));
   }
 
   @Test

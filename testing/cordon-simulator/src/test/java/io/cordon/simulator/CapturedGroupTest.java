@@ -171,7 +171,7 @@ class CapturedGroupTest {
         scenario,
         () -> {
           int correctHost = scenario.cluster().getGenesis().getObjects(0).getPinnedDomains(3);
-          if (isExclusionLate) {
+          if (isExclusionLate && protocolVersion == 2) {
             delayForgery(simulation, correctHost);
           }
           // Clients that prefer the correct member would give no liar a request to answer.
