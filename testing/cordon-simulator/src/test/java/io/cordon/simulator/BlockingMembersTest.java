@@ -9,8 +9,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Every quorum needs a hostile member. The simulation then tolerates failed requests for 15 s;
- * these tests tolerate none.
+ * Every quorum needs a hostile member. The simulation itself then tolerates failed requests for 15
+ * s.
  */
 class BlockingMembersTest {
   /** These run one at a time, because large batches need much heap. */
@@ -40,10 +40,30 @@ class BlockingMembersTest {
     assertNoRequestFails(new Attack("withhold-replies", 13, 1, 7, List.of(4, 4, 4), false, 1));
   }
 
+  /** About a third of the seeds fail, and the first failure ends the test. */
+  @Test
+  @ExpectedFailure(
+      reason = "Members that feign gaps can stay until they fail requests late in an attack",
+      messagePattern = "ms into the attack failed")
+  void feignedGapsInGroupsOfSevenFailNoRequestAfterFifteenSeconds() {
+    Attack.Conditions conditions =
+        new Attack.Conditions(
+            10, 45_000, 0, Simulation.DEFAULT_FLOOD_INTERVAL_MS, Attack.Interruption.NONE);
+    for (long seed = 1; seed <= 12; seed++) {
+      runAttack(new Attack("feign-gap", 13, 1, 7, List.of(3, 4, 4), false, seed, conditions));
+    }
+  }
+
   private static void assertNoRequestFails(Attack attack) {
+    assertThat(runAttack(attack).counts().get("requests_failed"))
+        .as("failed requests of %s", attack)
+        .isZero();
+  }
+
+  private static RunResult runAttack(Attack attack) {
     CoreLogging.disableLogging();
     RunResult result = new AttackSimulation(attack, TraceOptions.SILENT).runAttack();
     assertThat(result.failure()).as("%s", attack).isNull();
-    assertThat(result.counts().get("requests_failed")).as("failed requests of %s", attack).isZero();
+    return result;
   }
 }
