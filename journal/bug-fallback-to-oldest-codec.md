@@ -11,6 +11,6 @@ that only the missing jar knew was still dropped.
 **Fix.** Only the active version's codec encodes a new request. Without it, the gateway answers 503 and `cordon request` refuses. The attempt's history query is removed.
 The switch after `set_service` still takes a few seconds, as documented.
 
-**Test.** `OperationsIT.aClientEncodesNoRequestUntilItHasTheActiveJar` and `ActiveCodecTest` failed before the fix.
+**Test.** `OperationsIT.aClientEncodesNoRequestUntilItHasTheActiveJar` and `ActiveCodecTest` failed before the fix. The finder's script now stops where it waits for the gateway to be ready without the jar.
 
 **Cost.** A gateway that did not get the jar before `set_service` serves nothing until it gets it.

@@ -6,6 +6,6 @@ A model found it while testing real processes. One authenticated caller ended a 
 
 **Fix.** `Json` disables that table.
 
-**Test.** `JsonTest.noFieldNameIsRetainedBetweenParses` fails without the fix.
+**Test.** `JsonTest.noFieldNameIsRetainedBetweenParses` fails without the fix. The finder's reproduction script exits 0.
 
 **Cost.** One string for each parsed name. It was not measured.

@@ -6,6 +6,6 @@ A model found it while testing real processes. A service that hung on 64 objects
 
 **Fix.** The limit covers every object. Threads are still added only while tasks wait and none finishes.
 
-**Test.** `WorkerPoolTest.aTaskRunsWhileEveryObjectHangs` fails without the fix.
+**Test.** `WorkerPoolTest.aTaskRunsWhileEveryObjectHangs` fails without the fix. The finder's reproduction script exits 0.
 
 **Cost.** One thread for each hung object until the manager restarts.

@@ -8,6 +8,9 @@ every change that `service recover` wrote.
 **Fix.** From protocol version 3, a new root that comes too late for steps starts the dispute's time again, unless a root is certified.
 Applying the verdict only once was rejected: later liars could then keep their seats and prevent certification.
 
-**Test.** Both cases of `DisputesTest.aLaterMemberWithAnotherRootLosesOnlyIfItReportsNoSteps` fail without the fix.
+**Test.** Both cases of `DisputesTest.aLaterMemberWithAnotherRootLosesOnlyIfItReportsNoSteps` fail without the fix. The finder's reproduction script exits 0.
+
+The fix broke two cases of `ServiceFaultTest`. A new member, which now stays, reported that it serves, so it is now `uncertified` while an overdue checkpoint is disputed.
+The other case asserted that the group ends without members, which was this bug. It now asserts that no original member remains.
 
 **Cost.** A liar that joins during an uncertified dispute keeps its seat for five suspicion timeouts, as the first liars did.

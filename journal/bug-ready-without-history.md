@@ -7,6 +7,6 @@ its oldest records were then on no host, so no change could be prepared and enro
 
 **Fix.** `RebuildMonitor` also waits until a standby lacks no record.
 
-**Test.** `HostMaintenanceTest.anEmptiedStandbyIsNotReadyUntilItHasTheManagementHistory` fails without the fix.
+**Test.** `HostMaintenanceTest.anEmptiedStandbyIsNotReadyUntilItHasTheManagementHistory` fails without the fix. The finder's reproduction script, a race, exits 0.
 
 **Cost.** A disk replacement takes 2 s longer for each MiB of history, by that rate. In a cluster that has already lost records, standbys serve but are not ready until `restore cluster`.

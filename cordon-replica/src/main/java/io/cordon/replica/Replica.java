@@ -353,7 +353,10 @@ final class Replica implements ExecutionPipeline.Listener {
    * Returns whether the group has stopped agreeing on results, as under a nondeterministic service.
    */
   private boolean isUncertified() {
-    return findOverdueEntry() instanceof OrderEntry entry && role.canSign(entry);
+    return findOverdueEntry() instanceof OrderEntry entry
+        && (role.canSign(entry)
+            || role.getGroup().getDisputedHeightsList().stream()
+                .anyMatch(height -> height >= entry.getHeight()));
   }
 
   /** Returns the first uncertified entry if its checkpoint is overdue, or else null. */

@@ -292,7 +292,8 @@ class ServiceFaultTest {
                   .setFirstHeight(simulation.getClusterState().getHead(0).getHeight())
                   .build());
           simulation.runForMs(20_000);
-          assertThat(simulation.getClusterState().getGroup(0).getView().getMembersList()).isEmpty();
+          assertThat(simulation.getClusterState().getGroup(0).getView().getMembersList())
+              .doesNotContainAnyElementsOf(view.getMembersList());
 
           queryMembers(view);
           OrderHead head = simulation.getClusterState().getHead(0);
