@@ -33,6 +33,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ServiceContainmentTest {
+  /** The result would exceed the maximum length of a string. */
+  private static final String OUT_OF_MEMORY_STATEMENT =
+      "\"x\".repeat(50_000).replace(\"x\", \"y\".repeat(50_000));";
+
   @TempDir Path directory;
   private Path jar;
   private ServiceVersion version;
@@ -67,7 +71,16 @@ class ServiceContainmentTest {
         "new java.util.ArrayList<>(9_000_000);",
         "new java.io.ByteArrayOutputStream(9_000_000);",
         "new StringBuilder(9_000_000);",
-        "java.util.Arrays.copyOf(name, 9_000_000);"
+        "java.util.Arrays.copyOf(name, 9_000_000);",
+        "java.util.Arrays.copyOf(new String[1], 9_000_000, Object[].class);",
+        "java.util.Arrays.copyOfRange(name, 0, 9_000_000);",
+        "java.util.Arrays.copyOfRange(new String[1], 1, 9_000_000, Object[].class);",
+        "\"x\".repeat(3_000).repeat(3_000);",
+        "new StringBuilder().repeat(\"x\".repeat(3_000), 3_000);",
+        "new java.util.HashMap<>(9_000_000, 1f);",
+        "java.util.HashSet.newHashSet(9_000_000);",
+        "new java.util.ArrayList<>().ensureCapacity(9_000_000);",
+        "new StringBuilder().setLength(9_000_000);"
       })
   void elementsAreStepsFromContainmentVersion1(String statement) throws IOException {
     installJar(statement, "");
@@ -130,7 +143,7 @@ class ServiceContainmentTest {
   @ValueSource(
       strings = {
         "var list = new java.util.ArrayList<Object>(); list.add(list); list.hashCode();",
-        "new StringBuilder().ensureCapacity(Integer.MAX_VALUE);"
+        OUT_OF_MEMORY_STATEMENT
       })
   void aCaughtFailureOfTheHostGivesNoResult(String statement) throws IOException {
     installJar("try { " + statement + " } catch (Throwable e) {}", "");
@@ -174,7 +187,7 @@ class ServiceContainmentTest {
   void anInitializerThatLacksMemoryNeverGivesAResult() throws IOException {
     installJar(
         "try { new Table(); } catch (Throwable e) {}",
-        "static class Table { static { new StringBuilder().ensureCapacity(Integer.MAX_VALUE); } }");
+        "static class Table { static { " + OUT_OF_MEMORY_STATEMENT + " } }");
     assertThatThrownBy(() -> executeRequest(1)).isInstanceOf(OutOfMemoryError.class);
     assertThatThrownBy(() -> executeRequest(1)).isInstanceOf(NoClassDefFoundError.class);
   }
@@ -211,6 +224,17 @@ class ServiceContainmentTest {
       messagePattern = "allocated bytes")
   void aJdkCallWithoutASizeArgumentStopsAtTheAllocationLimit() throws IOException {
     assertAllocationIsLimited("\"x\".repeat(20_000).replace(\"x\", \"y\".repeat(20_000));");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "var text = new StringBuilder(); for (int i = 0; i < 9_000; i++) text.setLength(i);",
+        "var bytes = new byte[9_000]; for (int i = 0; i < 9_000; i++) java.util.Arrays.copyOfRange(bytes, i, i + 1);"
+      })
+  void existingElementsAreNoSteps(String statement) throws IOException {
+    installJar(statement, "");
+    assertThat(executeRequest(1).getStatus()).isEqualTo(RESULT_STATUS_EXECUTED);
   }
 
   @Test

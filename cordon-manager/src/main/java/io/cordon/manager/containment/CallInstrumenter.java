@@ -6,6 +6,7 @@ import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDesc;
+import java.lang.constant.ConstantDescs;
 import java.lang.constant.DirectMethodHandleDesc;
 import java.lang.constant.DynamicCallSiteDesc;
 import java.lang.constant.MethodHandleDesc;
@@ -40,13 +41,21 @@ final class CallInstrumenter {
   private static final Pattern FLAT_MAPS =
       Pattern.compile("java/util/stream/\\w*Stream[.]flatMap.*");
 
-  /** The methods that allocate as many elements as their last argument says. */
+  /** The methods that allocate as many elements as their last int argument, or range, says. */
   private static final Pattern SIZED_ALLOCATIONS =
       Pattern.compile(
-          "java/(lang/String(Builder|Buffer)?.repeat|nio/\\w+Buffer.allocate(Direct)?|util/Arrays.copyOf"
-              + "|lang/reflect/Array.newInstance)[(].*(?<!\\[)I[)].*"
-              + "|java/(lang/String(Builder|Buffer)|io/(ByteArrayOutputStream|StringWriter)"
-              + "|util/(Array(List|Deque)|(Linked)?Hash(Map|Set)|PriorityQueue)).<init>[(]I[)]V");
+          "java/(lang/String(Builder|Buffer).repeat|nio/\\w+Buffer.allocate(Direct)?|util/Arrays.copyOf(Range)?"
+              + "|util/\\w+.new\\w*Hash(Map|Set)|lang/reflect/Array.newInstance)[(].*(?<!\\[)I(Ljava/lang/Class;)?[)].*"
+              + "|java/(lang/String(Builder|Buffer)|io/(ByteArrayOutputStream|(String|CharArray)Writer)"
+              + "|util/(Array(List|Deque)|\\w*Hash(Map|Set|table)|PriorityQueue|Vector)).<init>[(]IF?[)]V");
+
+  private static final Pattern TEXT_REPETITIONS =
+      Pattern.compile(
+          "java/lang/String(.repeat[(]|(Builder|Buffer).repeat[(]Ljava/lang/CharSequence;)I[)].*");
+
+  private static final Pattern RESIZES =
+      Pattern.compile(
+          "java/(lang/String(Builder|Buffer)|util/(ArrayList|Vector)).(ensureCapacity|setLength|setSize)[(]I[)]V");
 
   private static final Pattern HANDLE_LOOKUPS =
       Pattern.compile(
@@ -101,8 +110,18 @@ final class CallInstrumenter {
     if (FLAT_MAPS.matcher(target).matches()) {
       ClassDesc mapperType = call.typeSymbol().parameterType(0);
       builder.invokestatic(JDK_CALLS, "meterMapper", MethodTypeDesc.of(mapperType, mapperType));
+    } else if (TEXT_REPETITIONS.matcher(method).matches()) {
+      builder
+          .dup2()
+          .invokestatic(
+              JDK_CALLS,
+              "countRepetition",
+              MethodTypeDesc.ofDescriptor("(Ljava/lang/CharSequence;I)V"));
+    } else if (RESIZES.matcher(method).matches()) {
+      builder.dup().invokestatic(JDK_CALLS, "checkResize", call.typeSymbol());
     } else if (SIZED_ALLOCATIONS.matcher(method).matches()) {
-      ClassInstrumenter.callMeter(builder.dup(), "countSteps", "(I)V");
+      pushElementCount(builder, call);
+      ClassInstrumenter.callMeter(builder, "countSteps", "(I)V");
     }
     checkReflectiveTarget(builder, target);
     builder.with(call);
@@ -115,6 +134,18 @@ final class CallInstrumenter {
           builder,
           "checkHandle",
           "(Ljava/lang/invoke/MethodHandle;)Ljava/lang/invoke/MethodHandle;");
+    }
+  }
+
+  /** Leaves the arguments of {@code call} on the operand stack. At most one follows the size. */
+  private static void pushElementCount(CodeBuilder builder, InvokeInstruction call) {
+    boolean isSizeLast = call.typeSymbol().parameterList().getLast().equals(ConstantDescs.CD_int);
+    if (call.name().equalsString("copyOfRange")) {
+      (isSizeLast ? builder.dup2() : builder.dup_x2().pop().dup2_x1()).swap().isub();
+    } else if (isSizeLast) {
+      builder.dup();
+    } else {
+      builder.dup2().pop();
     }
   }
 

@@ -53,6 +53,21 @@ public final class JdkCalls {
     return Collections.nCopies(copyCount, element);
   }
 
+  /** Precedes {@code repeat}. A string builder repeats a null {@code text} as "null". */
+  public static void countRepetition(@Nullable CharSequence text, int repeatCount) {
+    CallMeter.countDimension(repeatCount, (text == null ? "null" : text).length());
+  }
+
+  /**
+   * Precedes a call that usually allocates nothing, and that loops make with a growing {@code
+   * size}. So only a size that exceeds the limit by itself is counted.
+   */
+  public static void checkResize(int size) {
+    if (size > CallMeter.MAX_STEPS) {
+      CallMeter.countSteps(size);
+    }
+  }
+
   /** Counts a step for each element, because a pipeline can run without any code of the jar. */
   public static @Nullable BaseStream<?, ?> meterStream(@Nullable BaseStream<?, ?> source) {
     if (source == null || source.getClass().getClassLoader() != null) {
