@@ -115,7 +115,7 @@ public final class ConsensusLog {
 
   /** Takes the time of a commit from the feed, on a host that is not a standby. */
   public void observeLogTime(long logTimeMs) {
-    log.getClock().observeLogTime(logTimeMs);
+    log.getClock().observeFeedTime(logTimeMs);
   }
 
   /** Reports that this host is not a standby after the commit with {@code logTimeMs}. */

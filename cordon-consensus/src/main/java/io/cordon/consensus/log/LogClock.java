@@ -78,6 +78,14 @@ public final class LogClock {
     }
   }
 
+  /** A host that is not a standby sees no proposals, so each later log time counts as one. */
+  public void observeFeedTime(long logTimeMs) {
+    if (logTimeMs > committedTimeMs) {
+      observeLogTime(logTimeMs);
+      observeProposal(() -> logTimeMs);
+    }
+  }
+
   /**
    * Follows a proposal of this domain for a new round. {@code medianTimestampMs} gives the median
    * of the latest round with Q blocks.

@@ -174,17 +174,33 @@ class FailoverClockTest {
           Roster roster = simulation.getClusterState().getRoster();
           for (int domain = 0; domain < DOMAIN_COUNT - 1; domain++) {
             int host = roster.getActiveHosts(domain).getLast();
-            SetStandbys.Builder standbys =
-                SetStandbys.newBuilder()
-                    .setDomain(roster.getDomain(domain).getName())
-                    .addHosts(roster.getHost(host).getName());
-            simulation.faults.sendOperatorChange(
-                OperatorAction.newBuilder().setSetStandbys(standbys).build());
+            simulation.faults.sendOperatorChange(buildSetStandbys(roster, host));
             simulation.runForMs(4_000);
             assertThat(findValidator(domain).getIndex()).isEqualTo(host);
           }
           assertThat(getLogTimeErrorMs()).isBetween(-1_000L, 1_000L);
           assertThat(simulation.getClusterState().getStanding().getTimeUnconfirmed()).isFalse();
+        });
+  }
+
+  @Test
+  void hostsThatBecomeStandbysTogetherIgnoreClocksThatWereAheadAtTheirStart() {
+    runUnderLoad(
+        2,
+        () -> {
+          setClockSkew(14 * MINUTE_MS);
+          Roster roster = simulation.getClusterState().getRoster();
+          OperatorAction[] actions = new OperatorAction[2];
+          for (int domain = 0; domain < actions.length; domain++) {
+            int host = roster.getActiveHosts(domain).getLast();
+            simulation.cluster.getHost(host).restart();
+            simulation.runForMs(5_000);
+            actions[domain] = buildSetStandbys(roster, host);
+          }
+          simulation.faults.sendOperatorChange(actions);
+          simulation.runForMs(8_000);
+          assertThat(simulation.getClusterState().getRoster().getEpoch()).isOne();
+          assertThat(getLogTimeErrorMs()).isBetween(-1_000L, 1_000L);
         });
   }
 
@@ -217,6 +233,14 @@ class FailoverClockTest {
                     Limits.DEFAULT_PARAMETERS.toBuilder().setRoundIntervalMs(100).build())
                 .build());
     FailureCaseTest.runUnderLoad(simulation, _ -> fault.run());
+  }
+
+  private static OperatorAction buildSetStandbys(Roster roster, int host) {
+    SetStandbys.Builder standbys =
+        SetStandbys.newBuilder()
+            .setDomain(roster.getDomain(roster.getDomainOf(host)).getName())
+            .addHosts(roster.getHost(host).getName());
+    return OperatorAction.newBuilder().setSetStandbys(standbys).build();
   }
 
   private void restartCluster() {
