@@ -10,7 +10,8 @@ Applying the verdict only once was rejected: later liars could then keep their s
 
 **Test.** Both cases of `DisputesTest.aLaterMemberWithAnotherRootLosesOnlyIfItReportsNoSteps` fail without the fix. The finder's reproduction script exits 0.
 
-The fix broke two cases of `ServiceFaultTest`. A new member, which now stays, reported that it serves, so it is now `uncertified` while an overdue checkpoint is disputed.
+The fix broke two cases of `ServiceFaultTest`. A new member, which now stays, reported that it serves, so it is now `uncertified` once the first height after its join is overdue.
+Using any disputed height for that was wrong: `DisputeTest` showed that members serve after a voiding.
 The other case asserted that the group ends without members, which was this bug. It now asserts that no original member remains.
 
 **Cost.** A liar that joins during an uncertified dispute keeps its seat for five suspicion timeouts, as the first liars did.

@@ -324,7 +324,7 @@ final class Replica implements ExecutionPipeline.Listener {
 
   /** Fences the copy if its object has failed, and returns its status with its results. */
   ReplicaStatus prepareRecovery() {
-    if ((execution.isFaulted() || findOverdueEntry() != null)
+    if ((execution.isFaulted() || findOverdueEntry(/* baseHeight= */ 0) != null)
         && context.environment.getLogStorage().isWritable()) {
       fence.setFence(order.getOrderedHeight());
     }
@@ -353,18 +353,18 @@ final class Replica implements ExecutionPipeline.Listener {
    * Returns whether the group has stopped agreeing on results, as under a nondeterministic service.
    */
   private boolean isUncertified() {
-    return findOverdueEntry() instanceof OrderEntry entry
-        && (role.canSign(entry)
-            || role.getGroup().getDisputedHeightsList().stream()
-                .anyMatch(height -> height >= entry.getHeight()));
+    return findOverdueEntry(role.getJoinHeight()) instanceof OrderEntry entry
+        && role.canSign(entry);
   }
 
-  /** Returns the first uncertified entry if its checkpoint is overdue, or else null. */
-  private @Nullable OrderEntry findOverdueEntry() {
+  /**
+   * Returns the first uncertified entry above {@code baseHeight} if it is overdue, or else null.
+   */
+  private @Nullable OrderEntry findOverdueEntry(long baseHeight) {
     Parameters parameters = context.cluster.getParameters();
     long timeoutMs =
         2L * parameters.getCheckpointIntervalMs() + 2L * parameters.getSuspicionTimeoutMs();
-    return order.findPosition(role.getLatestCheckpoint().getHeight() + 1)
+    return order.findPosition(Math.max(baseHeight, role.getLatestCheckpoint().getHeight()) + 1)
                 instanceof OrderLog.Position first
             && context.clusterState.getLogTimeMs() - first.entry.getLogTimeMs() > timeoutMs
         ? first.entry
