@@ -283,3 +283,30 @@ Another model, which wrote none of them, read these changes and ran nothing. It 
 | `TransferTest` | A host stores the genesis configuration, so exactly one key remains |
 | `ServiceContainmentTest` | The higher depth limit, now tested at its exact value. It also causes the known issue of a recursion with large allocations. |
 | `HostResourceTest` | Both objects are downloaded. One state is larger; assertions and timeouts are unchanged. |
+
+## From 0b3a22a9 to 430f81cf
+
+A model that wrote none of these changes read the diffs of the existing tests, checkers and adversaries. Its own changes, which include those in [loosened checks](loosened-checks.md), have had no review.
+
+| change | verdict |
+|---|---|
+| `CapturedGroupTest` waits 5 s before a forgery whose exclusion is late | **An eased timing. Restored for protocol version 3,** which passes. Version 2 needs it, because it keeps a [bug](bug-lie-erased-by-stall.md) of 0.2.0. |
+| The same test keeps clients from the correct member until the forgery, and allows three forgeries under version 3 | Accepted. The first makes the attack certain; the late cases also passed with the lowest even seeds, not only the selected ones. A rejected receipt sends the client to the next liar. Version 2 keeps the exact counts. |
+| `HostileQuorumTest`: two expected failures about revocation became tests that no wrong receipt is returned, in 10 s and not 40 | Stricter, and the load has stopped by then. The simulation makes the assertion: with the same check under version 2, both failed. |
+| `writesReadBackAfterACapturedGroupWithholdsABatch` split in two | Accepted. The old case passes, and an adversary that also withholds from endorsers remains an expected failure. |
+| `CorroborationTest.aLostHistoryThatRestarted…`, an expected failure, moved to `RestartEvidenceTest` | The old test was wrong: it committed corroborations that correct domains no longer submit. The new one starts from the headers, and checks both outcomes. |
+| `hostileBootIdsAroundOneCorrectFailover…` | Accepted. Its old body is a cold start, and remains an expected failure under that name. |
+| `CorrectHostSanctionTest`, `AvailabilityUnderAttackTest`, `HostileCandidatesTest`, `TimeConfirmationTest`, `UnconfirmedCheckpointTest`, `EpochEndTest`, `FailoverClockTest` and `HostMaintenanceTest` lost annotations | The tests that now pass are unchanged. In the first two, harder cases are new expected failures. |
+| `StoredResultLimitTest.aHostileProposer…` takes 5 s without a reply as a refusal | Accepted. Voters now withhold their votes, and the bound is the same. |
+| `ServiceContainmentTest`, `ServiceCheckTest`, `OperationsIT`: other statements exhaust the memory | Accepted. The old ones now reach the step limit, which has its own cases. The former expected failures keep their calls, and the gaps that remain have new ones. |
+| `ServiceFaultTest.trustedFormerMembers…` requires that the old members have left, not an empty view | A weaker precondition, because a new member now stays. The recovery and its assertions are the same, but this test no longer recovers an empty view. |
+| `ActiveCodecTest`, `OperationsIT`: no codec without the active jar | The old tests required a guess, which was the bug. The new ones require a refusal, and then the right codec. |
+| `ProbeTest` counts two kinds of complaint | As strict. A withholder must get the kind that leads to purgatory, and `assertNoComplaint` allows neither. |
+| `EligibilityTest`: 17 drains, not 13, with 6.9 s more between them | Accepted. A new member now stays for 10 s, which has its own test. The count is exact, and each drain must now move the replica. |
+| `OrderingTest`: a gap before the clock reports; 19 domains, not 40, for the wait for votes | Accepted, as new rules. Reports without a gap are in `TimeConfirmationTest`. In 40 domains seven votes no longer authenticate, and version 2 keeps those cases. |
+| `HostileMembersTest`: a second commit before an abandonment; `LogDriver` endorses | Accepted. The query takes that commit. The driver endorses wrong roots too, so the old disputes still occur. |
+| `Workload` checks receipts without a correct signer; `bin/attack-matrix --captured` allows no violation; `ReceiptForger` forges endorsements | Stricter |
+| `AttackTest`, `covert-fork`: no voided checkpoint under version 3 | Stricter, and version 2 keeps the old bound |
+| `VALID_VIEW`, `RestartViewTest`, `FailoverClockTest`: views in microseconds | Accepted. The invariant allows both units, and the tests require the new one. |
+| The behavior `false-endorse` | It changes which behaviors a seed draws, and removes none |
+| All others | New cases, fields and signatures |

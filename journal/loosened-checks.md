@@ -6,7 +6,7 @@ check returns unless it was wrong. Its own changes have had no second review. [C
 ## The simulator's checkers
 
 With the strict checks, seeds 2420, 1748, 2779, 3498, 4888 and 5453 fail again on the parent of 528274a5. With the two changes below applied to 528274a5,
-all six pass. On the code of 0.3.0, seeds 1 to 400 passed with them.
+all six pass. On the code of 0.3.0, seeds 1 to 400 and 2301 to 2600 passed with them.
 
 | loosened check | verdict |
 |---|---|
@@ -24,10 +24,17 @@ all six pass. On the code of 0.3.0, seeds 1 to 400 passed with them.
 | Four costly behaviors were left out of `AttackTest` | **Restored** in `BlockingMembersTest`, with two members of five, in 9 s together. One run of each with three of seven failed no request either. |
 | Those and `fill-probes` are left out of the drawn seeds | Kept for their heap. In their place, `attack --faults` passed with eight seeds of each. |
 | Floods vote for real batches first, and so no longer withhold | **Restored** as `flood+withhold-replies` in `BlockingMembersTest`, which is the stronger attack: a median of 1.6 s, against 0.25 s with the old vote order. Neither failed a request in two seeds without CPU costs. Figures from before and after 51d702fc are not comparable. |
-| `pauses-under-attack` had no condition on purgatory | **Added.** It held in both runs. |
+| `pauses-under-attack` had no condition on purgatory | **Added.** It held in all three runs. |
 
-**`pauses-under-attack` failed its older conditions,** on four cores that other work also used. From 15 s into the attack, 1,435 and 32 of 5,138 requests failed, and 32 with 0.2.0
-between those runs. Each run also failed one to three for overload.
+**`pauses-under-attack` failed its older conditions in all three runs,** on four cores that other work also used. They alternated with two runs of 0.2.0.
+
+| build | failed from 15 s into the attack, of 5,138 | failed for overload | members removed on complaints |
+|---|---|---|---|
+| 0.3.0, the last at 96fd97c1 | 1,435; 32; 37 | 3; 1; 2 | 5; 12; 11 |
+| 0.2.0 | 32; 0 | 1; 0 | 4; 2 |
+
+A regression is not ruled out. In the last two runs of 0.3.0, the hostile domains kept displacing each other, and their purgatory was shorter or absent. Without
+CPU costs, four simulated seeds of that attack failed no request on either build.
 
 ## The audit's warning
 
