@@ -134,19 +134,18 @@ export class EpochChain {
     );
   }
 
-  /** @param {SignedHeader} signedHeader */
-  verifyHeader({ header, signature }) {
+  /**
+   * @param {SignedHeader} signedHeader
+   * @param {string} leafPurpose
+   */
+  verifyHeader({ header, signature }, leafPurpose = "result_header") {
     const maxHeaderCount = this.genesis.format_version === 1 ? 256 : 32;
     checkRule(
       "H1",
       signature.path.leaf_count <= maxHeaderCount,
       `signature covers ${signature.path.leaf_count} headers, limit ${maxHeaderCount}`,
     );
-    const leaf = hashParts(
-      "result_header",
-      encodeUint64(signature.replica_id),
-      getEncoding(header),
-    );
+    const leaf = hashParts(leafPurpose, encodeUint64(signature.replica_id), getEncoding(header));
     checkRule(
       "H2",
       this.isSignedByHost(this.last, signature, "result_header", computeRoot(leaf, signature.path)),

@@ -39,6 +39,7 @@ export interface CommitCertificate {
       views_root: Buffer;
       heads_root: Buffer;
       client_names_digest: Buffer;
+      requires_endorsements: boolean;
     };
   };
   attestations: { host: number; signature: Buffer }[];
@@ -105,6 +106,7 @@ export interface Receipt {
   path: MerklePath;
   header: ResultHeader;
   signatures: HeaderSignature[];
+  endorsements: HeaderSignature[];
 }
 
 export interface ReceiptRecord {

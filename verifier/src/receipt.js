@@ -1,3 +1,4 @@
+import { getWitnessCount, isActiveHostOf } from "./chain.js";
 import { getEncoding, isPresent } from "./codec.js";
 import { computeRoot, hashMessage } from "./digests.js";
 import { checkRule } from "./rules.js";
@@ -6,6 +7,8 @@ import { checkRule } from "./rules.js";
 /** @import { CommitCertificate, Receipt, ReceiptRecord, View } from "./messages.js" */
 
 const RESULT_STATUS_EXECUTED = 1;
+const FORGEABLE_WARNING =
+  "The signers are at most f domains, under protocol version 2. The record proves that they signed the result, not that it is correct.";
 
 /**
  * @param {EpochChain} chain
@@ -58,6 +61,29 @@ export function verifyReceipt(
     result.status === RESULT_STATUS_EXECUTED,
     `the result has status ${result.status}`,
   );
+  const needsEndorsements = receipt.signatures.length < getWitnessCount(chain.last);
+  const isForgeable = needsEndorsements && receipt.endorsements.length === 0;
+  if (isForgeable) {
+    checkRule(
+      "R10",
+      !statement.summary.requires_endorsements,
+      "the receipt has no endorsements, but its certificate requires them",
+    );
+    const maxLogTimeMs = request.deadline_ms + BigInt(max_request_lifetime_ms);
+    checkRule(
+      "R12",
+      result.log_time_ms <= maxLogTimeMs,
+      `the result has log_time_ms ${result.log_time_ms}, expected at most ${maxLogTimeMs}`,
+    );
+  } else if (needsEndorsements) {
+    verifyEndorsements(chain, receipt);
+  } else {
+    checkRule(
+      "R10",
+      receipt.endorsements.length === 0,
+      "the receipt has endorsements, but q exceeds f",
+    );
+  }
   return {
     kind: "receipt",
     client: request.client,
@@ -69,7 +95,40 @@ export function verifyReceipt(
     request_payload: request.payload.toString("base64"),
     result_payload: result.payload.toString("base64"),
     signers: receipt.signatures.map(({ host }) => chain.last.hosts[host].name),
+    forgeable_by_group: isForgeable,
+    ...(isForgeable && { warning: FORGEABLE_WARNING }),
   };
+}
+
+/**
+ * @param {EpochChain} chain
+ * @param {Receipt} receipt Its signatures are verified.
+ */
+function verifyEndorsements(chain, { header, signatures, endorsements }) {
+  const domains = new Set();
+  for (const { host } of signatures) {
+    const { domain } = chain.last.hosts[host];
+    if (isActiveHostOf(chain.last, host, domain)) domains.add(domain);
+  }
+  for (const signature of endorsements) {
+    const domain = chain.last.hosts[signature.host]?.domain ?? -1;
+    checkRule(
+      "R11",
+      isActiveHostOf(chain.last, signature.host, domain) && !domains.has(domain),
+      `endorser ${signature.host} is not active, or its domain signed twice`,
+    );
+    domains.add(domain);
+    chain.verifyHeader(
+      { header, signature },
+      signature.replica_id === 0n ? "endorsement" : "result_header",
+    );
+  }
+  const expectedCount = getWitnessCount(chain.last);
+  checkRule(
+    "R11",
+    domains.size === expectedCount,
+    `${domains.size} domains signed or endorsed the header, expected ${expectedCount}`,
+  );
 }
 
 /**

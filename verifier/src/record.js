@@ -11,19 +11,21 @@ import { checkRule } from "./rules.js";
  *
  * @param {import("./messages.js").Genesis} genesis
  * @param {Buffer} file
- * @param {() => import("./messages.js").EpochFile} readEpochs Reads the epoch file, for a receipt of version 2.
+ * @param {() => import("./messages.js").EpochFile} readEpochs Reads the epoch file, for a receipt of version 2 or 3.
  * @throws {import("./rules.js").RuleViolation}
  */
 export function verifyRecord(genesis, file, readEpochs = () => ({ epochs: [] })) {
   const { format_version, epochs, receipt, exclusion } = decodeRecord(file);
-  const maxVersion = isPresent(receipt) && epochs.length > 0 ? 1 : 2;
+  const hasEndorsements = receipt.receipt.endorsements.length > 0;
+  const minVersion = hasEndorsements ? 3 : getMinFormatVersion(exclusion.evidence);
+  const maxVersion = isPresent(receipt) && epochs.length > 0 ? 1 : Math.max(2, minVersion);
   checkRule(
     "F3",
-    format_version >= getMinFormatVersion(exclusion.evidence) && format_version <= maxVersion,
-    `format_version is ${format_version}, expected ${maxVersion}`,
+    format_version >= minVersion && format_version <= maxVersion,
+    `format_version is ${format_version}, expected at least ${minVersion} and at most ${maxVersion}`,
   );
   checkRule("F4", isPresent(receipt) || isPresent(exclusion), "the record has no kind");
-  const usesEpochFile = isPresent(receipt) && format_version === 2;
+  const usesEpochFile = isPresent(receipt) && format_version >= 2;
   const epochFile = usesEpochFile ? readEpochs() : { epochs };
   const chain = new EpochChain(
     genesis,

@@ -46,8 +46,19 @@ for (const { genesis, vectors } of [generated, cluster, readVectors("real-exclus
   }
 }
 
+test("only a receipt of at most f domains is reported as forgeable", () => {
+  for (const { name, broken_rule, record } of generated.vectors) {
+    if (broken_rule !== "" || !name.includes("receipt")) continue;
+    const report = verifyRecord(generated.genesis, Buffer.from(record, "base64"), readEpochs);
+    const expected = name === "unendorsed receipt of protocol version 2";
+    assert.ok("forgeable_by_group" in report);
+    assert.equal(report.forgeable_by_group, expected, name);
+    assert.equal("warning" in report, expected, name);
+  }
+});
+
 test("a record with any one byte changed is rejected", () => {
-  for (const name of ["receipt in epoch 0", "twin blocks"]) {
+  for (const name of ["receipt in epoch 0", "endorsed receipt", "twin blocks"]) {
     const file = Buffer.from(
       generated.vectors.find((vector) => vector.name === name)?.record ?? "",
       "base64",

@@ -104,8 +104,11 @@ public final class RecordChecker {
       return describeExclusion(verifier.verifyExclusion(file));
     }
     Roster roster = ReceiptRecords.verifyRecord(cluster, record);
-    return new ReceiptDecoder(cluster, record, roster, response)
-        .describeReceipt(ActiveCodec.listCodecs(services, cluster.getGenesis().getService()));
+    ObjectNode report =
+        new ReceiptDecoder(cluster, record, roster, response)
+            .describeReceipt(ActiveCodec.listCodecs(services, cluster.getGenesis().getService()));
+    return report.put(
+        "forgeable_by_group", ReceiptRecords.isForgeable(record.getReceipt().getReceipt(), roster));
   }
 
   /** Returns the lines of text for a report of {@link #verifyFile}. */
@@ -150,6 +153,10 @@ public final class RecordChecker {
               (jar, result) -> lines.add("If that is %s, the result is %s".formatted(jar, result)));
     }
     lines.add(describeReceipt(report));
+    if (report.path("forgeable_by_group").asBoolean()) {
+      lines.add(
+          "WARNING: this proves only that these members signed the result. Its certificate precedes protocol version 3, and the signers are at most f domains, so a captured group could have forged it.");
+    }
     return lines;
   }
 

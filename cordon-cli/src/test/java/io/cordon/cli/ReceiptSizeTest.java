@@ -20,10 +20,12 @@ import io.cordon.prescriptions.PrescriptionRequest;
 import io.cordon.prescriptions.PrescriptionService;
 import io.cordon.prescriptions.Status;
 import io.cordon.protocol.ClusterIdentity;
+import io.cordon.protocol.Endorsements;
 import io.cordon.protocol.EnrolledClients;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.ResultHeaders;
+import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Ed25519;
@@ -48,6 +50,7 @@ import io.cordon.protocol.proto.VerifiableRecord;
 import io.cordon.protocol.proto.View;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -109,6 +112,17 @@ class ReceiptSizeTest {
                 .assertExitCode(0)
                 .output())
         .contains(cluster.getGenesis().getClients(1).getName(), id, "FOUND");
+
+    Receipt endorsed = addLargestEndorsements(outcome.receipt(), state.getRoster());
+    Files.write(
+        recordFile,
+        new Outcome.Certified(outcome.request(), endorsed, state).toRecord().toByteArray());
+    assertThat(Files.size(recordFile)).isLessThan(6_300);
+    assertThat(
+            runCommand("verify --genesis %s/genesis.json %s", directory, recordFile)
+                .assertExitCode(0)
+                .output())
+        .doesNotContain("WARNING");
   }
 
   @Test
@@ -269,6 +283,24 @@ class ReceiptSizeTest {
       receipt.addSignatures(createSignedHeader(member, header).getSignature());
     }
     return receipt.build();
+  }
+
+  private Receipt addLargestEndorsements(Receipt receipt, Roster roster) {
+    Receipt.Builder endorsed = receipt.toBuilder();
+    BitSet domains = Endorsements.collectDomains(roster, receipt.getSignaturesList());
+    var unsigned =
+        Collections.nCopies(
+            ResultHeaders.MAX_HEADERS_PER_SIGNATURE,
+            ResultHeaders.Unsigned.createEndorsement(receipt.getHeader()));
+    while (domains.cardinality() <= roster.getMaxFaulty()) {
+      int host = roster.getActiveHosts(domains.previousClearBit(38)).getFirst();
+      domains.set(roster.getDomainOf(host));
+      endorsed.addEndorsements(
+          ResultHeaders.signHeaders(cluster.createHostSigner(host), host, unsigned)
+              .getLast()
+              .getSignature());
+    }
+    return endorsed.build();
   }
 
   /** The signature covers the largest number of headers. */

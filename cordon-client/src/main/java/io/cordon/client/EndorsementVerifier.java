@@ -7,43 +7,59 @@ import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.HeaderSignature;
 import io.cordon.protocol.proto.Receipt;
 import io.cordon.protocol.proto.ResultHeader;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Checks that more than f domains vouch for a receipt's header. It is thread-safe. */
 final class EndorsementVerifier {
   private static final int MAX_CACHED_HEADERS = 4096;
 
+  /** The endorsements that complete {@code signatures} in the membership of {@code epoch}. */
+  private record Selection(
+      long epoch, List<HeaderSignature> signatures, List<HeaderSignature> endorsements) {}
+
   private final ResultHeaders resultHeaders;
 
-  /** A header that a correct domain has computed is right, whichever receipt carries it. */
-  private final LruCache<ResultHeader, Boolean> endorsedHeaders =
+  private final LruCache<ResultHeader, Selection> endorsedHeaders =
       new LruCache<>(MAX_CACHED_HEADERS);
 
   EndorsementVerifier(ResultHeaders resultHeaders) {
     this.resultHeaders = resultHeaders;
   }
 
-  /** The signatures of {@code receipt} must be verified. Verifies one endorsement per domain. */
-  boolean isEndorsed(Roster roster, Receipt receipt, List<HeaderSignature> endorsements) {
+  /**
+   * Returns the elements of {@code offered} that complete exactly f + 1 domains, or null if too few
+   * are valid. The signatures of {@code receipt} must be verified. Verifies one endorsement per
+   * domain.
+   */
+  @Nullable List<HeaderSignature> selectEndorsements(
+      Roster roster, Receipt receipt, List<HeaderSignature> offered) {
     ResultHeader header = receipt.getHeader();
-    if (endorsedHeaders.get(header) != null) {
-      return true;
+    if (endorsedHeaders.get(header) instanceof Selection cached
+        && cached.epoch() == roster.getEpoch()
+        && cached.signatures().equals(receipt.getSignaturesList())) {
+      return cached.endorsements();
     }
     BitSet triedDomains = Endorsements.collectDomains(roster, receipt.getSignaturesList());
-    int domainCount = triedDomains.cardinality();
-    for (HeaderSignature signature : endorsements) {
-      if (domainCount <= roster.getMaxFaulty()
+    int requiredCount = roster.getMaxFaulty() + 1 - triedDomains.cardinality();
+    List<HeaderSignature> selected = new ArrayList<>();
+    for (HeaderSignature signature : offered) {
+      if (selected.size() < requiredCount
           && roster.isActiveHost(signature.getHost())
           && !triedDomains.get(roster.getDomainOf(signature.getHost()))) {
         triedDomains.set(roster.getDomainOf(signature.getHost()));
-        domainCount += resultHeaders.isValidEndorsement(roster, header, signature) ? 1 : 0;
+        if (resultHeaders.isValidEndorsement(roster, header, signature)) {
+          selected.add(signature);
+        }
       }
     }
-    if (domainCount <= roster.getMaxFaulty()) {
-      return false;
+    if (selected.size() < requiredCount) {
+      return null;
     }
-    endorsedHeaders.put(header, true);
-    return true;
+    endorsedHeaders.put(
+        header, new Selection(roster.getEpoch(), receipt.getSignaturesList(), selected));
+    return selected;
   }
 }

@@ -12,7 +12,7 @@ public sealed interface Outcome {
   /**
    * The service executed the request, and the receipt is verified.
    *
-   * @param receipt has exactly q signatures
+   * @param receipt has exactly q signatures, and the endorsements that {@code state} requires
    * @param state the certified state against which the receipt was verified
    */
   record Certified(SignedRequest request, Receipt receipt, VerifiedState state) implements Outcome {

@@ -17,7 +17,7 @@ import io.cordon.protocol.proto.VerifiableRecord;
 
 /**
  * Builds and verifies receipt records. Version 1 contains its epochs, and version 2 takes them from
- * the epoch file.
+ * the epoch file. Version 3 is version 2 with endorsements.
  */
 public final class ReceiptRecords {
   private ReceiptRecords() {}
@@ -25,7 +25,7 @@ public final class ReceiptRecords {
   static VerifiableRecord createRecord(Outcome.Certified outcome) {
 
     return VerifiableRecord.newBuilder()
-        .setFormatVersion(Limits.RECEIPT_FORMAT_VERSION)
+        .setFormatVersion(selectFormatVersion(outcome.receipt()))
         .setReceipt(
             outcome
                 .state()
@@ -68,28 +68,68 @@ public final class ReceiptRecords {
         new ReceiptVerifier.CertifiedViews(
             chain.getRoster(), content.getViews(), statement.getLogTimeMs());
     Receipt receipt = content.getReceipt();
-    Receipt minimal =
-        new ReceiptVerifier(cluster).verifyReceipt(request, earliestSendMs, receipt, views);
+    ReceiptVerifier verifier = new ReceiptVerifier(cluster);
+    Receipt minimal = verifier.verifyReceipt(request, earliestSendMs, receipt, views);
     if (minimal.getSignaturesCount() != receipt.getSignaturesCount()) {
       throw new InvalidMessageException(
           "receipt has %d signatures, expected exactly %d",
           receipt.getSignaturesCount(), minimal.getSignaturesCount());
     }
-    if (receipt.getEndorsementsCount() > 0) {
-      throw new InvalidMessageException(
-          "receipt has endorsements, which are not canonical in a record");
-    }
+    verifyEndorsements(verifier, chain.getRoster(), content, minimal);
     if (receipt.getResult().getStatus() != ResultStatus.RESULT_STATUS_EXECUTED) {
       throw new InvalidMessageException(
           "receipt has status %s, expected an execution", receipt.getResult().getStatus());
     }
+    // The certificate bounds the deadline, and so the time that a captured group can claim. An
+    // expired copy can get the result of a later copy with the same request_id.
+    long maxLogTimeMs = request.getDeadlineMs() + cluster.getParameters().getMaxRequestLifetimeMs();
+    if (isForgeable(receipt, chain.getRoster())
+        && receipt.getResult().getLogTimeMs() > maxLogTimeMs) {
+      throw new InvalidMessageException(
+          "result has log_time_ms %d, expected at most %d for the request's deadline_ms",
+          receipt.getResult().getLogTimeMs(), maxLogTimeMs);
+    }
     return chain.getRoster();
+  }
+
+  /** Returns whether at most f domains signed or endorsed the verified {@code receipt}. */
+  public static boolean isForgeable(Receipt receipt, Roster roster) {
+    return receipt.getSignaturesCount() + receipt.getEndorsementsCount() <= roster.getMaxFaulty();
+  }
+
+  /** The certificate decides whether endorsements may be absent, because no group can alter it. */
+  private static void verifyEndorsements(
+      ReceiptVerifier verifier, Roster roster, ReceiptRecord content, Receipt minimal)
+      throws InvalidMessageException {
+    Receipt receipt = content.getReceipt();
+    if (receipt.getEndorsementsCount() == 0
+        && !content.getCertificate().getStatement().getSummary().getRequiresEndorsements()) {
+      return;
+    }
+    Receipt endorsed =
+        verifier.attachEndorsements(
+            minimal, receipt.getEndorsementsList(), roster, Limits.PROTOCOL_VERSION_3);
+    if (endorsed == null) {
+      throw new InvalidMessageException(
+          "receipt has too few valid endorsements, expected %d domains with its signers",
+          roster.getMaxFaulty() + 1);
+    }
+    if (endorsed.getEndorsementsCount() != receipt.getEndorsementsCount()) {
+      throw new InvalidMessageException(
+          "receipt has %d endorsements, expected exactly %d",
+          receipt.getEndorsementsCount(), endorsed.getEndorsementsCount());
+    }
+  }
+
+  /** A receipt without endorsements keeps version 2, which verifiers of release 0.2.0 read. */
+  private static int selectFormatVersion(Receipt receipt) {
+    return receipt.getEndorsementsCount() == 0 ? 2 : Limits.RECEIPT_FORMAT_VERSION;
   }
 
   /** Returns whether {@code record} is verified against {@link ClusterIdentity#getKnownChain}. */
   public static boolean usesEpochFile(VerifiableRecord record) {
     return record.hasReceipt()
-        && record.getFormatVersion() == Limits.RECEIPT_FORMAT_VERSION
+        && record.getFormatVersion() == selectFormatVersion(record.getReceipt().getReceipt())
         && record.getEpochsCount() == 0;
   }
 
@@ -99,10 +139,11 @@ public final class ReceiptRecords {
       return selectPrefix(
           cluster.getKnownChain(), record.getReceipt().getCertificate().getStatement());
     }
-    if (record.getFormatVersion() != 1) {
+    int endorsementCount = record.getReceipt().getReceipt().getEndorsementsCount();
+    if (record.getFormatVersion() != 1 || endorsementCount > 0) {
       throw new InvalidMessageException(
-          "receipt has format_version %d and %d epochs, expected version 1, or version %d without epochs",
-          record.getFormatVersion(), record.getEpochsCount(), Limits.RECEIPT_FORMAT_VERSION);
+          "receipt has format_version %d, %d epochs and %d endorsements, expected version 1, or version 2 or 3 without epochs, and endorsements exactly in version 3",
+          record.getFormatVersion(), record.getEpochsCount(), endorsementCount);
     }
     EpochChain chain = new EpochChain(cluster).extendChain(record.getEpochsList());
     if (chain.getChanges().size() != record.getEpochsCount()) {

@@ -19,6 +19,7 @@ import io.cordon.protocol.proto.View;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Verifies receipts against certified views. It is thread-safe. */
 public final class ReceiptVerifier {
@@ -89,16 +90,20 @@ public final class ReceiptVerifier {
   }
 
   /**
-   * Returns whether enough domains vouch for {@code verified}, a result of {@link #verifyReceipt},
-   * with {@code offeredEndorsements}.
+   * Returns {@code verified}, a result of {@link #verifyReceipt}, with exactly those of {@code
+   * offeredEndorsements} that {@code protocolVersion} requires, or null if too few are valid.
    */
-  public boolean hasEnoughDomains(
+  public @Nullable Receipt attachEndorsements(
       Receipt verified,
       List<HeaderSignature> offeredEndorsements,
       Roster roster,
       int protocolVersion) {
-    return !Endorsements.isRequired(protocolVersion, roster, verified.getSignaturesCount())
-        || endorsements.isEndorsed(roster, verified, offeredEndorsements);
+    if (!Endorsements.isRequired(protocolVersion, roster, verified.getSignaturesCount())) {
+      return verified;
+    }
+    List<HeaderSignature> selected =
+        endorsements.selectEndorsements(roster, verified, offeredEndorsements);
+    return selected == null ? null : verified.toBuilder().addAllEndorsements(selected).build();
   }
 
   private View findCurrentView(ResultHeader header, long sendTimeMs, CertifiedViews certified)

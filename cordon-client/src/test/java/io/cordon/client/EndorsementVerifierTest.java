@@ -36,9 +36,33 @@ class EndorsementVerifierTest {
 
   @Test
   void moreThanFDomainsAreRequiredFromProtocolVersion3() {
-    assertThat(verifier.hasEnoughDomains(receipt, List.of(), roster, 2)).isTrue();
-    assertThat(verifier.hasEnoughDomains(receipt, List.of(first), roster, 3)).isFalse();
-    assertThat(verifier.hasEnoughDomains(receipt, List.of(first, second), roster, 3)).isTrue();
+    assertThat(verifier.attachEndorsements(receipt, List.of(), roster, 2)).isEqualTo(receipt);
+    assertThat(verifier.attachEndorsements(receipt, List.of(first), roster, 3)).isNull();
+    assertThat(verifier.attachEndorsements(receipt, List.of(first, second), roster, 3))
+        .isEqualTo(receipt.toBuilder().addEndorsements(first).addEndorsements(second).build());
+  }
+
+  @Test
+  void invalidAndSurplusEndorsementsAreNotAttached() {
+    HeaderSignature invalid =
+        signEndorsement(otherDomains.get(2), 0, ResultHeader.getDefaultInstance());
+    HeaderSignature surplus = signEndorsement(otherDomains.get(3), 0, receipt.getHeader());
+    assertThat(
+            verifier.attachEndorsements(
+                receipt, List.of(invalid, first, second, surplus), roster, 3))
+        .isEqualTo(receipt.toBuilder().addEndorsements(first).addEndorsements(second).build());
+  }
+
+  @Test
+  void aCachedSelectionIsNotUsedWithOtherSignersOrInAnotherEpoch() {
+    List<HeaderSignature> offered = List.of(first, second);
+    assertThat(verifier.attachEndorsements(receipt, offered, roster, 3)).isNotNull();
+    Receipt overlapping = receipt.toBuilder().setSignatures(0, first).build();
+    assertThat(verifier.attachEndorsements(overlapping, offered, roster, 3)).isNull();
+    var membership = roster.getMembership().toBuilder().setEpoch(1);
+    membership.getHostsBuilder(first.getHost()).setRemoved(true);
+    assertThat(verifier.attachEndorsements(receipt, offered, new Roster(membership.build()), 3))
+        .isNull();
   }
 
   @Test
@@ -53,7 +77,9 @@ class EndorsementVerifierTest {
                 signEndorsement(otherDomains.get(1), 0, otherHeader),
                 second.toBuilder().setReplicaId(1).build(),
                 second.toBuilder().setHost(-1).build()))
-        .noneMatch(other -> verifier.hasEnoughDomains(receipt, List.of(first, other), roster, 3));
+        .allMatch(
+            other ->
+                verifier.attachEndorsements(receipt, List.of(first, other), roster, 3) == null);
   }
 
   @Test

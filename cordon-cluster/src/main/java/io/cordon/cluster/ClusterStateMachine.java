@@ -34,6 +34,7 @@ import io.cordon.cluster.suspicion.Exclusions;
 import io.cordon.cluster.suspicion.Restarts;
 import io.cordon.cluster.suspicion.Suspicion;
 import io.cordon.protocol.ClusterIdentity;
+import io.cordon.protocol.Endorsements;
 import io.cordon.protocol.EnrolledClients;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
@@ -41,6 +42,7 @@ import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.PayloadSection;
 import io.cordon.protocol.Version3Fields;
+import io.cordon.protocol.Views;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.BlockRecord;
@@ -314,6 +316,12 @@ public final class ClusterStateMachine {
     ClientNames clientNames =
         EnrolledClients.listNames(
             state.cluster.getGenesis(), state.configs.getCurrent().getClientOverridesList());
+    boolean requiresEndorsements =
+        views.stream()
+            .flatMap(recent -> recent.getViewsList().stream())
+            .map(Views::getQuorum)
+            .anyMatch(
+                quorum -> Endorsements.isRequired(getProtocolVersion(), state.roster, quorum));
     StateSummary summary =
         StateSummary.newBuilder()
             .setStateDigest(Digests.computeDigest(Purpose.CLUSTER_STATE, encodedState))
@@ -323,6 +331,7 @@ public final class ClusterStateMachine {
             .setStandingDigest(MessageDigests.hashStanding(standing))
             .setHistoryLength(state.progress.getHistoryLength())
             .setHistoryDigest(state.progress.getHistoryDigest())
+            .setRequiresEndorsements(requiresEndorsements)
             .setClientNamesDigest(EnrolledClients.hashNames(clientNames))
             .build();
     return new ClusterSnapshot(encodedState, summary, views, heads, standing);

@@ -95,7 +95,7 @@ public final class ReceiptAuditor {
 
     Audit(Receipt receipt, long requestedAtMs, long nowMs) {
       this.requestedAtMs = requestedAtMs;
-      sample = receipt.toBuilder().clearResult().clearPath().build();
+      sample = receipt.toBuilder().clearResult().clearPath().clearEndorsements().build();
       receivedAtMs = nowMs;
       nextQueryMs = nowMs + INTERVAL_MS / 2;
     }

@@ -3,6 +3,7 @@ package io.cordon.client.core;
 import io.cordon.client.ReceiptVerifier;
 import io.cordon.client.VerifiedState;
 import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.proto.Receipt;
 import io.cordon.protocol.proto.Request;
@@ -50,7 +51,11 @@ final class ReceiptChecker {
     int object = pending.getObject();
     Request request = pending.request.getRequest();
     long sendTimeMs = pending.firstSendLogTimeMs;
-    int protocolVersion = tracker.getProtocolVersion();
+    // The tracker's version is that of the last detailed state, which can be older than state.
+    int protocolVersion =
+        state.getStatement().getSummary().getRequiresEndorsements()
+            ? Limits.PROTOCOL_VERSION_3
+            : tracker.getProtocolVersion();
     long floorHeight =
         tracker.floors.getFloorHeight(
             object, pending.attempts.getFirst().firstSendMs, environment.getMonotonicTimeMs());
@@ -61,11 +66,12 @@ final class ReceiptChecker {
             checkAuditable(receipt.getHeader(), floorHeight);
             var views = new ReceiptVerifier.CertifiedViews(state, object);
             Receipt verified = verifier.verifyReceipt(request, sendTimeMs, receipt, views);
-            boolean endorsed =
-                verifier.hasEnoughDomains(
+            Receipt endorsed =
+                verifier.attachEndorsements(
                     verified, receipt.getEndorsementsList(), state.getRoster(), protocolVersion);
-            return new Verification(
-                verified, endorsed ? "" : "invalid receipt: at most f domains vouch for it");
+            return endorsed == null
+                ? new Verification(verified, "invalid receipt: at most f domains vouch for it")
+                : new Verification(endorsed, "");
           } catch (InvalidMessageException e) {
             return new Verification(null, "invalid receipt: " + e.getMessage());
           }

@@ -70,6 +70,7 @@ final class RecordVectors {
     addContradictionVectors();
     addExecutionVectors();
     vectors.addAll(new Version2Vectors(samples, twoEpochs).vectors);
+    vectors.addAll(new EndorsementVectors(samples, twoEpochs).vectors);
   }
 
   void writeFiles(Path directory) throws IOException {
@@ -138,14 +139,13 @@ final class RecordVectors {
         "of epoch 0",
         createReceipt().addAllEpochs(twoEpochs));
 
-    EpochChange first = twoEpochs.getFirst();
-    altered = samples.createReceipt(List.of(first), 0, _ -> {});
+    altered = samples.createReceipt(twoEpochs.subList(0, 1), 0, _ -> {});
     CommitCertificate starting =
         samples.certifySummary(
             samples.keys.getRoster(),
             altered.getReceipt().getCertificate().getStatement().getSummary().toBuilder());
     altered
-        .setEpochs(0, first.toBuilder().setCertificate(starting))
+        .setEpochs(0, twoEpochs.getFirst().toBuilder().setCertificate(starting))
         .getReceiptBuilder()
         .setCertificate(starting);
     addValid("receipt under the certificate that starts its epoch", altered);

@@ -3,6 +3,7 @@ package io.cordon.fuzz;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
 import io.cordon.cli.RecordChecker;
 import io.cordon.gateway.Json;
@@ -53,7 +54,12 @@ class RecordVectorsTest {
   void aVectorIsValidOrFailsForItsOwnReason(RecordVectors.Vector vector) throws Exception {
     RecordChecker checker = createChecker("generated");
     if (vector.rule().isEmpty()) {
-      assertThat(checker.verifyFile(vector.record()).path("valid").asBoolean()).isTrue();
+      ObjectNode report = checker.verifyFile(vector.record());
+      assertThat(report.path("valid").asBoolean()).isTrue();
+      boolean forgeable = vector.name().equals(EndorsementVectors.FORGEABLE_VECTOR_NAME);
+      assertThat(report.path("forgeable_by_group").asBoolean()).isEqualTo(forgeable);
+      assertThat(RecordChecker.describeReport(report).getLast().contains("captured group"))
+          .isEqualTo(forgeable);
     } else {
       assertThatThrownBy(() -> checker.verifyFile(vector.record()))
           .as(vector.name())
