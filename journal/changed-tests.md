@@ -284,7 +284,7 @@ Another model, which wrote none of them, read these changes and ran nothing. It 
 | `ServiceContainmentTest` | The higher depth limit, now tested at its exact value. It also causes the known issue of a recursion with large allocations. |
 | `HostResourceTest` | Both objects are downloaded. One state is larger; assertions and timeouts are unchanged. |
 
-## From 0b3a22a9 to 430f81cf
+## From 0b3a22a9 to 8e783799
 
 A model that wrote none of these changes read the diffs of the existing tests, checkers and adversaries. Its own changes, which include those in [loosened checks](loosened-checks.md), have had no review.
 
@@ -309,4 +309,5 @@ A model that wrote none of these changes read the diffs of the existing tests, c
 | `AttackTest`, `covert-fork`: no voided checkpoint under version 3 | Stricter, and version 2 keeps the old bound |
 | `VALID_VIEW`, `RestartViewTest`, `FailoverClockTest`: views in microseconds | Accepted. The invariant allows both units, and the tests require the new one. |
 | The behavior `false-endorse` | It changes which behaviors a seed draws, and removes none |
+| `ReceiptSizeTest` allows 6,300 bytes with endorsements | **Weaker, because the format is.** The old bound remains, but only for a receipt without the endorsements that version 3 requires in 40 domains. |
 | All others | New cases, fields and signatures |
