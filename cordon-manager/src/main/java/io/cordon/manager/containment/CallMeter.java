@@ -5,6 +5,7 @@ import io.cordon.execution.ServiceFailures;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +46,7 @@ public final class CallMeter {
   private final Deque<SuspendedCaller> suspendedCallers = new ArrayDeque<>();
 
   private final ClassFailures classFailures;
-  private final long startAllocatedBytes = THREADS.getCurrentThreadAllocatedBytes();
+  private long startAllocatedBytes = THREADS.getCurrentThreadAllocatedBytes();
   private long remainingSteps = MAX_STEPS;
   private int depth;
   private boolean depthExceeded;
@@ -68,6 +69,16 @@ public final class CallMeter {
     } finally {
       meter.checkHostFailure();
     }
+  }
+
+  /** Runs work of the manager without charging its allocations to the current call. */
+  static <T> T runUnmetered(Supplier<T> work) {
+    long previousBytes = THREADS.getCurrentThreadAllocatedBytes();
+    T result = work.get();
+    if (CURRENT.isBound()) {
+      CURRENT.get().startAllocatedBytes += THREADS.getCurrentThreadAllocatedBytes() - previousBytes;
+    }
+    return result;
   }
 
   public static void countSteps(int stepCount) {

@@ -60,6 +60,10 @@ public final class ClassInstrumenter {
   }
 
   public byte[] instrumentClass(byte[] bytes) {
+    return CallMeter.runUnmetered(() -> transformClass(bytes));
+  }
+
+  private byte[] transformClass(byte[] bytes) {
     return classFile.transformClass(
         classFile.parse(bytes),
         ClassTransform.transformingMethods(
