@@ -134,9 +134,11 @@ final class GatewayCommand implements Callable<Integer> {
               Files.isDirectory(keyPath) ? keyPath.resolve("NAME.token") : getTokenFile());
       EpochFileUpdater epochFile =
           new EpochFileUpdater(client, genesis.file, command.commandLine().getErr()::println);
+      // A download of the history can outlast the codec's expiry.
+      BackgroundTask revocations = new BackgroundTask(() -> refreshRevocations(client));
       while (true) {
         Thread.sleep(ActiveCodec.REFRESH_INTERVAL_MS);
-        refreshRevocations(client);
+        revocations.startIfIdle();
         client.findTrackedState().ifPresent(epochFile::updateFile);
         codec.refreshCodec();
       }
