@@ -3,6 +3,7 @@ package io.cordon.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.ManagerMessage;
 import io.cordon.protocol.proto.Receipt;
@@ -60,6 +61,19 @@ class StoredResultLimitTest {
 
     assertThat(repeat.getResult().getHeight()).isEqualTo(first.getResult().getHeight());
     assertThat(isRetainedRequestCertified()).isFalse();
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "The limit on stored results is for each object, not for each client",
+      messagePattern = "stored results exceed")
+  void oneClientsStoredResultsGetNoOtherClientRefused() {
+    harness.getHost(0).getHandler(TestHost.class).stateMemoryBytes = MEMORY_BYTES;
+    storeResultsUntilRefusal();
+
+    ManagerMessage reply = harness.waitForReply(startRequest(createRetainedRequest().setClient(1)));
+
+    assertThat(reply.hasReceipt()).as("receipt in %s", reply).isTrue();
   }
 
   /** Host 0 proposes, and applies no limit. */
