@@ -11,6 +11,9 @@ import java.util.OptionalLong;
  *
  * <p>A wall clock that any commit is ahead of has lost time. Its agreement with an earlier commit,
  * as in a replay, or with the last one after a stall, says nothing about the downtime.
+ *
+ * <p>A machine can boot with the time that it saved at its shutdown, which agrees with log time. So
+ * a step still counts for {@link Limits#MAX_CLOCK_STEP_MS} after a restart.
  */
 final class DowntimeDetector {
   private final Environment environment;
@@ -21,17 +24,27 @@ final class DowntimeDetector {
   /** The lowest offset with which the wall clock would not have been behind any commit. */
   private long minOffsetMs = Long.MIN_VALUE;
 
+  /** The monotonic time until which an agreement is provisional. */
+  private long provisionalEndMs = Long.MIN_VALUE;
+
   private boolean clockAhead;
 
   DowntimeDetector(Environment environment) {
     this.environment = environment;
   }
 
+  /** Follows the replay of the stored log, which has a commit only after a restart. */
+  void finishRecovery() {
+    if (minOffsetMs != Long.MIN_VALUE) {
+      provisionalEndMs = environment.getMonotonicTimeMs() + Limits.MAX_CLOCK_STEP_MS;
+    }
+  }
+
   void compareClock(long logTimeMs) {
     long monotonicMs = environment.getMonotonicTimeMs();
     long offsetMs = environment.getWallTimeMs() - monotonicMs;
     minOffsetMs = Math.max(minOffsetMs, logTimeMs - monotonicMs - LogClock.COMMIT_DELAY_MS);
-    if (agreedOffsetMs.orElse(minOffsetMs) < minOffsetMs) {
+    if (monotonicMs < provisionalEndMs || agreedOffsetMs.orElse(minOffsetMs) < minOffsetMs) {
       agreedOffsetMs = OptionalLong.empty();
     }
     long lagMs = monotonicMs + Math.min(offsetMs, agreedOffsetMs.orElse(offsetMs)) - logTimeMs;

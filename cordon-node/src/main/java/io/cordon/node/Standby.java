@@ -109,6 +109,7 @@ final class Standby implements LogApplication {
   void start() {
     history.appendRecords(stateMachine.getInitialRecords());
     log.start();
+    downtime.finishRecovery();
     historyRepair.start();
     environment.scheduleRepeating(
         ARCHIVE_SWEEP_MS,

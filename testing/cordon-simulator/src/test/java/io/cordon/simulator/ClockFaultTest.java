@@ -2,6 +2,7 @@ package io.cordon.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.node.Node;
@@ -99,6 +100,50 @@ class ClockFaultTest {
   }
 
   @Test
+  void clocksThatResumeFromTheShutdownHideNoLongDowntimeAfterTheirCorrection() {
+    runUnderLoad(
+        () -> {
+          restartWithSavedClocks(HOUR_MS / 3);
+          assertThat(getStatus().getNotReadyReason()).contains("confirm_time");
+          simulation.faults.sendOperatorChange(
+              OperatorAction.newBuilder().setConfirmTimeMs(getWallTimeMs()).build());
+          simulation.runForMs(3_000);
+          assertThat(getLogTimeErrorMs()).isBetween(-1_000L, 0L);
+        });
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "The correction looks like a wrong step, toward which log time only slews",
+      messagePattern = "log time error")
+  void clocksThatResumeFromTheShutdownHideNoShortDowntimeAfterTheirCorrection() {
+    runUnderLoad(
+        () -> {
+          restartWithSavedClocks(HOUR_MS / 6);
+          assertThat(getLogTimeErrorMs()).as("log time error").isBetween(-1_000L, 0L);
+        });
+  }
+
+  @Test
+  void aStepLongAfterARestartFailsNoRequest() {
+    runUnderLoad(
+        () -> {
+          simulation.workload.stopLoad();
+          restartCluster(3_000);
+          simulation.cluster.getHosts().forEach(SimulatedHost::pause);
+          simulation.runForMs(Limits.MAX_CLOCK_STEP_MS - 10_000);
+          simulation.cluster.getHosts().forEach(SimulatedHost::resume);
+          simulation.runForMs(10_000);
+          int failedCount = simulation.workload.getFailedCount();
+          simulation.workload.startLoad(10);
+          setSkew(4, HOUR_MS);
+          assertThat(isServing()).isTrue();
+          assertThat(getStatus().getNotReadyReason()).isEmpty();
+          assertThat(simulation.workload.getFailedCount()).isEqualTo(failedCount);
+        });
+  }
+
+  @Test
   void aRestartWithTheClocksOfFDomainsAheadServes() {
     runUnderLoad(
         () -> {
@@ -185,6 +230,16 @@ class ClockFaultTest {
     simulation.runForMs(downtimeMs);
     simulation.cluster.getHosts().forEach(SimulatedHost::restart);
     simulation.runForMs(6_000);
+  }
+
+  /** The clocks stop during the downtime, and are corrected once the log runs again. */
+  private void restartWithSavedClocks(long downtimeMs) {
+    simulation.workload.stopLoad();
+    simulation.cluster.getHosts().forEach(SimulatedHost::crash);
+    setSkew(4, -downtimeMs);
+    restartCluster(downtimeMs + 10_000);
+    setSkew(4, 0);
+    simulation.runForMs(3_000);
   }
 
   private void setSkew(int hostCount, long skewMs) {
