@@ -429,6 +429,11 @@ public final class Node implements EventHandler {
     }
 
     @Override
+    public Roster getEpochRoster() {
+      return standby.getRoster();
+    }
+
+    @Override
     public void submitAccusation(Evidence evidence) {
       if (isHistoryConfirmed()) {
         relay.submitAccusation(evidence);

@@ -10,18 +10,20 @@ import io.cordon.replica.host.ReplicaContext;
 import io.cordon.replica.probe.WitnessSelection;
 import io.cordon.replica.proto.CandidateReport;
 import io.cordon.replica.proto.TransferMessage;
-import io.cordon.replica.store.ReplicaRole;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a holder without a feed which hosts may fetch its copy. While a group lacks a quorum, each
- * domain's witness reports the candidates to the former members. Such a holder serves a candidate
- * that more than f domains report.
+ * domain's witness reports the candidates to the former members and spares. Such a holder offers
+ * its copy to a candidate that more than f domains report.
  */
 final class CandidateReports {
   static final long REPORT_INTERVAL_MS = 1_000;
@@ -37,28 +39,33 @@ final class CandidateReports {
   /** The last report by object and domain. */
   private final Map<Integer, Map<Integer, Report>> reports = new TreeMap<>();
 
+  /** The hosts of each object's latest spares, oldest first. The log lists no former spare. */
+  private final Map<Integer, LinkedHashSet<Integer>> spareHostsByObject = new TreeMap<>();
+
   CandidateReports(ReplicaContext context, ReplicaSet replicas) {
     this.context = context;
     this.replicas = replicas;
   }
 
-  /** Removes the expired reports, and sends those of this host. */
+  /** Removes the expired reports, and sends this host's offers and reports. */
   void refreshReports() {
     long minTimeMs = context.getNowMs() - LIFETIME_MS;
     reports.values().forEach(byDomain -> byDomain.values().removeIf(r -> r.timeMs() < minTimeMs));
     reports.values().removeIf(Map::isEmpty);
+    reports.keySet().forEach(this::sendOffers);
     LocalClusterState state = context.clusterState;
     if (state.getStanding().getProtocolVersion() >= Limits.PROTOCOL_VERSION_3
         && state.getRoster().isActiveHost(context.localHost)
         && !context.feed.isStale()) {
       for (int object = 0; object < context.cluster.getObjectCount(); object++) {
+        recordSpares(object, state.getGroup(object));
         sendReport(object, state.getGroup(object));
       }
     }
   }
 
   void acceptReport(int host, CandidateReport report) {
-    Roster roster = context.clusterState.getRoster();
+    Roster roster = context.getNewestRoster();
     if (context.feed.isStale()
         && roster.isActiveHost(host)
         && report.getCandidatesCount() <= Limits.MAX_DOMAINS
@@ -81,7 +88,7 @@ final class CandidateReports {
       if (report.replicaIdsByHost().get(host) instanceof Long replicaId) {
         replicaIds.add(replicaId);
         if (Collections.frequency(replicaIds, replicaId)
-            > context.clusterState.getRoster().getMaxFaulty()) {
+            > context.getNewestRoster().getMaxFaulty()) {
           return Member.newBuilder().setReplicaId(replicaId).setHost(host).build();
         }
       }
@@ -92,6 +99,32 @@ final class CandidateReports {
   boolean hasCandidate(int host) {
     return !reports.isEmpty()
         && reports.keySet().stream().anyMatch(object -> findCandidate(object, host) != null);
+  }
+
+  private void sendOffers(int object) {
+    reports.getOrDefault(object, Map.of()).values().stream()
+        .flatMap(report -> report.replicaIdsByHost().keySet().stream())
+        .distinct()
+        .filter(host -> host != context.localHost && findCandidate(object, host) != null)
+        .forEach(
+            host ->
+                context.outbox.sendTransfer(
+                    host, TransferMessage.newBuilder().addOfferedObjects(object)));
+  }
+
+  /** Keeps n earlier spares. One that is placed in a group without a quorum has no copy yet. */
+  private void recordSpares(int object, Group group) {
+    if (!Views.hasQuorum(group.getView())) {
+      return;
+    }
+    LinkedHashSet<Integer> hosts =
+        spareHostsByObject.computeIfAbsent(object, _ -> new LinkedHashSet<>());
+    group.getCandidatesList().stream()
+        .filter(candidate -> group.getSpareReplicaIdsList().contains(candidate.getReplicaId()))
+        .forEach(spare -> hosts.addLast(spare.getHost()));
+    while (hosts.size() > group.getSpareReplicaIdsCount() + group.getView().getReplicaCount()) {
+      hosts.removeFirst();
+    }
   }
 
   private void sendReport(int object, Group group) {
@@ -108,8 +141,11 @@ final class CandidateReports {
             .addAllCandidates(group.getCandidatesList())
             .build();
     // The log removes a member whose domain has no validator, so a current one needs no report.
-    for (int host : ReplicaRole.listOtherHosts(group.getFormerMembersList(), context.localHost)) {
-      if (context.clusterState.getRoster().isActiveHost(host)) {
+    Set<Integer> holders =
+        new TreeSet<>(spareHostsByObject.getOrDefault(object, new LinkedHashSet<>()));
+    group.getFormerMembersList().forEach(member -> holders.add(member.getHost()));
+    for (int host : holders) {
+      if (host != context.localHost && context.clusterState.getRoster().isActiveHost(host)) {
         context.outbox.sendTransfer(host, TransferMessage.newBuilder().addCandidateReports(report));
       }
     }

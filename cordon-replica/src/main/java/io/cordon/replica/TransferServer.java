@@ -44,7 +44,7 @@ final class TransferServer {
 
   void serveHistory(int host, HistoryRequest request) {
     if (request.getBatchDigestsCount() > HistoryFetcher.MAX_DIGESTS_PER_REQUEST
-        || !context.clusterState.getRoster().isKnownHost(host)) {
+        || !context.getNewestRoster().isKnownHost(host)) {
       return;
     }
     boolean reported = candidateReports.findCandidate(request.getObject(), host) != null;

@@ -16,6 +16,7 @@ import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.ResultHeaders;
+import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.MerkleTree;
@@ -293,6 +294,11 @@ public final class ReplicaHarness {
     public void sendOrderQuery(OrderQuery query) {
       OrderStatus status = log.answerQuery(query);
       getHost(host).getEnvironment().schedule(1, () -> getReplicas(host).onOrderStatus(status));
+    }
+
+    @Override
+    public Roster getEpochRoster() {
+      return new Roster(testCluster.getGenesis().getMembership());
     }
 
     @Override

@@ -142,6 +142,14 @@ public final class ReplicaContext {
     return environment.getMonotonicTimeMs();
   }
 
+  /** The feed's roster is that of the genesis file from a restart until the first update. */
+  public Roster getNewestRoster() {
+    Roster roster = outputs.getEpochRoster();
+    return roster.getEpoch() > clusterState.getRoster().getEpoch()
+        ? roster
+        : clusterState.getRoster();
+  }
+
   /** Verifies the signature of {@code header}. It may run off the event loop. */
   public boolean isValidHeader(Roster roster, SignedHeader header) {
     return resultHeaders.isValidHeader(roster, header);

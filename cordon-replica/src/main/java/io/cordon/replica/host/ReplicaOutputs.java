@@ -1,5 +1,6 @@
 package io.cordon.replica.host;
 
+import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.BlockRecord;
 import io.cordon.protocol.proto.CertifiedState;
 import io.cordon.protocol.proto.Evidence;
@@ -41,6 +42,9 @@ public interface ReplicaOutputs {
    * lost. See {@code ReplicaHost#onConfig}.
    */
   void fetchConfig(OrderEntry entry);
+
+  /** Returns the roster of the newest verified epoch, which a host follows even without a feed. */
+  Roster getEpochRoster();
 
   /** Distributes evidence that this host has built. */
   void submitAccusation(Evidence evidence);

@@ -54,15 +54,14 @@ public final class TransferQuotas {
 
   /** Returns whether the domain of {@code host} gets {@code batch} for the first time. */
   public boolean markServed(int host, StoredBatch batch) {
-    long mask = 1L << (context.clusterState.getRoster().getDomainOf(host) % Long.SIZE);
+    long mask = 1L << (context.getNewestRoster().getDomainOf(host) % Long.SIZE);
     boolean first = (batch.servedDomainMask & mask) == 0;
     batch.servedDomainMask |= mask;
     return first;
   }
 
   public boolean tryChargeRepeat(int host, long byteCount) {
-    return repeatLimiter.tryAcquire(
-        context.clusterState.getRoster(), host, byteCount, context.getNowMs());
+    return repeatLimiter.tryAcquire(context.getNewestRoster(), host, byteCount, context.getNowMs());
   }
 
   /**
@@ -71,7 +70,7 @@ public final class TransferQuotas {
    */
   public boolean tryAdmitChunk(
       Member requester, boolean urgent, boolean lacksQuorum, ObjectState state) {
-    Roster roster = context.clusterState.getRoster();
+    Roster roster = context.getNewestRoster();
     int host = requester.getHost();
     long byteCount = Math.min(StateChunk.SPAN_BYTES, state.getByteCount());
     int servedCount =

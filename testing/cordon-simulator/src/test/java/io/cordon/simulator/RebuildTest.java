@@ -4,17 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.execution.ObjectState;
 import io.cordon.execution.StateBuilder;
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.Latency;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.fixtures.SimulatedNetwork;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.prescriptions.PrescriptionService;
 import io.cordon.protocol.Limits;
+import io.cordon.protocol.Roster;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.OperatorAction;
 import io.cordon.protocol.runtime.Channel;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -25,6 +29,7 @@ class RebuildTest {
   private static final int PREFERRED_HOST = 9;
 
   private Simulation simulation;
+  private int spareCount;
 
   @Test
   void aCopyThatMissedOnlyAnEmptyCheckpointRebuildsItsGroup() {
@@ -106,6 +111,36 @@ class RebuildTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSpareWhoseDomainHasNoValidatorRebuildsItsGroup(boolean spareRestarts) {
+    rebuildFromSpare(host -> spareRestarts && host.getIndex() == PREFERRED_HOST);
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "The log lists no former spare, and a restarted witness has not seen it",
+      messagePattern = "members after the rebuild")
+  void aSpareWithoutAValidatorRebuildsItsGroupAfterEveryWitnessRestarts() {
+    rebuildFromSpare(host -> host.getDomain() < 4 && host.getIndex() % 2 == 0);
+  }
+
+  @Test
+  void aRestartedHolderWithoutAValidatorServesHostsThatTheGenesisLacks() {
+    runStages(
+        ObjectState.EMPTY,
+        () -> {
+          List<SimulatedHost> members = listMemberHosts();
+          members.subList(1, members.size()).forEach(member -> addHost(member.getDomain()));
+          simulation.cluster.getHostsOfDomain(members.getFirst().getDomain()).getFirst().crash();
+          members.forEach(SimulatedHost::crash);
+          members.getFirst().restart();
+          simulation.runForMs(30_000);
+
+          assertThat(listMemberHosts()).hasSize(4).doesNotContainAnyElementsOf(members);
+        });
+  }
+
   @Test
   void aSlowDownloadStaysOnItsHost() {
     StateBuilder builder = new StateBuilder();
@@ -133,6 +168,52 @@ class RebuildTest {
           assertThat(replaceMember()).isEqualTo(PREFERRED_HOST);
           assertThat(getTimeMs() - startMs).isGreaterThan(18_000);
         });
+  }
+
+  /** Crashes every member and the spare's standby, and restarts hosts before the first transfer. */
+  private void rebuildFromSpare(Predicate<SimulatedHost> isRestarted) {
+    spareCount = 1;
+    runStages(
+        ObjectState.EMPTY,
+        () -> {
+          simulation.workload.stopLoad();
+          simulation.runForMs(10_000);
+          SimulatedNetwork.Filter noTransfers = (_, _, channel, _) -> channel != Channel.TRANSFER;
+          simulation.cluster.getNetwork().addFilter(noTransfers);
+          listMemberHosts().forEach(SimulatedHost::crash);
+          simulation.cluster.getHostsOfDomain(4).getFirst().crash();
+          simulation.runForMs(7_000);
+          simulation.cluster.getHosts().stream()
+              .filter(isRestarted)
+              .forEach(SimulatedHost::restart);
+          simulation.runForMs(3_000);
+          simulation.cluster.getNetwork().removeFilter(noTransfers);
+          simulation.runForMs(20_000);
+
+          assertThat(listMemberHosts()).as("members after the rebuild").hasSize(4);
+        });
+  }
+
+  private void addHost(int domain) {
+    Roster roster = simulation.getClusterState().getRoster();
+    int index = roster.getHostCount();
+    OperatorAction.Builder action = OperatorAction.newBuilder();
+    action
+        .getAddHostBuilder()
+        .setDomain(roster.getDomain(domain).getName())
+        .setHost(roster.getHost(0))
+        .getHostBuilder()
+        .setName("added-" + index)
+        .setAddress("127.1.0." + index)
+        .setPublicKey(
+            simulation
+                .cluster
+                .getTestCluster()
+                .getScheme()
+                .derivePublicKey(TestCluster.getHostKey(index)));
+    simulation.faults.sendOperatorChange(action.build());
+    simulation.runForMs(3_000);
+    assertThat(simulation.getClusterState().getRoster().isActiveHost(index)).isTrue();
   }
 
   /** Stops a member's domain, and returns the host of the replacement. */
@@ -164,7 +245,7 @@ class RebuildTest {
             .setDomains(5, 2)
             .setObjects(1, 4)
             .setServiceRevision(PrescriptionService.REVISION)
-            .setParameters(Limits.DEFAULT_PARAMETERS.toBuilder().setSpareCount(0).build())
+            .setParameters(Limits.DEFAULT_PARAMETERS.toBuilder().setSpareCount(spareCount).build())
             .customizeGenesis(
                 genesis ->
                     genesis
