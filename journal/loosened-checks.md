@@ -24,7 +24,7 @@ all six pass. On the code of 0.3.0, seeds 1 to 400 and 2301 to 2600 passed with 
 | Four costly behaviors were left out of `AttackTest` | **Restored** in `BlockingMembersTest`, with two members of five, in 9 s together. One run of each with three of seven failed no request either. |
 | Those and `fill-probes` are left out of the drawn seeds | Kept for their heap. In their place, `attack --faults` passed with eight seeds of each. |
 | Floods vote for real batches first, and so no longer withhold | **Restored** as `flood+withhold-replies` in `BlockingMembersTest`, which is the stronger attack: a median of 1.6 s, against 0.25 s with the old vote order. Neither failed a request in two seeds without CPU costs. Figures from before and after 51d702fc are not comparable. |
-| `pauses-under-attack` had no condition on purgatory | **Added.** It held in all three runs. |
+| `pauses-under-attack` had no condition on purgatory | **Added.** It held in all four runs. |
 
 **`pauses-under-attack` failed its older conditions in all three runs,** on four cores that other work also used. They alternated with two runs of 0.2.0.
 
@@ -35,6 +35,8 @@ all six pass. On the code of 0.3.0, seeds 1 to 400 and 2301 to 2600 passed with 
 
 A regression is not ruled out. In the last two runs of 0.3.0, the hostile domains kept displacing each other, and their purgatory was shorter or absent. Without
 CPU costs, four simulated seeds of that attack failed no request on either build.
+
+A fourth run, at cac66af9, failed no request from 15 s on. One failed for overload, so the scenario still failed.
 
 ## The audit's warning
 
