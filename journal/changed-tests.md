@@ -284,7 +284,7 @@ Another model, which wrote none of them, read these changes and ran nothing. It 
 | `ServiceContainmentTest` | The higher depth limit, now tested at its exact value. It also causes the known issue of a recursion with large allocations. |
 | `HostResourceTest` | Both objects are downloaded. One state is larger; assertions and timeouts are unchanged. |
 
-## From 0b3a22a9 to 8e783799
+## From 0b3a22a9 to 52280058
 
 A model that wrote none of these changes read the diffs of the existing tests, checkers and adversaries. Its own changes, which include those in [loosened checks](loosened-checks.md), have had no review.
 
