@@ -60,10 +60,10 @@ public final class ObjectState {
     return rootNode instanceof Branch root ? root.right.byteCount : 0;
   }
 
-  /** Returns whether a stored result answers {@code request} up to its deadline. */
-  public boolean hasStoredResult(Request request) {
+  /** Returns whether a stored result answers {@code request} at {@code logTimeMs}. */
+  public boolean hasStoredResult(Request request, long logTimeMs) {
     KeyHash key = KeyHash.hashRequestKey(request.getClient(), request.getRequestId());
-    return reader.findEntry(rootNode, key).entry().isVisible(request.getDeadlineMs());
+    return reader.findEntry(rootNode, key).entry().isVisible(logTimeMs);
   }
 
   /** Returns whether a batch at {@code logTimeMs} would find a stored result to purge. */

@@ -42,7 +42,7 @@ final class StoredResultLimit {
         || !(member.execution.findState() instanceof ObjectState state)
         || state.getStoredResultBytes() * copyCount
             <= Math.max(reserveBytes, usedBytes / RESERVE_DIVISOR)
-        || state.hasStoredResult(request)) {
+        || isExemptRepeat(state, request)) {
       return true;
     }
     // Only batches purge, and a batch of one request can purge more than it stores.
@@ -57,7 +57,7 @@ final class StoredResultLimit {
   boolean refusesBatch(Replica member, ByteString digest, Batch batch) {
     measureCopies();
     long limitBytes = context.environment.getStateMemoryBytes();
-    if (usedBytes <= limitBytes - limitBytes / RESERVE_DIVISOR / 2
+    if (hasHalfReserve()
         || context.clusterState.getStanding().getProtocolVersion() < Limits.PROTOCOL_VERSION_3
         || member.batches.findBatch(digest) != null
         || !(member.execution.findState() instanceof ObjectState state)
@@ -67,7 +67,7 @@ final class StoredResultLimit {
     List<Request> newRequests =
         batch.getRequestsList().stream()
             .map(SignedRequest::getRequest)
-            .filter(request -> !state.hasStoredResult(request))
+            .filter(request -> !isExemptRepeat(state, request))
             .toList();
     return newRequests.stream()
             .anyMatch(request -> usedBytes > limitBytes || request.getRetentionMs() != 0)
@@ -99,6 +99,24 @@ final class StoredResultLimit {
     return exceedsShare && StoredResultExcuses.reachesReserve(context.probes, totalBytes)
         ? proof.build()
         : null;
+  }
+
+  /**
+   * A repeat extends its result's expiry. So that it cannot retain the rest of the reserve, the
+   * result must then outlast any that was stored without a retention.
+   */
+  private boolean isExemptRepeat(ObjectState state, Request request) {
+    long maxDeadlineMs =
+        context.clusterState.getLogTimeMs()
+            + context.cluster.getParameters().getMaxRequestLifetimeMs();
+    boolean retainsReserve = request.getRetentionMs() != 0 && !hasHalfReserve();
+    return state.hasStoredResult(
+        request, Math.max(request.getDeadlineMs(), retainsReserve ? maxDeadlineMs + 1 : 0));
+  }
+
+  private boolean hasHalfReserve() {
+    long limitBytes = context.environment.getStateMemoryBytes();
+    return usedBytes <= limitBytes - limitBytes / RESERVE_DIVISOR / 2;
   }
 
   /** Returns whether {@link #admitsRequest} lets a proposer without memory send {@code batch}. */
