@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cordon.cli.backup.JsonLines;
 import io.cordon.client.CordonClient;
+import io.cordon.fixtures.ReservedPorts;
 import io.cordon.gateway.Json;
 import io.cordon.manager.StateFile;
 import java.io.IOException;
@@ -38,7 +39,11 @@ class BackupIT {
     backup = directory.resolve("backup");
     try (OperatedCluster original = new OperatedCluster(directory.resolve("original"));
         OperatedCluster restored = new OperatedCluster(directory.resolve("restored"))) {
-      runCommand("restore records %s --hosts-per-domain 2" + SHAPE, writeRecords(), original.root)
+      runCommand(
+              "restore records %s --hosts-per-domain 2 --base-port %s" + SHAPE,
+              writeRecords(),
+              ReservedPorts.reservePorts(16),
+              original.root)
           .assertExitCode(0);
       original.startManagers();
       key = original.root.resolve("shop.key");
@@ -74,9 +79,10 @@ class BackupIT {
       original.close();
 
       runCommand(
-              "restore cluster --genesis %s --backup %s" + SHAPE,
+              "restore cluster --genesis %s --backup %s --base-port %s" + SHAPE,
               original.genesis,
               backup,
+              ReservedPorts.reservePorts(8),
               restored.root)
           .assertExitCode(0);
       restored.startManagers();
@@ -109,8 +115,8 @@ class BackupIT {
   private void checkImportIntoFewerObjects(Path export, List<JsonNode> answers) {
     try (OperatedCluster imported = new OperatedCluster(directory.resolve("imported"))) {
       runCommand(
-              "restore records %s --domains 1 --objects 2 --replicas 1 --output %s",
-              export, imported.root)
+              "restore records %s --domains 1 --objects 2 --replicas 1 --output %s --base-port %s",
+              export, imported.root, ReservedPorts.reservePorts(2))
           .assertExitCode(0);
       imported.startManagers();
       assertThat(collectAnswers(imported)).isEqualTo(answers);

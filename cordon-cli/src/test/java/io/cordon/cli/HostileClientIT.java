@@ -8,11 +8,11 @@ import static io.cordon.protocol.proto.RefusalReason.REFUSAL_REASON_RATE_LIMITED
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.cordon.cli.setup.LoopbackPorts;
 import io.cordon.cli.setup.ManagerLauncher;
 import io.cordon.client.ClientKey;
 import io.cordon.client.CordonClient;
 import io.cordon.client.Outcome;
+import io.cordon.fixtures.ReservedPorts;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.manager.HostDirectory;
 import io.cordon.prescriptions.PrescriptionRequest;
@@ -88,7 +88,7 @@ class HostileClientIT {
 
   @BeforeAll
   static void startCluster(@TempDir Path directory) throws IOException {
-    int basePort = LoopbackPorts.findFreeRange(2 * HOST_COUNT);
+    int basePort = ReservedPorts.reservePorts(2 * HOST_COUNT);
     keys =
         TestCluster.newBuilder()
             .setScheme(Ed25519.INSTANCE)

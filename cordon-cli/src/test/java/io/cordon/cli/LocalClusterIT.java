@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cordon.client.ClientOptions;
 import io.cordon.client.CordonClient;
+import io.cordon.fixtures.ReservedPorts;
 import io.cordon.gateway.GatewayBackend;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -35,7 +36,9 @@ class LocalClusterIT {
     Path genesis = directory.resolve("genesis.json");
     Path key = directory.resolve("clients/client-0000.key");
     Path receipt = directory.resolve("receipt.json");
-    runCommand("init --domains 4 --objects 2 --replicas 4 --output %s", directory)
+    runCommand(
+            "init --domains 4 --objects 2 --replicas 4 --output %s --base-port %s",
+            directory, ReservedPorts.reservePorts(8))
         .assertExitCode(0);
     runCommand("cluster up --dir %s", directory).assertExitCode(0);
     assertThat(

@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.cordon.cli.setup.LoopbackPorts;
 import io.cordon.client.ClientOptions;
 import io.cordon.client.CordonClient;
+import io.cordon.fixtures.ReservedPorts;
 import io.cordon.manager.ServiceCatalog;
 import io.cordon.manager.ServiceJar;
 import io.cordon.protocol.Limits;
@@ -413,7 +413,7 @@ class OperationsIT {
   private void startCluster(int objectCount, int... hostCounts) throws IOException {
     cluster = new OperatedCluster(directory.resolve("cluster"));
     CounterJars.buildJar(directory.resolve("v1.jar"), firstStep, "");
-    nextPort = LoopbackPorts.findFreeRange(20);
+    nextPort = ReservedPorts.reservePorts(20);
     StringBuilder inventory = new StringBuilder("domain,host,address,port\n");
     for (int domain = 0; domain < hostCounts.length; domain++) {
       for (int host = 0; host < hostCounts[domain]; host++, nextPort += 2) {

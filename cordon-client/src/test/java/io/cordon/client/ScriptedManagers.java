@@ -2,6 +2,7 @@ package io.cordon.client;
 
 import com.google.protobuf.ByteString;
 import io.cordon.fixtures.RecordedMetrics;
+import io.cordon.fixtures.ReservedPorts;
 import io.cordon.fixtures.ScriptedAuthority;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.Messages;
@@ -17,16 +18,12 @@ import io.cordon.protocol.runtime.TrafficClass;
 import io.cordon.transport.HostTransport;
 import io.cordon.transport.IoLoop;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /**
  * Four hosts on loopback that answer a real client from one {@link ScriptedAuthority}. They confirm
@@ -65,7 +62,7 @@ final class ScriptedManagers implements HostTransport.Receiver, AutoCloseable {
 
   void moveHost(int host) throws IOException {
     IoLoop previousLoop = loopsByHost.get(host);
-    int port = findFreePort();
+    int port = ReservedPorts.reservePorts(1);
     startHost(host, port);
     previousLoop.close();
     changeState(state -> state.moveHost(host, port, System.currentTimeMillis()));
@@ -123,18 +120,13 @@ final class ScriptedManagers implements HostTransport.Receiver, AutoCloseable {
   }
 
   private static void assignEndpoints(Genesis.Builder genesis) {
-    int[] ports =
-        IntStream.generate(ScriptedManagers::findFreePort).distinct().limit(HOST_COUNT).toArray();
+    int basePort = ReservedPorts.reservePorts(HOST_COUNT);
     for (int host = 0; host < HOST_COUNT; host++) {
-      genesis.getMembershipBuilder().getHostsBuilder(host).setAddress(ADDRESS).setPort(ports[host]);
-    }
-  }
-
-  private static int findFreePort() {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getByName(ADDRESS))) {
-      return socket.getLocalPort();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      genesis
+          .getMembershipBuilder()
+          .getHostsBuilder(host)
+          .setAddress(ADDRESS)
+          .setPort(basePort + host);
     }
   }
 }

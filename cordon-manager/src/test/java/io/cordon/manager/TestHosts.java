@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.cordon.fixtures.ReservedPorts;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.crypto.Ed25519;
 import io.cordon.protocol.files.GenesisFile;
@@ -11,9 +12,6 @@ import io.cordon.protocol.proto.Genesis;
 import io.cordon.protocol.proto.Host;
 import io.cordon.transport.ClientTransport;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -119,16 +117,8 @@ final class TestHosts implements ClientTransport.Listener, AutoCloseable {
     List<Host.Builder> hosts = genesis.getMembershipBuilder().getHostsBuilderList();
     for (int host = 0; host < hosts.size(); host++) {
       String address = linux ? "127.202.0." + (host + 1) : "127.0.0.1";
-      try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getByName(address));
-          ServerSocket httpSocket = new ServerSocket(0, 1, InetAddress.getByName(address))) {
-        hosts
-            .get(host)
-            .setAddress(address)
-            .setPort(socket.getLocalPort())
-            .setHttpPort(httpSocket.getLocalPort());
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
+      int port = ReservedPorts.reservePorts(2);
+      hosts.get(host).setAddress(address).setPort(port).setHttpPort(port + 1);
     }
   }
 }

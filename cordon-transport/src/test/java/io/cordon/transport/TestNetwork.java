@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.cordon.fixtures.ReservedPorts;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.crypto.Ed25519;
 import io.cordon.protocol.crypto.Signer;
@@ -14,10 +15,7 @@ import io.cordon.protocol.runtime.ClientConnection;
 import io.cordon.protocol.runtime.Metrics;
 import io.cordon.protocol.runtime.TrafficClass;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -32,6 +30,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
@@ -105,13 +104,10 @@ final class TestNetwork implements AutoCloseable {
     // Linux answers on all of 127/8, which keeps other programs' source ports out of the way.
     boolean linux = System.getProperty("os.name").equals("Linux");
     List<Host.Builder> hosts = genesis.getMembershipBuilder().getHostsBuilderList();
+    int basePort = ReservedPorts.reservePorts(linux ? 1 : hosts.size());
     for (int host = 0; host < hosts.size(); host++) {
       String address = linux ? "127.201.0." + (host + 1) : "127.0.0.1";
-      try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getByName(address))) {
-        hosts.get(host).setAddress(address).setPort(socket.getLocalPort());
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
+      hosts.get(host).setAddress(address).setPort(linux ? basePort : basePort + host);
     }
   }
 
@@ -121,6 +117,7 @@ final class TestNetwork implements AutoCloseable {
     final Set<Integer> unexpectedHosts = ConcurrentHashMap.newKeySet();
     final IoLoop loop = new IoLoop("test-host");
     final HostTransport transport;
+    volatile BiConsumer<ClientConnection, ByteString> clientHandler = ClientConnection::send;
     private final Map<String, LongSupplier> metrics = new HashMap<>();
     private final Semaphore resumeSignal = new Semaphore(0);
 
@@ -178,7 +175,7 @@ final class TestNetwork implements AutoCloseable {
 
     @Override
     public void onClientMessage(ClientConnection connection, ByteString message) {
-      connection.send(message);
+      clientHandler.accept(connection, message);
     }
 
     @Override

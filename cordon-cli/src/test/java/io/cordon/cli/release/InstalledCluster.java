@@ -4,6 +4,7 @@ import static io.cordon.cli.release.Programs.createProcess;
 import static io.cordon.cli.release.Programs.runProgram;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cordon.fixtures.ReservedPorts;
 import io.cordon.protocol.files.GenesisFile;
 import io.cordon.protocol.proto.Host;
 import java.io.IOException;
@@ -31,7 +32,14 @@ final class InstalledCluster implements AutoCloseable {
     this.launcher = launcher;
     this.directory = directory;
     runProgram(
-        directory, launcher, "init", "--domains=4", "--objects=2", "--replicas=4", "--output=.");
+        directory,
+        launcher,
+        "init",
+        "--domains=4",
+        "--objects=2",
+        "--replicas=4",
+        "--output=.",
+        "--base-port=" + ReservedPorts.reservePorts(8));
     hosts =
         GenesisFile.readGenesis(directory.resolve("genesis.json")).getMembership().getHostsList();
   }

@@ -3,7 +3,7 @@ package io.cordon.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.cordon.cli.setup.LoopbackPorts;
+import io.cordon.fixtures.ReservedPorts;
 import io.cordon.testkit.files.Json;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -82,7 +82,7 @@ class DistributedRunIT {
 
   /** Host d03-h00 gets an empty cache of state files, so it must fetch its replicas from peers. */
   private void createCluster() throws Exception {
-    firstPort = LoopbackPorts.findFreeRange(9);
+    firstPort = ReservedPorts.reservePorts(9);
     Files.write(
         directory.resolve("hosts.txt"),
         IntStream.range(0, 4).mapToObj(host -> "127.0.0.1:" + (firstPort + 1 + 2 * host)).toList());
