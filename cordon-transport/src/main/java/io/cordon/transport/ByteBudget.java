@@ -4,6 +4,7 @@ package io.cordon.transport;
 final class ByteBudget {
   private final long limitBytes;
   private long usedBytes;
+  private long reservationCount;
 
   ByteBudget(long limitBytes) {
     this.limitBytes = limitBytes;
@@ -19,6 +20,11 @@ final class ByteBudget {
 
   void reserveBytes(long byteCount) {
     usedBytes += byteCount;
+    reservationCount++;
+  }
+
+  long getReservationCount() {
+    return reservationCount;
   }
 
   void releaseBytes(long byteCount) {

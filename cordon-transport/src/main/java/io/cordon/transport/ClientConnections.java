@@ -16,9 +16,14 @@ import java.util.function.BiConsumer;
 /**
  * The anonymous connections of one host. Those of one address are one source in the scheduler. When
  * there are too many, the address that has the most loses its least recently used.
+ *
+ * <p>An open connection loses no reply to a full queue. A client's calls wait while it has a
+ * backlog of replies, and a full shared budget closes the connection with the oldest unsent reply.
  */
 final class ClientConnections {
-  private static final long MAX_QUEUED_BYTES = Channel.CLIENT.getMaxMessageBytes() + (4L << 20);
+  private static final long MAX_BACKLOG_BYTES = 4L << 20;
+  private static final long MAX_QUEUED_BYTES =
+      Channel.CLIENT.getMaxMessageBytes() + MAX_BACKLOG_BYTES;
 
   private final IoLoop loop;
   private final int maxConnectionCount;
@@ -60,6 +65,15 @@ final class ClientConnections {
           .close();
     }
     clientsByLastUse.add(new Client(socket));
+  }
+
+  private void closeClientWithOldestReply() {
+    counters.rejectedConnections().accept(1);
+    Collections.min(
+            clientsByLastUse,
+            Comparator.comparingLong(
+                client -> client.connection.getOutboundQueue().getFirstSequenceNumber()))
+        .close();
   }
 
   private static int getMaxInboundBytes(Channel channel) {
@@ -110,9 +124,20 @@ final class ClientConnections {
     public void send(ByteString message) {
       if (message.size() > Channel.CLIENT.getMaxMessageBytes()) {
         counters.droppedMessages().accept(1);
-      } else {
-        connection.sendMessage(Channel.CLIENT, message);
+        return;
       }
+      while (connection.getOutboundQueue().exceedsSharedBudget(message)
+          && clientsByLastUse.contains(this)) {
+        closeClientWithOldestReply();
+      }
+      if (!connection.sendMessage(Channel.CLIENT, message)) {
+        close();
+      }
+    }
+
+    @Override
+    public boolean isInputPaused() {
+      return connection.getOutboundQueue().getQueuedBytes() > MAX_BACKLOG_BYTES;
     }
 
     @Override

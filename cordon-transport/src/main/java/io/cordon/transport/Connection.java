@@ -38,6 +38,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
     void onMessage(Channel channel, ByteString message);
 
     void onClosed(Connection connection);
+
+    /** While this returns true, the connection starts to decode no further message. */
+    default boolean isInputPaused() {
+      return false;
+    }
   }
 
   private final IoLoop loop;
@@ -87,6 +92,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   long getAgeMs() {
     return IoLoop.getMonotonicTimeMs() - establishedAtMs;
+  }
+
+  OutboundQueue getOutboundQueue() {
+    return outbound;
   }
 
   /** Queues a message for the end of this loop iteration. Returns false if it was dropped. */
@@ -217,6 +226,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
     FrameDecoder.Progress progress = FrameDecoder.Progress.NEEDS_INPUT;
     try {
       while (!closed) {
+        if (listener.isInputPaused() && socket.isActive() && !decoder.hasReservation()) {
+          progress = FrameDecoder.Progress.NEEDS_MEMORY;
+          break;
+        }
         progress = decoder.decodeFrame(input.isEmpty() ? Unpooled.EMPTY_BUFFER : input.element());
         releaseConsumedBuffer();
         if (progress != FrameDecoder.Progress.NEEDS_INPUT || input.isEmpty()) {

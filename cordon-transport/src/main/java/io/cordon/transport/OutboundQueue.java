@@ -15,11 +15,7 @@ final class OutboundQueue {
   /** The heap that a queued frame needs beyond its message. */
   private static final int FRAME_OVERHEAD_BYTES = 64;
 
-  private record Frame(Channel channel, ByteString message) {
-    long getCostBytes() {
-      return (long) FRAME_OVERHEAD_BYTES + message.size();
-    }
-  }
+  private record Frame(Channel channel, ByteString message, long sequenceNumber) {}
 
   private final ConnectionLimits limits;
   private final Queue<Frame> frames = new ArrayDeque<>();
@@ -41,18 +37,29 @@ final class OutboundQueue {
     return queuedBytes;
   }
 
+  /** Orders the queues of one budget by the age of their first messages. Empty queues are last. */
+  long getFirstSequenceNumber() {
+    return frames.isEmpty() ? Long.MAX_VALUE : frames.element().sequenceNumber();
+  }
+
+  /** Returns whether {@code message} fits in this queue but not in the shared budget. */
+  boolean exceedsSharedBudget(ByteString message) {
+    long costBytes = getCostBytes(message);
+    long newBytes = queuedBytes + costBytes;
+    return newBytes > GUARANTEED_BYTES
+        && newBytes <= limits.maxQueuedBytes()
+        && !limits.outboundBudget().hasCapacity(costBytes);
+  }
+
   /** Returns false if the queue is full. */
   boolean offerMessage(Channel channel, ByteString message) {
-    Frame frame = new Frame(channel, message);
-    long newBytes = queuedBytes + frame.getCostBytes();
-    if (newBytes > limits.maxQueuedBytes()
-        || (newBytes > GUARANTEED_BYTES
-            && !limits.outboundBudget().hasCapacity(frame.getCostBytes()))) {
+    long newBytes = queuedBytes + getCostBytes(message);
+    if (newBytes > limits.maxQueuedBytes() || exceedsSharedBudget(message)) {
       return false;
     }
-    frames.add(frame);
+    frames.add(new Frame(channel, message, limits.outboundBudget().getReservationCount()));
     queuedBytes = newBytes;
-    limits.outboundBudget().reserveBytes(frame.getCostBytes());
+    limits.outboundBudget().reserveBytes(getCostBytes(message));
     return true;
   }
 
@@ -98,11 +105,15 @@ final class OutboundQueue {
     return initialCount - frames.size();
   }
 
+  private static long getCostBytes(ByteString message) {
+    return (long) FRAME_OVERHEAD_BYTES + message.size();
+  }
+
   private Frame removeFirstFrame() {
     Frame frame = frames.remove();
     writtenBytes = -1;
-    queuedBytes -= frame.getCostBytes();
-    limits.outboundBudget().releaseBytes(frame.getCostBytes());
+    queuedBytes -= getCostBytes(frame.message());
+    limits.outboundBudget().releaseBytes(getCostBytes(frame.message()));
     return frame;
   }
 }
