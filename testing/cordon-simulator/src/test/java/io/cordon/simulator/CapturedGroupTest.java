@@ -11,6 +11,12 @@ import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.runtime.StorageKey;
 import io.cordon.protocol.runtime.Table;
+import io.cordon.fixtures.ExpectedFailure;
+import io.cordon.fixtures.SimulatedNetwork;
+import io.cordon.protocol.runtime.Channel;
+import io.cordon.protocol.Messages;
+import io.cordon.node.proto.HistoryMessage;
+import io.cordon.node.Node;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
@@ -127,6 +133,35 @@ class CapturedGroupTest {
     assertThat(simulation.cluster.getHosts())
         .filteredOn(host -> !scenario.compromisedDomains().contains(host.getDomain()))
         .allMatch(host -> host.getEnvironment().getSnapshotStorage().get(key) != null);
+  }
+
+  /** Operators replace the next disk on readiness, and removals wait only for missing records. */
+  @Test
+  @ExpectedFailure(
+      reason = "Neither readiness nor a removal waits for a standby to copy an exclusion's evidence",
+      messagePattern = "not_ready_reason of a standby without the evidence")
+  void anEmptiedStandbyIsNotReadyUntilItHasTheEvidence() {
+    CoreLogging.disableLogging();
+    Scenario scenario = new Attack("covert-fork", 10, 1, 4, List.of(3), false, 1).createScenario();
+    Simulation simulation = new Simulation(scenario, TraceOptions.SILENT);
+    runAttack(simulation, scenario, () -> simulation.runForMs(10_000));
+    SimulatedHost host =
+        simulation.cluster.getHost(simulation.getClusterState().getRoster().getActiveDomains().getFirst());
+    StorageKey key = new StorageKey(Table.LISTED_EVIDENCE, 0, 0);
+    assertThat(host.getEnvironment().getSnapshotStorage().get(key)).isNotNull();
+    SimulatedNetwork.Filter noEvidence =
+        (_, _, channel, message) ->
+            channel != Channel.HISTORY || !Messages.parseTrusted(HistoryMessage.parser(), message).hasEvidence();
+    simulation.cluster.getNetwork().addFilter(noEvidence);
+
+    host.eraseDisk();
+    host.restart();
+    simulation.runForMs(60_000);
+
+    assertThat(host.getEnvironment().getSnapshotStorage().get(key)).isNull();
+    assertThat(host.getHandler(Node.class).getStatus().getNotReadyReason())
+        .as("not_ready_reason of a standby without the evidence")
+        .isNotEmpty();
   }
 
   private static void assertDetected(Forgery forgery, BiConsumer<Simulation, SimulatedHost> fault) {

@@ -3,6 +3,7 @@ package io.cordon.testkit.check;
 import static io.cordon.testkit.check.ModelState.NO_CLAIM;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -22,6 +23,12 @@ final class ExecutionEstimate {
   private final Set<Integer> approvedClaims = new HashSet<>();
   private final Set<Integer> reversedClaims = new HashSet<>();
 
+  /** Where a count does not show which of several claims held a fill, these are chosen first. */
+  private final Set<Integer> preferredClaims;
+
+  /** The claims whose approval seemed unlikely until a later result made it likely. */
+  private final Set<Integer> revisedClaims = new HashSet<>();
+
   /** The claims reversed since the count of used fills was last observed. */
   private final List<Integer> recentReversals = new ArrayList<>();
 
@@ -30,22 +37,30 @@ final class ExecutionEstimate {
 
   private long fillCount;
 
-  private ExecutionEstimate(PrescriptionHistory history) {
+  /** After expiry, every approval is a repeat. */
+  private boolean expired;
+
+  private ExecutionEstimate(PrescriptionHistory history, Set<Integer> preferredClaims) {
+    this.preferredClaims = preferredClaims;
     this.history = history;
     this.biases = new int[history.unknown.size()];
   }
 
   /** Returns {@link #LIKELY}, {@link #UNLIKELY} or 0 for each unknown request. */
   static int[] estimateBiases(PrescriptionHistory history) {
-    ExecutionEstimate estimate = new ExecutionEstimate(history);
-    if (!history.unknown.isEmpty()) {
-      history.certified.forEach(estimate::observeResult);
+    if (history.unknown.isEmpty()) {
+      return new int[0];
     }
-    return estimate.biases;
+    ExecutionEstimate firstPass = new ExecutionEstimate(history, Set.of());
+    history.certified.forEach(firstPass::observeResult);
+    ExecutionEstimate secondPass = new ExecutionEstimate(history, firstPass.revisedClaims);
+    history.certified.forEach(secondPass::observeResult);
+    return secondPass.biases;
   }
 
   private void observeResult(Step step) {
     ModelResult result = step.getResult();
+    expired = result.hasStatus("EXPIRED") || (expired && !result.hasStatus("REGISTERED"));
     int reversed = step.reversedClaim();
     if ((result.hasStatus("REVERSED") || result.hasStatus("APPROVED"))
         && reversed != NO_CLAIM
@@ -65,7 +80,7 @@ final class ExecutionEstimate {
       observeCount(fillCount);
     } else if (result.hasStatus("APPROVED") && approvedClaims.add(claim)) {
       long missingCount = expectedCount + 1 - result.fillNumber();
-      boolean looksNew = missingCount >= 0 && missingCount <= recentReversals.size();
+      boolean looksNew = !expired && missingCount >= 0 && missingCount <= recentReversals.size();
       if (!hasUnknown(claim, Step::approvedClaim) || looksNew) {
         setBiases(claim, Step::approvedClaim, UNLIKELY);
         expectedCount++;
@@ -80,6 +95,7 @@ final class ExecutionEstimate {
 
   private void observeCount(long usedFillCount) {
     long surplus = usedFillCount - expectedCount;
+    recentReversals.sort(Comparator.comparing(claim -> !preferredClaims.contains(claim)));
     for (int claim : recentReversals) {
       boolean heldFill;
       if (approvedClaims.contains(claim)) {
@@ -107,6 +123,9 @@ final class ExecutionEstimate {
   private void setBiases(int claim, ToIntFunction<Step> role, int bias) {
     for (int index : history.getUnknownIndexes(claim)) {
       if (role.applyAsInt(history.unknown.get(index)) == claim) {
+        if (biases[index] == UNLIKELY && bias == LIKELY) {
+          revisedClaims.add(history.unknown.get(index).approvedClaim());
+        }
         biases[index] = bias;
       }
     }

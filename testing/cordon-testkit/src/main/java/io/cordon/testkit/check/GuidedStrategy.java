@@ -6,11 +6,11 @@ import static io.cordon.testkit.check.ModelState.NO_CLAIM;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /**
@@ -31,7 +31,7 @@ final class GuidedStrategy implements ExecutionSearch.Strategy {
   private final List<Integer> registersAndCancels = new ArrayList<>();
 
   /** Unknown approvals whose fill number a certified repeat of the claim reveals. */
-  private final Map<Long, List<Integer>> approvalsByFillNumber = new HashMap<>();
+  private final NavigableMap<Long, List<Integer>> approvalsByFillNumber = new TreeMap<>();
 
   /**
    * With {@code prefersShortLived}, claims that are reversed soonest are used first. That is the
@@ -113,7 +113,26 @@ final class GuidedStrategy implements ExecutionSearch.Strategy {
     if (moves.isEmpty() && candidates.stream().anyMatch(index -> isOverdue(node, index))) {
       findReversal(search, node).ifPresent(moves::add);
     }
+    if (moves.isEmpty() && needsApprovalBeforeExpiry(node)) {
+      findLikelyMove(search, node).or(() -> findApproval(search, node)).ifPresent(moves::add);
+    }
     return moves;
+  }
+
+  /**
+   * Returns whether the prescription expires before the next result, while a later repeat shows a
+   * fill number above the current count. Reversals can hide that peak from the results in between.
+   */
+  private boolean needsApprovalBeforeExpiry(SearchNode node) {
+    ModelState state = node.state();
+    TimeRange time = history.getTimeBefore(node.position());
+    return time.minMs() < state.expiry.maxMs()
+        && time.maxMs() >= state.expiry.maxMs()
+        && approvalsByFillNumber.tailMap((long) state.usedFillCount, false).values().stream()
+            .flatMap(List::stream)
+            .filter(index -> biases[index] < 0)
+            .map(history.unknown::get)
+            .anyMatch(step -> state.getClaim(step.approvedClaim()) == CLAIM_ABSENT);
   }
 
   private boolean isOverdue(SearchNode node, int index) {

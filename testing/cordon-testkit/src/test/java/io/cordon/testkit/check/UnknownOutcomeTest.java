@@ -67,25 +67,36 @@ class UnknownOutcomeTest {
   void provesAnOutageOnAHotPrescription(
       int fills, int intervalMs, int validForMs, int executedPercent) throws IOException {
     for (int seed = 0; seed < Integer.getInteger("seeds", 1); seed++) {
-      Path file = directory.resolve("trace.jsonl");
-      new TraceGenerator(new TraceGenerator.Settings(1000, 12, TestGenesis.CLIENT_COUNT, 1, seed))
-          .writeTrace(file);
-      SplittableRandom random = new SplittableRandom(seed);
-      List<Delayed> requests = new ArrayList<>();
-      for (TraceRequest line : TraceRequest.readTrace(file)) {
-        Map<String, Object> request = Json.parseObject(line.json());
-        request.putAll(
-            Map.of(
-                "fills", fills, "min_refill_interval_ms", intervalMs, "valid_for_ms", validForMs));
-        long invokeMs = line.isPreload() ? 0 : 100 + (long) line.atMs();
-        boolean certified = invokeMs < 4000 || invokeMs >= 8000;
-        boolean executes = certified || random.nextInt(100) < executedPercent;
-        requests.add(
-            new Delayed(
-                executes ? invokeMs + random.nextInt(100) : -1, invokeMs, request, certified));
-      }
-      assertProven(new RecordedHistory(), requests, seed);
+      assertOutageProven(fills, intervalMs, validForMs, executedPercent, seed);
     }
+  }
+
+  /** After the expiry, no further approval can compensate for a wrong estimate. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 6, 14})
+  void provesAnOutageThatIncludesTheExpiry(int seed) throws IOException {
+    assertOutageProven(1_000_000, 0, 7_000, 50, seed);
+  }
+
+  private void assertOutageProven(
+      int fills, int intervalMs, int validForMs, int executedPercent, int seed) throws IOException {
+    Path file = directory.resolve("trace.jsonl");
+    new TraceGenerator(new TraceGenerator.Settings(1000, 12, TestGenesis.CLIENT_COUNT, 1, seed))
+        .writeTrace(file);
+    SplittableRandom random = new SplittableRandom(seed);
+    List<Delayed> requests = new ArrayList<>();
+    for (TraceRequest line : TraceRequest.readTrace(file)) {
+      Map<String, Object> request = Json.parseObject(line.json());
+      request.putAll(
+          Map.of("fills", fills, "min_refill_interval_ms", intervalMs, "valid_for_ms", validForMs));
+      long invokeMs = line.isPreload() ? 0 : 100 + (long) line.atMs();
+      boolean certified = invokeMs < 4000 || invokeMs >= 8000;
+      boolean executes = certified || random.nextInt(100) < executedPercent;
+      requests.add(
+          new Delayed(
+              executes ? invokeMs + random.nextInt(100) : -1, invokeMs, request, certified));
+    }
+    assertProven(new RecordedHistory(), requests, seed);
   }
 
   /**
