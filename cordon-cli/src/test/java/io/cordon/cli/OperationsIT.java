@@ -380,8 +380,12 @@ class OperationsIT {
     Path receipt = directory.resolve("receipt.json");
     ObjectNode response =
         runCommand(
-                "request --json --genesis %s --key %s --receipt %s %s",
-                cluster.genesis, cluster.root.resolve("clients/client-0000.key"), receipt, REQUEST)
+                "request --json --genesis %s --key %s --service-jar %s --receipt %s %s",
+                cluster.genesis,
+                cluster.root.resolve("clients/client-0000.key"),
+                jar,
+                receipt,
+                REQUEST)
             .assertExitCode(0)
             .parseJson();
     assertThat(response.at("/result/value").asLong()).isEqualTo(11);
