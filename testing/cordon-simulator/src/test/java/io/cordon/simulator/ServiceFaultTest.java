@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.cordon.client.ReceiptHeights;
 import io.cordon.client.UncertifiedOrder;
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.node.Node;
@@ -302,6 +303,21 @@ class ServiceFaultTest {
           statuses.remove(view.getMembers(0).getHost());
           endDivergence(
               planAbandonment(head, statuses, /* trustsMembers= */ true), divergentHeight);
+        });
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "A recovery keeps a height that q members signed and no endorser can reproduce",
+      messagePattern = "to be less than or equal to")
+  void aRecoveryDiscardsAResultThatNoEndorserReproduces() {
+    simulation = createSimulation(Limits.DEFAULT_PARAMETERS.toBuilder(), 4, 1);
+    FailureCaseTest.runUnderLoad(
+        simulation,
+        _ -> {
+          long divergentHeight = injectDivergence();
+          endDivergence(
+              prepareChange(simulation.getClusterState().getGroup(0).getView()), divergentHeight);
         });
   }
 
