@@ -47,7 +47,8 @@ final class ObjectEndorser {
         Comparator.comparingLong(Key::height).thenComparingInt(Key::host);
   }
 
-  private record WaitingProof(HeightProof proof, long expiryMs) {}
+  /** With {@code isBlocked}, the proof of an earlier height was missing when this one arrived. */
+  private record WaitingProof(HeightProof proof, boolean isBlocked, long expiryMs) {}
 
   /** {@code missingHeight} is the last height whose proof the member was asked for, or 0. */
   private record WaitingRequest(long missingHeight, long expiryMs) {}
@@ -93,10 +94,11 @@ final class ObjectEndorser {
 
   void addProof(Member sender, HeightProof proof) {
     Key key = new Key(proof.getHeight(), sender.getHost(), sender.getDomain());
+    boolean isBlocked = !hasPredecessor(key);
     if (chain.findHeader(key.height()) == null
         && !proofs.containsKey(key)
-        && budget.tryReserve(key.domain(), proof.getSerializedSize())) {
-      proofs.put(key, new WaitingProof(proof, context.getNowMs() + MAX_WAIT_MS));
+        && budget.tryReserve(key.domain(), proof.getSerializedSize(), isBlocked)) {
+      proofs.put(key, new WaitingProof(proof, isBlocked, context.getNowMs() + MAX_WAIT_MS));
     }
   }
 
@@ -107,7 +109,7 @@ final class ObjectEndorser {
       // The feed is about to deliver the entry.
       lastQueryMs = lastRequestMs;
     }
-    if (height > 0 && (requests.containsKey(key) || budget.tryReserve(key.domain(), 0))) {
+    if (height > 0 && (requests.containsKey(key) || budget.tryReserveRequest(key.domain()))) {
       requests.put(key, new WaitingRequest(0, lastRequestMs + MAX_WAIT_MS));
       if (!followed && height > chain.getHeadHeight()) {
         sendQuery(ReplicaContext.TICK_MS / 2);
@@ -152,6 +154,7 @@ final class ObjectEndorser {
     } else if (!batches.isEmpty()) {
       sendQuery(IDLE_QUERY_INTERVAL_MS);
     }
+    dropBlockedProofs();
   }
 
   void sendOffers() {
@@ -187,6 +190,31 @@ final class ObjectEndorser {
         } else {
           requestProof(key, entry.getHeight());
         }
+      }
+    }
+  }
+
+  /** Returns whether the previous root is known, or follows from the sender's earlier proofs. */
+  private boolean hasPredecessor(Key key) {
+    long previousHeight = key.height() - 1;
+    return chain.findRoot(previousHeight) != null
+        || (task != null && task.height() == previousHeight)
+        || (proofs.get(new Key(previousHeight, key.host(), key.domain()))
+                instanceof WaitingProof previous
+            && !previous.isBlocked());
+  }
+
+  /**
+   * If no execution has started, no proof of an ordered height can execute, whatever held when it
+   * arrived. The highest are dropped first, and requested again when they are needed.
+   */
+  private void dropBlockedProofs() {
+    if (isExecuting()) {
+      return;
+    }
+    for (Key key : List.copyOf(proofs.descendingKeySet())) {
+      if (key.height() <= chain.getHeadHeight() && budget.exceedsBlockedLimit(key.domain())) {
+        removeProof(key);
       }
     }
   }
@@ -341,6 +369,6 @@ final class ObjectEndorser {
 
   private void removeRequest(Key key) {
     requests.remove(key);
-    budget.releaseBytes(key.domain(), 0);
+    budget.releaseRequest(key.domain());
   }
 }

@@ -5,8 +5,11 @@ import java.util.Map;
 
 /** Bounds the memory and the useless work that the members of one domain cause at an endorser. */
 final class ProofBudget {
-  /** One further item of any size is accepted below this, because a proof can have 13 MiB. */
+  /** One further proof of any size is accepted below this, because a proof can have 13 MiB. */
   static final long MAX_WAITING_BYTES = 4 << 20;
+
+  /** Proofs that cannot execute leave room for one transfer of the proofs that they wait for. */
+  static final long MAX_BLOCKED_BYTES = MAX_WAITING_BYTES - ProofSender.MAX_TRANSFER_BYTES;
 
   static final long MIN_ITEM_BYTES = 512;
 
@@ -14,10 +17,14 @@ final class ProofBudget {
   static final long PENALTY_MS = 1_000;
 
   private final Map<Integer, Long> waitingBytesByDomain = new HashMap<>();
+  private final Map<Integer, Long> requestBytesByDomain = new HashMap<>();
   private final Map<Integer, Long> penaltyEndsMsByDomain = new HashMap<>();
 
-  boolean tryReserve(int domain, long byteCount) {
-    if (waitingBytesByDomain.getOrDefault(domain, 0L) >= MAX_WAITING_BYTES) {
+  /** Reserves a proof. With {@code isBlocked}, the proof of an earlier height is missing. */
+  boolean tryReserve(int domain, long byteCount, boolean isBlocked) {
+    long waitingBytes = waitingBytesByDomain.getOrDefault(domain, 0L);
+    if (waitingBytes >= MAX_WAITING_BYTES
+        || (isBlocked && waitingBytes + MIN_ITEM_BYTES + byteCount > MAX_BLOCKED_BYTES)) {
       return false;
     }
     waitingBytesByDomain.merge(domain, MIN_ITEM_BYTES + byteCount, Long::sum);
@@ -26,6 +33,23 @@ final class ProofBudget {
 
   void releaseBytes(int domain, long byteCount) {
     waitingBytesByDomain.merge(domain, -MIN_ITEM_BYTES - byteCount, Long::sum);
+  }
+
+  boolean exceedsBlockedLimit(int domain) {
+    return waitingBytesByDomain.getOrDefault(domain, 0L) > MAX_BLOCKED_BYTES;
+  }
+
+  /** Requests have their own limit, because no proof executes without one. */
+  boolean tryReserveRequest(int domain) {
+    if (requestBytesByDomain.getOrDefault(domain, 0L) >= MAX_WAITING_BYTES) {
+      return false;
+    }
+    requestBytesByDomain.merge(domain, MIN_ITEM_BYTES, Long::sum);
+    return true;
+  }
+
+  void releaseRequest(int domain) {
+    requestBytesByDomain.merge(domain, -MIN_ITEM_BYTES, Long::sum);
   }
 
   void recordInvalidProof(int domain, long nowMs) {

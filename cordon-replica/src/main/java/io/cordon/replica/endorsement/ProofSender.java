@@ -25,7 +25,7 @@ final class ProofSender {
   private static final Logger LOG = LoggerFactory.getLogger(ProofSender.class);
 
   /** One transfer ends with the proof that reaches this size. The endorser then asks for more. */
-  private static final int MAX_TRANSFER_BYTES = 1 << 20;
+  static final int MAX_TRANSFER_BYTES = 1 << 20;
 
   private static final int MAX_TRANSFER_HEIGHTS = 128;
   private static final int MAX_CACHED_BYTES = 1 << 20;

@@ -36,6 +36,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -57,8 +58,15 @@ public final class Simulation {
   private final Scenario scenario;
   final SimulatedCluster cluster;
   private final RandomGenerator random;
+
+  /** Enables {@link LargeValueService}. Its result for an ordered batch must not change. */
+  LongPredicate largeValueTimeFilter = _ -> false;
+
   private final ServiceResolver services =
-      new ClassPathServiceResolver(List.of(new PrescriptionService()));
+      new ClassPathServiceResolver(
+          List.of(
+              new LargeValueService(
+                  new PrescriptionService(), timeMs -> largeValueTimeFilter.test(timeMs))));
   private final Trace trace;
   final FaultInjector faults;
   final FaultyServices faultyServices = new FaultyServices();

@@ -92,6 +92,20 @@ class EndorsementTest {
   }
 
   @Test
+  void aProofAboveTheWaitingLimitIsEndorsedAtOnce() {
+    runWithoutFailedRequest(
+        createCluster(4, 1), simulation -> assertLargeBatchGetsReceipts(simulation, List.of()));
+  }
+
+  @Test
+  void aLargeProofLeavesRoomForTheEarlierProofsThatANewEndorserNeeds() {
+    runWithoutFailedRequest(
+        createCluster(7, 1),
+        simulation ->
+            assertLargeBatchGetsReceipts(simulation, listEndorsers(simulation).subList(0, 2)));
+  }
+
+  @Test
   void endorsementsStartWithProtocolVersion3() {
     assertChangeStartsEndorsements(
         createCluster(10, 3).setProtocolVersion(2),
@@ -122,6 +136,28 @@ class EndorsementTest {
         .containsKeys("false-endorse.endorsements_withheld", "false-endorse.reports_falsified");
     assertThat(results.getFirst().counts().get("latency_p50_ms"))
         .isLessThan(results.getLast().counts().get("latency_p50_ms") * 5 / 4);
+  }
+
+  /** The batch accesses 4.5 MB. A group of one has no hedge that could conceal a blocked proof. */
+  private static void assertLargeBatchGetsReceipts(
+      Simulation simulation, List<SimulatedHost> crashedHosts) {
+    long startTimeMs = simulation.getClusterState().getLogTimeMs() + 500;
+    simulation.largeValueTimeFilter = timeMs -> timeMs >= startTimeMs;
+    simulation.runForMs(10_000);
+    waitForCheckpoint(simulation);
+    simulation.workload.stopLoad();
+    simulation.workload.probeObject(0);
+    waitUntil(simulation, () -> simulation.workload.getPendingReadCount() == 0, 1_000);
+    crashedHosts.forEach(SimulatedHost::crash);
+    for (int index = 0; index < 35; index++) {
+      simulation.workload.probeObject(0);
+    }
+    simulation.runForMs(3_000);
+    assertThat(simulation.workload.getPendingReadCount()).as("reads without a receipt").isZero();
+
+    // The final read-back would exceed a batch's budget, which the reference replay does not model.
+    long endTimeMs = simulation.getClusterState().getLogTimeMs() + 500;
+    simulation.largeValueTimeFilter = timeMs -> timeMs >= startTimeMs && timeMs < endTimeMs;
   }
 
   private static void assertChangeStartsEndorsements(
