@@ -5,18 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cordon.adversary.ForgeReceiptBehavior;
 import io.cordon.adversary.ForgeReceiptBehavior.Forgery;
 import io.cordon.client.RevokedReceipt;
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.SimulatedHost;
+import io.cordon.fixtures.SimulatedNetwork;
+import io.cordon.node.Node;
+import io.cordon.node.proto.HistoryMessage;
+import io.cordon.protocol.Messages;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.StorageKey;
 import io.cordon.protocol.runtime.Table;
-import io.cordon.fixtures.ExpectedFailure;
-import io.cordon.fixtures.SimulatedNetwork;
-import io.cordon.protocol.runtime.Channel;
-import io.cordon.protocol.Messages;
-import io.cordon.node.proto.HistoryMessage;
-import io.cordon.node.Node;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
@@ -138,7 +138,8 @@ class CapturedGroupTest {
   /** Operators replace the next disk on readiness, and removals wait only for missing records. */
   @Test
   @ExpectedFailure(
-      reason = "Neither readiness nor a removal waits for a standby to copy an exclusion's evidence",
+      reason =
+          "Neither readiness nor a removal waits for a standby to copy an exclusion's evidence",
       messagePattern = "not_ready_reason of a standby without the evidence")
   void anEmptiedStandbyIsNotReadyUntilItHasTheEvidence() {
     CoreLogging.disableLogging();
@@ -146,12 +147,14 @@ class CapturedGroupTest {
     Simulation simulation = new Simulation(scenario, TraceOptions.SILENT);
     runAttack(simulation, scenario, () -> simulation.runForMs(10_000));
     SimulatedHost host =
-        simulation.cluster.getHost(simulation.getClusterState().getRoster().getActiveDomains().getFirst());
+        simulation.cluster.getHost(
+            simulation.getClusterState().getRoster().getActiveDomains().getFirst());
     StorageKey key = new StorageKey(Table.LISTED_EVIDENCE, 0, 0);
     assertThat(host.getEnvironment().getSnapshotStorage().get(key)).isNotNull();
     SimulatedNetwork.Filter noEvidence =
         (_, _, channel, message) ->
-            channel != Channel.HISTORY || !Messages.parseTrusted(HistoryMessage.parser(), message).hasEvidence();
+            channel != Channel.HISTORY
+                || !Messages.parseTrusted(HistoryMessage.parser(), message).hasEvidence();
     simulation.cluster.getNetwork().addFilter(noEvidence);
 
     host.eraseDisk();
