@@ -26,7 +26,7 @@ final class ExecutionEstimate {
   /** Where a count does not show which of several claims held a fill, these are chosen first. */
   private final Set<Integer> preferredClaims;
 
-  /** The claims whose approval seemed unlikely until a later result made it likely. */
+  /** The claims whose approval is likely by one result and unlikely by another. */
   private final Set<Integer> revisedClaims = new HashSet<>();
 
   /** The claims reversed since the count of used fills was last observed. */
@@ -105,9 +105,11 @@ final class ExecutionEstimate {
       } else {
         heldFill = surplus < 0 && hasUnknown(claim, Step::approvedClaim);
         surplus += heldFill ? 1 : 0;
-        setBiases(claim, Step::approvedClaim, heldFill ? LIKELY : UNLIKELY);
-        if (heldFill) {
-          setBiases(claim, Step::reversedClaim, UNLIKELY);
+        boolean approved =
+            heldFill || (preferredClaims.contains(claim) && hasUnknown(claim, Step::reversedClaim));
+        setBiases(claim, Step::approvedClaim, approved ? LIKELY : UNLIKELY);
+        if (approved) {
+          setBiases(claim, Step::reversedClaim, heldFill ? UNLIKELY : LIKELY);
         }
       }
     }
@@ -123,7 +125,7 @@ final class ExecutionEstimate {
   private void setBiases(int claim, ToIntFunction<Step> role, int bias) {
     for (int index : history.getUnknownIndexes(claim)) {
       if (role.applyAsInt(history.unknown.get(index)) == claim) {
-        if (biases[index] == UNLIKELY && bias == LIKELY) {
+        if (biases[index] == -bias) {
           revisedClaims.add(history.unknown.get(index).approvedClaim());
         }
         biases[index] = bias;

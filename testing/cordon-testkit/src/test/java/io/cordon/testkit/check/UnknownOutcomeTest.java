@@ -2,6 +2,7 @@ package io.cordon.testkit.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.testkit.TestGenesis;
 import io.cordon.testkit.files.Json;
 import io.cordon.testkit.files.TraceRequest;
@@ -73,9 +74,17 @@ class UnknownOutcomeTest {
 
   /** After the expiry, no further approval can compensate for a wrong estimate. */
   @ParameterizedTest
-  @ValueSource(ints = {2, 6, 14})
+  @ValueSource(ints = {2, 6, 14, 59})
   void provesAnOutageThatIncludesTheExpiry(int seed) throws IOException {
     assertOutageProven(1_000_000, 0, 7_000, 50, seed);
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "The search can exceed its budget if a prescription expires during an outage",
+      messagePattern = "the search ran out of budget")
+  void provesAnOutageWithAnExpiryWithinTheSearchBudget() throws IOException {
+    assertOutageProven(1_000_000, 0, 7_000, 50, /* seed= */ 69);
   }
 
   private void assertOutageProven(
