@@ -65,5 +65,15 @@ A cluster of 10 domains with a group of 2 answered clients of 0.2.0 and 0.3.0 wi
 
 ## Cost
 
-See [performance](../docs/performance.md#endorsements). The 40-domain run certified all 120,000 requests, with 25 signature verifications for each. It has no baseline under equal
-conditions. Requests and state pages now reach the endorsers' domains.
+[Performance](../docs/performance.md#endorsements) has the comparison with 0.2.0. Requests and state pages now reach the endorsers' domains.
+These earlier single runs shared a 32-core machine with other work, and failed no request:
+
+| cluster and load | faults | endorsements | p50 / p99, ms | managers' CPU a request, ms |
+|---|---|---|---|---|
+| 13 domains, 12 groups of 5, 200 requests/s, 6 cores | None | Off | 269 / 1,210 | 20.6 |
+| | | On | 216 / 1,055 | 22.2 |
+| | Three pauses of 2 s and a kill | Off | 259 / 610 | 19.8 |
+| | | On | 285 / 989 | 19.1 |
+| 40 domains, 300 groups of 7, 2,000 requests/s, 32 cores | A kill and a liar | On | 1,199 / 2,379 | 10.9 |
+
+The slowest request of the last run took 4.5 s of its 5 s. With about 15 cores for the managers, most of its requests fail.
