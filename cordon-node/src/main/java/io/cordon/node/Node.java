@@ -301,6 +301,9 @@ public final class Node implements EventHandler {
 
   private String findNotReadyReason(List<ReplicaStatus> replicaStatuses) {
     String failure = findServingFailure(replicaStatuses);
+    if (failure.isEmpty() && standby.isSyncOverdue()) {
+      return "the log storage has completed no sync within the suspicion timeout";
+    }
     return failure.isEmpty() ? rebuild.findNotReadyReason(replicaStatuses) : failure;
   }
 

@@ -179,6 +179,11 @@ final class Standby implements LogApplication {
     stateMachine.verifyOperatorChange(change);
   }
 
+  /** Such a standby still applies commits, but its domain can store no block on it. */
+  boolean isSyncOverdue() {
+    return log.getSyncWaitMs() >= context.cluster().getParameters().getSuspicionTimeoutMs();
+  }
+
   void addStatus(HostStatus.Builder status) {
     ConsensusStatus logStatus = log.getStatus();
     if (isListed()) {

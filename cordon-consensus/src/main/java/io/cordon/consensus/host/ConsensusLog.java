@@ -192,6 +192,11 @@ public final class ConsensusLog {
     return missingDomains;
   }
 
+  /** Returns for how long this standby's disk has finished no pending sync. */
+  public long getSyncWaitMs() {
+    return (long) failover.acceptor.getStuckTickCount() * Peers.TICK_MS;
+  }
+
   /** See {@link Peers#listCatchingUpValidators}. */
   public List<Integer> listCatchingUpValidators() {
     return peers.listCatchingUpValidators();
