@@ -311,3 +311,20 @@ A model that wrote none of these changes read the diffs of the existing tests, c
 | The behavior `false-endorse` | It changes which behaviors a seed draws, and removes none |
 | `ReceiptSizeTest` allows 6,300 bytes with endorsements | **Weaker, because the format is.** The old bound remains, but only for a receipt without the endorsements that version 3 requires in 40 domains. |
 | All others | New cases, fields and signatures |
+
+## 71b5d470, 772c17d1, and from 52280058 to e2efe4d5
+
+A model that wrote none of these changes read the diffs of the existing tests, checkers and adversaries, and ran none of them. The last commit that it reviewed is e2efe4d5.
+No seed, limit or timing of an existing test changed, and no adversary.
+
+| change | verdict |
+|---|---|
+| `RecoveryChecker` | Stricter. A member without a quorum must have caught up, and a host that is not ready must name an object without one. |
+| `LocalClusterIT` and `OperationsIT` allow no audit warning; `pauses-under-attack` allows no correct host in purgatory | Stricter. That scenario [still fails](loosened-checks.md) an older condition. |
+| `ServiceContainmentTest`, `OperationsIT`: `String.replace` causes the `OutOfMemoryError` | A changed workload, accepted. The old statements are now metered, which has its own cases, and the assertions are the same. The new one depends on an open bug, so its fix will need a further statement. |
+| `OperationsIT` passes `--service-jar` to a request after `set_service` | The old test was wrong: it relied on the previous jar's codec. The assertions are the same. |
+| `ExecutionEstimate`, `GuidedStrategy` | As strict. They only choose the moves of a search, and a proof is still a complete execution of the model. |
+| `UnknownOutcomeTest` | The old cases are unchanged. The four new seeds guided the fix, so they are no sample. [Two of 40 others](bug-single-seed-tests.md) are undecided, and one of those is an expected failure. |
+| `Simulation` wraps its service in `LargeValueService` | As strict. It delegates every method, and does nothing else unless a test enables it. The two tests that do so disable it before the final read-back, because the reference replay has no batch budget. |
+| Tests take their ports from `ReservedPorts` | The assertions are the same, with slightly less coverage: `LocalClusterIT`, `BackupIT` and `InstalledCluster` no longer start managers on ports that `init` or `restore` chose. `bin/upgrade-trial` still does for `init`. |
+| All others | New cases, and setup that moved unchanged |
