@@ -9,12 +9,15 @@ import io.cordon.client.CordonClient;
 import io.cordon.fixtures.ReservedPorts;
 import io.cordon.gateway.GatewayBackend;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the operator commands against four manager processes. */
@@ -97,6 +100,38 @@ class LocalClusterIT {
                 .assertExitCode(2)
                 .error())
         .contains("lacks the audit role");
+  }
+
+  @Test
+  @Timeout(180)
+  void clusterUpFailsIfAManagerOfAServingClusterCannotListen() throws Exception {
+    int basePort = ReservedPorts.reservePorts(12);
+    runCommand(
+            "init --domains 6 --objects 1 --replicas 4 --output %s --base-port %s",
+            directory, basePort)
+        .assertExitCode(0);
+    runCommand("cluster up --dir %s", directory).assertExitCode(0);
+    String pid = Files.readString(directory.resolve("hosts/d00-h00/manager.pid")).strip();
+    ProcessHandle manager = ProcessHandle.of(Long.parseLong(pid)).orElseThrow();
+    manager.destroyForcibly();
+    manager.onExit().join();
+    try (CordonClient client =
+        CordonClient.connect(directory.resolve("genesis.json"), ClientOptions.DEFAULTS)) {
+      while (client.fetchStatus(10_000).getStanding().getPurgatoryCount() == 0) {
+        Thread.sleep(200);
+      }
+      client.waitUntilServing(60_000);
+    }
+
+    try (Socket occupant = new Socket()) {
+      occupant.setReuseAddress(true);
+      occupant.bind(new InetSocketAddress("127.0.0.1", basePort));
+      // The socket refuses connections, and without this option it also excludes a listener.
+      occupant.setReuseAddress(false);
+
+      assertThat(runCommand("cluster up --dir %s", directory).assertExitCode(1).error())
+          .contains("a manager exited");
+    }
   }
 
   private void checkGatewayReadiness(Path genesis, Path revokedKey) throws IOException {

@@ -5,6 +5,7 @@ import io.cordon.client.CordonClient;
 import io.cordon.manager.ClusterFiles;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.Limits;
+import io.cordon.protocol.Roster;
 import io.cordon.protocol.files.InvalidFileException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Starts and stops the managers of a cluster directory. A process id file records each. */
@@ -89,7 +91,8 @@ public final class LocalCluster {
 
   /** Returns false if the cluster does not serve because its log time is unconfirmed. */
   private static boolean waitUntilServing(
-      ClusterIdentity cluster, Map<Path, Process> started, long timeoutMs) throws IOException {
+      ClusterIdentity cluster, Map<Path, Process> started, long timeoutMs)
+      throws IOException, InterruptedException {
     long startNs = System.nanoTime();
     try (CordonClient client =
         CordonClient.connect(cluster, ClientOptions.DEFAULTS.withThreadCount(1))) {
@@ -106,9 +109,31 @@ public final class LocalCluster {
           }
         }
       }
+      waitUntilAnswering(client, started);
     }
     checkAlive(started);
     return true;
+  }
+
+  /** The other managers can serve before a started one has tried to open its ports. */
+  private static void waitUntilAnswering(CordonClient client, Map<Path, Process> started)
+      throws IOException, InterruptedException {
+    Roster roster = client.fetchStatus(SERVING_CHECK_MS).getRoster();
+    List<String> names =
+        started.keySet().stream().map(path -> String.valueOf(path.getFileName())).toList();
+    List<Integer> hosts =
+        IntStream.range(0, roster.getHostCount())
+            .filter(
+                host -> roster.isActiveHost(host) && names.contains(roster.getHost(host).getName()))
+            .boxed()
+            .toList();
+    long startNs = System.nanoTime();
+    while (getElapsedMs(startNs) < STOP_TIMEOUT_MS
+        && !hosts.isEmpty()
+        && !client.queryHosts(SERVING_CHECK_MS).keySet().containsAll(hosts)) {
+      checkAlive(started);
+      Thread.sleep(POLL_INTERVAL_MS);
+    }
   }
 
   private static boolean isTimeUnconfirmed(CordonClient client) {
