@@ -8,4 +8,10 @@
 
 **Tests.** `RestoreInputsTest.anExportOfAJar…` and `aRestoreOfABackup…` fail without the fix. The finder's reproduction script exits 0; it alone covers the path in the exported spec.
 
-**Cost.** The header of export version 2 has one more field. Version 1 cannot be checked, and the import says so.
+**Cost.** The header of export version 2 has one more field.
+
+## Exports and specs that 0.2.0 wrote
+
+Another model, retesting, got the same wrong answer with a warning: neither file records the jar. No program can tell which service such a cluster ran,
+so the import no longer assumes one. It refuses an export of version 1 unless the spec has a `service`, which costs operators one line.
+`RestoreInputsTest.anExportOfRelease020GetsNoDefaultService` fails without that.

@@ -111,6 +111,15 @@ class RestoreInputsTest {
   }
 
   @Test
+  void anExportOfRelease020GetsNoDefaultService() throws IOException {
+    exportFile = GENESIS.resolveSibling("export-by-0.2.0.jsonl");
+    String withoutService = spec.replaceFirst("service:\n( .*\n)+", "");
+    assertThat(runRestore("records", withoutService).assertExitCode(2).error())
+        .contains("the spec has no service");
+    runRestore("records", withoutService + "service: {name: prescriptions}\n").assertExitCode(0);
+  }
+
+  @Test
   void aRestoreOfABackupDoesNotNeedTheJarOfTheSpec() throws IOException {
     String withJar = spec.replace("service:\n", "service:\n  jar: missing.jar\n");
     assertThat(runRestore("records", withJar).assertExitCode(2).error()).contains("missing.jar");

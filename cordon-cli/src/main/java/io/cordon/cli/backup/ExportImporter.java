@@ -121,6 +121,9 @@ final class ExportImporter implements LineImporter {
     if (formatVersion > 1) {
       ExportFormat.removeKeys(line).applyToSpec(clusterSpec, hasNewOperators);
       checkJarDigest(removeField(line, "service_jar_digest", String.class));
+    } else if (!clusterSpec.hasExplicitService()) {
+      throw new IllegalArgumentException(
+          "format_version 1 does not record whether the cluster ran a jar, and the spec has no service; add 'service: {name: prescriptions}' for the built-in one, or 'service: {jar: FILE}', with the cluster's settings");
     }
     String service = removeField(line, "service", String.class);
     if (!service.equals(codec.getServiceName())) {

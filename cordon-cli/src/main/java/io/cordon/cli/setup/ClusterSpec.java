@@ -51,6 +51,7 @@ public final class ClusterSpec {
               .setRevision(PrescriptionService.REVISION)
               .build(),
           null);
+  private boolean hasExplicitService;
   Parameters parameters = Limits.DEFAULT_PARAMETERS;
   int objectCount;
   List<Integer> replicaCounts = List.of();
@@ -194,7 +195,12 @@ public final class ClusterSpec {
 
   public ClusterSpec setService(ServiceSpec newService) {
     service = newService;
+    hasExplicitService = true;
     return this;
+  }
+
+  public boolean hasExplicitService() {
+    return hasExplicitService;
   }
 
   public int getObjectCount() {

@@ -245,7 +245,7 @@ public final class SpecReader {
     if (service == null) {
       return;
     }
-    spec.service = ServiceSpec.readService(service, List.of());
+    spec.setService(ServiceSpec.readService(service, List.of()));
   }
 
   private void readParameters() throws InvalidFileException {
