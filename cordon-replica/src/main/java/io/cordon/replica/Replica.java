@@ -24,6 +24,7 @@ import io.cordon.replica.dispute.HeaderDisputes;
 import io.cordon.replica.dispute.HeaderInbox;
 import io.cordon.replica.dispute.OverdueReports;
 import io.cordon.replica.endorsement.EndorsementRequester;
+import io.cordon.replica.endorsement.StorageRequester;
 import io.cordon.replica.execution.ExecutionPipeline;
 import io.cordon.replica.host.ReplicaContext;
 import io.cordon.replica.ordering.Proposer;
@@ -76,6 +77,7 @@ final class Replica implements ExecutionPipeline.Listener {
 
   private final ReplicaContext context;
   private final Voter voter;
+  private final StorageRequester storageRequester;
   private final RecoveryFence fence;
   private final MissingBatchClaims missingBatchClaims;
   private final SignedResults signedResults;
@@ -120,7 +122,9 @@ final class Replica implements ExecutionPipeline.Listener {
     checkpoints = new CheckpointTracker(role, order);
     loader = new BaseStateLoader(context, role, snapshots, base, this::startExecution);
     voter = new Voter(context, role, batches, execution);
-    proposer = new Proposer(context, role, batches, execution, voter);
+    storageRequester = new StorageRequester(context, role);
+    proposer =
+        new Proposer(context, role, batches, execution, voter, storageRequester::addProposal);
     endorsements =
         new EndorsementRequester(context, role, order, batches, execution, checkpoints, proposer);
     fetcher =
@@ -148,6 +152,7 @@ final class Replica implements ExecutionPipeline.Listener {
     fence.recordOrdered(update.getEntriesList());
     order.acceptTrusted(update.getHead(), update.getEntriesList());
     update.getEntriesList().forEach(proposer::recordOrdered);
+    storageRequester.applyUpdate(update);
     proposer.scheduleProposal();
     loader.addSources();
     advanceCopy();

@@ -25,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,6 +75,7 @@ public final class Proposer {
   private final BatchStore batches;
   private final ExecutionPipeline execution;
   private final Voter voter;
+  private final BiConsumer<ByteString, Batch> proposalListener;
   private final VoteWaitPolicy voteWaits;
   private final RedundancyCharges redundancy = new RedundancyCharges();
   private final RecentRepeats repeats = new RecentRepeats();
@@ -102,12 +104,14 @@ public final class Proposer {
       ReplicaRole role,
       BatchStore batches,
       ExecutionPipeline execution,
-      Voter voter) {
+      Voter voter,
+      BiConsumer<ByteString, Batch> proposalListener) {
     this.context = context;
     this.role = role;
     this.batches = batches;
     this.execution = execution;
     this.voter = voter;
+    this.proposalListener = proposalListener;
     voteWaits = new VoteWaitPolicy(context.executionRate);
   }
 
@@ -376,6 +380,7 @@ public final class Proposer {
         ReplicaRole.listOtherHosts(recipients, context.localHost),
         batch,
         host -> ClientCall.collectTags(batchCalls, host));
+    proposalListener.accept(stored.digest, batch);
     context.schedule.syncBeforeSubmission(batches, () -> voter.startVoting(stored));
   }
 
