@@ -66,6 +66,39 @@ export class EpochChain {
     }
   }
 
+  /**
+   * Returns the largest f of `epoch` and all later epochs, or 0 if the chain ends before it.
+   *
+   * @param {number} epoch
+   */
+  getMaxFaultySince(epoch) {
+    return this.memberships
+      .slice(epoch)
+      .reduce((maximum, membership) => Math.max(maximum, getWitnessCount(membership) - 1), 0);
+  }
+
+  /**
+   * Returns the last epoch that both chains have.
+   *
+   * @param {EpochChain} other
+   */
+  verifyCommonPrefix(other) {
+    const maxEpoch = Math.min(this.changes.length, other.changes.length);
+    for (let epoch = 0; epoch < maxEpoch; epoch++) {
+      const [first, second] = [this, other].map(({ changes }) =>
+        getEncoding(changes[epoch].certificate.statement),
+      );
+      if (first.equals(second)) continue;
+      checkRule(
+        "E3",
+        this.getMaxFaultySince(epoch) < getWitnessCount(this.memberships[epoch]),
+        `the record and the epoch file end epoch ${epoch} differently, and f has risen since`,
+      );
+      return epoch;
+    }
+    return maxEpoch;
+  }
+
   /** @param {bigint} epoch */
   getMembership(epoch) {
     checkRule("C2", epoch < this.memberships.length, `the chain has no epoch ${epoch}`);

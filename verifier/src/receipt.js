@@ -8,19 +8,28 @@ import { checkRule } from "./rules.js";
 
 const RESULT_STATUS_EXECUTED = 1;
 const FORGEABLE_WARNING =
-  "The signers are at most f domains, under protocol version 2. The record proves that they signed the result, not that it is correct.";
+  "The signers are at most f domains, under protocol version 2 or before an increase of f. The record proves that they signed the result, not that it is correct.";
 
 /**
  * @param {EpochChain} chain
  * @param {ReceiptRecord} record
+ * @param {EpochChain} knownChain The chain of the epoch file.
+ * @param {number} commonEpoch The last epoch of both chains.
  */
 export function verifyReceipt(
   chain,
   { request: { request, signature }, receipt, certificate, views, views_path },
+  knownChain,
+  commonEpoch,
 ) {
   const { header, result } = receipt;
   const { statement } = certificate;
   checkRule("R1", signature.length === 0, "the record has a client signature");
+  checkRule(
+    "R14",
+    request.deadline_ms >= 0n && result.log_time_ms >= 0n,
+    "deadline_ms or log_time_ms is negative",
+  );
   verifyLatestCertificate(chain, certificate);
   checkRule(
     "R3",
@@ -62,18 +71,11 @@ export function verifyReceipt(
     `the result has status ${result.status}`,
   );
   const needsEndorsements = receipt.signatures.length < getWitnessCount(chain.last);
-  const isForgeable = needsEndorsements && receipt.endorsements.length === 0;
-  if (isForgeable) {
+  if (needsEndorsements && receipt.endorsements.length === 0) {
     checkRule(
       "R10",
       !statement.summary.requires_endorsements,
       "the receipt has no endorsements, but its certificate requires them",
-    );
-    const maxLogTimeMs = request.deadline_ms + BigInt(max_request_lifetime_ms);
-    checkRule(
-      "R12",
-      result.log_time_ms <= maxLogTimeMs,
-      `the result has log_time_ms ${result.log_time_ms}, expected at most ${maxLogTimeMs}`,
     );
   } else if (needsEndorsements) {
     verifyEndorsements(chain, receipt);
@@ -84,6 +86,28 @@ export function verifyReceipt(
       "the receipt has endorsements, but q exceeds f",
     );
   }
+  // A forged view can list one host many times, so the domains come from the membership.
+  const domainCount = new Set(
+    [...receipt.signatures, ...receipt.endorsements].map(
+      ({ host }) => chain.last.hosts[host].domain,
+    ),
+  ).size;
+  const lifetimeMs = BigInt(max_request_lifetime_ms);
+  if (domainCount < getWitnessCount(chain.last)) {
+    checkResultTime("R12", result.log_time_ms, request.deadline_ms + lifetimeMs);
+  }
+  const endTimeMs = knownChain.changes[commonEpoch]?.certificate.statement.log_time_ms;
+  if (endTimeMs !== undefined && domainCount <= knownChain.getMaxFaultySince(commonEpoch)) {
+    checkResultTime(
+      "R13",
+      result.log_time_ms,
+      endTimeMs + BigInt(view_window_ms) + 2n * lifetimeMs,
+    );
+  }
+  const isForgeable =
+    domainCount < getWitnessCount(chain.last) ||
+    domainCount <= knownChain.getMaxFaultySince(chain.changes.length + 1);
+
   return {
     kind: "receipt",
     client: request.client,
@@ -98,6 +122,19 @@ export function verifyReceipt(
     forgeable_by_group: isForgeable,
     ...(isForgeable && { warning: FORGEABLE_WARNING }),
   };
+}
+
+/**
+ * @param {string} rule
+ * @param {bigint} logTimeMs
+ * @param {bigint} maxLogTimeMs
+ */
+function checkResultTime(rule, logTimeMs, maxLogTimeMs) {
+  checkRule(
+    rule,
+    logTimeMs <= maxLogTimeMs,
+    `the result has log_time_ms ${logTimeMs}, expected at most ${maxLogTimeMs}`,
+  );
 }
 
 /**

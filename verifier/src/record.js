@@ -11,7 +11,7 @@ import { checkRule } from "./rules.js";
  *
  * @param {import("./messages.js").Genesis} genesis
  * @param {Buffer} file
- * @param {() => import("./messages.js").EpochFile} readEpochs Reads the epoch file, for a receipt of version 2 or 3.
+ * @param {() => import("./messages.js").EpochFile} readEpochs Reads the epoch file.
  * @throws {import("./rules.js").RuleViolation}
  */
 export function verifyRecord(genesis, file, readEpochs = () => ({ epochs: [] })) {
@@ -31,10 +31,28 @@ export function verifyRecord(genesis, file, readEpochs = () => ({ epochs: [] }))
     genesis,
     usesEpochFile ? selectEpochs(genesis, epochFile.epochs, receipt.certificate) : epochs,
   );
+  const knownChain = usesEpochFile
+    ? new EpochChain(genesis, epochFile.epochs)
+    : readOptionalChain(genesis, readEpochs);
+  const commonEpoch = knownChain.verifyCommonPrefix(chain);
   if (!isPresent(receipt)) return verifyExclusion(chain, exclusion);
-  const report = verifyReceipt(chain, receipt);
+  const report = verifyReceipt(chain, receipt, knownChain, commonEpoch);
   report.client_name ??= findEnrolledName(genesis, epochFile, report.client);
   return report;
+}
+
+/**
+ * A record that contains its epochs needs no epoch file, so an unusable one counts as empty.
+ *
+ * @param {import("./messages.js").Genesis} genesis
+ * @param {() => import("./messages.js").EpochFile} readEpochs
+ */
+function readOptionalChain(genesis, readEpochs) {
+  try {
+    return new EpochChain(genesis, readEpochs().epochs);
+  } catch {
+    return new EpochChain(genesis, []);
+  }
 }
 
 /**

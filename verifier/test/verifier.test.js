@@ -57,6 +57,19 @@ test("only a receipt of at most f domains is reported as forgeable", () => {
   }
 });
 
+const grown = readVectors("generated/grown");
+const grownEpochText = readFileSync(join(grown.genesisFile, "../epochs.json"), "utf8");
+for (const { name, broken_rule, record } of grown.vectors) {
+  test(`after an increase of f, ${name} breaks ${broken_rule || "no rule"}`, () => {
+    const verifyVector = () =>
+      verifyRecord(grown.genesis, Buffer.from(record, "base64"), () =>
+        parseEpochs(grown.genesis, grownEpochText),
+      );
+    if (broken_rule !== "") return assert.throws(verifyVector, { rule: broken_rule });
+    assert.equal("warning" in verifyVector(), name.startsWith("forgeable"));
+  });
+}
+
 test("a record with any one byte changed is rejected", () => {
   for (const name of ["receipt in epoch 0", "endorsed receipt", "twin blocks"]) {
     const file = Buffer.from(

@@ -108,7 +108,8 @@ public final class RecordChecker {
         new ReceiptDecoder(cluster, record, roster, response)
             .describeReceipt(ActiveCodec.listCodecs(services, cluster.getGenesis().getService()));
     return report.put(
-        "forgeable_by_group", ReceiptRecords.isForgeable(record.getReceipt().getReceipt(), roster));
+        "forgeable_by_group",
+        ReceiptRecords.isForgeable(cluster, record.getReceipt().getReceipt(), roster));
   }
 
   /** Returns the lines of text for a report of {@link #verifyFile}. */
@@ -155,7 +156,7 @@ public final class RecordChecker {
     lines.add(describeReceipt(report));
     if (report.path("forgeable_by_group").asBoolean()) {
       lines.add(
-          "WARNING: this proves only that these members signed the result. Its certificate precedes protocol version 3, and the signers are at most f domains, so a captured group could have forged it.");
+          "WARNING: this proves only that these members signed the result. They are at most f domains, so a captured group could have forged it. Its certificate precedes protocol version 3 or an increase of f.");
     }
     return lines;
   }

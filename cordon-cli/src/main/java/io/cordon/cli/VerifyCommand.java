@@ -39,7 +39,7 @@ final class VerifyCommand implements Callable<Integer> {
       names = "--epochs",
       paramLabel = "FILE",
       description =
-          "The proof of membership for receipts. Default: epochs.json next to the genesis file.")
+          "The operators' latest epoch file. Default: epochs.json next to the genesis file.")
   @Nullable Path epochFile;
 
   @Mixin ObjectOptions objects;
@@ -60,18 +60,28 @@ final class VerifyCommand implements Callable<Integer> {
     ByteString file = ByteString.copyFrom(Files.readAllBytes(recordFile));
     ClusterIdentity cluster = genesis.readIdentity();
     try {
-      if (RecordChecker.usesEpochFile(file)) {
-        cluster =
-            epochFile == null
-                ? EpochFile.loadEpochs(cluster, genesis.file)
-                : EpochFile.readEpochs(cluster, epochFile);
-      }
+      cluster = loadEpochs(cluster, RecordChecker.usesEpochFile(file));
       ObjectNode report =
           new RecordChecker(cluster, services.createCatalog(genesis.file)).verifyFile(file);
       output.printReport(report, RecordChecker.describeReport(report));
       return CordonCommand.EXIT_SUCCESS;
     } catch (InvalidMessageException e) {
       return printInvalid(e);
+    }
+  }
+
+  /** A record that contains its epochs is only compared with the epoch file, so it needs none. */
+  private ClusterIdentity loadEpochs(ClusterIdentity cluster, boolean isRequired)
+      throws InvalidFileException {
+    try {
+      return epochFile == null
+          ? EpochFile.loadEpochs(cluster, genesis.file)
+          : EpochFile.readEpochs(cluster, epochFile);
+    } catch (InvalidFileException e) {
+      if (isRequired) {
+        throw e;
+      }
+      return cluster;
     }
   }
 

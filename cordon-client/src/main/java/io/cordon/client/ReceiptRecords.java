@@ -14,6 +14,7 @@ import io.cordon.protocol.proto.ReceiptRecord;
 import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.ResultStatus;
 import io.cordon.protocol.proto.VerifiableRecord;
+import java.util.stream.Stream;
 
 /**
  * Builds and verifies receipt records. Version 1 contains its epochs, and version 2 takes them from
@@ -62,6 +63,12 @@ public final class ReceiptRecords {
 
     // The record has no send time; a request is not valid earlier than this.
     Request request = content.getRequest().getRequest();
+    long resultTimeMs = content.getReceipt().getResult().getLogTimeMs();
+    if (request.getDeadlineMs() < 0 || resultTimeMs < 0) {
+      throw new InvalidMessageException(
+          "deadline_ms is %d and log_time_ms is %d, expected no negative time",
+          request.getDeadlineMs(), resultTimeMs);
+    }
     long earliestSendMs =
         request.getDeadlineMs() - cluster.getParameters().getMaxRequestLifetimeMs();
     ReceiptVerifier.CertifiedViews views =
@@ -80,21 +87,61 @@ public final class ReceiptRecords {
       throw new InvalidMessageException(
           "receipt has status %s, expected an execution", receipt.getResult().getStatus());
     }
-    // The certificate bounds the deadline, and so the time that a captured group can claim. An
-    // expired copy can get the result of a later copy with the same request_id.
-    long maxLogTimeMs = request.getDeadlineMs() + cluster.getParameters().getMaxRequestLifetimeMs();
-    if (isForgeable(receipt, chain.getRoster())
-        && receipt.getResult().getLogTimeMs() > maxLogTimeMs) {
+    // The certificate bounds the deadline, and so the time that a captured group can claim.
+    long maxLogTimeMs = verifier.getMaxResultTimeMs(request);
+    int domainCount = countSigningDomains(receipt, chain.getRoster());
+    if (domainCount <= chain.getRoster().getMaxFaulty() && resultTimeMs > maxLogTimeMs) {
       throw new InvalidMessageException(
           "result has log_time_ms %d, expected at most %d for the request's deadline_ms",
-          receipt.getResult().getLogTimeMs(), maxLogTimeMs);
+          resultTimeMs, maxLogTimeMs);
     }
+    checkEpochEnd(cluster, chain, domainCount, resultTimeMs);
     return chain.getRoster();
   }
 
-  /** Returns whether at most f domains signed or endorsed the verified {@code receipt}. */
-  public static boolean isForgeable(Receipt receipt, Roster roster) {
-    return receipt.getSignaturesCount() + receipt.getEndorsementsCount() <= roster.getMaxFaulty();
+  /**
+   * Signers within a later f can forge the certificate too, so only the known chain bounds the
+   * time.
+   */
+  private static void checkEpochEnd(
+      ClusterIdentity cluster, EpochChain chain, int domainCount, long resultTimeMs)
+      throws InvalidMessageException {
+    EpochChain known = cluster.getKnownChain();
+    int epoch = known.verifyCommonPrefix(chain);
+    if (epoch == known.getRoster().getEpoch() || domainCount > known.getMaxFaultySince(epoch)) {
+      return;
+    }
+    long maxLogTimeMs =
+        known.getFinalStatement(epoch).getLogTimeMs()
+            + cluster.getParameters().getViewWindowMs()
+            + 2L * cluster.getParameters().getMaxRequestLifetimeMs();
+    if (resultTimeMs > maxLogTimeMs) {
+      throw new InvalidMessageException(
+          "result has log_time_ms %d, expected at most %d for the end of epoch %d",
+          resultTimeMs, maxLogTimeMs, epoch);
+    }
+  }
+
+  /**
+   * Returns whether at most f domains signed or endorsed the verified {@code receipt}, with the
+   * largest f of {@code roster} and the later known epochs.
+   */
+  public static boolean isForgeable(ClusterIdentity cluster, Receipt receipt, Roster roster) {
+    EpochChain known = cluster.getKnownChain();
+    int laterMaxFaulty =
+        roster.getEpoch() < known.getRoster().getEpoch()
+            ? known.getMaxFaultySince(roster.getEpoch() + 1)
+            : 0;
+    return countSigningDomains(receipt, roster) <= Math.max(roster.getMaxFaulty(), laterMaxFaulty);
+  }
+
+  /** Takes the domains from {@code roster}, because a forged view can list one host many times. */
+  private static int countSigningDomains(Receipt receipt, Roster roster) {
+    return (int)
+        Stream.concat(receipt.getSignaturesList().stream(), receipt.getEndorsementsList().stream())
+            .map(signature -> roster.getDomainOf(signature.getHost()))
+            .distinct()
+            .count();
   }
 
   /** The certificate decides whether endorsements may be absent, because no group can alter it. */

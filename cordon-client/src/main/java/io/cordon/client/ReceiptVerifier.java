@@ -37,6 +37,7 @@ public final class ReceiptVerifier {
       long epoch, List<HeaderSignature> offered, List<HeaderSignature> quorum) {}
 
   private final long viewWindowMs;
+  private final long maxRequestLifetimeMs;
   private final ResultHeaders resultHeaders;
   private final EndorsementVerifier endorsements;
   private final LruCache<ResultHeader, CheckedSignatures> checkedHeaders =
@@ -45,7 +46,13 @@ public final class ReceiptVerifier {
   public ReceiptVerifier(ClusterIdentity cluster) {
     viewWindowMs = cluster.getParameters().getViewWindowMs();
     resultHeaders = new ResultHeaders(cluster);
+    maxRequestLifetimeMs = cluster.getParameters().getMaxRequestLifetimeMs();
     endorsements = new EndorsementVerifier(resultHeaders);
+  }
+
+  /** An expired copy of {@code request} can get the result of a later copy with its request_id. */
+  public long getMaxResultTimeMs(Request request) {
+    return request.getDeadlineMs() + maxRequestLifetimeMs;
   }
 
   /**

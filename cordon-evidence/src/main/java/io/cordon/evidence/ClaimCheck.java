@@ -45,6 +45,11 @@ record ClaimCheck(OfferStatus status, boolean isHostile, ByteString evidence, lo
       if (expected.hasOrderView() && Views.mayPrecedeRollback(standing, expected.getOrderView())) {
         return createFailure(OfferStatus.OFFER_STATUS_REJECTED, false, meter);
       }
+      if (evidence.hasOrderContradiction()
+          && chain.isForgeable(evidence.getOrderContradiction().getCertificate().getStatement())) {
+        // A correct accuser can have built it before f rose.
+        return createFailure(OfferStatus.OFFER_STATUS_REJECTED, false, meter);
+      }
       Verdict verdict = verifier.verifyEvidence(evidence, chain, meter);
       // A correct accuser can be in another epoch, or dispute a header whose state root is right.
       if (!claim.toBuilder()

@@ -68,6 +68,7 @@ public final class RecordVerifier {
       throw new InvalidMessageException("record has no exclusion or no epoch change");
     }
     EpochChain chain = verifyEpochs(cluster, record);
+    cluster.getKnownChain().verifyCommonPrefix(chain);
     Roster after = chain.getRoster();
     Roster before = chain.getRoster(after.getEpoch() - 1);
     int domain = record.getExclusion().getDomain();

@@ -185,9 +185,57 @@ public final class EpochChain {
     return deltas.subList(Math.clamp(knownEpoch, 0, deltas.size()), deltas.size());
   }
 
-  /** Verifies a certificate of any epoch of the chain and returns its minimal form. */
+  /** Returns the largest f of {@code epoch}, which must be in this chain, and all later epochs. */
+  public int getMaxFaultySince(long epoch) {
+    return rosters.stream().skip(epoch).mapToInt(Roster::getMaxFaulty).max().orElseThrow();
+  }
+
+  /**
+   * Returns whether a later epoch tolerates as many hostile domains as a certificate of {@code
+   * statement} needs. The statement that ends an epoch of this chain is authentic regardless.
+   */
+  public boolean isForgeable(CommitStatement statement) {
+    long epoch = statement.getEpoch();
+    return epoch >= 0
+        && epoch < changes.size()
+        && getMaxFaultySince(epoch) > rosters.get((int) epoch).getMaxFaulty()
+        && !getFinalStatement(epoch).equals(statement);
+  }
+
+  /** Returns the statement that ends {@code epoch}, which must precede the last epoch. */
+  public CommitStatement getFinalStatement(long epoch) {
+    return changes.get((int) epoch).getCertificate().getStatement();
+  }
+
+  /**
+   * Returns the last epoch that both chains have.
+   *
+   * @throws InvalidMessageException if {@code other} diverges with a forgeable statement
+   */
+  public int verifyCommonPrefix(EpochChain other) throws InvalidMessageException {
+    int maxEpoch = Math.min(changes.size(), other.changes.size());
+    int epoch = 0;
+    while (epoch < maxEpoch && getFinalStatement(epoch).equals(other.getFinalStatement(epoch))) {
+      epoch++;
+    }
+    if (epoch < maxEpoch) {
+      checkUnforgeable(other.getFinalStatement(epoch));
+    }
+    return epoch;
+  }
+
+  private void checkUnforgeable(CommitStatement statement) throws InvalidMessageException {
+    if (isForgeable(statement)) {
+      throw new InvalidMessageException(
+          "a certificate of epoch %d is not in the known chain, in which f has since risen to %d",
+          statement.getEpoch(), getMaxFaultySince(statement.getEpoch()));
+    }
+  }
+
+  /** Verifies an unforgeable certificate of any epoch of the chain and returns its minimal form. */
   public CommitCertificate minimizeCertificate(CommitCertificate certificate)
       throws InvalidMessageException {
+    checkUnforgeable(certificate.getStatement());
     Roster roster = getRoster(certificate.getStatement().getEpoch());
     return Certificates.minimizeCertificate(cluster, roster, certificate);
   }

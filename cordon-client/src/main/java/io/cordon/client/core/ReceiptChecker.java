@@ -8,6 +8,7 @@ import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.proto.Receipt;
 import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.ResultHeader;
+import io.cordon.protocol.proto.ResultStatus;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +20,7 @@ final class ReceiptChecker {
   /** A header has four digests and three numbers. Members drop a padded one unread. */
   private static final int MAX_HEADER_BYTES = 4 * (Digests.DIGEST_BYTES + 2) + 3 * 11;
 
-  /** A receipt that has q valid signatures and too few endorsements comes with an error. */
+  /** A rejected receipt that has q valid signatures comes with an error. */
   private record Verification(@Nullable Receipt receipt, String error) {}
 
   private final ClientEnvironment environment;
@@ -66,6 +67,13 @@ final class ReceiptChecker {
             checkAuditable(receipt.getHeader(), floorHeight);
             var views = new ReceiptVerifier.CertifiedViews(state, object);
             Receipt verified = verifier.verifyReceipt(request, sendTimeMs, receipt, views);
+            if (receipt.getResult().getStatus() == ResultStatus.RESULT_STATUS_EXECUTED
+                && receipt.getResult().getLogTimeMs() > verifier.getMaxResultTimeMs(request)) {
+              // Offline verifiers could reject its record. A retry gets the same result.
+              return new Verification(
+                  verified,
+                  "invalid receipt: log_time_ms exceeds deadline_ms by more than max_request_lifetime_ms");
+            }
             Receipt endorsed =
                 verifier.attachEndorsements(
                     verified, receipt.getEndorsementsList(), state.getRoster(), protocolVersion);

@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.client.Outcome;
 import io.cordon.protocol.Limits;
+import io.cordon.protocol.proto.ManagerMessage;
+import io.cordon.protocol.proto.Result;
 import io.cordon.protocol.proto.Standing;
 import io.cordon.protocol.proto.View;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ClientFailureTest {
   private final ScriptedHosts hosts = new ScriptedHosts(2, 1);
@@ -58,5 +62,29 @@ class ClientFailureTest {
     hosts.authority.setStanding(Standing.getDefaultInstance());
     assertThat(hosts.runRequest().outcome()).isInstanceOf(Outcome.Certified.class);
     assertThat(hosts.core.findNotReadyReason()).isNull();
+  }
+
+  /** A delayed copy of a request can get the result of a much later copy with its request_id. */
+  @ParameterizedTest
+  @CsvSource({"0, true", "1, false"})
+  void aReceiptIsReturnedOnlyIfItsTimePassesOfflineVerification(
+      long excessMs, boolean expectsReceipt) {
+    long logTimeMs =
+        hosts.deadlineMs
+            + hosts.cluster.getIdentity().getParameters().getMaxRequestLifetimeMs()
+            + excessMs;
+    View view = hosts.authority.getView(0);
+    hosts.setAllBehaviors(
+        request -> {
+          Result result =
+              hosts.authority.createReceipt(request, ScriptedHosts.PAYLOAD).getResult().toBuilder()
+                  .setLogTimeMs(logTimeMs)
+                  .build();
+          return new ScriptedHosts.Reply(
+              1,
+              ManagerMessage.newBuilder()
+                  .setReceipt(hosts.authority.signResult(result, view, view.getMembersList())));
+        });
+    assertThat(hosts.runRequest().outcome() instanceof Outcome.Certified).isEqualTo(expectsReceipt);
   }
 }

@@ -38,6 +38,12 @@ final class SnapshotDownload {
         .equals(certificate.getStatement().getConsensusDigest())) {
       throw new InvalidMessageException("consensus state does not match its certificate");
     }
+    // An earlier epoch's certificate can rest on the keys of domains that have left since.
+    if (certificate.getStatement().getEpoch() != manifest.getState().getEpoch()) {
+      throw new InvalidMessageException(
+          "consensus state is of epoch %d, but its certificate is of epoch %d",
+          manifest.getState().getEpoch(), certificate.getStatement().getEpoch());
+    }
     return manifest.toBuilder().setCertificate(certificate).build();
   }
 

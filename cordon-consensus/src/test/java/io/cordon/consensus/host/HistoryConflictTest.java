@@ -7,8 +7,13 @@ import io.cordon.consensus.commit.Timelines;
 import io.cordon.consensus.proto.ConsensusMessage;
 import io.cordon.consensus.proto.SnapshotManifest;
 import io.cordon.fixtures.HostFailureException;
+import io.cordon.protocol.MessageDigests;
+import io.cordon.protocol.crypto.Digests;
+import io.cordon.protocol.crypto.Purpose;
+import io.cordon.protocol.proto.CommitStatement;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.HistoryConflictException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Seven domains, so f = 2. */
@@ -56,16 +61,71 @@ final class HistoryConflictTest {
     }
   }
 
-  private void claimConflict(int sender) {
+  /** Domains 0 and 1 certify a state of epoch 1, in which f was 1. */
+  @Test
+  void aCertificateFromBeforeAnIncreaseOfFHaltsNobody() {
+    for (boolean removed : new boolean[] {true, false}) {
+      cluster.scheduleEpochChange(
+          membership -> membership.getDomainsBuilder(6).setRemoved(removed));
+      cluster.runForMs(2_000);
+    }
+    assertManifestRejected(/* certificateEpoch= */ 1, /* stateEpoch= */ 1, List.of(0, 1));
+  }
+
+  /** Domains 5 and 6 have left, so domain 0 is the only hostile one. */
+  @Test
+  void aCertificateOfAnEarlierEpochCertifiesNoStateOfALaterOne() {
+    cluster.scheduleEpochChange(
+        membership ->
+            List.of(5, 6).forEach(domain -> membership.getDomainsBuilder(domain).setRemoved(true)));
+    cluster.runForMs(2_000);
+    assertManifestRejected(/* certificateEpoch= */ 0, /* stateEpoch= */ 1, List.of(0, 5, 6));
+  }
+
+  private void assertManifestRejected(
+      long certificateEpoch, long stateEpoch, List<Integer> attesters) {
     ConsensusMessage.Builder message = ConsensusMessage.newBuilder();
-    SnapshotManifest.Builder manifest = message.getHistoryConflictBuilder().addManifestsBuilder();
-    manifest.setCertificate(cluster.getHost(sender).certificate);
-    manifest
+    SnapshotManifest.Builder manifest = addConflictingManifest(message);
+    manifest.getStateBuilder().setEpoch(stateEpoch);
+    CommitStatement statement =
+        CommitStatement.newBuilder()
+            .setEpoch(certificateEpoch)
+            .setConsensusDigest(Digests.computeDigest(Purpose.CONSENSUS_STATE, manifest.getState()))
+            .build();
+    manifest.getCertificateBuilder().setStatement(statement);
+    for (int host : attesters) {
+      manifest
+          .getCertificateBuilder()
+          .addAttestationsBuilder()
+          .setHost(host)
+          .setSignature(
+              cluster
+                  .keys
+                  .createHostSigner(host)
+                  .signDigest(Purpose.COMMIT_STATEMENT, MessageDigests.hashStatement(statement)));
+    }
+    long invalidCount = cluster.getMetric(3, "consensus_invalid_messages");
+
+    cluster.injectMessage(0, 3, Channel.CONSENSUS, message.build().toByteString());
+    cluster.runForMs(2_000);
+
+    assertThat(cluster.getMetric(3, "consensus_invalid_messages")).isEqualTo(invalidCount + 1);
+  }
+
+  private static SnapshotManifest.Builder addConflictingManifest(ConsensusMessage.Builder message) {
+    SnapshotManifest.Builder result = message.getHistoryConflictBuilder().addManifestsBuilder();
+    result
         .getStateBuilder()
         .setCommitIndex(5)
         .getTimelineStateBuilder()
         .addTimelinesBuilder()
         .setId(1);
+    return result;
+  }
+
+  private void claimConflict(int sender) {
+    ConsensusMessage.Builder message = ConsensusMessage.newBuilder();
+    addConflictingManifest(message).setCertificate(cluster.getHost(sender).certificate);
     cluster.injectMessage(sender, 0, Channel.CONSENSUS, message.build().toByteString());
   }
 

@@ -4,8 +4,6 @@ import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.EnrolledClients;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Roster;
-import io.cordon.protocol.files.EpochFile;
-import io.cordon.protocol.files.GenesisFile;
 import io.cordon.protocol.proto.CertifiedNames;
 import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.ClientNames;
@@ -13,8 +11,6 @@ import io.cordon.protocol.proto.CommitCertificate;
 import io.cordon.protocol.proto.EpochChange;
 import io.cordon.protocol.proto.StateSummary;
 import io.cordon.protocol.proto.VerifiableRecord;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -83,10 +79,6 @@ final class EpochFileVectors {
         "R2",
         "of epoch 1",
         createVersion2Receipt(samples.appendEpoch(List.of(), _ -> {})));
-  }
-
-  void writeFile(Path directory) throws IOException {
-    EpochFile.writeEpochs(identity.getKnownChain(), directory.resolve(GenesisFile.FILE_NAME));
   }
 
   private VerifiableRecord.Builder createVersion2Receipt(List<EpochChange> epochs) {

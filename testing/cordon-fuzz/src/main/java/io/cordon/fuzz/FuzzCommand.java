@@ -63,7 +63,7 @@ public final class FuzzCommand implements Callable<Integer> {
   @Override
   public Integer call() throws Exception {
     if (vectorDirectory != null) {
-      new RecordVectors().writeFiles(vectorDirectory);
+      VectorFiles.writeFiles(vectorDirectory);
       return 0;
     }
     boolean passed = true;

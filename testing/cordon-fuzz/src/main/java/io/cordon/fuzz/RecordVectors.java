@@ -8,16 +8,12 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
 import io.cordon.gateway.Json;
 import io.cordon.protocol.InvalidMessageException;
-import io.cordon.protocol.files.GenesisFile;
 import io.cordon.protocol.proto.CommitCertificate;
 import io.cordon.protocol.proto.EpochChange;
 import io.cordon.protocol.proto.Evidence;
 import io.cordon.protocol.proto.HeaderSignature;
 import io.cordon.protocol.proto.ReceiptRecord;
 import io.cordon.protocol.proto.VerifiableRecord;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -71,12 +67,6 @@ final class RecordVectors {
     addExecutionVectors();
     vectors.addAll(new Version2Vectors(samples, twoEpochs).vectors);
     vectors.addAll(new EndorsementVectors(samples, twoEpochs).vectors);
-  }
-
-  void writeFiles(Path directory) throws IOException {
-    epochFile.writeFile(directory);
-    GenesisFile.writeGenesis(directory.resolve(GenesisFile.FILE_NAME), samples.keys.getGenesis());
-    Files.write(directory.resolve(FILE_NAME), vectors.stream().map(Vector::formatLine).toList());
   }
 
   private void addEncodingVectors() {

@@ -2,10 +2,12 @@ package io.cordon.fuzz;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
 import io.cordon.cli.RecordChecker;
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.gateway.Json;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.InvalidMessageException;
@@ -16,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,9 +42,11 @@ class RecordVectorsTest {
 
   @Test
   void theCodeStillWritesTheCommittedBytes(@TempDir Path directory) throws Exception {
-    new RecordVectors().writeFiles(directory);
+    VectorFiles.writeFiles(directory);
     for (String name :
-        List.of(GenesisFile.FILE_NAME, EpochFile.FILE_NAME, RecordVectors.FILE_NAME)) {
+        Stream.of(GenesisFile.FILE_NAME, EpochFile.FILE_NAME, RecordVectors.FILE_NAME)
+            .flatMap(file -> Stream.of(file, GrowthVectors.DIRECTORY_NAME + "/" + file))
+            .toList()) {
       assertThat(
               Files.mismatch(directory.resolve(name), VECTORS.resolve("generated").resolve(name)))
           .as("first changed byte of %s", name)
@@ -75,5 +80,34 @@ class RecordVectorsTest {
     byte[] line = Files.readAllBytes(VECTORS.resolve(directory).resolve(RecordVectors.FILE_NAME));
     ByteString record = ByteString.copyFrom(Json.parseObject(line).path("record").binaryValue());
     assertThat(createChecker(directory).verifyFile(record).path("kind").asText()).isEqualTo(kind);
+  }
+
+  static List<RecordVectors.Vector> listGrowthVectors() throws InvalidMessageException {
+    return new GrowthVectors(new SampleRecords()).vectors;
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @MethodSource("listGrowthVectors")
+  void aRecordIsJudgedByTheLargestLaterF(RecordVectors.Vector vector) throws Exception {
+    RecordChecker checker = createChecker("generated/" + GrowthVectors.DIRECTORY_NAME);
+    if (vector.rule().isEmpty()) {
+      assertThat(checker.verifyFile(vector.record()).path("forgeable_by_group").asBoolean())
+          .isEqualTo(vector.name().startsWith("forgeable"));
+    } else {
+      assertThatThrownBy(() -> checker.verifyFile(vector.record()))
+          .hasMessageContaining(vector.error());
+    }
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "Nothing in the genesis file or the record shows that f has risen",
+      messagePattern = "rejection of a forked epoch")
+  void aForkFromBeforeAnIncreaseOfFIsRejectedWithoutAnEpochFile() throws Exception {
+    ByteString record = listGrowthVectors().getLast().record();
+    RecordChecker checker = new RecordChecker(new SampleRecords().keys.getIdentity());
+    assertThat(catchThrowable(() -> checker.verifyFile(record)))
+        .as("rejection of a forked epoch")
+        .isInstanceOf(InvalidMessageException.class);
   }
 }

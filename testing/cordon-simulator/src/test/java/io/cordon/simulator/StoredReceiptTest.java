@@ -73,7 +73,8 @@ class StoredReceiptTest {
 
   private boolean isForgeable(VerifiableRecord record) throws InvalidMessageException {
     Roster roster = ReceiptRecords.verifyRecord(cluster.getIdentity(), record);
-    return ReceiptRecords.isForgeable(record.getReceipt().getReceipt(), roster);
+    return ReceiptRecords.isForgeable(
+        cluster.getIdentity(), record.getReceipt().getReceipt(), roster);
   }
 
   private void assertEndorsementsRequired(VerifiableRecord record) throws InvalidMessageException {
