@@ -328,3 +328,13 @@ No seed, limit or timing of an existing test changed, and no adversary.
 | `Simulation` wraps its service in `LargeValueService` | As strict. It delegates every method, and does nothing else unless a test enables it. The two tests that do so disable it before the final read-back, because the reference replay has no batch budget. |
 | Tests take their ports from `ReservedPorts` | The assertions are the same, with slightly less coverage: `LocalClusterIT`, `BackupIT` and `InstalledCluster` no longer start managers on ports that `init` or `restore` chose. `bin/upgrade-trial` still does for `init`. |
 | All others | New cases, and setup that moved unchanged |
+
+## Three eased checks of the attack tests
+
+A reviewing model called these changes eased. It found `VoteChecker` and the availability check of `feign-gap` stricter than before. Another model restored them.
+
+| change | now |
+|---|---|
+| e75a3da2 merged `feign-gap` into `AttackTest.attacksOnProbes…`, and lost `requests_failed < requests_certified` | Restored, for all eight behaviors of that test |
+| `covert-fork` must withhold headers in four of eight seeds, not in each | The old check depended on the schedule: only a correct proposer is sent headers, and seed 1 excludes the liars with none withheld. `CapturedGroupTest.liarsThatWithholdHeaders…` makes a correct member the proposer, and requires withheld headers and the exclusions in seed 1 and in each of the four old seeds. |
+| `CapturedGroupTest` allowed three forgeries under version 3 | Exactly one again, in the old cases. After the first, clients cannot reach the liars, so that one receipt must exclude all three. |

@@ -42,8 +42,16 @@ class AttackTest {
 
   @Test
   void attacksOnProbesFailAgainstGroupsWithTwoHostileMembersOfFive() {
-    runAttacks(
-        PROBE_BEHAVIORS.stream().map(name -> new Attack(name, 7, 1, 5, List.of(2), false, 1)));
+    List<RunResult> results =
+        runAttacks(
+            PROBE_BEHAVIORS.stream().map(name -> new Attack(name, 7, 1, 5, List.of(2), false, 1)));
+    assertThat(results)
+        .zipSatisfy(
+            PROBE_BEHAVIORS,
+            (result, name) ->
+                assertThat(result.counts().get("requests_failed"))
+                    .as("failed requests of %s", name)
+                    .isLessThan(result.counts().get("requests_certified")));
   }
 
   @Test

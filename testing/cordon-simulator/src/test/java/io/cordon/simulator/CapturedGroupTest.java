@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Three of an object's four members are hostile. Under protocol version 2 the client returns their
@@ -123,6 +124,28 @@ class CapturedGroupTest {
         });
   }
 
+  /** Headers go only to the proposer, so clients reach only the correct members. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 4, 5, 6})
+  void liarsThatWithholdHeadersFromACorrectProposerAreExcluded(long seed) {
+    CoreLogging.disableLogging();
+    Scenario scenario =
+        new Attack("covert-fork", 10, 1, 4, List.of(3, 3), false, seed).createScenario();
+    Simulation simulation = new Simulation(scenario, TraceOptions.SILENT);
+
+    runAttack(
+        simulation,
+        scenario,
+        () -> {
+          scenario
+              .compromisedDomains()
+              .forEach(host -> simulation.cluster.getNetwork().setClientsBlocked(host, true));
+          simulation.runForMs(10_000);
+        });
+
+    assertThat(simulation.attackCounters.getCounts()).containsKey("covert-fork.headers_withheld");
+  }
+
   @Test
   void everyCorrectStandbyStoresListedEvidenceOutsideTheRelay() {
     CoreLogging.disableLogging();
@@ -217,11 +240,20 @@ class CapturedGroupTest {
           assertThat(simulation.cluster.runUntil(() -> forgedCount.getAsLong() > 0, 10_000))
               .isTrue();
           simulation.cluster.getNetwork().setClientsBlocked(correctHost, false);
+          if (!isExclusionLate && protocolVersion > 2) {
+            // The client would take its rejected request to the next liar, which forges too.
+            scenario
+                .cluster()
+                .getGenesis()
+                .getObjects(0)
+                .getPinnedDomainsList()
+                .subList(0, 3)
+                .forEach(host -> simulation.cluster.getNetwork().setClientsBlocked(host, true));
+          }
           fault.accept(simulation, simulation.cluster.getHost(correctHost));
         });
-    // Each liar forges once, so another can follow before a late exclusion, or after a rejection.
-    assertThat(forgedCount.getAsLong())
-        .isBetween(1L, isExclusionLate || protocolVersion > 2 ? 3L : 1L);
+    // Each liar forges once, so another can follow before a late exclusion.
+    assertThat(forgedCount.getAsLong()).isBetween(1L, isExclusionLate ? 3L : 1L);
     return simulation.workload.revokedReceipts;
   }
 
