@@ -10,4 +10,18 @@
 
 **Cost.** If most domains have just restarted, a wrong step of over 15 minutes in them stops requests until it is undone.
 
-**Open.** A later correction is still ignored. So is one of up to 15 minutes, toward which log time only slews: stepping would delete valid records after a wrong step.
+## Short corrections
+
+Log time only slewed toward a correction of up to 15 minutes. A downtime of 10 minutes with stopped clocks gives hosts the same inputs as a wrong step of 10 minutes after a restart.
+Ignoring the step approves expired prescriptions in the first run, and following it deletes valid ones in the second. Only a refusal is right in both.
+
+So in those 15 minutes, a forward step of over 5 s now makes log time unconfirmed too. A confirmation also steps the clocks if log time has already passed its time, because signing can outlast such a downtime.
+`clocksThatResumeFromTheShutdownHideNoShort…` had required the step without a confirmation; it now requires the refusal first. It and `aConfirmationThatIsOlder…` fail without the fix.
+The simulator's operators now confirm the time if the log began over 5 s behind, not 15 minutes.
+
+**Cost.** Machines without a hardware clock need `confirm_time` after any power loss, unless the managers start after NTP.
+
+## Open
+
+Until the correction, the hosts have exactly the inputs of a restart without downtime, after which they must serve. No rule can prevent wrong answers then; `…BeforeTheirCorrection` is an expected failure.
+A correction over 15 minutes after the restart is still ignored. Counting it would let any wrong step stop a cluster that has ever restarted.

@@ -13,10 +13,14 @@ import java.util.OptionalLong;
  * as in a replay, or with the last one after a stall, says nothing about the downtime.
  *
  * <p>A machine can boot with the time that it saved at its shutdown, which agrees with log time. So
- * a step still counts for {@link Limits#MAX_CLOCK_STEP_MS} after a restart.
+ * a step still counts for {@link Limits#MAX_CLOCK_STEP_MS} after a restart. Log time does not
+ * follow it, so even a short one needs confirmation.
  */
 final class DowntimeDetector {
   private final Environment environment;
+
+  /** A running log trails a correct clock by less than this. */
+  private final long maxIgnoredStepMs;
 
   /** The wall clock minus the monotonic clock when the former first agreed with log time. */
   private OptionalLong agreedOffsetMs = OptionalLong.empty();
@@ -27,9 +31,15 @@ final class DowntimeDetector {
   /** The monotonic time until which an agreement is provisional. */
   private long provisionalEndMs = Long.MIN_VALUE;
 
+  private OptionalLong lastOffsetMs = OptionalLong.empty();
+
+  /** The wall clock stepped forward while that still counted, and log time has not reached it. */
+  private boolean steppedForward;
+
   private boolean clockAhead;
 
-  DowntimeDetector(Environment environment) {
+  DowntimeDetector(Environment environment, long suspicionTimeoutMs) {
+    maxIgnoredStepMs = Math.max(Limits.CLOCK_WARNING_OFFSET_MS, suspicionTimeoutMs);
     this.environment = environment;
   }
 
@@ -51,7 +61,12 @@ final class DowntimeDetector {
     if (agreedOffsetMs.isEmpty() && offsetMs >= minOffsetMs && lagMs <= Limits.MAX_CLOCK_STEP_MS) {
       agreedOffsetMs = OptionalLong.of(offsetMs);
     }
-    clockAhead = lagMs > Limits.MAX_CLOCK_STEP_MS;
+    steppedForward |=
+        monotonicMs < provisionalEndMs
+            && offsetMs - lastOffsetMs.orElse(offsetMs) > maxIgnoredStepMs;
+    steppedForward &= monotonicMs + offsetMs - logTimeMs > maxIgnoredStepMs;
+    lastOffsetMs = OptionalLong.of(offsetMs);
+    clockAhead = steppedForward || lagMs > Limits.MAX_CLOCK_STEP_MS;
   }
 
   boolean isClockAhead() {

@@ -7,9 +7,8 @@ import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.SourceLimiter;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.Environment;
-import java.util.List;
+import java.util.BitSet;
 import java.util.function.Supplier;
-import java.util.random.RandomGenerator;
 
 /**
  * Fetches the records that a {@link HistoryStore} lacks from current and former standbys, and
@@ -23,6 +22,9 @@ final class HistoryRepair {
   private final Supplier<EpochChain> chainSupplier;
   private final HistoryStore store;
   private final SourceLimiter pageLimiter = new SourceLimiter(PAGES_PER_SECOND_PER_DOMAIN);
+  private final BitSet askedHosts = new BitSet();
+  private CopySources sources = new CopySources();
+  private long requestedGapEnd;
 
   HistoryRepair(Environment environment, Supplier<EpochChain> chainSupplier, HistoryStore store) {
     this.environment = environment;
@@ -36,6 +38,9 @@ final class HistoryRepair {
 
   void onMessage(int host, HistoryMessage message) throws InvalidMessageException {
     if (message.hasRecords()) {
+      if (message.getRecords().getRecordsCount() == 0 && askedHosts.get(host)) {
+        sources.recordMissingCopy(host);
+      }
       store.fillGap(message.getRecords().getRecordsList());
     } else if (tryAcquirePage(chainSupplier.get().getRoster().getDomainOf(host))) {
       LinkedRecords.Builder records =
@@ -47,19 +52,21 @@ final class HistoryRepair {
 
   private void fetchPage() {
     long gapEnd = store.findGapEnd();
+    if (gapEnd != requestedGapEnd) {
+      requestedGapEnd = gapEnd;
+      askedHosts.clear();
+      sources = new CopySources();
+    }
     if (gapEnd > 0 && environment.getLogStorage().isWritable()) {
-      sendMessage(chooseSource(), HistoryMessage.newBuilder().setEndSequence(gapEnd));
+      int host = CopySources.chooseSource(chainSupplier.get(), environment.getRandom());
+      askedHosts.set(host);
+      sendMessage(host, HistoryMessage.newBuilder().setEndSequence(gapEnd));
     }
   }
 
-  /** All current standbys can have skipped the same records. */
-  private int chooseSource() {
-    EpochChain chain = chainSupplier.get();
-    RandomGenerator random = environment.getRandom();
-    List<Integer> domains = chain.getRoster().getActiveDomains();
-    List<Integer> hosts =
-        chain.listStandbysOfAllEpochs(domains.get(random.nextInt(domains.size())));
-    return hosts.get(random.nextInt(hosts.size()));
+  /** Returns 0 if no host has the next missing record. */
+  long countRecoverableRecords() {
+    return sources.isLost(chainSupplier.get()) ? 0 : store.countMissingRecords();
   }
 
   private boolean tryAcquirePage(int domain) {

@@ -90,7 +90,9 @@ final class Standby implements LogApplication {
     this.accuser = accuser;
     stateMachine = new ClusterStateMachine(context.cluster());
     archive = new RecordArchive(context.domain());
-    downtime = new DowntimeDetector(environment);
+    downtime =
+        new DowntimeDetector(
+            environment, context.cluster().getParameters().getSuspicionTimeoutMs());
     payloads = new PayloadQueue();
     feed =
         new FeedPublisher(environment, () -> stateMachine.createFullUpdate(), this::createFeedPage);
@@ -233,7 +235,7 @@ final class Standby implements LogApplication {
   }
 
   long countMissingRecords() {
-    return isListed() ? history.countMissingRecords() : 0;
+    return isListed() ? historyRepair.countRecoverableRecords() : 0;
   }
 
   HistoryPage answerHistoryQuery(HistoryQuery query) {

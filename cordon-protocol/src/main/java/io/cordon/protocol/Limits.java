@@ -66,7 +66,7 @@ public final class Limits {
 
   /** Why requests are refused while log time is unconfirmed. */
   public static final String UNCONFIRMED_TIME_REASON =
-      "hosts started with clocks over 15 minutes ahead of log time; correct the clocks, or after a downtime apply the operator change 'confirm_time: now'";
+      "hosts started with clocks over 15 minutes ahead of log time, or their clocks stepped forward soon after; correct the clocks, or after a downtime apply the operator change 'confirm_time: now'";
 
   /** A wall clock that differs from log time by more than this is reported. */
   public static final long CLOCK_WARNING_OFFSET_MS = 5_000;

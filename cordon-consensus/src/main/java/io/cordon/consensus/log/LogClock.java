@@ -40,6 +40,7 @@ public final class LogClock {
   private final long processStartMs;
   private boolean started;
   private long committedTimeMs;
+  private long lastConfirmedMs;
 
   /** A plausible wall time has been used or committed, so the downtime has been counted. */
   private boolean synchronizedOnce;
@@ -133,10 +134,12 @@ public final class LogClock {
     } else if (started) {
       advanceTime(nowMs, wallTimeMs, minimumMs);
     }
-    if (timeMs < confirmedMs) {
+    // Signing a confirmation can take longer than a short downtime did.
+    if (timeMs < confirmedMs || (started && confirmedMs > lastConfirmedMs)) {
       boolean plausible = wallTimeMs - confirmedMs <= Limits.MAX_CLOCK_STEP_MS;
       timeMs = Math.max(timeMs, plausible ? wallTimeMs : confirmedMs);
     }
+    lastConfirmedMs = confirmedMs;
     timeMs = Math.max(timeMs, minimumMs);
     monotonicTimeMs = nowMs;
     started = true;
@@ -164,7 +167,10 @@ public final class LogClock {
       timeMs = wallTimeMs;
     } else if (offsetMs <= Limits.MAX_CLOCK_STEP_MS) {
       long slewMs = nowMs / SLEW_INTERVAL_MS - monotonicTimeMs / SLEW_INTERVAL_MS;
-      timeMs += Math.clamp(offsetMs, -slewMs, slewMs);
+      // A lead that the median ignores would step log time once such hosts are its majority.
+      long maxLeadMs = genesis.getParameters().getSuspicionTimeoutMs();
+      timeMs +=
+          Math.clamp(offsetMs, -slewMs, Math.clamp(logTimeMs + maxLeadMs - timeMs, 0, slewMs));
     }
   }
 }

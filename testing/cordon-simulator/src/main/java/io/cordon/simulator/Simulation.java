@@ -277,13 +277,13 @@ public final class Simulation {
   }
 
   /**
-   * A log that began while most clocks were far behind cannot tell their correction from a fault,
-   * so operators confirm the time. They do so in no other case.
+   * A log that began while most clocks were behind cannot tell their correction from a fault, so
+   * operators confirm the time. They do so in no other case.
    */
   private void confirmTimeAfterWrongStart() {
     if (getClusterState().getStanding().getTimeUnconfirmed()
         && listCommits().getFirst().logTimeMs()
-            < Scheduler.START_WALL_TIME_MS - Limits.MAX_CLOCK_STEP_MS) {
+            < Scheduler.START_WALL_TIME_MS - Limits.CLOCK_WARNING_OFFSET_MS) {
       faults.sendOperatorChange(
           OperatorAction.newBuilder()
               .setConfirmTimeMs(cluster.getScheduler().getWallTimeMs())

@@ -90,9 +90,7 @@ class ClockFaultTest {
           assertThat(simulation.getClusterState().getStanding().getTimeUnconfirmed())
               .isEqualTo(needsConfirmation);
           if (needsConfirmation) {
-            simulation.faults.sendOperatorChange(
-                OperatorAction.newBuilder().setConfirmTimeMs(getWallTimeMs()).build());
-            simulation.runForMs(3_000);
+            confirmTime();
           }
           assertThat(getLogTimeErrorMs()).isBetween(-1_000L, 0L);
           simulation.workload.startLoad(10);
@@ -105,22 +103,69 @@ class ClockFaultTest {
         () -> {
           restartWithSavedClocks(HOUR_MS / 3);
           assertThat(getStatus().getNotReadyReason()).contains("confirm_time");
-          simulation.faults.sendOperatorChange(
-              OperatorAction.newBuilder().setConfirmTimeMs(getWallTimeMs()).build());
-          simulation.runForMs(3_000);
+          confirmTime();
           assertThat(getLogTimeErrorMs()).isBetween(-1_000L, 0L);
         });
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "The correction looks like a wrong step, toward which log time only slews",
-      messagePattern = "log time error")
   void clocksThatResumeFromTheShutdownHideNoShortDowntimeAfterTheirCorrection() {
     runUnderLoad(
         () -> {
           restartWithSavedClocks(HOUR_MS / 6);
+          simulation.workload.startLoad(10);
+          assertThat(isServing()).isFalse();
+          confirmTime();
           assertThat(getLogTimeErrorMs()).as("log time error").isBetween(-1_000L, 0L);
+          assertThat(isServing()).isTrue();
+        });
+  }
+
+  @Test
+  void aConfirmationThatIsOlderThanTheDowntimeStillStepsLogTime() {
+    runUnderLoad(
+        () -> {
+          restartWithSavedClocks(10_000);
+          OperatorAction action =
+              OperatorAction.newBuilder().setConfirmTimeMs(getWallTimeMs()).build();
+          simulation.runForMs(20_000);
+          simulation.faults.sendOperatorChange(action);
+          simulation.runForMs(3_000);
+          assertThat(getLogTimeErrorMs()).isBetween(-1_000L, 0L);
+        });
+  }
+
+  /** The hosts have the same inputs as after a short downtime in which their clocks stopped. */
+  @Test
+  void aWrongShortStepAfterARestartDoesNotStepLogTime() {
+    runUnderLoad(
+        () -> {
+          simulation.workload.stopLoad();
+          restartCluster(10_000);
+          setSkew(4, HOUR_MS / 6);
+          simulation.runForMs(3_000);
+          assertThat(getLogTimeErrorMs()).isBetween(-1_000L, 0L);
+          setSkew(4, 0);
+          simulation.workload.startLoad(10);
+          assertThat(isServing()).isTrue();
+        });
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "Until a clock is corrected, no input shows the downtime",
+      messagePattern = "log time error")
+  void clocksThatResumeFromTheShutdownHideNoDowntimeBeforeTheirCorrection() {
+    runUnderLoad(
+        () -> {
+          simulation.workload.stopLoad();
+          simulation.cluster.getHosts().forEach(SimulatedHost::crash);
+          setSkew(4, -HOUR_MS / 6);
+          restartCluster(HOUR_MS / 6 + 10_000);
+          simulation.workload.startLoad(10);
+          if (isServing()) {
+            assertThat(getLogTimeErrorMs()).as("log time error").isBetween(-1_000L, 0L);
+          }
         });
   }
 
@@ -182,9 +227,7 @@ class ClockFaultTest {
           assertThat(isServing()).isFalse();
           assertThat(getStatus().getNotReadyReason()).contains("confirm_time");
           assertThat(getStatus().getClockOffsetMs()).isGreaterThan(Limits.MAX_CLOCK_STEP_MS);
-          simulation.faults.sendOperatorChange(
-              OperatorAction.newBuilder().setConfirmTimeMs(getWallTimeMs()).build());
-          simulation.runForMs(3_000);
+          confirmTime();
           assertThat(getLogTimeErrorMs()).isBetween(-1_000L, 0L);
           assertThat(isServing()).isTrue();
         });
@@ -217,6 +260,12 @@ class ClockFaultTest {
     FailureCaseTest.runUnderLoad(simulation, _ -> fault.run());
     assertThat(simulation.monitor.getLog().getRecords())
         .noneMatch(ManagementRecord::hasPurgatoryChange);
+  }
+
+  private void confirmTime() {
+    simulation.faults.sendOperatorChange(
+        OperatorAction.newBuilder().setConfirmTimeMs(getWallTimeMs()).build());
+    simulation.runForMs(3_000);
   }
 
   private boolean isServing() {

@@ -205,6 +205,32 @@ class FailoverClockTest {
   }
 
   @Test
+  void hostsThatBecomeStandbysTogetherHaveNotSlewedAwayFromLogTime() {
+    runUnderLoad(
+        2,
+        () -> {
+          simulation.workload.stopLoad();
+          Roster roster = simulation.getClusterState().getRoster();
+          OperatorAction[] actions = new OperatorAction[DOMAIN_COUNT];
+          for (int domain = 0; domain < actions.length; domain++) {
+            int host = roster.getActiveHosts(domain).getLast();
+            simulation.cluster.getHost(host).setClockSkewMs(14 * MINUTE_MS);
+            actions[domain] = buildSetStandbys(roster, host);
+          }
+          simulation.runForMs(1_000);
+          // The clocks slew in a pause too, which takes no time to simulate.
+          simulation.cluster.getHosts().forEach(SimulatedHost::pause);
+          simulation.runForMs(120 * MINUTE_MS);
+          simulation.cluster.getHosts().forEach(SimulatedHost::resume);
+          simulation.runForMs(6_000);
+          simulation.faults.sendOperatorChange(actions);
+          simulation.runForMs(8_000);
+          assertThat(simulation.getClusterState().getRoster().getEpoch()).isOne();
+          assertThat(getLogTimeErrorMs()).isBetween(-1_000L, 4_000L);
+        });
+  }
+
+  @Test
   void followersThatTakeOverAfterALongStallCountIt() {
     runUnderLoad(
         3,
