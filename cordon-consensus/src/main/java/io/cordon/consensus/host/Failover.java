@@ -408,7 +408,8 @@ final class Failover {
       return "the disk is full or stuck";
     } else if (draining && current.replicator.canFollowersTakeOver()) {
       return "the host is draining";
-    } else if (standbys.size() > 1 && current.getBlockedTickCount() >= RESIGNATION_TICKS) {
+    } else if (standbys.size() > 1
+        && current.getBlockedTickCount() >= RESIGNATION_TICKS + acceptor.getLastSyncTickCount()) {
       return "it cannot create blocks with the standbys that elected it";
     } else if (current.replicator.hasFollowerMajority(VALIDATOR_ALIVE_TICKS)
         && lagMonitor.tryStartHandover(environment.getMonotonicTimeMs())) {

@@ -45,6 +45,8 @@ public final class Acceptor {
   private final long startWallTimeMs;
   private int pendingSyncCount;
   private int stuckTickCount;
+  private long tickCount;
+  private long lastSyncTickCount;
   private AcceptorRecord state;
   private AcceptorRecord durable = AcceptorRecord.getDefaultInstance();
   private @Nullable Offer offer;
@@ -214,6 +216,7 @@ public final class Acceptor {
   }
 
   public void onTick() {
+    tickCount++;
     stuckTickCount = isSyncing() || !storage.isWritable() ? stuckTickCount + 1 : 0;
     syncFinalCommit();
   }
@@ -232,6 +235,11 @@ public final class Acceptor {
   /** Returns for how many ticks the disk has been unwritable, or has finished no pending sync. */
   public int getStuckTickCount() {
     return stuckTickCount;
+  }
+
+  /** Returns how many ticks the last finished sync took. */
+  public long getLastSyncTickCount() {
+    return lastSyncTickCount;
   }
 
   private boolean hasAncestors(Offer pending) {
@@ -254,9 +262,11 @@ public final class Acceptor {
     state = record;
     storage.put(RECORD_KEY, record.toByteString());
     pendingSyncCount++;
+    long startTickCount = tickCount;
     storage.sync(
         () -> {
           pendingSyncCount--;
+          lastSyncTickCount = tickCount - startTickCount;
           stuckTickCount = 0;
           durable = record;
           tryRecover();

@@ -2,7 +2,6 @@ package io.cordon.consensus.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.Latency;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -60,9 +59,6 @@ final class PartialFailureTest {
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "a domain creates no block while every sync of its standbys takes 4 s",
-      messagePattern = "timeout after 80000 ms")
   void standbysWithSyncsOfFourSecondsElectAValidator() {
     standbysWithSlowDisksElectAValidator(4_000);
   }
