@@ -11,4 +11,5 @@ By reading, the old roster also let too few domains release a state in a cluster
 
 **Cost.** Reports go to the current spares and up to n earlier ones, while a group lacks a quorum.
 
-**Open.** The log lists no former spare, so a witness that restarts forgets it.
+**Restarted witnesses** forgot the spare, which the log does not list. Once a group has lacked a quorum for 4 s, reports now also go to every host in purgatory, as all hosts of a silent domain are.
+That costs one report a second for each such host, object and domain. `aSpareWithoutAValidator…` was an expected failure.

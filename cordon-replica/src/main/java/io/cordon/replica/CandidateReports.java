@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a holder without a feed which hosts may fetch its copy. While a group lacks a quorum, each
- * domain's witness reports the candidates to the former members and spares. Such a holder offers
- * its copy to a candidate that more than f domains report.
+ * domain's witness reports the candidates to the former members and spares, and later to all hosts
+ * in purgatory. Such a holder offers its copy to a candidate that more than f domains report.
  */
 final class CandidateReports {
   static final long REPORT_INTERVAL_MS = 1_000;
@@ -41,6 +41,9 @@ final class CandidateReports {
 
   /** The hosts of each object's latest spares, oldest first. The log lists no former spare. */
   private final Map<Integer, LinkedHashSet<Integer>> spareHostsByObject = new TreeMap<>();
+
+  /** By object, the number of consecutive report intervals without a quorum. */
+  private final Map<Integer, Integer> outageIntervalsByObject = new TreeMap<>();
 
   CandidateReports(ReplicaContext context, ReplicaSet replicas) {
     this.context = context;
@@ -115,8 +118,10 @@ final class CandidateReports {
   /** Keeps n earlier spares. One that is placed in a group without a quorum has no copy yet. */
   private void recordSpares(int object, Group group) {
     if (!Views.hasQuorum(group.getView())) {
+      outageIntervalsByObject.merge(object, 1, Integer::sum);
       return;
     }
+    outageIntervalsByObject.remove(object);
     LinkedHashSet<Integer> hosts =
         spareHostsByObject.computeIfAbsent(object, _ -> new LinkedHashSet<>());
     group.getCandidatesList().stream()
@@ -144,6 +149,14 @@ final class CandidateReports {
     Set<Integer> holders =
         new TreeSet<>(spareHostsByObject.getOrDefault(object, new LinkedHashSet<>()));
     group.getFormerMembersList().forEach(member -> holders.add(member.getHost()));
+    if (outageIntervalsByObject.getOrDefault(object, 0) * REPORT_INTERVAL_MS > LIFETIME_MS) {
+      // A restart forgets the spares. Every host of a domain without a validator is in purgatory.
+      context
+          .clusterState
+          .getStanding()
+          .getPurgatoryList()
+          .forEach(entry -> holders.add(entry.getHost()));
+    }
     for (int host : holders) {
       if (host != context.localHost && context.clusterState.getRoster().isActiveHost(host)) {
         context.outbox.sendTransfer(host, TransferMessage.newBuilder().addCandidateReports(report));

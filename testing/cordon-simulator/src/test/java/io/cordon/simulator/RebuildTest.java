@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.execution.ObjectState;
 import io.cordon.execution.StateBuilder;
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.Latency;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.fixtures.SimulatedNetwork;
@@ -118,9 +117,6 @@ class RebuildTest {
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "The log lists no former spare, and a restarted witness has not seen it",
-      messagePattern = "members after the rebuild")
   void aSpareWithoutAValidatorRebuildsItsGroupAfterEveryWitnessRestarts() {
     rebuildFromSpare(host -> host.getDomain() < 4 && host.getIndex() % 2 == 0);
   }
