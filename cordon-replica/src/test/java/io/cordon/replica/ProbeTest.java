@@ -26,7 +26,9 @@ import io.cordon.replica.proto.ProbedBatch;
 import io.cordon.replica.proto.Reservation;
 import io.cordon.replica.proto.SignedReservation;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -192,6 +194,30 @@ class ProbeTest {
       assertThat(countComplainers(host, /* slow= */ true))
           .isGreaterThanOrEqualTo(OTHER_WITNESS_COUNT);
     }
+  }
+
+  /** Each witness first gets one such header, as it does if its feed lags at a view change. */
+  @Test
+  void aHeaderOfTheNextViewDoesNotTurnSlowComplaintsIntoFullOnes() {
+    Set<List<Integer>> alteredLinks = new HashSet<>();
+    harness
+        .cluster
+        .getNetwork()
+        .addFilter(
+            (from, to, channel, frame) -> {
+              List<Integer> link = List.of(from, to);
+              if (from >= 4
+                  && channel == Channel.PROBE
+                  && !alteredLinks.contains(link)
+                  && tryResendWithView(from, to, frame, /* view= */ 1)) {
+                alteredLinks.add(link);
+              }
+              return true;
+            });
+
+    membersThatDeliverEverythingLateGetOnlySlowComplaints();
+
+    assertThat(alteredLinks).isNotEmpty();
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.cordon.replica.probe;
 import com.google.protobuf.ByteString;
 import io.cordon.protocol.Batches;
 import io.cordon.protocol.MessageDigests;
+import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.MemberStatus;
@@ -93,7 +94,11 @@ final class ObjectWitness {
       Set<Integer> askerHosts = probe.getAskerHosts(header.getHeader().getHeight());
       if (!askerHosts.isEmpty()) {
         if (!validator.isValidHeader(object, accused, header, renumberedHeight)) {
-          probe.recordInvalidAnswer();
+          // This host's feed can lag behind the member's.
+          if (!Views.isFutureView(
+              context.clusterState().getGroup(object), header.getHeader().getView())) {
+            probe.recordInvalidAnswer();
+          }
           return;
         }
         recordDelivery(accused);
