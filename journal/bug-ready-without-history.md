@@ -9,4 +9,4 @@ its oldest records were then on no host, so no change could be prepared and enro
 
 **Test.** `HostMaintenanceTest.anEmptiedStandbyIsNotReadyUntilItHasTheManagementHistory` fails without the fix. The finder's reproduction script, a race, exits 0.
 
-**Cost.** A disk replacement takes 2 s longer for each MiB of history, by that rate. In a cluster that has already lost records, standbys serve but are not ready until `restore cluster`.
+**Cost.** A disk replacement takes 2 s longer for each MiB of history, by that rate. Records that are [already lost](bug-lost-history-blocks-readiness.md) are not awaited.

@@ -8,4 +8,4 @@
 
 **Tests.** `RunningCopyChecksTest.noHostIsRemoved…` fails without the fix, and `HostMaintenanceTest` covers the report.
 
-**Not covered.** A standby that is unreachable or runs 0.2.0 counts as complete. Copies of evidence are not checked, because a lying corroborator's digest stays missing.
+**Not covered.** A standby that is unreachable or runs 0.2.0 counts as complete. [Evidence](bug-ready-without-evidence.md) was added later.

@@ -66,7 +66,7 @@ final class RunningCopyChecks {
     int requiredCount = Math.min(current.getMaxFaulty(), planned.getMaxFaulty()) + 1;
     if (holderCount < requiredCount) {
       throw new InvalidMessageException(
-          "the remaining standbys of at most %d domains have the whole management history, expected at least %d; try again when they have copied it",
+          "the remaining standbys of at most %d domains have the whole management history and the evidence of all exclusions, expected at least %d; try again when they have copied them",
           holderCount, requiredCount);
     }
   }

@@ -69,10 +69,16 @@ public final class RecordVerifier {
     }
     EpochChain chain = verifyEpochs(cluster, record);
     cluster.getKnownChain().verifyCommonPrefix(chain);
+    return verifyExclusion(
+        chain, record.getExclusion().getDomain(), record.getExclusion().getEvidence());
+  }
+
+  /** Verifies the exclusion that starts the last epoch of the verified {@code chain}. */
+  public VerifiedExclusion verifyExclusion(EpochChain chain, int domain, Evidence evidence)
+      throws InvalidMessageException {
     Roster after = chain.getRoster();
     Roster before = chain.getRoster(after.getEpoch() - 1);
-    int domain = record.getExclusion().getDomain();
-    Evidence evidence = record.getExclusion().getEvidence();
+
     if (!before.isActiveDomain(domain)
         || !ExclusionRecords.listsEvidence(after, domain, MessageDigests.hashEvidence(evidence))) {
       throw new InvalidMessageException(

@@ -4,8 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.cordon.evidence.EvidenceRelay;
+import io.cordon.evidence.EvidenceVerifier;
+import io.cordon.evidence.RecordVerifier;
+import io.cordon.execution.ServiceResolver;
 import io.cordon.node.proto.HistoryMessage;
-import io.cordon.protocol.Messages;
+import io.cordon.protocol.EpochChain;
+import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.Limits;
+import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.SourceLimiter;
 import io.cordon.protocol.crypto.Digests;
@@ -14,29 +20,46 @@ import io.cordon.protocol.proto.Corroborator;
 import io.cordon.protocol.proto.Domain;
 import io.cordon.protocol.proto.EpochChange;
 import io.cordon.protocol.proto.Evidence;
+import io.cordon.protocol.proto.Exclusion;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.Environment;
+import io.cordon.protocol.runtime.HostContext;
 import io.cordon.protocol.runtime.Storage;
 import io.cordon.protocol.runtime.StorageKey;
 import io.cordon.protocol.runtime.Table;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies the evidence that exclusions list to every standby, so that a record stays exportable
- * after the standbys that corroborated it are replaced. The certified digest authenticates a copy.
+ * Copies the evidence that exclusions list to every current and former standby, so that a record
+ * stays exportable after the standbys that corroborated it are replaced. The certified digest
+ * authenticates a copy.
  */
 final class EvidenceRepair {
   private static final long FETCH_INTERVAL_MS = 1_000;
   private static final int BYTES_PER_SECOND_PER_DOMAIN = 1 << 20;
   private static final int MIN_COST_BYTES = 64 << 10;
 
+  /** The exclusion of {@code domain} that starts {@code epoch}, and the digests that it lists. */
+  private record ListedExclusion(
+      int epoch, int domain, List<ByteString> digests, Set<ByteString> invalidDigests) {}
+
+  private enum Validity {
+    VALID,
+    INVALID,
+    UNDECIDED
+  }
+
   private final Environment environment;
+  private final RecordVerifier verifier;
   private final Storage storage;
+  private final LocalClusterState clusterState;
   private final Standby standby;
   private final EvidenceRelay relay;
   private final SourceLimiter byteLimiter = new SourceLimiter(BYTES_PER_SECOND_PER_DOMAIN);
@@ -45,10 +68,25 @@ final class EvidenceRepair {
   /** A digest from a corroborator that lied stays here; each interval has one request in all. */
   private final List<ByteString> missingDigests = new ArrayList<>();
 
+  /** Has a key for each digest without a durable copy. */
+  private final Map<ByteString, CopySources> sourcesByDigest = new HashMap<>();
+
+  /** The exclusions for which no durable copy is known to be valid evidence. */
+  private final List<ListedExclusion> incompleteExclusions = new ArrayList<>();
+
+  private final Map<Integer, Exclusion> exclusionsByDomain = new HashMap<>();
+  private boolean verifying;
   private int indexedChangeCount;
 
-  EvidenceRepair(Environment environment, Standby standby, EvidenceRelay relay) {
-    this.environment = environment;
+  EvidenceRepair(
+      HostContext context,
+      LocalClusterState clusterState,
+      Standby standby,
+      EvidenceRelay relay,
+      ServiceResolver services) {
+    this.clusterState = clusterState;
+    this.environment = context.environment();
+    this.verifier = new RecordVerifier(context.cluster(), services);
     this.storage = environment.getSnapshotStorage();
     this.standby = standby;
     this.relay = relay;
@@ -61,22 +99,59 @@ final class EvidenceRepair {
   @Nullable Evidence findEvidence(ByteString digest) {
     indexExclusions();
     ByteString bytes = keysByDigest.get(digest) instanceof StorageKey key ? storage.get(key) : null;
-    return bytes == null
-        ? relay.findEvidence(digest)
-        : Messages.parseTrusted(Evidence.parser(), bytes);
+    try {
+      return bytes == null ? relay.findEvidence(digest) : EvidenceVerifier.parseEvidence(bytes);
+    } catch (InvalidMessageException e) {
+      // A corroborator can list the digest of any bytes.
+      return null;
+    }
   }
 
   void onRequest(int host, ByteString digest) {
     Roster roster = standby.getRoster();
     long nowMs = environment.getMonotonicTimeMs();
     int domain = roster.getDomainOf(host);
-    if (roster.isStandby(host)
-        && keysByDigest.containsKey(digest)
-        && byteLimiter.tryAcquire(domain, MIN_COST_BYTES, nowMs)
-        && findEvidence(digest) instanceof Evidence evidence) {
+    if (!keysByDigest.containsKey(digest)
+        || !byteLimiter.tryAcquire(domain, MIN_COST_BYTES, nowMs)
+        || !standby.getChain().listStandbysOfAllEpochs(domain).contains(host)) {
+      return;
+    }
+    if (findEvidence(digest) instanceof Evidence evidence) {
       byteLimiter.chargeTokens(domain, evidence.getSerializedSize(), nowMs);
       sendMessage(host, HistoryMessage.newBuilder().setEvidence(evidence.toByteString()));
+    } else if (reportsMissingCopies()) {
+      sendMessage(host, HistoryMessage.newBuilder().setMissingEvidenceDigest(digest));
     }
+  }
+
+  void onMissingCopy(int host, ByteString digest) {
+    if (sourcesByDigest.get(digest) instanceof CopySources sources) {
+      sources.recordMissingCopy(host);
+    }
+  }
+
+  /** Counts the exclusions whose evidence this host lacks and another host may have. */
+  long countIncompleteExclusions() {
+    indexExclusions();
+    return incompleteExclusions.isEmpty() || !reportsMissingCopies() || !storesCopies()
+        ? 0
+        : incompleteExclusions.stream()
+            .filter(exclusion -> exclusion.digests().stream().anyMatch(this::isRecoverable))
+            .count();
+  }
+
+  private boolean isRecoverable(ByteString digest) {
+    return sourcesByDigest.get(digest) instanceof CopySources sources
+        && !sources.isLost(standby.getChain());
+  }
+
+  /** Without those reports, evidence that is already lost would be awaited for ever. */
+  private boolean reportsMissingCopies() {
+    return clusterState.getStanding().getProtocolVersion() >= Limits.PROTOCOL_VERSION_3;
+  }
+
+  private boolean storesCopies() {
+    return standby.isListed() || standby.isFormerStandby();
   }
 
   void onEvidence(ByteString bytes) {
@@ -84,29 +159,87 @@ final class EvidenceRepair {
       ByteString digest = Digests.computeDigest(Purpose.EVIDENCE, bytes);
       if (missingDigests.remove(digest)) {
         storage.put(requireNonNull(keysByDigest.get(digest)), bytes);
-        storage.sync(() -> {});
+        storage.sync(
+            () -> {
+              sourcesByDigest.remove(digest);
+              verifyCopies();
+            });
       }
     }
   }
 
   private void fetchEvidence() {
     indexExclusions();
-    if (missingDigests.isEmpty() || !standby.isListed()) {
+    verifyCopies();
+    if (missingDigests.isEmpty() || !storesCopies()) {
       return;
     }
     RandomGenerator random = environment.getRandom();
-    ByteString digest = missingDigests.get(random.nextInt(missingDigests.size()));
+    List<ByteString> requiredDigests =
+        incompleteExclusions.stream()
+            .flatMap(exclusion -> exclusion.digests().stream())
+            .filter(this::isRecoverable)
+            .toList();
+    List<ByteString> digests = requiredDigests.isEmpty() ? missingDigests : requiredDigests;
+    ByteString digest = digests.get(random.nextInt(digests.size()));
     if (relay.findEvidence(digest) instanceof Evidence evidence) {
       // The relay may have it only as a wrong root, which it can evict.
       onEvidence(evidence.toByteString());
       return;
     }
-    // A former standby still has its copies.
-    Roster roster = standby.getRoster();
-    int host =
-        random.nextBoolean() ? roster.chooseStandby(random) : random.nextInt(roster.getHostCount());
-    if (roster.isActiveHost(host)) {
-      sendMessage(host, HistoryMessage.newBuilder().setEvidenceDigest(digest));
+    sendMessage(
+        CopySources.chooseSource(standby.getChain(), random),
+        HistoryMessage.newBuilder().setEvidenceDigest(digest));
+  }
+
+  /**
+   * A corroborator can lie about its digest, so an exclusion is complete with all copies or with
+   * one that verifies.
+   */
+  private void verifyCopies() {
+    incompleteExclusions.removeIf(
+        exclusion -> exclusion.digests().stream().noneMatch(sourcesByDigest::containsKey));
+    if (verifying || incompleteExclusions.isEmpty()) {
+      return;
+    }
+    RandomGenerator random = environment.getRandom();
+    ListedExclusion exclusion =
+        incompleteExclusions.get(random.nextInt(incompleteExclusions.size()));
+    List<ByteString> digests =
+        exclusion.digests().stream()
+            .filter(
+                digest ->
+                    !sourcesByDigest.containsKey(digest)
+                        && !exclusion.invalidDigests().contains(digest))
+            .toList();
+    if (digests.isEmpty()) {
+      return;
+    }
+    ByteString digest = digests.get(random.nextInt(digests.size()));
+    ByteString bytes = requireNonNull(storage.get(requireNonNull(keysByDigest.get(digest))));
+    EpochChain chain = standby.getChain().getPrefix(exclusion.epoch());
+    verifying = true;
+    environment.compute(
+        () -> verifyCopy(chain, exclusion.domain(), bytes),
+        validity -> {
+          verifying = false;
+          if (validity == Validity.VALID) {
+            incompleteExclusions.remove(exclusion);
+          } else if (validity == Validity.INVALID) {
+            exclusion.invalidDigests().add(digest);
+          }
+        });
+  }
+
+  /** Runs off the event loop. */
+  private Validity verifyCopy(EpochChain chain, int domain, ByteString bytes) {
+    try {
+      verifier.verifyExclusion(chain, domain, EvidenceVerifier.parseEvidence(bytes));
+      return Validity.VALID;
+    } catch (InvalidMessageException e) {
+      return String.valueOf(e.getMessage()).startsWith(RecordVerifier.UNDECIDED_PREFIX)
+          ? Validity.UNDECIDED
+          : Validity.INVALID;
     }
   }
 
@@ -114,15 +247,30 @@ final class EvidenceRepair {
   private void indexExclusions() {
     List<EpochChange> changes = standby.getChain().getChanges();
     for (; indexedChangeCount < changes.size(); indexedChangeCount++) {
-      for (Domain domain : changes.get(indexedChangeCount).getMembership().getDomainsList()) {
-        for (Corroborator corroborator : domain.getExclusion().getCorroboratorsList()) {
-          StorageKey key = new StorageKey(Table.LISTED_EVIDENCE, 0, keysByDigest.size());
-          if (keysByDigest.putIfAbsent(corroborator.getEvidenceDigest(), key) == null
-              && storage.get(key) == null) {
-            missingDigests.add(corroborator.getEvidenceDigest());
+      List<Domain> domains = changes.get(indexedChangeCount).getMembership().getDomainsList();
+      for (int domain = 0; domain < domains.size(); domain++) {
+        Exclusion exclusion = domains.get(domain).getExclusion();
+        if (!exclusion.equals(exclusionsByDomain.put(domain, exclusion))) {
+          List<ByteString> digests =
+              exclusion.getCorroboratorsList().stream()
+                  .map(Corroborator::getEvidenceDigest)
+                  .distinct()
+                  .toList();
+          digests.forEach(this::indexDigest);
+          if (digests.stream().anyMatch(sourcesByDigest::containsKey)) {
+            incompleteExclusions.add(
+                new ListedExclusion(indexedChangeCount + 1, domain, digests, new HashSet<>()));
           }
         }
       }
+    }
+  }
+
+  private void indexDigest(ByteString digest) {
+    StorageKey key = new StorageKey(Table.LISTED_EVIDENCE, 0, keysByDigest.size());
+    if (keysByDigest.putIfAbsent(digest, key) == null && storage.get(key) == null) {
+      missingDigests.add(digest);
+      sourcesByDigest.put(digest, new CopySources());
     }
   }
 

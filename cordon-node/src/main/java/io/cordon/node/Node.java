@@ -97,8 +97,13 @@ public final class Node implements EventHandler {
     records = new RecordExchange(context, standby::getChain, standby.archive, services);
     configServer = new ConfigServer(context.cluster(), context.environment(), standby::readHistory);
     stallMonitor = new StallMonitor(context, feed::getUpdateAgeMs, timeline);
-    evidenceRepair = new EvidenceRepair(context.environment(), standby, relay);
-    rebuild = new RebuildMonitor(context, clusterState, standby::countMissingRecords);
+    evidenceRepair = new EvidenceRepair(context, clusterState, standby, relay, services);
+    rebuild =
+        new RebuildMonitor(
+            context,
+            clusterState,
+            standby::countMissingRecords,
+            evidenceRepair::countIncompleteExclusions);
     // A draining host gets no replica, so the end of a drain must not wait for a rebuild.
     drain =
         new DrainController(context, clusterState, standby, this::isServing, feed::submitPayload);
@@ -110,6 +115,7 @@ public final class Node implements EventHandler {
             standby,
             new StateRelay(context.environment(), feed, standby::getChain),
             dataQueries,
+            evidenceRepair,
             drain,
             this::getStatus,
             feed::submitPayload);
@@ -336,6 +342,8 @@ public final class Node implements EventHandler {
     switch (message.getKindCase()) {
       case EVIDENCE_DIGEST -> evidenceRepair.onRequest(host, message.getEvidenceDigest());
       case EVIDENCE -> evidenceRepair.onEvidence(message.getEvidence());
+      case MISSING_EVIDENCE_DIGEST ->
+          evidenceRepair.onMissingCopy(host, message.getMissingEvidenceDigest());
       case RECORD_REQUEST -> records.onRequest(host, message.getRecordRequest());
       case RECORD_REPLY -> records.onReply(host, message.getRecordReply());
       default -> standby.onHistoryMessage(host, message);

@@ -30,6 +30,7 @@ final class QueryHandler {
   private final Standby standby;
   private final StateRelay stateRelay;
   private final DataQueries dataQueries;
+  private final EvidenceRepair evidenceRepair;
   private final DrainController drain;
   private final Supplier<HostStatus> statusSupplier;
   private final Consumer<Payload> submitter;
@@ -40,6 +41,7 @@ final class QueryHandler {
       Standby standby,
       StateRelay stateRelay,
       DataQueries dataQueries,
+      EvidenceRepair evidenceRepair,
       DrainController drain,
       Supplier<HostStatus> statusSupplier,
       Consumer<Payload> submitter) {
@@ -48,6 +50,7 @@ final class QueryHandler {
     this.standby = standby;
     this.stateRelay = stateRelay;
     this.dataQueries = dataQueries;
+    this.evidenceRepair = evidenceRepair;
     this.drain = drain;
     this.statusSupplier = statusSupplier;
     this.submitter = submitter;
@@ -112,7 +115,8 @@ final class QueryHandler {
       return reply.setHostStatus(
           statusSupplier.get().toBuilder()
               .addAllGroupTransitions(standby.listGroupTransitions())
-              .setMissingRecordCount(standby.countMissingRecords()));
+              .setMissingRecordCount(
+                  standby.countMissingRecords() + evidenceRepair.countIncompleteExclusions()));
     }
     if (call.hasDrainCommand()) {
       return applyDrainCommand(call.getDrainCommand());

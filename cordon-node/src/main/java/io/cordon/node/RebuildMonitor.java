@@ -13,9 +13,9 @@ import java.util.function.LongSupplier;
 
 /**
  * Keeps a host from being ready after its start until the copies that it may have lost are
- * replaced, here or elsewhere, and until a standby has the management history. Operators replace
- * the next disk once this host is ready. Every start waits, because an old disk has no record of
- * the copies that were placed later.
+ * replaced, here or elsewhere, and until a standby has the management history and the evidence of
+ * exclusions. Operators replace the next disk once this host is ready. Every start waits, because
+ * an old disk has no record of the copies that were placed later.
  */
 final class RebuildMonitor {
   private static final long CHECK_INTERVAL_MS = 200;
@@ -23,10 +23,15 @@ final class RebuildMonitor {
   private final HostContext context;
   private final LocalClusterState clusterState;
   private final LongSupplier missingRecordCount;
+  private final LongSupplier incompleteExclusionCount;
   private boolean rebuilding = true;
 
   RebuildMonitor(
-      HostContext context, LocalClusterState clusterState, LongSupplier missingRecordCount) {
+      HostContext context,
+      LocalClusterState clusterState,
+      LongSupplier missingRecordCount,
+      LongSupplier incompleteExclusionCount) {
+    this.incompleteExclusionCount = incompleteExclusionCount;
     this.missingRecordCount = missingRecordCount;
     this.context = context;
     this.clusterState = clusterState;
@@ -65,9 +70,13 @@ final class RebuildMonitor {
       }
     }
     long recordCount = rebuilding ? missingRecordCount.getAsLong() : 0;
-    return recordCount == 0
+    if (recordCount > 0) {
+      return "the standby lacks %d records of the management history".formatted(recordCount);
+    }
+    long exclusionCount = rebuilding ? incompleteExclusionCount.getAsLong() : 0;
+    return exclusionCount == 0
         ? ""
-        : "the standby lacks %d records of the management history".formatted(recordCount);
+        : "the host lacks the evidence of %d exclusions".formatted(exclusionCount);
   }
 
   /** A host whose capacity is used has as many copies as it can have lost. */

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cordon.adversary.ForgeReceiptBehavior;
 import io.cordon.adversary.ForgeReceiptBehavior.Forgery;
 import io.cordon.client.RevokedReceipt;
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.fixtures.SimulatedNetwork;
 import io.cordon.node.Node;
@@ -158,12 +157,8 @@ class CapturedGroupTest {
         .allMatch(host -> host.getEnvironment().getSnapshotStorage().get(key) != null);
   }
 
-  /** Operators replace the next disk on readiness, and removals wait only for missing records. */
+  /** Operators replace the next disk on readiness. */
   @Test
-  @ExpectedFailure(
-      reason =
-          "Neither readiness nor a removal waits for a standby to copy an exclusion's evidence",
-      messagePattern = "not_ready_reason of a standby without the evidence")
   void anEmptiedStandbyIsNotReadyUntilItHasTheEvidence() {
     CoreLogging.disableLogging();
     Scenario scenario = new Attack("covert-fork", 10, 1, 4, List.of(3), false, 1).createScenario();

@@ -152,6 +152,35 @@ class HostMaintenanceTest {
         });
   }
 
+  @Test
+  void aStandbyAwaitsLostRecordsOnlyUntilEveryHostHasAnswered() {
+    runUnderLoad(
+        4,
+        1,
+        () -> {
+          SimulatedNetwork.Filter noHistory = (_, _, channel, _) -> channel != Channel.HISTORY;
+          SimulatedNetwork.Filter silentHost =
+              (from, _, channel, _) -> channel != Channel.HISTORY || from != 3;
+          simulation.cluster.getNetwork().addFilter(noHistory);
+          simulation.cluster.getNetwork().addFilter(silentHost);
+          setDraining(simulation.cluster.getHost(1), true);
+          setDraining(simulation.cluster.getHost(1), false);
+          simulation.workload.stopLoad();
+          for (SimulatedHost host : simulation.cluster.getHosts()) {
+            simulation.runForMs(45_000);
+            replaceDisk(host);
+          }
+          simulation.cluster.getNetwork().removeFilter(noHistory);
+          simulation.runForMs(45_000);
+          SimulatedHost host = simulation.cluster.getHost(0);
+          assertThat(getStatus(host).getNotReadyReason()).contains("management history");
+
+          simulation.cluster.getNetwork().removeFilter(silentHost);
+          simulation.runForMs(15_000);
+          assertThat(getStatus(host).getNotReadyReason()).isEmpty();
+        });
+  }
+
   private void runUnderLoad(int domainCount, int hostsPerDomain, Runnable steps) {
     simulation =
         FailureCaseTest.createSimulation(
@@ -210,6 +239,10 @@ class HostMaintenanceTest {
   }
 
   private ManagerMessage callHost(int host, ClientMessage.Builder call) {
+    return callHost(simulation, host, call);
+  }
+
+  static ManagerMessage callHost(Simulation simulation, int host, ClientMessage.Builder call) {
     List<ManagerMessage> replies = new ArrayList<>();
     simulation
         .cluster
