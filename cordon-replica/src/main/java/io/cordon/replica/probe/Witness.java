@@ -130,6 +130,7 @@ public final class Witness {
     long elapsedMs = clock.advanceTo(status, context.isSaturated());
     for (ObjectStatus objectStatus : status.getObjectsList()) {
       if (objects.get(objectStatus.getObject()) instanceof ObjectWitness witness) {
+        context.askerBudget().setWithheld(objectStatus.getObject(), false);
         witness
             .applyStatus(objectStatus)
             .forEach(
@@ -155,24 +156,18 @@ public final class Witness {
       int object, ObjectWitness.Delay delay, long elapsedMs, long activeTimeMs) {
     MemberStatus status = delay.member();
     Member member = status.getMember();
-    long lateMs = delay.late() ? elapsedMs : 0;
     if (delay.late()) {
       latenessCounter.accept(1);
       context.askerBudget().setLate(object, true);
     }
-    boolean full = false;
-    for (LatenessBuckets buckets : List.of(shortTermBuckets, longTermBuckets)) {
-      buckets.addLateness(object, member.getDomain(), lateMs, activeTimeMs);
-      full |= buckets.getRemainingMs(object, member.getDomain()) <= delay.gapMs();
-    }
-    if (status.getDomainLagging()) {
-      withholdingBuckets.emptyBucket(object, member.getDomain());
-    }
+    // A saturated witness reads answers late, so it can observe only that none arrives.
+    boolean full = chargeDelay(object, delay, context.isSaturated() ? 0 : elapsedMs, activeTimeMs);
+    boolean withholding = chargeWithholding(object, delay, elapsedMs, activeTimeMs);
     boolean slow =
-        !withholdingBuckets.addLateness(object, member.getDomain(), lateMs, activeTimeMs)
+        !withholding
             && context.clusterState().getStanding().getProtocolVersion()
                 >= Limits.PROTOCOL_VERSION_3;
-    if (full
+    if ((full || withholding)
         && (!status.getComplained() || (status.getComplainedAsSlow() && !slow))
         && submittedComplaints.putIfAbsent(member.getReplicaId(), clock.getNow()) == null) {
       // The domain gets no free pause when it returns to the group.
@@ -180,6 +175,39 @@ public final class Witness {
       complaintCounter.accept(1);
       complaintSender.accept(new Complaint(member.getReplicaId(), slow).encodeComplaint());
     }
+  }
+
+  /** Returns whether the member's short-term or long-term bucket is full. */
+  private boolean chargeDelay(
+      int object, ObjectWitness.Delay delay, long elapsedMs, long activeTimeMs) {
+    int domain = delay.member().getMember().getDomain();
+    long lateMs = delay.late() ? elapsedMs : 0;
+    boolean full = shortTermBuckets.addLateness(object, domain, lateMs, activeTimeMs);
+    if (!delay.late()) {
+      // The wait for a gap's extension uses up the tolerated pause, but never fills the bucket.
+      long chargeableMs = shortTermBuckets.getRemainingMs(object, domain) - delay.gapMs();
+      shortTermBuckets.addLateness(
+          object, domain, Math.clamp(chargeableMs, 0, elapsedMs), activeTimeMs);
+    }
+    longTermBuckets.addLateness(object, domain, lateMs, activeTimeMs);
+    return full || longTermBuckets.getRemainingMs(object, domain) <= delay.gapMs();
+  }
+
+  /** Returns whether the member's bucket in {@link #withholdingBuckets} is full. */
+  private boolean chargeWithholding(
+      int object, ObjectWitness.Delay delay, long elapsedMs, long activeTimeMs) {
+    int domain = delay.member().getMember().getDomain();
+    if (delay.member().getDomainLagging()) {
+      withholdingBuckets.emptyBucket(object, domain);
+    }
+    boolean full =
+        withholdingBuckets.addLateness(
+            object, domain, delay.late() ? elapsedMs : 0, activeTimeMs - clock.getDiscountedMs());
+    if (withholdingBuckets.getRemainingMs(object, domain)
+        <= context.host().cluster().getParameters().getSuspicionTimeoutMs() / 2) {
+      context.askerBudget().setWithheld(object, true);
+    }
+    return full;
   }
 
   /** Only a new commit advances the clock or shows a vote. */

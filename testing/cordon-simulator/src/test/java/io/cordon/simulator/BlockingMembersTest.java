@@ -40,11 +40,7 @@ class BlockingMembersTest {
     assertNoRequestFails(new Attack("withhold-replies", 13, 1, 7, List.of(4, 4, 4), false, 1));
   }
 
-  /** About a third of the seeds fail, and the first failure ends the test. */
   @Test
-  @ExpectedFailure(
-      reason = "Members that feign gaps can stay until they fail requests late in an attack",
-      messagePattern = "ms into the attack failed")
   void feignedGapsInGroupsOfSevenFailNoRequestAfterFifteenSeconds() {
     Attack.Conditions conditions =
         new Attack.Conditions(
