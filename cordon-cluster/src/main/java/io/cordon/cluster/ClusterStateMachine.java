@@ -410,6 +410,7 @@ public final class ClusterStateMachine {
     suspicion.discountSlowRounds(elapsedMs);
     complaints.expireComplaints(elapsedMs);
     complaints.findLateDomains().forEach(purgatory::convictLateDomain);
+    complaints.findSlowDomains().forEach(purgatory::markSlowDomain);
     complaints.updateLevels();
     suspicion.sweepHosts();
     purgatory.releaseHosts();

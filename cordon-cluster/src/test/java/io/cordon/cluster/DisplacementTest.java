@@ -202,13 +202,56 @@ class DisplacementTest {
     assertThat(driver.getPurgatoryHosts()).hasSize(30);
   }
 
-  /** Each complainant names other hosts than the previous one, so no member gets a majority. */
+  @Test
+  void oneSlowDomainKeepsItsMembersAndStaysOutOfPurgatory() {
+    driver = new LogDriver(TestCluster.newBuilder().setDomains(10, 10).setObjects(20, 4));
+    driver.runFor(25_000);
+
+    addDomainComplaints(0, 6, 2, /* slow= */ true);
+    driver.runFor(60_000);
+
+    assertThat(driver.getPurgatoryHosts()).isEmpty();
+    assertThat(driver.getRemovalCauses()).isEmpty();
+
+    addDomainComplaints(0, 6, 2);
+    driver.runFor(1_000);
+
+    assertThat(driver.getPurgatoryHosts()).hasSize(10);
+  }
+
+  @Test
+  void everyGroupGetsAQuorumOutsideTheSlowDomainsWithoutAPurgatory() {
+    driver = new LogDriver(TestCluster.newBuilder().setDomains(10, 10).setObjects(20, 4));
+    driver.runFor(25_000);
+    long blockedCount = countGroupsBlockedByFirstDomains(3);
+    assertThat(blockedCount).isPositive();
+
+    IntStream.range(0, 3).forEach(domain -> addDomainComplaints(domain, 6, 2, /* slow= */ true));
+    driver.runUntil(() -> countGroupsBlockedByFirstDomains(3) == 0, 2_000);
+
+    assertThat(driver.getPurgatoryHosts()).isEmpty();
+    assertThat(driver.runUntil(() -> countGroupsBlockedByFirstDomains(3) > 0, 260_000))
+        .isGreaterThan(230_000);
+    driver.runUntil(() -> countGroupsBlockedByFirstDomains(3) == blockedCount, 60_000);
+  }
+
+  private long countGroupsBlockedByFirstDomains(int domainCount) {
+    return IntStream.range(0, 20)
+        .mapToObj(driver::getMemberDomains)
+        .filter(domains -> domains.stream().filter(domain -> domain >= domainCount).count() < 3)
+        .count();
+  }
+
   private void addDomainComplaints(int domain, int complainantCount, int hostCount) {
+    addDomainComplaints(domain, complainantCount, hostCount, /* slow= */ false);
+  }
+
+  /** Each complainant names other hosts than the previous one, so no member gets a majority. */
+  private void addDomainComplaints(int domain, int complainantCount, int hostCount, boolean slow) {
     List<Member> members = listMembersByHost(domain);
     for (int index = 0; index < complainantCount * hostCount; index++) {
-      driver
-          .getPayload(index / hostCount)
-          .addComplaintReplicaIds(members.get(index % members.size()).getReplicaId());
+      Complaint complaint = new Complaint(members.get(index % members.size()).getReplicaId(), slow);
+      driver.getPayload(index / hostCount).addComplaintReplicaIds(complaint.encodeComplaint());
     }
   }
 

@@ -118,7 +118,8 @@ public final class Penalties {
       record.addOffendingHosts(host);
     }
     if (record.getOffendingHostsCount() >= UNRELIABLE_HOST_COUNT) {
-      state.progress.setUnreliableEndMs(record.getOffenceSeriesEndMs());
+      state.progress.setUnreliableEndMs(
+          Math.max(state.progress.getUnreliableEndMs(), record.getOffenceSeriesEndMs()));
     }
   }
 
@@ -130,9 +131,11 @@ public final class Penalties {
     long endMs =
         group.penalties.get(domain) instanceof DomainPenalty penalty ? getEndMs(state, penalty) : 0;
     DomainRecord.Builder record = state.domains.get(domain);
-    if (record.getOffendingHostsCount() >= UNRELIABLE_HOST_COUNT
-        && (member == null || Demand.isLeaving(state, member))) {
-      endMs = Math.max(endMs, record.getOffenceSeriesEndMs());
+    if (member == null || Demand.isLeaving(state, member)) {
+      endMs = Math.max(endMs, record.getSlowEndMs());
+      if (record.getOffendingHostsCount() >= UNRELIABLE_HOST_COUNT) {
+        endMs = Math.max(endMs, record.getOffenceSeriesEndMs());
+      }
     }
     return Math.max(0, endMs - state.getActiveMs());
   }

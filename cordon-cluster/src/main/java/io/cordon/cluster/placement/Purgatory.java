@@ -7,6 +7,7 @@ import io.cordon.cluster.state.GroupState;
 import io.cordon.cluster.state.MemberState;
 import io.cordon.cluster.state.Placement;
 import io.cordon.cluster.state.Timeouts;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.Cause;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.PurgatoryChange;
@@ -49,6 +50,30 @@ public final class Purgatory {
             < state.roster.getMaxFaulty()) {
       setEntries(
           state.roster.getActiveHosts(domain), Cause.CAUSE_COMPLAINTS, /* domainLate= */ true);
+    }
+  }
+
+  /**
+   * Marks {@code domain} as slow, unless it is late. Its hosts stay out of purgatory: it loses its
+   * candidates, and ranks last where it has no member. The limit of f is that of late domains.
+   */
+  public void markSlowDomain(int domain) {
+    List<Integer> delayingDomains =
+        state.roster.getActiveDomains().stream()
+            .filter(other -> state.isSlowDomain(other) || isLate(other))
+            .toList();
+    if (!state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)
+        || delayingDomains.contains(domain)
+        || delayingDomains.size() >= state.roster.getMaxFaulty()) {
+      return;
+    }
+    long endMs =
+        state.getActiveMs()
+            + Timeouts.doubleDuration(state.timeouts.purgatoryMs, LATE_DOMAIN_OFFENCE_COUNT);
+    state.domains.get(domain).setSlowEndMs(endMs);
+    state.progress.setUnreliableEndMs(endMs);
+    for (GroupState group : state.groups) {
+      viewChanges.cancelCandidates(group, candidate -> candidate.getMember().getDomain() == domain);
     }
   }
 

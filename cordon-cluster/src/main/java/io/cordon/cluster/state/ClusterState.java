@@ -179,6 +179,13 @@ public final class ClusterState {
     }
   }
 
+  /**
+   * Returns whether a majority has recently found members slow on several hosts of {@code domain}.
+   */
+  public boolean isSlowDomain(int domain) {
+    return getActiveMs() < domains.get(domain).getSlowEndMs();
+  }
+
   public Standing buildStanding() {
     Standing.Builder standing =
         Standing.newBuilder()

@@ -6,9 +6,11 @@ import io.cordon.cluster.state.GroupState;
 import io.cordon.cluster.state.MemberState;
 import io.cordon.protocol.Complaint;
 import io.cordon.protocol.Limits;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * Counts the domains whose witnesses have found a member late. Active time is divided into periods,
@@ -57,23 +59,24 @@ public final class Complaints {
 
   /**
    * Returns the <em>late</em> domains: those in which a majority of all domains each complain about
-   * a fifth of the hosts, and at least two. The witnesses need not have probed the same members, so
-   * the more groups a domain blocks, the fewer of their probes must complete.
+   * withholding on a fifth of the hosts, and at least two. The witnesses need not have probed the
+   * same members, so the more groups a domain blocks, the fewer of their probes must complete.
    */
   public List<Integer> findLateDomains() {
-    BitSet[] complainantsByHost = new BitSet[state.hosts.size()];
-    Arrays.setAll(complainantsByHost, _ -> new BitSet());
-    for (GroupState group : state.groups) {
-      for (MemberState member : group.members) {
-        complainantsByHost[member.host].or(member.complaints);
-        complainantsByHost[member.host].or(member.previousComplaints);
-      }
-    }
+    BitSet[] complainantsByHost = collectComplainants(Complaints::getWithholdingComplainants);
     return state.roster.getActiveDomains().stream()
         .filter(
             domain ->
                 isLate(state.roster.getActiveHosts(domain), complainantsByHost)
                     || isSoleHostLate(domain, complainantsByHost))
+        .toList();
+  }
+
+  /** Returns the domains of several hosts that would be late if slow complaints counted too. */
+  public List<Integer> findSlowDomains() {
+    BitSet[] complainantsByHost = collectComplainants(Complaints::getComplainants);
+    return state.roster.getActiveDomains().stream()
+        .filter(domain -> isLate(state.roster.getActiveHosts(domain), complainantsByHost))
         .toList();
   }
 
@@ -90,6 +93,7 @@ public final class Complaints {
     }
     BitSet domains = new BitSet();
     for (GroupState group : state.groups) {
+      List<ComplaintLevel> levels = new ArrayList<>();
       for (MemberState member : group.members) {
         domains.clear();
         domains.or(member.complaints);
@@ -111,10 +115,58 @@ public final class Complaints {
                 || isLagging(member.domain))) {
           level = ComplaintLevel.DISPLACE;
         }
-        state.changes.placementRequired |= level != member.complaintLevel;
-        member.complaintLevel = level;
+        levels.add(level);
+      }
+      setLevels(group, levels);
+    }
+  }
+
+  /** The members of slow domains become displaceable if the others are no quorum. */
+  private void setLevels(GroupState group, List<ComplaintLevel> levels) {
+    int timelyCount = 0;
+    for (int index = 0; index < levels.size(); index++) {
+      if (!levels.get(index).isAtLeast(ComplaintLevel.DISPLACE)
+          && !state.isSlowDomain(group.members.get(index).domain)) {
+        timelyCount++;
       }
     }
+    for (int index = 0; index < levels.size(); index++) {
+      MemberState member = group.members.get(index);
+      ComplaintLevel level = levels.get(index);
+      if (timelyCount < group.getQuorum()
+          && state.isSlowDomain(member.domain)
+          && !level.isAtLeast(ComplaintLevel.DISPLACE)) {
+        level = ComplaintLevel.DISPLACE;
+      }
+      state.changes.placementRequired |= level != member.complaintLevel;
+      member.complaintLevel = level;
+    }
+  }
+
+  /** Returns, by host, the union of the domains that {@code selector} gives for its members. */
+  private BitSet[] collectComplainants(Function<MemberState, BitSet> selector) {
+    BitSet[] complainantsByHost = new BitSet[state.hosts.size()];
+    Arrays.setAll(complainantsByHost, _ -> new BitSet());
+    for (GroupState group : state.groups) {
+      for (MemberState member : group.members) {
+        if (!member.complaints.isEmpty() || !member.previousComplaints.isEmpty()) {
+          complainantsByHost[member.host].or(selector.apply(member));
+        }
+      }
+    }
+    return complainantsByHost;
+  }
+
+  private static BitSet getComplainants(MemberState member) {
+    BitSet complainants = (BitSet) member.complaints.clone();
+    complainants.or(member.previousComplaints);
+    return complainants;
+  }
+
+  private static BitSet getWithholdingComplainants(MemberState member) {
+    BitSet complainants = getComplainants(member);
+    complainants.andNot(member.slowComplaints);
+    return complainants;
   }
 
   private boolean isLate(List<Integer> hosts, BitSet[] complainantsByHost) {
@@ -141,10 +193,8 @@ public final class Complaints {
     int[] memberCounts = new int[state.domains.size()];
     for (GroupState group : state.groups) {
       if (group.findMemberInDomain(domain) instanceof MemberState member) {
-        BitSet complainants = (BitSet) member.complaints.clone();
-        complainants.or(member.previousComplaints);
-        complainants.andNot(member.slowComplaints);
-        complainants.stream().forEach(complainant -> memberCounts[complainant]++);
+        getWithholdingComplainants(member).stream()
+            .forEach(complainant -> memberCounts[complainant]++);
       }
     }
     return isMajority(

@@ -158,9 +158,6 @@ class CorrectHostSanctionTest {
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "Slow members on several hosts make their domain late, like a broad attack",
-      messagePattern = "sanctions of correct hosts.*CAUSE_COMPLAINTS")
   void anOverloadOfSeveralHostsOfADomainSanctionsNobody() {
     AttackScript script = new AttackScript(Attack.NO_BEHAVIOR, 7, 3, 5, Collections.nCopies(6, 1));
 
