@@ -19,9 +19,20 @@ pass the small tests and change nothing with 40 domains.
 The unchanged behavior now exceeds the tolerance, and is displaced in its second pause. The requests that are open then still fail. An attacker can choose that moment,
 as it can choose when to fall silent, and pays with its members.
 
-**Still open.** With 13 domains, `--hostile-members 3,4,4` and seed 2, one object's members were displaced only in the third pause, so requests that were sent
-after 28 s failed.
+## Second fix
 
-**Test.** `AvailabilityUnderAttackTest.feignedGapsFailNoRequestAfterFifteenSeconds` was an expected failure.
+In groups of 7, members often stayed until their third pause. A witness is asked once a second, so the age of its oldest demand at the start of a pause varies by a second.
+A pause could fail the oldest requests while less than a majority of witnesses found it too long.
 
-**Cost.** A correct member that lacks batches in a blocked group is displaced after 2 s of lateness instead of 3.
+The wait for an extension now fills the short-term bucket up to its last second, in place of the fixed deduction. One gap and a pause get 3.5 s as before. After constant gaps they get 2.5 s.
+
+| 13 domains, 3, 4 and 4 hostile members, seeds 1 to 6, 40 s: runs with a failure after 15 s | before | after |
+|---|---|---|
+| Pauses of 2.7 s, as in `feign-gap` | 2 | 0 |
+| Shortened to 2 s | 2 | 0 |
+
+Pauses of 1.7 s failed no request after 15 s even before. A fixed deduction of 1.5 s was tried first, and failed one run each with 1.7 and 2 s.
+
+**Tests.** `AvailabilityUnderAttackTest.feignedGapsFailNoRequestAfterFifteenSeconds` and `BlockingMembersTest.feignedGapsInGroupsOfSeven…` (12 seeds) were expected failures.
+
+**Cost.** A correct member that keeps lacking batches in a blocked group is displaced after 1 s of lateness instead of 3.

@@ -34,5 +34,4 @@ The fixes need protocol version 3.
 
 - A lagging domain keeps its spares and can get candidates, each of which can cost an attempt. One that then dies is silent after up to 6 s, not 4 s.
 - A host that sends nothing for 4 s is still silent. In the one such cold start that was traced, a single event, apparently a page of blocks, took over 5 s.
-- Slow members on several hosts still make their domain late, which is a purgatory of 4 minutes. If slow complaints did not count there, a broad attack could keep its seats and spares by delivering
-  a little. `anOverloadOfSeveralHostsOfADomainSanctionsNobody` is the expected failure.
+- Slow members on several hosts have [their own entry](bug-slow-domain-is-late.md).
