@@ -5,6 +5,7 @@
 **Cause.** Evidence, receipts and records name hosts and domains by index, so no index is reused.
 
 **Options,** none of them tried. Reusing an index needs an epoch in every such name, or an old key's signature could be held against its successor. Higher limits only delay the refusal,
-and every cluster state holds the whole membership.
+and every cluster state holds the whole membership. Counting only active entries, as the tests ask, was rejected by reading: six arrays are indexed by host or domain,
+and the membership would grow until the cluster state no longer fits a frame, which is worse than a refusal.
 
 **Tests.** Both tests of `RemovedEntriesTest` are expected failures.
