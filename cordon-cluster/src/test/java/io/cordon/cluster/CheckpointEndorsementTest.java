@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A group of four in 19 domains, so a checkpoint needs three endorsers besides all members. */
+/** A group of four in 19 domains, so a checkpoint needs four endorsers besides all members. */
 class CheckpointEndorsementTest {
   private final LogDriver driver = LogDriver.startGroup(19, 1, 4);
   private final List<Integer> otherDomains =
@@ -20,17 +20,18 @@ class CheckpointEndorsementTest {
   private long height;
 
   @BeforeEach
-  void reportCheckpointWithTwoEndorsements() {
+  void reportCheckpointWithThreeEndorsements() {
     driver.submitsEndorsements = false;
     driver.orderBatch(0);
     height = driver.entries.getLast().getHeight();
     driver.addEndorsement(otherDomains.get(0), 0, height, CORRECT_ROOT);
     driver.addEndorsement(otherDomains.get(1), 0, height, CORRECT_ROOT);
+    driver.addEndorsement(otherDomains.getLast(), 0, height, CORRECT_ROOT);
     driver.runFor(2_000);
   }
 
   @Test
-  void aCheckpointIsCertifiedOnlyByMoreThanFDomains() {
+  void aCheckpointIsCertifiedOnlyByFPlusTwoDomains() {
     assertThat(driver.getLatestCheckpoint(0).getHeight()).isLessThan(height);
 
     driver.addEndorsement(otherDomains.get(2), 0, height, CORRECT_ROOT);

@@ -201,6 +201,13 @@ public final class LogDriver {
     for (Member voter : voters) {
       getPayload(voter.getDomain()).addVotes(createVote(batch, voter));
     }
+    View view = clusterState.getGroup(batch.getObject()).getView();
+    if (submitsEndorsements
+        && Endorsements.isRequired(clusterState, view)
+        && voters.size() < view.getReplicaCount()) {
+      StorageVotes.addVotes(
+          this, batch, clusterState.getRoster().getMaxFaulty() + 1 - Views.getQuorum(view));
+    }
   }
 
   static Vote createVote(Batch batch, Member voter) {
@@ -404,7 +411,9 @@ public final class LogDriver {
                           domain ->
                               getPayload(domain).getCheckpointReportsCount()
                                   < machine.getQuota(PayloadSection.CHECKPOINT_REPORTS))
-                      .limit(clusterState.getRoster().getMaxFaulty() + 1L - Views.getQuorum(view))
+                      .limit(
+                          Endorsements.getRequiredDomainCount(clusterState.getRoster())
+                              - Views.getQuorum(view))
                       .forEach(domain -> addEndorsement(domain, object, height, root)));
     }
   }

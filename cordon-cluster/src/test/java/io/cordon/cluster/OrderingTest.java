@@ -196,7 +196,7 @@ class OrderingTest {
                 .getGroupsList())
         .allSatisfy(
             group ->
-                assertThat(new VoteTallies(group.getTallies()).getTallyCount())
+                assertThat(new VoteTallies(group.getTallies(), List.of()).getTallyCount())
                     .isEqualTo(VoteTallies.MAX_HELD_TALLIES));
   }
 

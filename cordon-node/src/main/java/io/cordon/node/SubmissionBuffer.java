@@ -1,6 +1,7 @@
 package io.cordon.node;
 
 import com.google.protobuf.ByteString;
+import io.cordon.protocol.Endorsements;
 import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.proto.Vote;
 import io.cordon.protocol.runtime.Environment;
@@ -114,7 +115,9 @@ final class SubmissionBuffer {
     List<Vote> votes = List.copyOf(buffered.getVotesList());
     buffered.clearVotes();
     for (Vote vote : votes) {
-      if (vote.getExpiryMs() >= logTimeMs.getAsLong() && isMember.test(vote.getReplicaId())) {
+      if (vote.getExpiryMs() >= logTimeMs.getAsLong()
+          && (Endorsements.isEndorserId(vote.getReplicaId())
+              || isMember.test(vote.getReplicaId()))) {
         buffered.addVotes(vote);
       }
     }

@@ -10,8 +10,8 @@ import java.util.BitSet;
 import java.util.List;
 
 /**
- * The rule that more than f domains must vouch for a result or a checkpoint. Domains without a
- * member supply the difference as endorsements.
+ * The rule that f + 2 domains must vouch for a result or a checkpoint. Domains without a member
+ * supply the difference as endorsements.
  */
 public final class Endorsements {
   private Endorsements() {}
@@ -26,6 +26,14 @@ public final class Endorsements {
         clusterState.getStanding().getProtocolVersion(),
         clusterState.getRoster(),
         Views.getQuorum(view));
+  }
+
+  /**
+   * Returns how many domains must vouch where {@link #isRequired} holds. Two of them are correct,
+   * so one can lose its disk. Because f is at least 1 there, the count never exceeds D - f.
+   */
+  public static int getRequiredDomainCount(Roster roster) {
+    return roster.getMaxFaulty() + 2;
   }
 
   /**
@@ -44,7 +52,12 @@ public final class Endorsements {
   }
 
   public static boolean isEndorsement(CheckpointReport report) {
-    return report.getReplicaId() >= 0 && report.getReplicaId() < Limits.MAX_OBJECTS;
+    return isEndorserId(report.getReplicaId());
+  }
+
+  /** Returns whether a report or vote with {@code replicaId} is an endorser's, not a member's. */
+  public static boolean isEndorserId(long replicaId) {
+    return replicaId >= 0 && replicaId < Limits.MAX_OBJECTS;
   }
 
   /** Returns whether the log awaits answers to the {@code lost_batch_query} of {@code object}. */

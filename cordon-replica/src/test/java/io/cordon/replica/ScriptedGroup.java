@@ -145,6 +145,10 @@ final class ScriptedGroup {
   }
 
   void applyReport(CheckpointReport report) {
+    if (report.getReplicaId() == object) {
+      // Only members' reports certify a checkpoint here.
+      return;
+    }
     long height = report.getHeight();
     reports.add(report);
     reportedHeights.merge(report.getReplicaId(), height, Math::max);
@@ -237,6 +241,13 @@ final class ScriptedGroup {
                       .setBatchDigest(entry.getBatchDigest())
                       .setVoterMask(getVoterMask(entry.getBatchDigest()))
                       .setBatchKib(1));
+    }
+    if (query.hasKnownHeight()) {
+      status
+          .getUpdateBuilder()
+          .setHead(getHead())
+          .setGroup(createGroup())
+          .addAllEntries(entries.stream().skip(query.getKnownHeight()).toList());
     }
     return status.build();
   }

@@ -59,6 +59,6 @@ final class CheckpointEndorsements {
             .filter(state.roster::isActiveDomain)
             .distinct()
             .count()
-        > state.roster.getMaxFaulty();
+        >= Endorsements.getRequiredDomainCount(state.roster);
   }
 }

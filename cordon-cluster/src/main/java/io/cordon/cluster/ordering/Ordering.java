@@ -9,6 +9,7 @@ import io.cordon.cluster.state.OrderChain;
 import io.cordon.cluster.state.VoteTallies;
 import io.cordon.cluster.suspicion.Suspicion;
 import io.cordon.protocol.Batches;
+import io.cordon.protocol.Endorsements;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.crypto.Digests;
@@ -18,10 +19,11 @@ import io.cordon.protocol.proto.HeaderMarker;
 import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.OrderHead;
 import io.cordon.protocol.proto.Payload;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
-/** Gives heights to batches that have a quorum of votes. */
+/** Gives heights to batches that have a quorum of votes, and that a correct host stores. */
 public final class Ordering {
   /** Bounds the batches that one piece of wrong-execution evidence must hold. */
   static final int MAX_CHECKPOINT_DISTANCE = 128;
@@ -99,6 +101,9 @@ public final class Ordering {
           Map.Entry<VoteTallies.Key, Voters> batch = votersByBatch.pollFirstEntry();
           applyVotes(group, batch.getKey(), batch.getValue());
         }
+        if (requiresEndorsements(group)) {
+          applyStorageVotes(group);
+        }
       }
       for (VoteTallies.Key key : group.tallies.listDueTallies(state.progress.getCommitIndex())) {
         if (isValidExpiry(key.expiryMs())) {
@@ -134,6 +139,53 @@ public final class Ordering {
     }
   }
 
+  /** Follows the members' votes of the commit, because few storage votes are kept without one. */
+  private void applyStorageVotes(GroupState group) {
+    for (int vote = votes.getFirstVote(group.object);
+        vote != CommitVotes.NO_VOTE;
+        vote = votes.getNextVote(vote)) {
+      if (votes.getReplicaId(vote) != group.object || !isValidExpiry(votes.getExpiryMs(vote))) {
+        continue;
+      }
+      VoteTallies.Key key = votes.createKey(vote);
+      if (group.chain.findHeight(key.batchDigest()) == OrderChain.NO_HEIGHT) {
+        group.tallies.addStorageVote(key, votes.getBlock(vote).domain());
+        if (Long.bitCount(group.tallies.getVoterMask(key)) >= group.getQuorum()) {
+          applyVotes(group, key, Voters.NONE);
+        }
+      }
+    }
+  }
+
+  private boolean requiresEndorsements(GroupState group) {
+    return Endorsements.isRequired(
+        state.operators.getProtocolVersion(), state.roster, group.getQuorum());
+  }
+
+  /**
+   * Returns whether a correct host stores a batch with a quorum of votes, unless all n members are
+   * hostile. Nothing can safely skip an ordered batch, so q hostile voters must not suffice.
+   */
+  private boolean hasEnoughHolders(GroupState group, VoteTallies.Key key, long voterMask) {
+    if (!requiresEndorsements(group) || Long.bitCount(voterMask) >= getGroupSize(group)) {
+      return true;
+    }
+    BitSet domains = group.tallies.collectStorageDomains(key);
+    for (MemberState member : group.members) {
+      if ((member.voterMask & voterMask) != 0) {
+        domains.set(member.domain);
+      }
+    }
+    return domains.cardinality() > state.roster.getMaxFaulty()
+        && domains.stream().filter(state.roster::isActiveDomain).count()
+            > state.roster.getMaxFaulty();
+  }
+
+  /** A vacancy counts, because the attacker can have the last correct member removed. */
+  private static int getGroupSize(GroupState group) {
+    return Math.max(group.getView().getReplicaCount(), group.members.size());
+  }
+
   private void applyVotes(GroupState group, VoteTallies.Key key, Voters voters) {
     long height = group.chain.findHeight(key.batchDigest());
     if (height != OrderChain.NO_HEIGHT) {
@@ -148,8 +200,9 @@ public final class Ordering {
     long voterMask = voters.voterMask() | group.tallies.getVoterMask(key);
     int voterCount = Long.bitCount(voterMask);
     boolean hasQuorum = voterCount >= group.getQuorum() && canOrder(group);
-    boolean throttled = hasQuorum && isThrottled(group);
-    if (hasQuorum && !throttled && !awaitsVotes(group, key, voterCount)) {
+    boolean stored = hasQuorum && hasEnoughHolders(group, key, voterMask);
+    boolean throttled = stored && isThrottled(group);
+    if (stored && !throttled && !awaitsVotes(group, key, voterCount)) {
       group.tallies.removeTally(key);
       appendEntry(
           group,
@@ -161,6 +214,12 @@ public final class Ordering {
       return;
     }
     group.tallies.addVotes(key, voters.voterMask(), voters.proposerMask(), commitIndex);
+    if (hasQuorum && !stored && group.tallies.isWaitOver(key, commitIndex)) {
+      state
+          .changes
+          .getGroupUpdate(group)
+          .addUnderreplicatedBatchDigests(key.batchDigest().toByteString());
+    }
     if (hasQuorum) {
       group.tallies.startWait(key, commitIndex, commitIndex + (throttled ? 1 : MAX_WAIT_COMMITS));
     }
@@ -183,9 +242,9 @@ public final class Ordering {
    * the change.
    */
   private boolean isAuthenticated(GroupState group, int voterCount, long expiryMs) {
-    int groupSize = Math.max(group.getView().getReplicaCount(), group.members.size());
     boolean trustsGroup = !state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3);
-    return ((trustsGroup && voterCount >= groupSize) || voterCount > state.roster.getMaxFaulty())
+    return ((trustsGroup && voterCount >= getGroupSize(group))
+            || voterCount > state.roster.getMaxFaulty())
         && expiryMs > state.progress.getLastConfigChangeLogTimeMs() + maxExpiryDistanceMs;
   }
 

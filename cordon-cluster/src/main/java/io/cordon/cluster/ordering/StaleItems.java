@@ -31,12 +31,13 @@ public final class StaleItems {
 
   private boolean isStaleVote(Vote vote) {
     GroupState group = state.findGroupOfReplica(vote.getReplicaId());
-    if (group == null || !(group.findMember(vote.getReplicaId()) instanceof MemberState voter)) {
+    MemberState voter = group == null ? null : group.findMember(vote.getReplicaId());
+    if (group == null || (voter == null && !Endorsements.isEndorserId(vote.getReplicaId()))) {
       return true;
     }
     VoteTallies.Key key = new VoteTallies.Key(vote);
     return vote.getExpiryMs() < state.getLogTimeMs()
-        || (group.tallies.getVoterMask(key) & voter.voterMask) != 0
+        || (voter != null && (group.tallies.getVoterMask(key) & voter.voterMask) != 0)
         || group.chain.findHeight(key.batchDigest()) != OrderChain.NO_HEIGHT;
   }
 

@@ -36,7 +36,12 @@ final class DigestTable {
 
   /** Decodes the trusted output of {@link #encodeRows} for the same {@code fieldCount}. */
   static DigestTable decodeRows(ByteString encoding, int fieldCount) {
-    DigestTable table = new DigestTable(fieldCount);
+    return decodeRows(encoding, fieldCount, fieldCount);
+  }
+
+  /** As above, into rows of {@code totalFieldCount} fields, of which the further ones are 0. */
+  static DigestTable decodeRows(ByteString encoding, int fieldCount, int totalFieldCount) {
+    DigestTable table = new DigestTable(totalFieldCount);
     CodedInputStream input = encoding.newCodedInput();
     try {
       while (!input.isAtEnd()) {

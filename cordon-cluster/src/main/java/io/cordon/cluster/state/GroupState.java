@@ -55,7 +55,7 @@ public final class GroupState {
     formerMembers = new ArrayList<>(record.getFormerMembersList());
     record.getPenaltiesList().forEach(penalty -> penalties.put(penalty.getDomain(), penalty));
     chain = new OrderChain(object, record.getChain(), configs);
-    tallies = new VoteTallies(record.getTallies());
+    tallies = new VoteTallies(record.getTallies(), record.getStorageVoteMasksList());
     checkpoints = new CheckpointSet(record);
   }
 
@@ -68,6 +68,7 @@ public final class GroupState {
             .setViews(views)
             .setChain(chain.toRecord())
             .setTallies(tallies.encodeTallies())
+            .addAllStorageVoteMasks(tallies.listStorageMasks())
             .addAllFormerMembers(formerMembers)
             .addAllPenalties(penalties.values());
     members.forEach(member -> record.addMembers(member.toRecord()));

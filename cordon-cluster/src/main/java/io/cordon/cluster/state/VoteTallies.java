@@ -3,8 +3,11 @@ package io.cordon.cluster.state;
 import static io.cordon.cluster.state.DigestTable.NO_ROW;
 
 import com.google.protobuf.ByteString;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.Vote;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,10 +18,15 @@ import org.jspecify.annotations.Nullable;
  * <p>A tally stays while one of its voters <em>holds</em> it, and keeps all its votes until then. A
  * member holds its latest tallies only, which bounds the state. Those of its own batches have a
  * separate limit, so other proposers cannot evict them, and no voter can withdraw a vote from them.
+ *
+ * <p>Storage votes can precede the first member's vote. Each domain keeps its latest of those.
  */
 public final class VoteTallies {
   /** For each member, once for its own batches and once for those of others. */
   public static final int MAX_HELD_TALLIES = 32;
+
+  /** For each domain, the storage votes in tallies without a member's vote. */
+  public static final int MAX_EARLY_STORAGE_VOTES = 4;
 
   /** Expiry and size are part of the key, so a member that misstates one cannot spoil a tally. */
   public record Key(PackedDigest batchDigest, long expiryMs, int batchKib) {
@@ -47,6 +55,11 @@ public final class VoteTallies {
   private static final int PROPOSER_MASK = 6;
   private static final int FIELD_COUNT = 7;
 
+  /** The first word of the set of domains with a storage vote, which is encoded separately. */
+  private static final int STORAGE_MASK = FIELD_COUNT;
+
+  private static final int STORAGE_WORDS = Limits.MAX_DOMAINS / Long.SIZE;
+
   private static final Comparator<Key> SMALLEST_FIRST =
       Comparator.comparingInt(Key::batchKib)
           .thenComparingLong(Key::expiryMs)
@@ -62,8 +75,12 @@ public final class VoteTallies {
   /** No row is due after this commit. */
   private long lastDueCommitIndex;
 
-  public VoteTallies(ByteString encoding) {
-    rows = DigestTable.decodeRows(encoding, FIELD_COUNT);
+  public VoteTallies(ByteString encoding, List<Long> storageMasks) {
+    rows = DigestTable.decodeRows(encoding, FIELD_COUNT, FIELD_COUNT + STORAGE_WORDS);
+    for (int index = 0; index < storageMasks.size(); index++) {
+      rows.setField(
+          index / STORAGE_WORDS, STORAGE_MASK + index % STORAGE_WORDS, storageMasks.get(index));
+    }
     for (int row = 0; row < rows.getRowCount(); row++) {
       lastDueCommitIndex = Math.max(lastDueCommitIndex, rows.getField(row, DUE_COMMIT_INDEX));
       adjustCounts(HOLDER_MASK, rows.getField(row, HOLDER_MASK), 1);
@@ -75,13 +92,24 @@ public final class VoteTallies {
     return rows.encodeRows(FIELD_COUNT);
   }
 
+  List<Long> listStorageMasks() {
+    List<Long> masks = new ArrayList<>();
+    for (int index = 0; index < rows.getRowCount() * STORAGE_WORDS; index++) {
+      masks.add(rows.getField(index / STORAGE_WORDS, STORAGE_MASK + index % STORAGE_WORDS));
+    }
+    while (!masks.isEmpty() && masks.getLast() == 0) {
+      masks.removeLast();
+    }
+    return masks;
+  }
+
   public int getTallyCount() {
     return rows.getRowCount();
   }
 
   public @Nullable Tally findTally(Key key) {
     int row = findRow(key);
-    return row == NO_ROW
+    return row == NO_ROW || rows.getField(row, VOTER_MASK) == 0
         ? null
         : new Tally(rows.getField(row, VOTER_MASK), rows.getField(row, FIRST_COMMIT_INDEX));
   }
@@ -92,17 +120,43 @@ public final class VoteTallies {
 
   /** {@code proposerMask} has those of the voters that say that they proposed the batch. */
   public void addVotes(Key key, long voterMask, long proposerMask, long commitIndex) {
-    int row = findRow(key);
-    if (row == NO_ROW) {
-      row = rows.addRow(key.batchDigest());
-      rows.setField(row, EXPIRY_MS, key.expiryMs());
-      rows.setField(row, BATCH_KIB, key.batchKib());
+    int row = findOrAddRow(key);
+    if (rows.getField(row, VOTER_MASK) == 0) {
       rows.setField(row, FIRST_COMMIT_INDEX, commitIndex);
     }
     long newVoterMask = voterMask & ~rows.getField(row, VOTER_MASK);
     rows.setBits(row, VOTER_MASK, voterMask);
     row = addHolders(row, HOLDER_MASK, newVoterMask & ~proposerMask);
     addHolders(row, PROPOSER_MASK, newVoterMask & proposerMask);
+  }
+
+  /** Counts the statement of an endorser in {@code domain} that it stores the batch. */
+  public void addStorageVote(Key key, int domain) {
+    int field = STORAGE_MASK + domain / Long.SIZE;
+    long domainMask = 1L << (domain % Long.SIZE);
+    int votedRow = findOrAddRow(key);
+    rows.setBits(votedRow, field, domainMask);
+    if (rows.getField(votedRow, VOTER_MASK) != 0) {
+      return;
+    }
+    int earlyCount = 0;
+    for (int row = rows.getRowCount() - 1; row >= 0; row--) {
+      if (rows.getField(row, VOTER_MASK) == 0
+          && (rows.getField(row, field) & domainMask) != 0
+          && ++earlyCount > MAX_EARLY_STORAGE_VOTES) {
+        rows.clearBits(row, field, domainMask);
+        if (readStorageDomains(row).isEmpty()) {
+          rows.removeRow(row);
+        }
+        return;
+      }
+    }
+  }
+
+  /** Returns a new set of the domains that have a storage vote in the tally. */
+  public BitSet collectStorageDomains(Key key) {
+    int row = findRow(key);
+    return row == NO_ROW ? new BitSet() : readStorageDomains(row);
   }
 
   /** Returns whether the tally's wait for further votes has begun and is over. */
@@ -152,10 +206,11 @@ public final class VoteTallies {
   /** Removes the votes of a member that leaves. */
   public void removeVoter(long voterMask) {
     for (int row = rows.getRowCount() - 1; row >= 0; row--) {
+      boolean hasVoter = rows.getField(row, VOTER_MASK) != 0;
       rows.clearBits(row, VOTER_MASK, voterMask);
       removeHolders(row, HOLDER_MASK, voterMask);
       removeHolders(row, PROPOSER_MASK, voterMask);
-      if (hasNoHolder(row)) {
+      if (hasVoter && hasNoHolder(row)) {
         rows.removeRow(row);
       }
     }
@@ -166,6 +221,22 @@ public final class VoteTallies {
     while (rows.getRowCount() > 0 && rows.getField(0, EXPIRY_MS) < logTimeMs) {
       removeRow(0);
     }
+  }
+
+  private BitSet readStorageDomains(int row) {
+    long[] words = new long[STORAGE_WORDS];
+    Arrays.setAll(words, index -> rows.getField(row, STORAGE_MASK + index));
+    return BitSet.valueOf(words);
+  }
+
+  private int findOrAddRow(Key key) {
+    int row = findRow(key);
+    if (row == NO_ROW) {
+      row = rows.addRow(key.batchDigest());
+      rows.setField(row, EXPIRY_MS, key.expiryMs());
+      rows.setField(row, BATCH_KIB, key.batchKib());
+    }
+    return row;
   }
 
   private int findRow(Key key) {

@@ -18,8 +18,9 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Stores the batches of one object that this host has endorsed, until they are settled. The host
- * can be their only correct holder, so it offers them to the replicas that may lack them.
+ * Stores the batches of one object that this host has endorsed or voted for, until they are
+ * settled. The host can be their only correct holder, so it offers them to the replicas that may
+ * lack them.
  */
 final class EndorsedBatches {
   static final int MAX_REQUESTED_HEIGHTS = 64;
@@ -37,6 +38,8 @@ final class EndorsedBatches {
 
   private long settledHeight;
   private long lastProgressMs;
+  private long certifiedHeight;
+  private long lastCertifiedMs;
 
   EndorsedBatches(ReplicaContext context, int object) {
     this.context = context;
@@ -55,6 +58,9 @@ final class EndorsedBatches {
   void recordStored(long height) {
     if (isEmpty()) {
       lastProgressMs = context.getNowMs();
+    }
+    if (lastHeight <= certifiedHeight) {
+      lastCertifiedMs = context.getNowMs();
     }
     lastHeight = Math.max(lastHeight, height);
   }
@@ -78,8 +84,9 @@ final class EndorsedBatches {
   }
 
   /**
-   * Sends an offer to each member that delays settling. Without a quorum it sends one to every
-   * member and candidate, because the voters of a batch may all have left.
+   * Sends an offer to each member that delays settling. Every member and candidate gets one while
+   * the group lacks a quorum or certifies nothing, because the voters of a batch may all have left
+   * or withhold it.
    */
   void sendOffers(Group group) {
     offeredHosts.clear();
@@ -88,7 +95,13 @@ final class EndorsedBatches {
     }
     List<Member> recipients = new ArrayList<>(group.getView().getMembersList());
     long overdueMs = 3L * context.cluster.getParameters().getCheckpointIntervalMs();
-    if (!Views.hasQuorum(group.getView())) {
+    if (group.getCheckpointsCount() > 0
+        && group.getCheckpointsList().getLast().getHeight() != certifiedHeight) {
+      certifiedHeight = group.getCheckpointsList().getLast().getHeight();
+      lastCertifiedMs = context.getNowMs();
+    }
+    if (!Views.hasQuorum(group.getView())
+        || (lastHeight > certifiedHeight && context.getNowMs() - lastCertifiedMs > overdueMs)) {
       recipients.addAll(group.getCandidatesList());
     } else if (context.getNowMs() - lastProgressMs > overdueMs
         && group.getReportedHeightsCount() == recipients.size()) {

@@ -330,7 +330,8 @@ public final class EndorsementRequester {
   }
 
   private int countMissingDomains(int domainCount) {
-    return Math.max(0, context.clusterState.getRoster().getMaxFaulty() + 1 - domainCount);
+    return Math.max(
+        0, Endorsements.getRequiredDomainCount(context.clusterState.getRoster()) - domainCount);
   }
 
   private View getView() {

@@ -3,6 +3,7 @@ package io.cordon.replica.endorsement;
 import io.cordon.protocol.Endorsements;
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Views;
+import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.ClusterUpdate;
 import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.GroupUpdate;
@@ -35,6 +36,7 @@ public final class Endorser {
 
   private final ReplicaContext context;
   private final ProofBudget budget = new ProofBudget();
+  private final ProposalBudget proposalBudget = new ProposalBudget();
   private final Map<Integer, ObjectEndorser> objects = new TreeMap<>();
   private final BitSet expectedSenders = new BitSet();
   private boolean placementChanged;
@@ -46,6 +48,9 @@ public final class Endorser {
   public void start() {
     for (StorageKey key : context.environment.getLogStorage().listKeys(Table.ENDORSED_BATCHES)) {
       openObject((int) key.partition()).batches.recordStored(key.sequence());
+    }
+    for (StorageKey key : context.environment.getLogStorage().listKeys(Table.PROPOSED_BATCHES)) {
+      openObject((int) key.partition()).storageVoter.recordStored(key);
     }
     context.environment.scheduleRepeating(ReplicaContext.TICK_MS, this::handleTick);
     context.environment.scheduleRepeating(
@@ -106,6 +111,12 @@ public final class Endorser {
           .ifPresent(
               sender -> openObject(request.getObject()).addRequest(sender, request.getHeight()));
     }
+    for (Batch batch : message.getProposalsList()) {
+      sendersByObject
+          .computeIfAbsent(batch.getObject(), object -> findSender(host, object))
+          .ifPresent(
+              sender -> openObject(batch.getObject()).storageVoter.acceptProposal(sender, batch));
+    }
     sendersByObject.forEach(
         (object, sender) -> sender.ifPresent(_ -> openObject(object).advanceRequests()));
     for (BatchRequest request : message.getBatchRequestsList()) {
@@ -149,7 +160,8 @@ public final class Endorser {
   }
 
   private ObjectEndorser openObject(int object) {
-    return objects.computeIfAbsent(object, _ -> new ObjectEndorser(context, budget, object));
+    return objects.computeIfAbsent(
+        object, _ -> new ObjectEndorser(context, budget, proposalBudget, object));
   }
 
   private void handleTick() {

@@ -66,6 +66,7 @@ final class ObjectEndorser {
   }
 
   final EndorsedBatches batches;
+  final StorageVoter storageVoter;
   private final ReplicaContext context;
   private final ProofBudget budget;
   private final int object;
@@ -84,11 +85,13 @@ final class ObjectEndorser {
   private long lastQueryMs = Long.MIN_VALUE / 2;
   private long lastReportMs = Long.MIN_VALUE / 2;
 
-  ObjectEndorser(ReplicaContext context, ProofBudget budget, int object) {
+  ObjectEndorser(
+      ReplicaContext context, ProofBudget budget, ProposalBudget proposalBudget, int object) {
     this.context = context;
     this.budget = budget;
     this.object = object;
     batches = new EndorsedBatches(context, object);
+    storageVoter = new StorageVoter(context, proposalBudget, chain, batches);
     lastRequestMs = context.getNowMs();
   }
 
@@ -128,6 +131,7 @@ final class ObjectEndorser {
       group = update.getGroup();
       batches.deleteSettled(group.getSettledHeight());
     }
+    update.getEntriesList().forEach(storageVoter::recordOrdered);
     advanceRequests();
   }
 
@@ -151,10 +155,11 @@ final class ObjectEndorser {
               ? Math.max(QUERY_INTERVAL_MS, 2 * context.feed.getRoundIntervalMs())
               : ReplicaContext.TICK_MS / 2);
       advanceRequests();
-    } else if (!batches.isEmpty()) {
+    } else if (!batches.isEmpty() || !storageVoter.isEmpty()) {
       sendQuery(IDLE_QUERY_INTERVAL_MS);
     }
     dropBlockedProofs();
+    storageVoter.deleteExpired(chain.getCommitIndex());
   }
 
   void sendOffers() {
@@ -166,6 +171,7 @@ final class ObjectEndorser {
         && proofs.isEmpty()
         && requests.isEmpty()
         && batches.isEmpty()
+        && storageVoter.isEmpty()
         && context.getNowMs() - lastRequestMs > IDLE_TIMEOUT_MS;
   }
 

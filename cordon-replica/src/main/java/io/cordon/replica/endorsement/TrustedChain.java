@@ -19,6 +19,8 @@ final class TrustedChain {
   /** Twice the uncertified heights at which an object stops ordering. */
   private static final int MAX_ENTRIES = 8192;
 
+  private static final int RECENT_ENTRY_COUNT = 64;
+
   private final TreeMap<Long, OrderEntry> entries = new TreeMap<>();
   private final TreeMap<Long, ByteString> certifiedRoots = new TreeMap<>();
   private final TreeMap<Long, ResultHeader> headers = new TreeMap<>();
@@ -66,6 +68,16 @@ final class TrustedChain {
   /** Returns -1 before the first answer to a query. */
   long getHeadHeight() {
     return headHeight;
+  }
+
+  /** Returns the commit up to which no unsettled entry is missing. */
+  long getCommitIndex() {
+    return commitIndex;
+  }
+
+  boolean isRecentlyOrdered(ByteString batchDigest) {
+    return entries.tailMap(headHeight - RECENT_ENTRY_COUNT).values().stream()
+        .anyMatch(entry -> entry.getBatchDigest().equals(batchDigest));
   }
 
   @Nullable OrderEntry findEntry(long height) {

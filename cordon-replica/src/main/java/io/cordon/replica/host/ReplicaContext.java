@@ -8,6 +8,7 @@ import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.ResultHeaders;
 import io.cordon.protocol.Roster;
+import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.Evidence;
 import io.cordon.protocol.proto.SignedHeader;
 import io.cordon.protocol.runtime.DomainLimiter;
@@ -148,6 +149,13 @@ public final class ReplicaContext {
     return roster.getEpoch() > clusterState.getRoster().getEpoch()
         ? roster
         : clusterState.getRoster();
+  }
+
+  /** Returns whether this host may vote for a batch with the expiry of {@code batch}. */
+  public boolean hasValidExpiry(Batch batch) {
+    long logTimeMs = clusterState.getLogTimeMs();
+    long lifetimeMs = cluster.getParameters().getBatchLifetimeMs();
+    return batch.getExpiryMs() >= logTimeMs && batch.getExpiryMs() <= logTimeMs + 2 * lifetimeMs;
   }
 
   /** Verifies the signature of {@code header}. It may run off the event loop. */

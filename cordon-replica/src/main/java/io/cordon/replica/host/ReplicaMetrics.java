@@ -12,6 +12,7 @@ public final class ReplicaMetrics {
   public final LongConsumer executedBatches;
   public final LongConsumer fetchedBatches;
   public final LongConsumer endorsedHeights;
+  public final LongConsumer storageVotes;
   public final LongConsumer proofBytes;
   public final LongConsumer transferredBytes;
   public final LongConsumer snapshots;
@@ -29,6 +30,8 @@ public final class ReplicaMetrics {
         metrics.registerCounter("replica_fetched_batches", "Ordered batches fetched from peers");
     endorsedHeights =
         metrics.registerCounter("replica_endorsed_heights", "Heights executed as an endorser");
+    storageVotes =
+        metrics.registerCounter("replica_storage_votes", "Storage votes submitted as an endorser");
     proofBytes =
         metrics.registerCounter(
             "replica_sent_proof_bytes", "Batches and state proofs sent to endorsers");

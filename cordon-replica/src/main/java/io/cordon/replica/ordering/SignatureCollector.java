@@ -19,7 +19,7 @@ import java.util.function.Consumer;
 
 /**
  * Collects valid signatures of one header, and verifies no more than it needs: those of q members
- * and, where {@link Endorsements} are required, of more than f domains in all.
+ * and, where {@link Endorsements} are required, of f + 2 domains in all.
  */
 public final class SignatureCollector {
   /** Each host that delivers headers has one attempt for each signer. */
@@ -150,8 +150,7 @@ public final class SignatureCollector {
   private int countMissingDomains() {
     Roster roster = context.clusterState.getRoster();
     return Endorsements.isRequired(context.clusterState, role.findViewAt(entry))
-        ? roster.getMaxFaulty()
-            + 1
+        ? Endorsements.getRequiredDomainCount(roster)
             - Endorsements.collectDomains(roster, listVerified()).cardinality()
         : 0;
   }

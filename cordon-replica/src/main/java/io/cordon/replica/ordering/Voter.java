@@ -92,7 +92,7 @@ public final class Voter {
 
   /** See {@link io.cordon.replica.probe.ProbedCopy#voteForBatch}. Reservations limit the rate. */
   public void voteOnDemand(ByteString digest, Batch batch, IntConsumer onRejected) {
-    if (!hasValidExpiry(batch)) {
+    if (!context.hasValidExpiry(batch)) {
       return;
     }
     ClientDirectory clients = context.clusterState.getClients();
@@ -142,7 +142,7 @@ public final class Voter {
         && proposer.getReplicaId() == batch.getProposerReplicaId()
         && batch.getRequestsCount() > 0
         && Batches.isWithinLimits(batch)
-        && hasValidExpiry(batch)
+        && context.hasValidExpiry(batch)
         // Only redundant batches cause a debt, and a batch without a vote is not worth storing.
         && getTokens(proposer.getDomain()).getTokenCount(context.clusterState.getCommitIndex()) >= 0
         && batches.getUnorderedCount(proposer.getReplicaId()) < MAX_UNORDERED_PER_PROPOSER;
@@ -150,12 +150,6 @@ public final class Voter {
 
   private boolean isSettled(StoredBatch stored) {
     return stored.isOrdered() || isExpired(stored) || !role.isMember();
-  }
-
-  private boolean hasValidExpiry(Batch batch) {
-    long logTimeMs = context.clusterState.getLogTimeMs();
-    long lifetimeMs = context.cluster.getParameters().getBatchLifetimeMs();
-    return batch.getExpiryMs() >= logTimeMs && batch.getExpiryMs() <= logTimeMs + 2 * lifetimeMs;
   }
 
   private RoundBucket getTokens(int domain) {

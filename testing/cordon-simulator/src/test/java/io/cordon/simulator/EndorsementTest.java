@@ -19,9 +19,9 @@ import org.junit.jupiter.api.Test;
 /** Ordinary faults, and attacks on the endorsers, in clusters whose receipts need endorsements. */
 class EndorsementTest {
   @Test
-  void aGroupOfMoreThanFMembersNeedsEndorsersOnlyWhileAMemberIsPaused() {
+  void aGroupOfFPlusTwoMembersNeedsEndorsersOnlyWhileAMemberIsPaused() {
     runWithoutFailedRequest(
-        createCluster(10, 4),
+        createCluster(16, 7),
         simulation -> {
           assertThat(countEndorsedHeights(simulation)).isZero();
           StagedAttack.pauseHosts(simulation, listMemberHosts(simulation).subList(0, 1), 2_000);
@@ -33,12 +33,29 @@ class EndorsementTest {
   }
 
   @Test
+  void endorsersStoreProposalsOnlyWhileAVoteIsMissing() {
+    runWithoutFailedRequest(
+        createCluster(13, 4),
+        simulation -> {
+          assertThat(countStorageVotes(simulation)).isZero();
+          StagedAttack.pauseHosts(simulation, listMemberHosts(simulation).subList(0, 1), 2_000);
+          simulation.runForMs(3_000);
+          long voteCount = countStorageVotes(simulation);
+          simulation.runForMs(10_000);
+
+          assertThat(countStorageVotes(simulation)).isPositive().isEqualTo(voteCount);
+          assertThat(simulation.cluster.getHosts())
+              .allMatch(host -> BoundsChecker.countKeys(host, Table.PROPOSED_BATCHES) == 0);
+        });
+  }
+
+  @Test
   void eachHeightExecutesAtOneEndorserMoreThanIsMissing() {
     runWithoutFailedRequest(
         createCluster(10, 3),
         simulation -> {
           long height = simulation.getClusterState().getHead(0).getHeight();
-          assertThat(countEndorsedHeights(simulation)).isBetween(height, 2 * height);
+          assertThat(countEndorsedHeights(simulation)).isBetween(2 * height, 3 * height);
         });
   }
 
@@ -216,6 +233,12 @@ class EndorsementTest {
 
   private static long countEndorsedHeights(SimulatedHost host) {
     return host.getEnvironment().getMetrics().getValue("replica_endorsed_heights");
+  }
+
+  private static long countStorageVotes(Simulation simulation) {
+    return simulation.cluster.getHosts().stream()
+        .mapToLong(host -> host.getEnvironment().getMetrics().getValue("replica_storage_votes"))
+        .sum();
   }
 
   private static long countStoredBatches(Simulation simulation) {

@@ -19,6 +19,8 @@ import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.replica.probe.WitnessSelection;
+import io.cordon.replica.proto.EndorsementMessage;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -126,9 +128,6 @@ class HostileQuorumTest {
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "A captured group that shows an ordered batch to no correct host stops its object",
-      messagePattern = "certified writes that do not read back")
   void writesReadBackAfterACapturedGroupWithholdsABatchFromEveryCorrectHost() {
     AttackScript script = new AttackScript("slow", 10, 1, 4, List.of(3));
 
@@ -144,6 +143,45 @@ class HostileQuorumTest {
           readBackWrites(script);
         });
 
+    assertNoPendingRead(script);
+  }
+
+  @Test
+  void writesReadBackAfterTheEndorsersThatAloneStoreAnOrderedBatchRestart() {
+    AttackScript script = new AttackScript("slow", 10, 4, 4, List.of(3));
+    Simulation simulation = script.simulation;
+    script.runSteps(
+        () -> {
+          List<SimulatedHost> endorsers = listCorrectEndorsers(script);
+          script.compromiseDomains();
+          routeClients(script, /* toCorrectHosts= */ false);
+          simulation.runForMs(4_000);
+          withholdBatches(script, List.of());
+          // The endorsers get no proof, and learn of the order only after the batch has expired.
+          SimulatedNetwork.Filter endorserFilter =
+              (sender, receiver, channel, message) ->
+                  channel == Channel.FEED
+                      ? !endorsers.contains(simulation.cluster.getHost(receiver))
+                      : channel != Channel.ENDORSEMENT
+                          || script.isCorrectHost(sender)
+                          || Messages.parseTrusted(EndorsementMessage.parser(), message)
+                                  .getProofsCount()
+                              == 0;
+          simulation.cluster.getNetwork().addFilter(endorserFilter);
+          simulation.runForMs(300);
+          long height = simulation.getClusterState().getHead(0).getHeight();
+          waitUntil(
+              simulation,
+              () -> simulation.getClusterState().getHead(0).getHeight() > height + 1,
+              3_000);
+          withholdProofs(script);
+          endorsers.forEach(SimulatedHost::crash);
+          simulation.cluster.getNetwork().removeFilter(endorserFilter);
+          routeClients(script, /* toCorrectHosts= */ true);
+          simulation.runForMs(10_000);
+          endorsers.forEach(SimulatedHost::restart);
+          readBackWrites(script);
+        });
     assertNoPendingRead(script);
   }
 
@@ -204,6 +242,42 @@ class HostileQuorumTest {
     assertWritesReadBack(createFourHostileMembersOfSeven(), 1, SimulatedHost::eraseDisk);
   }
 
+  /** The attacker shows its batches to one correct member after another, until it has a receipt. */
+  @Test
+  void writesReadBackAfterACorrectSignerLosesItsDiskWhereEndorsementsAreRequired() {
+    AttackScript script = new AttackScript("slow", 16, 3, 7, List.of(4));
+    Simulation simulation = script.simulation;
+    script.runSteps(
+        () -> {
+          List<SimulatedHost> members = script.listCorrectMembers();
+          BitSet holderHosts = new BitSet();
+          script.compromiseDomains();
+          routeClients(script, /* toCorrectHosts= */ false);
+          simulation.runForMs(4_000);
+          SimulatedNetwork.Filter holderFilter =
+              (_, receiver, channel, _) ->
+                  !(BATCH_CHANNELS.contains(channel) || channel == Channel.ENDORSEMENT)
+                      || !script.isCorrectHost(receiver)
+                      || holderHosts.get(receiver);
+          simulation.cluster.getNetwork().addFilter(holderFilter);
+          long startMs = script.getTimeMs();
+          for (SimulatedHost member : members) {
+            holderHosts.set(member.getIndex(), !hasReceiptSince(script, startMs));
+            simulation.cluster.runUntil(() -> hasReceiptSince(script, startMs), 3_000);
+          }
+          assertThat(hasReceiptSince(script, startMs)).isTrue();
+          withholdBatches(script, List.of());
+          withholdProofs(script);
+          routeClients(script, /* toCorrectHosts= */ true);
+          members.getFirst().crash();
+          members.getFirst().eraseDisk();
+          members.getFirst().restart();
+          simulation.cluster.getNetwork().removeFilter(holderFilter);
+          readBackWrites(script);
+        });
+    assertNoPendingRead(script);
+  }
+
   /** With three hosts, a domain keeps its log although one loses its disk. */
   private static AttackScript createFourHostileMembersOfSeven() {
     return new AttackScript("slow", 13, 3, 7, List.of(4));
@@ -256,12 +330,12 @@ class HostileQuorumTest {
 
   private static void waitForNewReceipt(AttackScript script) {
     long startMs = script.getTimeMs();
-    waitUntil(
-        script.simulation,
-        () ->
-            script.simulation.workload.getCompletions().stream()
-                .anyMatch(request -> request.certified() && request.sendTimeMs() > startMs),
-        10_000);
+    waitUntil(script.simulation, () -> hasReceiptSince(script, startMs), 10_000);
+  }
+
+  private static boolean hasReceiptSince(AttackScript script, long startMs) {
+    return script.simulation.workload.getCompletions().stream()
+        .anyMatch(request -> request.certified() && request.sendTimeMs() > startMs);
   }
 
   private static void readBackWrites(AttackScript script) {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.cordon.cluster.state.ReplicaIds;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.node.Node;
+import io.cordon.protocol.Endorsements;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.Join;
@@ -40,12 +41,14 @@ final class VoteChecker {
 
   void checkVote(Vote vote) {
     long replicaId = vote.getReplicaId();
+    boolean isStorageVote = Endorsements.isEndorserId(replicaId);
     Invariant.DURABLE_BEFORE_VOTE.checkCondition(
-        isDurable(vote.getBatchDigest()),
+        isDurable(
+            isStorageVote ? Table.PROPOSED_BATCHES : Table.REPLICA_BATCHES, vote.getBatchDigest()),
         "replica %d on host %d votes for a batch that a crash would lose",
         replicaId,
         host.getIndex());
-    if (caughtUpReplicaIds.add(replicaId)) {
+    if (!isStorageVote && caughtUpReplicaIds.add(replicaId)) {
       checkCaughtUp(replicaId);
     }
   }
@@ -95,9 +98,9 @@ final class VoteChecker {
         .orElse(Long.MAX_VALUE);
   }
 
-  private boolean isDurable(ByteString digest) {
+  private boolean isDurable(Table table, ByteString digest) {
     for (ByteString value :
-        host.getLogStorage().getDurableEntries(Table.REPLICA_BATCHES).descendingMap().values()) {
+        host.getLogStorage().getDurableEntries(table).descendingMap().values()) {
       ByteString storedDigest =
           digestsByStoredValue.computeIfAbsent(
               value, bytes -> histories.addBatch(Messages.parseTrusted(Batch.parser(), bytes)));

@@ -1,0 +1,32 @@
+package io.cordon.cluster;
+
+import io.cordon.protocol.Batches;
+import io.cordon.protocol.MessageDigests;
+import io.cordon.protocol.proto.Batch;
+import java.util.List;
+
+/** Adds endorsers' storage votes to the next commit of a {@link LogDriver}. */
+final class StorageVotes {
+  private StorageVotes() {}
+
+  /** Adds the storage votes of the first {@code domainCount} domains without a member. */
+  static void addVotes(LogDriver driver, Batch batch, int domainCount) {
+    listOtherDomains(driver, batch.getObject()).stream()
+        .limit(domainCount)
+        .forEach(domain -> addVote(driver, batch, domain));
+  }
+
+  static void addVote(LogDriver driver, Batch batch, int domain) {
+    driver
+        .getPayload(domain)
+        .addVotes(
+            Batches.createVote(batch, MessageDigests.hashBatch(batch))
+                .setReplicaId(batch.getObject()));
+  }
+
+  static List<Integer> listOtherDomains(LogDriver driver, int object) {
+    return driver.clusterState.getRoster().getActiveDomains().stream()
+        .filter(domain -> !driver.getMemberDomains(object).contains(domain))
+        .toList();
+  }
+}
