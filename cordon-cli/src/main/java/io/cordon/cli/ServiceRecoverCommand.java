@@ -6,11 +6,13 @@ import io.cordon.client.History;
 import io.cordon.client.ReceiptHeights;
 import io.cordon.client.UncertifiedOrder;
 import io.cordon.client.VerifiedState;
+import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.AbandonHeights;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.OperatorChange;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +40,7 @@ final class ServiceRecoverCommand implements Callable<Integer> {
   @Option(
       names = "--trust-members",
       description =
-          "Keep only the results that a quorum reports. A member that lies, or that restarted or joined after a result, can then hide a receipt.")
+          "Keep only the results that a quorum reports and enough endorsers can reproduce. A host that lies, or that restarted or joined after a result, can then hide a receipt.")
   boolean trustsMembers;
 
   @Option(
@@ -73,7 +75,8 @@ final class ServiceRecoverCommand implements Callable<Integer> {
   /** The first query fences the copies. A later one shows that their fences are durable. */
   private AbandonHeights prepareAbandonment(CordonClient client, ClientKey key, int object)
       throws IOException, InterruptedException {
-    List<Integer> hosts = listHolders(client, object);
+    Map<Integer, HostStatus> reachableHosts = client.queryHosts(TIMEOUT_MS);
+    List<Integer> hosts = listHolders(reachableHosts, object);
     if (queryCopies(client, key, object, hosts).isEmpty()) {
       throw new IOException("no host with a copy of object " + object + " answered");
     }
@@ -100,14 +103,19 @@ final class ServiceRecoverCommand implements Callable<Integer> {
             host ->
                 output.printProgress(
                     "Host %s has not confirmed a fence for object %d.".formatted(host, object)));
-        return planAbandonment(order, statuses);
+        if (history.state().getStatement().getSummary().getRequiresEndorsements()) {
+          List<Integer> otherHosts = new ArrayList<>(reachableHosts.keySet());
+          otherHosts.removeAll(hosts);
+          statuses.putAll(queryCopies(client, key, object, otherHosts));
+        }
+        return planAbandonment(history.state().getRoster(), order, statuses);
       }
     }
   }
 
   /** Former members can have signed too, so every host that reports a copy is asked. */
-  private static List<Integer> listHolders(CordonClient client, int object) throws IOException {
-    return client.queryHosts(TIMEOUT_MS).entrySet().stream()
+  private static List<Integer> listHolders(Map<Integer, HostStatus> statuses, int object) {
+    return statuses.entrySet().stream()
         .filter(
             entry ->
                 entry.getValue().getReplicasList().stream()
@@ -131,9 +139,17 @@ final class ServiceRecoverCommand implements Callable<Integer> {
     return statuses;
   }
 
-  private AbandonHeights planAbandonment(UncertifiedOrder order, Map<Integer, HostStatus> statuses)
-      throws IOException {
-    AbandonHeights action = ReceiptHeights.planAbandonment(order, statuses, trustsMembers);
+  private AbandonHeights planAbandonment(
+      Roster roster, UncertifiedOrder order, Map<Integer, HostStatus> statuses) throws IOException {
+    AbandonHeights action = ReceiptHeights.planAbandonment(roster, order, statuses, trustsMembers);
+    long firstTrustedHeight =
+        ReceiptHeights.planAbandonment(roster, order, statuses, /* trustsMembers= */ true)
+            .getFirstHeight();
+    if (firstTrustedHeight < action.getFirstHeight()) {
+      output.printProgress(
+          "Object %d: too few hosts agree on height %d, which may have a receipt and is kept. If the object stays stopped, --trust-members discards that height."
+              .formatted(action.getObject(), firstTrustedHeight));
+    }
     if (action.getFirstHeight() > order.headHeight()) {
       throw new IOException(
           "object %d has nothing to discard: its last height, %d, may have a receipt, because too many replicas signed one result, are not fenced or lack the record of their results"
@@ -141,7 +157,7 @@ final class ServiceRecoverCommand implements Callable<Integer> {
     }
 
     long firstSafeHeight =
-        ReceiptHeights.planAbandonment(order, statuses, /* trustsMembers= */ false)
+        ReceiptHeights.planAbandonment(roster, order, statuses, /* trustsMembers= */ false)
             .getFirstHeight();
     output.printProgress(
         action.getFirstHeight() < firstSafeHeight

@@ -1,8 +1,12 @@
 package io.cordon.client;
 
 import com.google.protobuf.ByteString;
+import io.cordon.protocol.Endorsements;
+import io.cordon.protocol.Limits;
+import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.AbandonHeights;
+import io.cordon.protocol.proto.EndorserResults;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.RecordedHeight;
@@ -13,6 +17,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
@@ -48,10 +53,13 @@ public final class ReceiptHeights {
    * height count, because any other can still sign any result.
    *
    * @param trustsMembers also abandons the heights for which no quorum of the current members, or
-   *     of those of their view, has one result now
+   *     of those of their view, has one result now, or for which too many endorsers contradict them
    */
   public static AbandonHeights planAbandonment(
-      UncertifiedOrder order, Map<Integer, HostStatus> statuses, boolean trustsMembers) {
+      Roster roster,
+      UncertifiedOrder order,
+      Map<Integer, HostStatus> statuses,
+      boolean trustsMembers) {
     View view = order.currentView();
     Map<Long, Map<Member, ReplicaStatus>> copiesByCertifiedHeight = new TreeMap<>();
     for (Member member : order.listPossibleSigners()) {
@@ -73,7 +81,9 @@ public final class ReceiptHeights {
     long height = order.headHeight();
     while (height > Math.max(0, fenced.getKey())
         && (!mayHaveReceipt(order, fenced.getValue(), height)
-            || (trustsMembers && !mayHaveQuorumResult(order, fenced.getValue(), height)))) {
+            || (trustsMembers
+                && !(mayHaveQuorumResult(order, fenced.getValue(), height)
+                    && mayBeEndorsed(roster, order, statuses, fenced.getValue(), height))))) {
       height--;
     }
     return AbandonHeights.newBuilder()
@@ -102,6 +112,50 @@ public final class ReceiptHeights {
             view ->
                 countPossibleSigners(view, copies, (_, copy) -> findPresentResults(copy, height))
                     >= Views.getQuorum(view));
+  }
+
+  /** A domain that has not executed the height, or does not answer, counts for any result. */
+  private static boolean mayBeEndorsed(
+      Roster roster,
+      UncertifiedOrder order,
+      Map<Integer, HostStatus> statuses,
+      Map<Member, ReplicaStatus> copies,
+      long height) {
+    View view = order.viewsByHeight().getOrDefault(height, order.currentView());
+    long dissentingDomainCount =
+        statuses.entrySet().stream()
+            .filter(entry -> roster.isActiveHost(entry.getKey()))
+            .filter(
+                entry ->
+                    contradictsQuorum(entry.getValue().getEndorserResults(), view, copies, height))
+            .map(entry -> roster.getDomainOf(entry.getKey()))
+            .distinct()
+            .count();
+    return !Endorsements.isRequired(Limits.PROTOCOL_VERSION_3, roster, Views.getQuorum(view))
+        || roster.getActiveDomains().size() - dissentingDomainCount
+            >= Endorsements.getRequiredDomainCount(roster);
+  }
+
+  /**
+   * An endorser executes nothing after a root that differs, so its last result stands for later
+   * heights.
+   */
+  private static boolean contradictsQuorum(
+      EndorserResults results, View view, Map<Member, ReplicaStatus> copies, long height) {
+    long index = Math.min(height - results.getFirstHeight(), results.getResultDigestsCount() - 1L);
+    if (index < 0) {
+      return false;
+    }
+    ByteString digest = results.getResultDigests((int) index);
+    long differingCount =
+        view.getMembersList().stream()
+            .map(copies::get)
+            .filter(Objects::nonNull)
+            .flatMap(copy -> findPresentResults(copy, results.getFirstHeight() + index).stream())
+            .filter(digests -> !digests.isEmpty() && !digests.contains(digest))
+            .count();
+    return differingCount
+        > Math.max(view.getReplicaCount(), view.getMembersCount()) - Views.getQuorum(view);
   }
 
   /** A vacancy, or a member whose results are unknown, counts for any result. */

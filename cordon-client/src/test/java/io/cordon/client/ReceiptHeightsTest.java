@@ -2,8 +2,12 @@ package io.cordon.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import io.cordon.fixtures.TestCluster;
+import io.cordon.protocol.Roster;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.proto.AbandonHeights;
+import io.cordon.protocol.proto.EndorserResults;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.ReplicaStatus;
@@ -17,6 +21,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class ReceiptHeightsTest {
   private static final long HEAD_HEIGHT = 3;
+  private static final Roster ROSTER =
+      TestCluster.newBuilder().setDomains(7, 1).build().getRoster();
 
   /**
    * Each word is one member's results from height 1. It is faulted after them; "?" is no answer.
@@ -112,6 +118,50 @@ class ReceiptHeightsTest {
     assertThat(findFirstAbandonedHeight(copy)).isEqualTo(expectedFirstHeight);
   }
 
+  /**
+   * The only member has the results "abc". Each word is one of six endorsers' results from height
+   * 1; "!" is an execution without a result, and "?" is no answer.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "aw ax ay az ? ?, 2",
+    "a! a! a! a! ? ?, 2",
+    "ax ay az ? ? ?, 4",
+    "a a a a a a, 4",
+    "ax ay abz abc abc abc, 4",
+    "ax ay abz abw abc abc, 3",
+    "axc axc axc axc axc axc, 4"
+  })
+  void aHeightThatTooFewEndorsersCanReproduceIsDiscardedOnlyOnTrust(
+      String results, long expectedFirstHeight) {
+    ReplicaStatus.Builder copy =
+        ReplicaStatus.newBuilder()
+            .setFirstOriginalHeight(1)
+            .setFence(SigningFence.getDefaultInstance())
+            .setExecutedHeight(HEAD_HEIGHT);
+    "abc".chars().forEach(result -> copy.addResultDigests(Digests.encodeLong(result)));
+    Map<Integer, HostStatus> statuses = new HashMap<>();
+    statuses.put(0, HostStatus.newBuilder().addReplicas(copy).build());
+    for (String word : results.replace(" ?", "").split(" ")) {
+      EndorserResults.Builder endorser = EndorserResults.newBuilder().setFirstHeight(1);
+      word.chars()
+          .forEach(
+              result ->
+                  endorser.addResultDigests(
+                      result == '!' ? ByteString.EMPTY : Digests.encodeLong(result)));
+      statuses.put(statuses.size(), HostStatus.newBuilder().setEndorserResults(endorser).build());
+    }
+    View view =
+        View.newBuilder().setReplicaCount(1).addMembers(Member.getDefaultInstance()).build();
+
+    assertThat(planAbandonment(view, statuses).getFirstHeight()).isEqualTo(HEAD_HEIGHT + 1);
+    assertThat(
+            ReceiptHeights.planAbandonment(
+                    ROSTER, createOrder(view), statuses, /* trustsMembers= */ true)
+                .getFirstHeight())
+        .isEqualTo(expectedFirstHeight);
+  }
+
   private static long findFirstAbandonedHeight(ReplicaStatus.Builder onlyCopy) {
     View view =
         View.newBuilder().setReplicaCount(1).addMembers(Member.getDefaultInstance()).build();
@@ -120,8 +170,11 @@ class ReceiptHeightsTest {
   }
 
   private static AbandonHeights planAbandonment(View view, Map<Integer, HostStatus> statuses) {
-    UncertifiedOrder order =
-        new UncertifiedOrder(view, HEAD_HEIGHT, Map.of(1L, view, 2L, view, 3L, view));
-    return ReceiptHeights.planAbandonment(order, statuses, /* trustsMembers= */ false);
+    return ReceiptHeights.planAbandonment(
+        ROSTER, createOrder(view), statuses, /* trustsMembers= */ false);
+  }
+
+  private static UncertifiedOrder createOrder(View view) {
+    return new UncertifiedOrder(view, HEAD_HEIGHT, Map.of(1L, view, 2L, view, 3L, view));
   }
 }

@@ -14,7 +14,6 @@ import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.Evidence;
 import io.cordon.protocol.proto.EvidenceQuery;
 import io.cordon.protocol.proto.EvidenceRequest;
-import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.ManagerMessage;
 import io.cordon.protocol.proto.RefusalReason;
 import io.cordon.protocol.proto.Role;
@@ -85,7 +84,8 @@ final class DataQueries {
       replier.accept(refusal);
     } else if (request.hasFailedObject()) {
       replier.accept(
-          ManagerMessage.newBuilder().setHostStatus(prepareRecovery(request.getFailedObject())));
+          ManagerMessage.newBuilder()
+              .setHostStatus(replicas.prepareRecovery(request.getFailedObject())));
     } else if (request.hasOfferedObject()) {
       replier.accept(
           ManagerMessage.newBuilder()
@@ -104,10 +104,6 @@ final class DataQueries {
           createRefusal(
               RefusalReason.REFUSAL_REASON_NOT_FOUND, "the host does not have that checkpoint"));
     }
-  }
-
-  private HostStatus prepareRecovery(int object) {
-    return HostStatus.newBuilder().addAllReplicas(replicas.prepareRecovery(object)).build();
   }
 
   private record Credentials(

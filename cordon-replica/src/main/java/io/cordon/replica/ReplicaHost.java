@@ -16,6 +16,7 @@ import io.cordon.protocol.proto.ClusterUpdate;
 import io.cordon.protocol.proto.ExecutionConfig;
 import io.cordon.protocol.proto.HeaderReference;
 import io.cordon.protocol.proto.HeaderSignature;
+import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.ManagerMessage;
 import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.OrderStatus;
@@ -291,8 +292,11 @@ public final class ReplicaHost {
   }
 
   /** Fences the host's member of {@code object} if that has failed, and returns its results. */
-  public List<ReplicaStatus> prepareRecovery(int object) {
-    return replicas.getCopies(object).stream().map(Replica::prepareRecovery).toList();
+  public HostStatus prepareRecovery(int object) {
+    HostStatus.Builder status = HostStatus.newBuilder();
+    replicas.getCopies(object).forEach(copy -> status.addReplicas(copy.prepareRecovery()));
+    endorser.findResults(object).ifPresent(status::setEndorserResults);
+    return status.build();
   }
 
   public List<ReplicaStatus> getStatuses() {

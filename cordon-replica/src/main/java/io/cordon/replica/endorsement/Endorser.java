@@ -5,6 +5,7 @@ import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.ClusterUpdate;
+import io.cordon.protocol.proto.EndorserResults;
 import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.GroupUpdate;
 import io.cordon.protocol.proto.Member;
@@ -72,6 +73,10 @@ public final class Endorser {
   /** Returns whether one of {@code host} and this host endorses an object of the other. */
   public boolean isExpectedSender(int host) {
     return host >= 0 && expectedSenders.get(host);
+  }
+
+  public Optional<EndorserResults> findResults(int object) {
+    return Optional.ofNullable(objects.get(object)).map(ObjectEndorser::createResults);
   }
 
   public void applyUpdate(ClusterUpdate update) {

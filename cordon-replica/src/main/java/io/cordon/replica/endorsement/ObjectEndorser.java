@@ -10,6 +10,7 @@ import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.proto.Batch;
+import io.cordon.protocol.proto.EndorserResults;
 import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.GroupUpdate;
 import io.cordon.protocol.proto.Member;
@@ -80,6 +81,7 @@ final class ObjectEndorser {
   private boolean followed;
 
   private @Nullable Task task;
+  private long attemptedHeight;
   private long nextExecutionMs = Long.MIN_VALUE;
   private long lastRequestMs;
   private long lastQueryMs = Long.MIN_VALUE / 2;
@@ -164,6 +166,10 @@ final class ObjectEndorser {
 
   void sendOffers() {
     batches.sendOffers(group);
+  }
+
+  EndorserResults createResults() {
+    return chain.createResults(attemptedHeight);
   }
 
   boolean isIdle() {
@@ -273,6 +279,7 @@ final class ObjectEndorser {
     boolean abandoned = chain.isAbandoned(entry.getHeight());
     Task started = new Task(entry.getHeight(), abandoned, root, proofKey.domain());
     task = started;
+    attemptedHeight = entry.getHeight();
     context.environment.<Outcome>compute(
         () -> {
           try {

@@ -2,9 +2,11 @@ package io.cordon.replica.endorsement;
 
 import com.google.protobuf.ByteString;
 import io.cordon.protocol.proto.Checkpoint;
+import io.cordon.protocol.proto.EndorserResults;
 import io.cordon.protocol.proto.GroupUpdate;
 import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.ResultHeader;
+import io.cordon.replica.store.SignedResults;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -86,6 +88,19 @@ final class TrustedChain {
 
   @Nullable ResultHeader findHeader(long height) {
     return headers.get(height);
+  }
+
+  /** {@code attemptedHeight} is that of the latest execution, with or without a result. */
+  EndorserResults createResults(long attemptedHeight) {
+    long height = certifiedRoots.isEmpty() ? 1 : certifiedRoots.lastKey() + 1;
+    EndorserResults.Builder results = EndorserResults.newBuilder().setFirstHeight(height);
+    for (; headers.get(height) instanceof ResultHeader header; height++) {
+      results.addResultDigests(SignedResults.hashHeader(header));
+    }
+    if (height == attemptedHeight) {
+      results.addResultDigests(ByteString.EMPTY);
+    }
+    return results.build();
   }
 
   /** Returns the certified or computed state root at {@code height}, or null. */

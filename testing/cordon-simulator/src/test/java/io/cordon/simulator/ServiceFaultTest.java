@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.cordon.client.ReceiptHeights;
 import io.cordon.client.UncertifiedOrder;
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.SimulatedHost;
+import io.cordon.fixtures.SimulatedNetwork;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.node.Node;
 import io.cordon.protocol.Limits;
@@ -24,8 +24,10 @@ import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.OperatorAction;
 import io.cordon.protocol.proto.OrderHead;
 import io.cordon.protocol.proto.Parameters;
+import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.proto.Role;
 import io.cordon.protocol.proto.View;
+import io.cordon.protocol.runtime.Channel;
 import io.cordon.replica.RequestSummary;
 import io.cordon.simulator.faults.FaultyServices;
 import java.util.List;
@@ -280,20 +282,28 @@ class ServiceFaultTest {
         });
   }
 
-  @Test
-  void trustedFormerMembersEndAFailureThatAnEarlierAbandonmentKept() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void trustedFormerMembersEndAFailureThatAnEarlierAbandonmentKept(boolean dropsJoins) {
+    SimulatedNetwork.Filter joinFilter =
+        (_, _, channel, message) ->
+            !dropsJoins
+                || channel != Channel.SUBMISSION
+                || Messages.parseTrusted(Payload.parser(), message).getJoinsCount() == 0;
     FailureCaseTest.runUnderLoad(
         simulation,
         _ -> {
           long divergentHeight = injectDivergence();
           simulation.runForMs(20_000);
           View view = simulation.getClusterState().getGroup(0).getView();
+          simulation.cluster.getNetwork().addFilter(joinFilter);
           submitAbandonment(
               prepareChange(view).toBuilder()
                   .setFirstHeight(simulation.getClusterState().getHead(0).getHeight())
                   .build());
           simulation.runForMs(20_000);
           assertThat(simulation.getClusterState().getGroup(0).getView().getMembersList())
+              .matches(members -> !dropsJoins || members.isEmpty())
               .doesNotContainAnyElementsOf(view.getMembersList());
 
           queryMembers(view);
@@ -303,21 +313,27 @@ class ServiceFaultTest {
           statuses.remove(view.getMembers(0).getHost());
           endDivergence(
               planAbandonment(head, statuses, /* trustsMembers= */ true), divergentHeight);
+          simulation.cluster.getNetwork().removeFilter(joinFilter);
         });
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "A recovery keeps a height that q members signed and no endorser can reproduce",
-      messagePattern = "to be less than or equal to")
   void aRecoveryDiscardsAResultThatNoEndorserReproduces() {
     simulation = createSimulation(Limits.DEFAULT_PARAMETERS.toBuilder(), 4, 1);
     FailureCaseTest.runUnderLoad(
         simulation,
         _ -> {
           long divergentHeight = injectDivergence();
+          simulation.runForMs(20_000);
+          List<Integer> hosts = List.of(0, 1, 2, 3);
+          queryHosts(hosts);
+          OrderHead head = simulation.getClusterState().getHead(0);
+          Map<Integer, HostStatus> statuses = queryHosts(hosts);
+
+          assertThat(planAbandonment(head, statuses, /* trustsMembers= */ false).getFirstHeight())
+              .isGreaterThan(divergentHeight);
           endDivergence(
-              prepareChange(simulation.getClusterState().getGroup(0).getView()), divergentHeight);
+              planAbandonment(head, statuses, /* trustsMembers= */ true), divergentHeight);
         });
   }
 
@@ -383,7 +399,8 @@ class ServiceFaultTest {
       OrderHead head, Map<Integer, HostStatus> statuses, boolean trustsMembers) {
     UncertifiedOrder order =
         UncertifiedOrder.verifyOrder(head, simulation.monitor.getLog().getRecords(), statuses);
-    return ReceiptHeights.planAbandonment(order, statuses, trustsMembers);
+    return ReceiptHeights.planAbandonment(
+        simulation.getClusterState().getRoster(), order, statuses, trustsMembers);
   }
 
   private AbandonHeights prepareChangeAndEndFault() {
@@ -434,19 +451,22 @@ class ServiceFaultTest {
   }
 
   private Map<Integer, HostStatus> queryMembers(View view) {
+    return queryHosts(view.getMembersList().stream().map(Member::getHost).toList());
+  }
+
+  private Map<Integer, HostStatus> queryHosts(List<Integer> hosts) {
     Map<Integer, HostStatus> statuses = new TreeMap<>();
-    for (Member member : view.getMembersList()) {
+    for (int host : hosts) {
       simulation
           .cluster
           .getNetwork()
           .connectClient(
-              member.getHost(),
+              host,
               reply ->
                   statuses.put(
-                      member.getHost(),
-                      Messages.parseTrusted(ManagerMessage.parser(), reply).getHostStatus()),
+                      host, Messages.parseTrusted(ManagerMessage.parser(), reply).getHostStatus()),
               () -> {})
-          .sendToHost(signQuery(member.getHost(), view.getObject()).toByteString());
+          .sendToHost(signQuery(host, 0).toByteString());
     }
     simulation.runForMs(250);
     return statuses;
