@@ -12,13 +12,16 @@ import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Checks that more than f domains vouch for a receipt's header. It is thread-safe. */
+/** Checks that enough domains vouch for a receipt's header. It is thread-safe. */
 final class EndorsementVerifier {
   private static final int MAX_CACHED_HEADERS = 4096;
 
   /** The endorsements that complete {@code signatures} in the membership of {@code epoch}. */
   private record Selection(
-      long epoch, List<HeaderSignature> signatures, List<HeaderSignature> endorsements) {}
+      long epoch,
+      int domainCount,
+      List<HeaderSignature> signatures,
+      List<HeaderSignature> endorsements) {}
 
   private final ResultHeaders resultHeaders;
 
@@ -30,20 +33,21 @@ final class EndorsementVerifier {
   }
 
   /**
-   * Returns the elements of {@code offered} that complete exactly f + 1 domains, or null if too few
-   * are valid. The signatures of {@code receipt} must be verified. Verifies one endorsement per
-   * domain.
+   * Returns the elements of {@code offered} that complete exactly {@code domainCount} domains, or
+   * null if too few are valid. The signatures of {@code receipt} must be verified. Verifies one
+   * endorsement per domain.
    */
   @Nullable List<HeaderSignature> selectEndorsements(
-      Roster roster, Receipt receipt, List<HeaderSignature> offered) {
+      Roster roster, Receipt receipt, List<HeaderSignature> offered, int domainCount) {
     ResultHeader header = receipt.getHeader();
     if (endorsedHeaders.get(header) instanceof Selection cached
         && cached.epoch() == roster.getEpoch()
+        && cached.domainCount() == domainCount
         && cached.signatures().equals(receipt.getSignaturesList())) {
       return cached.endorsements();
     }
     BitSet triedDomains = Endorsements.collectDomains(roster, receipt.getSignaturesList());
-    int requiredCount = roster.getMaxFaulty() + 1 - triedDomains.cardinality();
+    int requiredCount = domainCount - triedDomains.cardinality();
     List<HeaderSignature> selected = new ArrayList<>();
     for (HeaderSignature signature : offered) {
       if (selected.size() < requiredCount
@@ -59,7 +63,8 @@ final class EndorsementVerifier {
       return null;
     }
     endorsedHeaders.put(
-        header, new Selection(roster.getEpoch(), receipt.getSignaturesList(), selected));
+        header,
+        new Selection(roster.getEpoch(), domainCount, receipt.getSignaturesList(), selected));
     return selected;
   }
 }

@@ -155,7 +155,11 @@ public final class ReceiptRecords {
     }
     Receipt endorsed =
         verifier.attachEndorsements(
-            minimal, receipt.getEndorsementsList(), roster, Limits.PROTOCOL_VERSION_3);
+            minimal,
+            receipt.getEndorsementsList(),
+            roster,
+            Limits.PROTOCOL_VERSION_3,
+            roster.getMaxFaulty() + 1);
     if (endorsed == null) {
       throw new InvalidMessageException(
           "receipt has too few valid endorsements, expected %d domains with its signers",

@@ -97,20 +97,30 @@ public final class ReceiptVerifier {
   }
 
   /**
-   * Returns {@code verified}, a result of {@link #verifyReceipt}, with exactly those of {@code
-   * offeredEndorsements} that {@code protocolVersion} requires, or null if too few are valid.
+   * Returns {@code verified}, a result of {@link #verifyReceipt}, with those of {@code
+   * offeredEndorsements} that a record needs under {@code protocolVersion}: none, or those that
+   * complete exactly f + 1 domains. Returns null if too few are valid.
+   *
+   * @param domainCount the domains that must vouch if endorsements are required; at least f + 1
    */
   public @Nullable Receipt attachEndorsements(
       Receipt verified,
       List<HeaderSignature> offeredEndorsements,
       Roster roster,
-      int protocolVersion) {
+      int protocolVersion,
+      int domainCount) {
     if (!Endorsements.isRequired(protocolVersion, roster, verified.getSignaturesCount())) {
       return verified;
     }
     List<HeaderSignature> selected =
-        endorsements.selectEndorsements(roster, verified, offeredEndorsements);
-    return selected == null ? null : verified.toBuilder().addAllEndorsements(selected).build();
+        endorsements.selectEndorsements(roster, verified, offeredEndorsements, domainCount);
+    if (selected == null) {
+      return null;
+    }
+    int surplusCount = domainCount - (roster.getMaxFaulty() + 1);
+    return verified.toBuilder()
+        .addAllEndorsements(selected.subList(0, selected.size() - surplusCount))
+        .build();
   }
 
   private View findCurrentView(ResultHeader header, long sendTimeMs, CertifiedViews certified)

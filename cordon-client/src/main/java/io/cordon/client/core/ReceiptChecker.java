@@ -2,6 +2,7 @@ package io.cordon.client.core;
 
 import io.cordon.client.ReceiptVerifier;
 import io.cordon.client.VerifiedState;
+import io.cordon.protocol.Endorsements;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.crypto.Digests;
@@ -76,9 +77,14 @@ final class ReceiptChecker {
             }
             Receipt endorsed =
                 verifier.attachEndorsements(
-                    verified, receipt.getEndorsementsList(), state.getRoster(), protocolVersion);
+                    verified,
+                    receipt.getEndorsementsList(),
+                    state.getRoster(),
+                    protocolVersion,
+                    Endorsements.getRequiredDomainCount(state.getRoster()));
             return endorsed == null
-                ? new Verification(verified, "invalid receipt: at most f domains vouch for it")
+                ? new Verification(
+                    verified, "invalid receipt: fewer than f + 2 domains vouch for it")
                 : new Verification(endorsed, "");
           } catch (InvalidMessageException e) {
             return new Verification(null, "invalid receipt: " + e.getMessage());
