@@ -2,6 +2,7 @@ package io.cordon.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cordon.protocol.Limits;
 import com.google.protobuf.ByteString;
 import io.cordon.fixtures.SimulatedCluster;
 import io.cordon.fixtures.TestCluster;
@@ -14,7 +15,7 @@ import org.junit.jupiter.api.Test;
 
 class SubmissionBufferTest {
   private static final int INTERVAL_MS = 10;
-  private static final int FORMER_MEMBER_ID = 99;
+  private static final int FORMER_MEMBER_ID = Limits.MAX_OBJECTS + 99;
 
   private final SimulatedCluster cluster =
       new SimulatedCluster(TestCluster.newBuilder().build(), 1);
