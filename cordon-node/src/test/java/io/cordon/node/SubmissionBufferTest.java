@@ -2,10 +2,10 @@ package io.cordon.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cordon.protocol.Limits;
 import com.google.protobuf.ByteString;
 import io.cordon.fixtures.SimulatedCluster;
 import io.cordon.fixtures.TestCluster;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.proto.Vote;

@@ -25,7 +25,8 @@ public final class StorageRequester {
   /** On a host that is short of processor time, the last vote is more likely slow than missing. */
   private static final long SATURATED_DELAY_MS = 500;
 
-  private static final int MAX_DOUBLINGS = 4;
+  /** Takes two endorsers to every domain. */
+  private static final int MAX_DOUBLINGS = 6;
 
   private static final class Proposal {
     final Batch batch;

@@ -27,6 +27,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Fewer than a third of the domains are hostile, but they hold a group's quorum, or all of it but
@@ -146,8 +148,11 @@ class HostileQuorumTest {
     assertNoPendingRead(script);
   }
 
-  @Test
-  void writesReadBackAfterTheEndorsersThatAloneStoreAnOrderedBatchRestart() {
+  /** With {@code withholdsReports}, the correct member is not among those that delay settling. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writesReadBackAfterTheEndorsersThatAloneStoreAnOrderedBatchRestart(
+      boolean withholdsReports) {
     AttackScript script = new AttackScript("slow", 10, 4, 4, List.of(3));
     Simulation simulation = script.simulation;
     script.runSteps(
@@ -156,6 +161,18 @@ class HostileQuorumTest {
           script.compromiseDomains();
           routeClients(script, /* toCorrectHosts= */ false);
           simulation.runForMs(4_000);
+          simulation
+              .cluster
+              .getNetwork()
+              .addFilter(
+                  (sender, _, channel, message) ->
+                      !withholdsReports
+                          || channel != Channel.SUBMISSION
+                          || script.isCorrectHost(sender)
+                          || Messages.parseTrusted(Payload.parser(), message)
+                                  .getCheckpointReportsCount()
+                              == 0);
+          simulation.runForMs(2_500);
           withholdBatches(script, List.of());
           // The endorsers get no proof, and learn of the order only after the batch has expired.
           SimulatedNetwork.Filter endorserFilter =
