@@ -40,7 +40,9 @@ Only where a group has q ≤ f, under protocol version 3:
 - The largest record at 40 domains grows from 3,974 to 6,215 bytes, so the documented bound of 4,096 no longer holds there.
 - Clients, gateways and verifiers of 0.2.0 reject the new certificates. Otherwise those clients would have gone on storing receipts that are indistinguishable from forgeries.
 
-## The two related cases that stay open
+## Two related cases
+
+Both were narrowed later: the [lost disk](bug-only-correct-signer.md) and the [withheld batch](bug-withheld-batch.md).
 
 Requiring f + 2 domains, a trial change of five lines, made `HostileQuorumTest.writesReadBackAfterTheOnlyCorrectSignerLosesItsDisk` pass. It was not kept or tested further:
 it extends the costs of endorsements to every group with q = f + 1, and needs an exception for a single domain.

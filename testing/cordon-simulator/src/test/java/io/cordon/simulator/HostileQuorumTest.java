@@ -131,7 +131,18 @@ class HostileQuorumTest {
 
   @Test
   void writesReadBackAfterACapturedGroupWithholdsABatchFromEveryCorrectHost() {
-    AttackScript script = new AttackScript("slow", 10, 1, 4, List.of(3));
+    assertWritesReadBackAfterWithholding(new AttackScript("slow", 10, 1, 4, List.of(3)));
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "The votes of all n members order a batch without a storage vote",
+      messagePattern = "certified writes that do not read back")
+  void writesReadBackAfterAGroupWithoutACorrectMemberWithholdsABatch() {
+    assertWritesReadBackAfterWithholding(new AttackScript("slow", 10, 1, 3, List.of(3)));
+  }
+
+  private static void assertWritesReadBackAfterWithholding(AttackScript script) {
 
     script.runSteps(
         () -> {
@@ -253,7 +264,7 @@ class HostileQuorumTest {
 
   @Test
   @ExpectedFailure(
-      reason = "With four hostile members of seven, a receipt has only one correct holder",
+      reason = "With q = f + 1 and f hostile members, a receipt has only one correct holder",
       messagePattern = "certified writes that do not read back")
   void writesReadBackAfterTheOnlyCorrectSignerLosesItsDisk() {
     assertWritesReadBack(createFourHostileMembersOfSeven(), 1, SimulatedHost::eraseDisk);
