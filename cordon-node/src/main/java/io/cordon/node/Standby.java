@@ -226,8 +226,7 @@ final class Standby implements LogApplication {
 
   @Nullable CertifiedState findCertifiedState(StateQuery query) {
     long commitAgeMs = environment.getMonotonicTimeMs() - lastCommitMs;
-    return certifiedStates.answerQuery(
-        query, getChain(), log.getStatus().logTimeMs() + commitAgeMs);
+    return certifiedStates.answerQuery(query, getChain(), log.estimateLogTimeMs(commitAgeMs));
   }
 
   List<ManagementRecord> readHistory(long firstSequence) {

@@ -113,6 +113,11 @@ public final class ConsensusLog {
     }
   }
 
+  /** Returns the current log time, if the last commit was applied {@code commitAgeMs} ago. */
+  public long estimateLogTimeMs(long commitAgeMs) {
+    return log.getClock().estimateLogTimeMs(getStatus().logTimeMs(), commitAgeMs);
+  }
+
   /** Takes the time of a commit from the feed, on a host that is not a standby. */
   public void observeLogTime(long logTimeMs) {
     log.getClock().observeFeedTime(logTimeMs);

@@ -155,6 +155,18 @@ public final class LogClock {
         : environment.getWallTimeMs();
   }
 
+  /**
+   * Returns the current log time, given that of a commit that was applied {@code commitAgeMs} ago.
+   * The age of a commit from before the start of this process lacks the downtime, which only this
+   * clock has counted.
+   */
+  public long estimateLogTimeMs(long commitTimeMs, long commitAgeMs) {
+    long uptimeMs = environment.getMonotonicTimeMs() - processStartMs;
+    return started && commitTimeMs < getTimeMs() - uptimeMs
+        ? getTimeMs()
+        : commitTimeMs + commitAgeMs;
+  }
+
   private static boolean isPlausibleDowntime(long downtimeMs) {
     return downtimeMs >= -COMMIT_DELAY_MS && downtimeMs <= Limits.MAX_CLOCK_STEP_MS;
   }
