@@ -1,5 +1,7 @@
 package io.cordon.cli;
 
+import io.cordon.protocol.proto.ResultStatus;
+import org.junit.jupiter.params.provider.CsvSource;
 import static io.cordon.protocol.proto.ResultStatus.RESULT_STATUS_BUDGET_EXCEEDED;
 import static io.cordon.protocol.proto.ResultStatus.RESULT_STATUS_EXECUTED;
 import static io.cordon.protocol.proto.ResultStatus.RESULT_STATUS_SERVICE_FAILED;
@@ -253,11 +255,29 @@ class ServiceContainmentTest {
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "the calls that fill a library's cache count towards a request's depth limit",
-      messagePattern = "status with an empty cache")
   void aCacheDoesNotChangeWhetherARequestReachesTheDepthLimit() throws IOException {
     assertCacheDoesNotChangeStatus(/* depthPerByte= */ 20_000);
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "filling a cache beyond the margin of a limit looks like an infinite recursion",
+      messagePattern = "status with an empty cache")
+  void aCacheDeeperThanTheMarginDoesNotChangeARequest() throws IOException {
+    assertCacheDoesNotChangeStatus(/* depthPerByte= */ 25_000);
+  }
+
+  /** The loop has 1,000,000 iterations for each byte of the payload. */
+  @ParameterizedTest
+  @CsvSource({"12345678, RESULT_STATUS_EXECUTED", "123456789, RESULT_STATUS_BUDGET_EXCEEDED"})
+  void aCacheDoesNotChangeWhetherARequestReachesTheStepLimit(String payload, ResultStatus status)
+      throws IOException {
+    installJar(
+        "if (cache == null) cache = new byte[1_000_000]; for (int i = 0; i < name.length * 1_000_000; i++) {}",
+        "static byte[] cache;");
+    Result withEmptyCache = executeRequest(1, payload);
+    assertThat(withEmptyCache.getStatus()).isEqualTo(status);
+    assertThat(executeRequest(1, payload)).isEqualTo(withEmptyCache);
   }
 
   @ParameterizedTest

@@ -49,6 +49,7 @@ final class ServiceCall implements ServiceContext {
   private final NavigableMap<KeyHash, Entry> reads = new TreeMap<>();
   private final NavigableMap<KeyHash, Entry> writes = new TreeMap<>();
   private long usedUnits;
+  private boolean repeated;
   private @Nullable Throwable failure;
   private @Nullable Throwable thrownByService;
 
@@ -73,7 +74,7 @@ final class ServiceCall implements ServiceContext {
    */
   Result.Builder invokeService(Service service, ByteString payload) {
     try {
-      byte[] output = service.execute(this, payload.toByteArray());
+      byte[] output = executeService(service, payload);
       checkSize("result", output.length, Limits.MAX_RESULT_PAYLOAD_BYTES);
       if (failure == null) {
         writes.forEach(state::putEntry);
@@ -93,11 +94,31 @@ final class ServiceCall implements ServiceContext {
       // How far the service got depends on the JVM, and must not affect the rest of the batch.
       usedUnits = ExecutionLimits.MAX_REQUEST_UNITS;
     }
+    if (repeated && thrownByService instanceof CachingService.LimitViolation) {
+      // Every host has made both attempts, so the batch pays for both.
+      usedUnits *= 2;
+    }
     return Result.newBuilder()
         .setStatus(
             failure instanceof BudgetExceededException
                 ? ResultStatus.RESULT_STATUS_BUDGET_EXCEEDED
                 : ResultStatus.RESULT_STATUS_SERVICE_FAILED);
+  }
+
+  private byte[] executeService(Service service, ByteString payload) {
+    if (service instanceof CachingService cachingService) {
+      try {
+        return cachingService.executeFirstAttempt(this, payload.toByteArray());
+      } catch (CachingService.DiscardedAttemptException _) {
+        reads.clear();
+        writes.clear();
+        usedUnits = 0;
+        // Beyond the limit, the attempt can also have read a key that a valid proof lacks.
+        failure = null;
+        repeated = true;
+      }
+    }
+    return service.execute(this, payload.toByteArray());
   }
 
   Collection<Entry> listWrites() {
@@ -110,7 +131,7 @@ final class ServiceCall implements ServiceContext {
         .map(ServiceFailures::describeFailure);
   }
 
-  /** Can exceed the request's budget by the access that crossed it. */
+  /** Can exceed the request's budget by the access that crossed it, and by a second attempt. */
   long getUsedUnits() {
     return usedUnits;
   }

@@ -1,5 +1,6 @@
 package io.cordon.manager.containment;
 
+import io.cordon.execution.CachingService;
 import com.sun.management.ThreadMXBean;
 import io.cordon.execution.ServiceFailures;
 import java.lang.management.ManagementFactory;
@@ -12,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * Measures one call into a service jar, whose instrumented classes call the static methods.
  *
  * <p>A <em>step</em> is a method entry, a backward jump, a switch, an element of a stream or an
- * array element that is allocated. Steps and call depth depend on the bytecode alone, so exceeding
- * them is a result. Allocated bytes and stack bytes depend on the JVM, so exceeding them is a
+ * array element that is allocated. Once the jar's caches are filled, steps and call depth depend on
+ * the bytecode alone, so exceeding them is a result; see {@link CachingService}. Allocated bytes and stack bytes depend on the JVM, so exceeding them is a
  * failure of this host.
  */
 public final class CallMeter {
@@ -28,6 +29,9 @@ public final class CallMeter {
 
   private static final long MAX_ALLOCATED_BYTES =
       Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 4);
+
+  /** A first attempt may exceed each limit by this part of it, to fill caches. */
+  private static final int MARGIN_DIVISOR = 4;
 
   /**
    * Each {@code finally} block of a recursion can get a limit's error, with a trace of 1,024
@@ -46,6 +50,8 @@ public final class CallMeter {
   private final Deque<SuspendedCaller> suspendedCallers = new ArrayDeque<>();
 
   private final ClassFailures classFailures;
+  private final boolean isFirstAttempt;
+  private boolean discarded;
   private long startAllocatedBytes = THREADS.getCurrentThreadAllocatedBytes();
   private long remainingSteps = MAX_STEPS;
   private int depth;
@@ -54,21 +60,27 @@ public final class CallMeter {
   private long limitErrorCount;
   private @Nullable Error hostFailure;
 
-  private CallMeter(ClassFailures classFailures) {
+  private CallMeter(ClassFailures classFailures, boolean isFirstAttempt) {
+    this.isFirstAttempt = isFirstAttempt;
     this.classFailures = classFailures;
   }
 
   /** Runs {@code call}. An exceeded limit is thrown even if the service has caught it. */
   static <T, X extends Throwable> T meterCall(
-      ClassFailures classFailures, ScopedValue.CallableOp<T, X> call) throws X {
-    CallMeter meter = new CallMeter(classFailures);
+      ClassFailures classFailures, boolean isFirstAttempt, ScopedValue.CallableOp<T, X> call) throws X {
+    CallMeter meter = new CallMeter(classFailures, isFirstAttempt);
     try {
       T result = ScopedValue.where(CURRENT, meter).call(call);
       meter.checkLimits();
       return result;
     } finally {
+      meter.checkNotDiscarded();
       meter.checkHostFailure();
     }
+  }
+
+  static long addMargin(long limit) {
+    return limit + limit / MARGIN_DIVISOR;
   }
 
   /** Runs work of the manager without charging its allocations to the current call. */
@@ -100,7 +112,7 @@ public final class CallMeter {
       return 0;
     }
     CallMeter meter = CURRENT.get();
-    meter.depthExceeded |= meter.depth >= MAX_DEPTH;
+    meter.depthExceeded |= meter.depth >= MAX_DEPTH && !meter.tryUseMargin(meter.depth + 1L, MAX_DEPTH);
     meter.addSteps(1);
     return ++meter.depth;
   }
@@ -196,7 +208,7 @@ public final class CallMeter {
   private void addSteps(int stepCount) {
     remainingSteps -= Math.max(0, stepCount);
     if (++callCount % CALLS_PER_ALLOCATION_CHECK == 0
-        && THREADS.getCurrentThreadAllocatedBytes() - startAllocatedBytes > MAX_ALLOCATED_BYTES) {
+        && THREADS.getCurrentThreadAllocatedBytes() - startAllocatedBytes > (discarded ? addMargin(MAX_ALLOCATED_BYTES) : MAX_ALLOCATED_BYTES)) {
       hostFailure =
           new OutOfMemoryError("one call allocated more than " + MAX_ALLOCATED_BYTES + " bytes");
     }
@@ -208,8 +220,26 @@ public final class CallMeter {
     if (depthExceeded) {
       throw new DepthLimitError();
     }
-    if (remainingSteps < 0) {
+    if (remainingSteps < 0 && !tryUseMargin(MAX_STEPS - remainingSteps, MAX_STEPS)) {
       throw new StepLimitError();
+    }
+  }
+
+  /**
+   * Discards a first attempt whose {@code count} exceeds {@code limit}, and returns whether it may
+   * continue. An initializer cannot run again, so it has no margin.
+   */
+  private boolean tryUseMargin(long count, long limit) {
+    if (!isFirstAttempt || !suspendedCallers.isEmpty()) {
+      return false;
+    }
+    discarded = true;
+    return count <= addMargin(limit);
+  }
+
+  private void checkNotDiscarded() {
+    if (discarded) {
+      throw new CachingService.DiscardedAttemptException();
     }
   }
 

@@ -1,5 +1,6 @@
 package io.cordon.manager.containment;
 
+import io.cordon.execution.CachingService;
 import io.cordon.api.BudgetExceededException;
 import io.cordon.api.Service;
 import io.cordon.api.ServiceContext;
@@ -7,7 +8,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 
 /** Runs the instrumented service of a jar under a {@link CallMeter}. */
-public final class MeteredService implements Service {
+public final class MeteredService implements CachingService {
   private final ClassFailures classFailures = new ClassFailures();
   private final ClassLoader loader;
   private final int containmentVersion;
@@ -26,6 +27,13 @@ public final class MeteredService implements Service {
   @Override
   public String getName() {
     return name;
+  }
+
+  @Override
+  public byte[] executeFirstAttempt(ServiceContext context, byte[] payload) {
+    return containmentVersion == 0
+        ? execute(context, payload)
+        : callJar(/* isFirstAttempt= */ true, () -> service.execute(context, payload));
   }
 
   @Override
@@ -69,12 +77,16 @@ public final class MeteredService implements Service {
   }
 
   private <T, X extends Throwable> T callJar(ScopedValue.CallableOp<T, X> call) throws X {
+    return callJar(/* isFirstAttempt= */ false, call);
+  }
+
+  private <T, X extends Throwable> T callJar(boolean isFirstAttempt, ScopedValue.CallableOp<T, X> call) throws X {
     try {
       // Under version 0 a stack overflow is a result, so the stack must keep its default size.
       return containmentVersion == 0
-          ? CallMeter.meterCall(classFailures, call)
+          ? CallMeter.meterCall(classFailures, isFirstAttempt, call)
           : ServiceThreads.<T, X>runCall(
-              () -> CallMeter.<T, X>meterCall(classFailures, () -> isolateCall(call)));
+              () -> CallMeter.<T, X>meterCall(classFailures, isFirstAttempt, () -> isolateCall(call)));
     } catch (NoClassDefFoundError e) {
       if (classFailures.findJarDefect(e) instanceof String defect) {
         throw new MissingClassException(defect, e);

@@ -1,5 +1,6 @@
 package io.cordon.manager.containment;
 
+import io.cordon.execution.CachingService;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ServiceThreads {
   /** With the JDK's interpreted frames above it, a frame of the jar was measured at about 2 KiB. */
-  private static final long STACK_BYTES = 4096L * CallMeter.MAX_DEPTH;
+  private static final long STACK_BYTES = 4096 * CallMeter.addMargin(CallMeter.MAX_DEPTH);
 
   private static final Executor EXECUTOR =
       Executors.newCachedThreadPool(
@@ -51,9 +52,12 @@ final class ServiceThreads {
         failure = thrown;
       }
       completion.release();
+      // A throw ends the thread, which frees the stack pages that a recursion has made resident.
       if (failure instanceof Error error) {
-        // Ends the thread, which frees the stack pages that a recursion has made resident.
         throw error;
+      }
+      if (failure instanceof CachingService.DiscardedAttemptException discarded) {
+        throw discarded;
       }
     }
 
