@@ -1,5 +1,6 @@
 package io.cordon.cli;
 
+import io.cordon.protocol.proto.ServiceVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.client.ClientOptions;
@@ -84,6 +85,18 @@ class ActiveCodecTest {
         assertThat(new ActiveCodec(client, catalog).getCodecs()).isEmpty();
       }
     }
+  }
+
+  /** A gateway exits on any {@link OutOfMemoryError}, and its heap is smaller than a manager's. */
+  @Test
+  void findingCodecsRunsNoInitializerOfTheService(@TempDir Path directory) throws IOException {
+    Path jar = CounterJars.buildJar(directory.resolve("v1.jar"), "1", "static { System.setProperty(\"service.initialized\", \"true\"); }");
+    ServiceVersion version = ServiceVersion.newBuilder().setName("counter").setJarDigest(ServiceJar.openJar(jar).getDigest()).build();
+    ServiceCatalog catalog = new ServiceCatalog(directory);
+
+    assertThat(catalog.findCodec(version)).isPresent();
+    assertThat(ActiveCodec.listCodecs(catalog, version)).hasSize(1);
+    assertThat(System.clearProperty("service.initialized")).isNull();
   }
 
   private void activateJar(ScriptedAuthority authority, ServiceJar jar) {

@@ -73,10 +73,7 @@ public final class ServiceCatalog implements ServiceResolver {
   }
 
   public Optional<ServiceJar> findJar(ServiceVersion version) {
-    if (!jarsByDigest.containsKey(version.getJarDigest())) {
-      scanDirectory();
-    }
-    return Optional.ofNullable(jarsByDigest.get(version.getJarDigest()))
+    return findJarByDigest(version.getJarDigest())
         .filter(
             jar ->
                 jar.findService(version.getContainmentVersion(), mayBlock.getAsBoolean())
@@ -89,7 +86,14 @@ public final class ServiceCatalog implements ServiceResolver {
         ? builtInServices
             .findService(version)
             .map(service -> ServiceCodec.loadCodec(service.getName()))
-        : findJar(version).flatMap(ServiceJar::findCodec);
+        : findJarByDigest(version.getJarDigest()).flatMap(jar -> jar.findCodec(version.getName()));
+  }
+
+  private Optional<ServiceJar> findJarByDigest(ByteString digest) {
+    if (!jarsByDigest.containsKey(digest)) {
+      scanDirectory();
+    }
+    return Optional.ofNullable(jarsByDigest.get(digest));
   }
 
   /** Returns the jars in descending order of path. */

@@ -123,15 +123,8 @@ public final class ServiceJar {
     return startServiceLoad(containmentVersion).findResult(mayBlock);
   }
 
-  public Optional<ServiceCodec> findCodec() {
-    // The service's name is the same in every version, so an existing instance comes first.
-    return Stream.concat(serviceLoads.keySet().stream(), Stream.of(CONTAINMENT_VERSION, 0))
-        .flatMap(version -> findService(version, /* mayBlock= */ true).stream())
-        .findFirst()
-        .flatMap(service -> findCodec(service.getName()));
-  }
-
-  private Optional<ServiceCodec> findCodec(String serviceName) {
+  /** Does not instantiate the service, whose initializers may need a manager's heap. */
+  public Optional<ServiceCodec> findCodec(String serviceName) {
     return startCodecLoad().findResult(/* mayBlock= */ true).orElse(List.of()).stream()
         .filter(codec -> codec.getServiceName().equals(serviceName))
         .findFirst();

@@ -92,7 +92,7 @@ public record ServiceSpec(ServiceVersion version, @Nullable ServiceJar jar) {
   public ServiceCodec getCodec() {
     return jar == null
         ? ServiceCodec.loadCodec(version.getName())
-        : jar.findCodec()
+        : jar.findCodec(version.getName())
             .orElseThrow(
                 () ->
                     new IllegalArgumentException(
