@@ -183,7 +183,7 @@ class OperationsIT {
   @Test
   void anObjectWithAFailedServiceIsRecoveredWithItsCertifiedWrites() throws Exception {
     firstStep =
-        "(name.length == 1 ? 1 : \"x\".repeat(50_000).replace(\"x\", \"y\".repeat(50_000)).length())";
+        "(name.length == 1 ? 1 : String.join(\"y\".repeat(50_000), new String[50_000]).length())";
     startCluster(1, 1, 1, 1, 1, 1);
     Path key = cluster.root.resolve("clients/client-0000.key");
     assertThat(cluster.sendRequest(key, REQUEST).parseJson().at("/result/value").asInt())

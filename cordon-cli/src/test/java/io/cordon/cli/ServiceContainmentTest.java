@@ -37,7 +37,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ServiceContainmentTest {
   /** The result would exceed the maximum length of a string. */
   private static final String OUT_OF_MEMORY_STATEMENT =
-      "\"x\".repeat(50_000).replace(\"x\", \"y\".repeat(50_000));";
+      "String.join(\"y\".repeat(50_000), new String[50_000]);";
 
   @TempDir Path directory;
   private Path jar;
@@ -82,7 +82,15 @@ class ServiceContainmentTest {
         "new java.util.HashMap<>(9_000_000, 1f);",
         "java.util.HashSet.newHashSet(9_000_000);",
         "new java.util.ArrayList<>().ensureCapacity(9_000_000);",
-        "new StringBuilder().setLength(9_000_000);"
+        "new StringBuilder().setLength(9_000_000);",
+        "\"x\".repeat(3_000).replace(\"x\", \"y\".repeat(3_000));",
+        "new java.util.BitSet(600_000_000);",
+        "new java.util.BitSet().set(600_000_000, true);",
+        "java.lang.reflect.Array.newInstance(byte.class, 3_000, 3_000);",
+        "java.util.Optional.of(9_000_000).map(ByteBuffer::allocate);",
+        "java.util.Optional.of(9_000_000).map(StringBuilder::new);",
+        "java.util.Optional.of(9_000_000).ifPresent(new java.util.Stack<>()::ensureCapacity);",
+        "interface Texts { static void create() { java.util.Optional.of(9_000_000).map(\"x\"::repeat); } } Texts.create();"
       })
   void elementsAreStepsFromContainmentVersion1(String statement) throws IOException {
     installJar(statement, "");
@@ -215,7 +223,7 @@ class ServiceContainmentTest {
   @Test
   void aStreamStopsAtTheAllocationLimit() throws IOException {
     installJar(
-        "java.util.stream.IntStream.range(0, 30_000).mapToObj(ByteBuffer::allocate).forEach(ByteBuffer::clear);",
+        "java.util.stream.IntStream.range(0, 85_000).mapToObj(java.math.BigInteger.ONE::shiftLeft).forEach(java.math.BigInteger::signum);",
         "");
     assertThatThrownBy(() -> executeRequest(1)).hasMessageContaining("one call allocated");
   }
@@ -224,6 +232,11 @@ class ServiceContainmentTest {
   @ExpectedFailure(
       reason = "the JDK's classes are not instrumented, so one of its calls can fill the heap",
       messagePattern = "allocated bytes")
+  void anUnlistedJdkCallStopsAtTheAllocationLimit() throws IOException {
+    assertAllocationIsLimited("String.join(\"y\".repeat(20_000), new String[20_000]);");
+  }
+
+  @Test
   void aJdkCallWithoutASizeArgumentStopsAtTheAllocationLimit() throws IOException {
     assertAllocationIsLimited("\"x\".repeat(20_000).replace(\"x\", \"y\".repeat(20_000));");
   }
@@ -314,6 +327,15 @@ class ServiceContainmentTest {
   @ExpectedFailure(
       reason = "the allocation limit, which gives no result, precedes the depth limit",
       messagePattern = "one call allocated")
+  void aRecursionThatCopiesCollectionsIsRejected() throws IOException {
+    installJar(
+        "new java.util.ArrayList<>(ITEMS); computeStep(name);",
+        "static final java.util.List<Integer> ITEMS = java.util.Collections.nCopies(4_096, 1);");
+
+    assertThat(catchThrowable(() -> executeRequest(1))).isNull();
+  }
+
+  @Test
   void aRecursionWithLargeAllocationsInsideTheJdkIsRejected() throws IOException {
     installJar(
         "String text = TEXT + name.length; computeStep(name);",
@@ -357,6 +379,23 @@ class ServiceContainmentTest {
   void aForbiddenCallThroughReflectionIsRejected(String statement) throws IOException {
     installReflectiveJar(statement);
     assertThat(executeRequest(1).getStatus()).isEqualTo(RESULT_STATUS_SERVICE_FAILED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ByteBuffer.class.getMethod(\"allocate\", int.class).invoke(null, size);",
+        "String.class.getMethod(\"repeat\", int.class).invoke(\"x\", size);",
+        "StringBuilder.class.getConstructor(int.class).newInstance(size);",
+        "LOOKUP.unreflect(String.class.getMethod(\"repeat\", int.class)).invoke(\"x\", size);",
+        "var text = (StringBuilder) LOOKUP.unreflectConstructor(StringBuilder.class.getConstructor(int.class)).invokeExact(size);",
+        "java.util.function.BiFunction<String, Integer, String> repeat = String::repeat; divide(repeat.apply(\"x\", size).length() == size ? 1 : 0);"
+      })
+  void anIndirectCallCountsItsElementsAsSteps(String statement) throws IOException {
+    installReflectiveJar("int size = Integer.parseInt(new String(name)); " + statement);
+
+    assertThat(executeRequest(1, "9").getStatus()).isEqualTo(RESULT_STATUS_EXECUTED);
+    assertThat(executeRequest(1, "9000000").getStatus()).isEqualTo(RESULT_STATUS_BUDGET_EXCEEDED);
   }
 
   private void assertCacheDoesNotChangeStatus(int depthPerByte) throws IOException {

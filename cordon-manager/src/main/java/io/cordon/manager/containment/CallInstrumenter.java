@@ -16,7 +16,7 @@ import java.util.regex.Pattern;
 
 /** Refuses, replaces or meters the calls that a jar makes to the JDK. */
 final class CallInstrumenter {
-  private static final ClassDesc JDK_CALLS = ClassDesc.of(JdkCalls.class.getName());
+  static final ClassDesc JDK_CALLS = ClassDesc.of(JdkCalls.class.getName());
   private static final ClassDesc REFLECTIVE_CALLS = ClassDesc.of(ReflectiveCalls.class.getName());
   private static final ClassDesc STRICT_MATH = ClassDesc.of(StrictMath.class.getName());
   private static final MethodTypeDesc TAKES_CALENDAR =
@@ -41,21 +41,8 @@ final class CallInstrumenter {
   private static final Pattern FLAT_MAPS =
       Pattern.compile("java/util/stream/\\w*Stream[.]flatMap.*");
 
-  /** The methods that allocate as many elements as their last int argument, or range, says. */
-  private static final Pattern SIZED_ALLOCATIONS =
-      Pattern.compile(
-          "java/(lang/String(Builder|Buffer).repeat|nio/\\w+Buffer.allocate(Direct)?|util/Arrays.copyOf(Range)?"
-              + "|util/\\w+.new\\w*Hash(Map|Set)|lang/reflect/Array.newInstance)[(].*(?<!\\[)I(Ljava/lang/Class;)?[)].*"
-              + "|java/(lang/String(Builder|Buffer)|io/(ByteArrayOutputStream|(String|CharArray)Writer)"
-              + "|util/(Array(List|Deque)|\\w*Hash(Map|Set|table)|PriorityQueue|Vector)).<init>[(]IF?[)]V");
-
-  private static final Pattern TEXT_REPETITIONS =
-      Pattern.compile(
-          "java/lang/String(.repeat[(]|(Builder|Buffer).repeat[(]Ljava/lang/CharSequence;)I[)].*");
-
-  private static final Pattern RESIZES =
-      Pattern.compile(
-          "java/(lang/String(Builder|Buffer)|util/(ArrayList|Vector)).(ensureCapacity|setLength|setSize)[(]I[)]V");
+  /** The array of a buffer already exists, and loops ask for it repeatedly. */
+  private static final Pattern RESULT_CREATORS = Pattern.compile("java/(?!nio/\\w+Buffer[.]array[(]).*");
 
   private static final Pattern HANDLE_LOOKUPS =
       Pattern.compile(
@@ -73,9 +60,7 @@ final class CallInstrumenter {
           "java/lang/System.getenv()Ljava/util/Map;",
           "readEnvironment",
           "java/lang/Runtime.availableProcessors()I",
-          "countProcessors",
-          "java/util/Collections.nCopies(ILjava/lang/Object;)Ljava/util/List;",
-          "createCopies");
+          "countProcessors");
 
   private final MethodOwners owners;
   private final int containmentVersion;
@@ -86,7 +71,7 @@ final class CallInstrumenter {
   }
 
   /** {@code superclass} is that of the calling class, as an internal name. */
-  void emitCall(CodeBuilder builder, InvokeInstruction call, String superclass) {
+  void emitCall(CodeBuilder builder, InvokeInstruction call, String superclass, int firstFreeSlot) {
     String owner = call.owner().asInternalName();
     String name = call.name().stringValue();
     String descriptor = call.type().stringValue();
@@ -97,7 +82,11 @@ final class CallInstrumenter {
       if (containmentVersion == 0) {
         builder.with(call);
       } else {
-        emitMeteredCall(builder, call, owner + "." + name, resolveMethod(owner, name, descriptor));
+        String method = resolveMethod(owner, name, descriptor);
+        if (SizedCall.findByMethod(method) instanceof SizedCall sizedCall) {
+          SizeInstrumenter.countArguments(builder, call, sizedCall, firstFreeSlot);
+        }
+        emitMeteredCall(builder, call, owner + "." + name, method);
       }
     }
   }
@@ -110,18 +99,6 @@ final class CallInstrumenter {
     if (FLAT_MAPS.matcher(target).matches()) {
       ClassDesc mapperType = call.typeSymbol().parameterType(0);
       builder.invokestatic(JDK_CALLS, "meterMapper", MethodTypeDesc.of(mapperType, mapperType));
-    } else if (TEXT_REPETITIONS.matcher(method).matches()) {
-      builder
-          .dup2()
-          .invokestatic(
-              JDK_CALLS,
-              "countRepetition",
-              MethodTypeDesc.ofDescriptor("(Ljava/lang/CharSequence;I)V"));
-    } else if (RESIZES.matcher(method).matches()) {
-      builder.dup().invokestatic(JDK_CALLS, "checkResize", call.typeSymbol());
-    } else if (SIZED_ALLOCATIONS.matcher(method).matches()) {
-      pushElementCount(builder, call);
-      ClassInstrumenter.callMeter(builder, "countSteps", "(I)V");
     }
     checkReflectiveTarget(builder, target);
     builder.with(call);
@@ -134,37 +111,29 @@ final class CallInstrumenter {
           builder,
           "checkHandle",
           "(Ljava/lang/invoke/MethodHandle;)Ljava/lang/invoke/MethodHandle;");
-    }
-  }
-
-  /** Leaves the arguments of {@code call} on the operand stack. At most one follows the size. */
-  private static void pushElementCount(CodeBuilder builder, InvokeInstruction call) {
-    boolean isSizeLast = call.typeSymbol().parameterList().getLast().equals(ConstantDescs.CD_int);
-    if (call.name().equalsString("copyOfRange")) {
-      (isSizeLast ? builder.dup2() : builder.dup_x2().pop().dup2_x1()).swap().isub();
-    } else if (isSizeLast) {
-      builder.dup();
-    } else {
-      builder.dup2().pop();
+    } else if (call.name().equalsString("clone")) {
+      SizeInstrumenter.countResult(builder, call.owner().asSymbol());
+    } else if (RESULT_CREATORS.matcher(method).matches()) {
+      SizeInstrumenter.countResult(builder, call.typeSymbol().returnType());
     }
   }
 
   /**
-   * Reflection checks its caller's access, so the call stays in the jar's class. Only its receiver
-   * is moved to the top of the operand stack, checked and moved back.
+   * Reflection checks its caller's access, so the call stays in the jar's class. The check takes
+   * copies of its operands.
    */
   private static void checkReflectiveTarget(CodeBuilder builder, String target) {
     switch (target) {
       case "java/lang/reflect/Method.invoke" ->
           callReflectiveCheck(
-                  builder.dup2_x1().pop2(),
+                  builder.dup2_x1(),
                   "checkMethod",
-                  "(Ljava/lang/reflect/Method;)Ljava/lang/reflect/Method;")
+                  "(Ljava/lang/reflect/Method;Ljava/lang/Object;[Ljava/lang/Object;)Ljava/lang/reflect/Method;")
               .dup_x2()
               .pop();
       case "java/lang/reflect/Constructor.newInstance" ->
           callReflectiveCheck(
-              builder.swap().dup_x1(), "checkTarget", "(Ljava/lang/reflect/Executable;)V");
+              builder.dup2().aconst_null().swap(), "checkTarget", "(Ljava/lang/reflect/Executable;Ljava/lang/Object;[Ljava/lang/Object;)V");
       case "java/lang/Class.newInstance" ->
           callReflectiveCheck(builder.dup(), "checkDefaultConstructor", "(Ljava/lang/Class;)V");
       default -> {}
@@ -198,6 +167,9 @@ final class CallInstrumenter {
               call.bootstrapMethod(), call.name().stringValue(), call.typeSymbol(), arguments));
     } else {
       builder.with(call);
+    }
+    if (containmentVersion > 0) {
+      SizeInstrumenter.countResult(builder, call.typeSymbol().returnType());
     }
   }
 

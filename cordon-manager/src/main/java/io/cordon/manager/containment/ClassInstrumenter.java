@@ -1,5 +1,6 @@
 package io.cordon.manager.containment;
 
+import java.lang.classfile.ClassModel;
 import io.cordon.api.Service;
 import java.io.ByteArrayInputStream;
 import java.lang.classfile.ClassFile;
@@ -35,7 +36,7 @@ import java.util.Set;
 public final class ClassInstrumenter {
   /** The classes of the manager that instrumented code refers to. */
   public static final Set<String> RUNTIME_CLASS_NAMES =
-      Set.of(CallMeter.class.getName(), JdkCalls.class.getName(), ReflectiveCalls.class.getName());
+      Set.of(CallMeter.class.getName(), JdkCalls.class.getName(), ReflectiveCalls.class.getName(), SizedCall.class.getName());
 
   private static final ClassDesc METER = ClassDesc.of(CallMeter.class.getName());
 
@@ -64,8 +65,9 @@ public final class ClassInstrumenter {
   }
 
   private byte[] transformClass(byte[] bytes) {
+    ClassModel model = classFile.parse(bytes);
     return classFile.transformClass(
-        classFile.parse(bytes),
+        containmentVersion == 0 ? model : ReferenceBridges.addBridges(classFile, model),
         ClassTransform.transformingMethods(
             (method, element) -> {
               if (element instanceof CodeAttribute code) {
@@ -102,7 +104,7 @@ public final class ClassInstrumenter {
         default -> {}
       }
       switch (element) {
-        case InvokeInstruction call -> calls.emitCall(builder, call, superclass);
+        case InvokeInstruction call -> calls.emitCall(builder, call, superclass, frame.getFirstFreeSlot());
         case InvokeDynamicInstruction call -> calls.emitDynamicCall(builder, call);
         case ExceptionCatch entry -> builder.with(frame.redirectHandler(entry));
         default -> builder.with(element);

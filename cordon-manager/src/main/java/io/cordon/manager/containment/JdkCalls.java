@@ -20,6 +20,11 @@ import org.jspecify.annotations.Nullable;
  * read the clock or the environment in class initializers, so those get constants.
  */
 public final class JdkCalls {
+  /** The step limit is then 64 Mi elements, which precedes the allocation limit. */
+  private static final int STEPS_PER_BLOCK = 128;
+
+  private static final int ELEMENTS_PER_BLOCK = 1024;
+
   private JdkCalls() {}
 
   public static long readClock() {
@@ -47,24 +52,20 @@ public final class JdkCalls {
     calendar.setTimeInMillis(0);
   }
 
-  /** The list takes no memory, but one JDK call that copies it would fill the heap. */
-  public static <T> List<T> createCopies(int copyCount, T element) {
-    CallMeter.countSteps(copyCount);
-    return Collections.nCopies(copyCount, element);
-  }
-
-  /** Precedes {@code repeat}. A string builder repeats a null {@code text} as "null". */
-  public static void countRepetition(@Nullable CharSequence text, int repeatCount) {
-    CallMeter.countDimension(repeatCount, (text == null ? "null" : text).length());
-  }
-
   /**
-   * Precedes a call that usually allocates nothing, and that loops make with a growing {@code
-   * size}. So only a size that exceeds the limit by itself is counted.
+   * Follows a call that returned a string or an array. Only whole blocks count, because the length
+   * of a short string, such as one with an identity hash, can differ between hosts.
    */
-  public static void checkResize(int size) {
-    if (size > CallMeter.MAX_STEPS) {
-      CallMeter.countSteps(size);
+  public static void countResult(@Nullable Object result) {
+    int length =
+        switch (result) {
+          case String text -> text.length();
+          case byte[] bytes -> bytes.length;
+          case char[] characters -> characters.length;
+          case null, default -> 0;
+        };
+    if (length >= ELEMENTS_PER_BLOCK) {
+      CallMeter.countSteps(length / ELEMENTS_PER_BLOCK * STEPS_PER_BLOCK);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.cordon.manager.containment;
 
+import io.cordon.execution.ServiceFailures;
 import io.cordon.execution.CachingService;
 import io.cordon.api.BudgetExceededException;
 import io.cordon.api.Service;
@@ -104,6 +105,12 @@ public final class MeteredService implements CachingService {
       return call.call();
     } catch (Throwable thrown) {
       CallMeter.recordHostFailure(thrown);
+      // A wrapped limit must cost the batch as much as any other.
+      for (Throwable cause : ServiceFailures.listCauses(thrown)) {
+        if (cause instanceof LimitViolation && cause instanceof Error limitError) {
+          throw limitError;
+        }
+      }
       throw thrown;
     } finally {
       thread.setContextClassLoader(previousLoader);

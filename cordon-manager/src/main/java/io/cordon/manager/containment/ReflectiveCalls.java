@@ -1,5 +1,7 @@
 package io.cordon.manager.containment;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
@@ -12,15 +14,18 @@ public final class ReflectiveCalls {
   private ReflectiveCalls() {}
 
   /** Precedes {@link Method#invoke}, and returns the method to invoke. */
-  public static Method checkMethod(Method method) throws NoSuchMethodException {
-    checkTarget(method);
+  public static Method checkMethod(Method method, @Nullable Object receiver, @Nullable Object @Nullable [] arguments) throws NoSuchMethodException {
+    checkTarget(method, receiver, arguments);
     return isPlatformMath(method) ? findStrictMethod(method) : method;
   }
 
   /** Precedes {@link Constructor#newInstance}. */
-  public static void checkTarget(Executable target) {
+  public static void checkTarget(Executable target, @Nullable Object receiver, @Nullable Object @Nullable [] arguments) {
     if (isForbidden(target)) {
       CallMeter.refuseCall(target.toString());
+    }
+    if (arguments != null && arguments.length == target.getParameterCount() && findSizedCall(target) instanceof SizedCall sizedCall) {
+      sizedCall.countElements(receiver, arguments);
     }
   }
 
@@ -43,28 +48,42 @@ public final class ReflectiveCalls {
       return handle;
     }
     MethodHandles.Lookup lookup = MethodHandles.lookup();
-    if (isForbidden(target)) {
-      return MethodHandles.foldArguments(
-          handle,
+    if (isForbidden(target) || findSizedCall(target) != null) {
+      MethodHandle check =
           lookup
-              .unreflect(CallMeter.class.getMethod("refuseCall", String.class))
-              .bindTo(target.toString()));
+              .unreflect(ReflectiveCalls.class.getDeclaredMethod("checkOperands", Executable.class, Object[].class))
+              .bindTo(target)
+              .asCollector(Object[].class, handle.type().parameterCount())
+              .asType(handle.type().changeReturnType(void.class));
+      return MethodHandles.foldArguments(handle, check).withVarargs(handle.isVarargsCollector());
     }
     return isPlatformMath(target) ? lookup.unreflect(findStrictMethod(target)) : handle;
   }
 
+  /** Precedes the call of a handle. {@code operands} starts with the receiver, if there is one. */
+  static void checkOperands(Executable target, Object[] operands) {
+    int receiverCount = operands.length - target.getParameterCount();
+    checkTarget(target, receiverCount == 0 ? null : operands[0], Arrays.copyOfRange(operands, receiverCount, operands.length));
+  }
+
   private static boolean isForbidden(Executable target) {
+    return describeJdkMethod(target) instanceof String method && CallInstrumenter.isForbidden(method, 1);
+  }
+
+  private static @Nullable SizedCall findSizedCall(Executable target) {
+    return describeJdkMethod(target) instanceof String method ? SizedCall.findByMethod(method) : null;
+  }
+
+  private static @Nullable String describeJdkMethod(Executable target) {
     if (!target.getDeclaringClass().getName().startsWith("java.")) {
-      return false;
+      return null;
     }
     String name = target instanceof Method ? target.getName() : "<init>";
     Class<?> returnType = target instanceof Method method ? method.getReturnType() : void.class;
-    return CallInstrumenter.isForbidden(
-        getInternalName(target.getDeclaringClass())
+    return getInternalName(target.getDeclaringClass())
             + "."
             + name
-            + MethodType.methodType(returnType, target.getParameterTypes()).descriptorString(),
-        1);
+            + MethodType.methodType(returnType, target.getParameterTypes()).descriptorString();
   }
 
   private static boolean isPlatformMath(Executable target) {

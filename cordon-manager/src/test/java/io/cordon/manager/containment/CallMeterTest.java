@@ -28,6 +28,6 @@ class CallMeterTest {
           return true;
         };
 
-    assertThatCode(() -> CallMeter.meterCall(new ClassFailures(), call)).doesNotThrowAnyException();
+    assertThatCode(() -> CallMeter.meterCall(new ClassFailures(), /* isFirstAttempt= */ false, call)).doesNotThrowAnyException();
   }
 }
