@@ -89,7 +89,8 @@ final class ActiveCodec {
   static List<VersionedCodec> listCodecs(ServiceCatalog catalog, ServiceVersion genesisVersion) {
     List<VersionedCodec> available = new ArrayList<>();
     for (ServiceJar jar : catalog.listJars()) {
-      jar.findCodec(genesisVersion.getName()).ifPresent(codec -> available.add(new VersionedCodec(codec, jar.getDigest())));
+      jar.findCodec(genesisVersion.getName())
+          .ifPresent(codec -> available.add(new VersionedCodec(codec, jar.getDigest())));
     }
     if (genesisVersion.getJarDigest().isEmpty()) {
       findCodec(catalog, genesisVersion).ifPresent(available::add);

@@ -1,6 +1,5 @@
 package io.cordon.cli;
 
-import io.cordon.protocol.proto.ServiceVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.client.ClientOptions;
@@ -13,6 +12,7 @@ import io.cordon.manager.ServiceJar;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.proto.CertifiedState;
 import io.cordon.protocol.proto.Genesis;
+import io.cordon.protocol.proto.ServiceVersion;
 import io.cordon.protocol.proto.Standing;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -90,8 +90,16 @@ class ActiveCodecTest {
   /** A gateway exits on any {@link OutOfMemoryError}, and its heap is smaller than a manager's. */
   @Test
   void findingCodecsRunsNoInitializerOfTheService(@TempDir Path directory) throws IOException {
-    Path jar = CounterJars.buildJar(directory.resolve("v1.jar"), "1", "static { System.setProperty(\"service.initialized\", \"true\"); }");
-    ServiceVersion version = ServiceVersion.newBuilder().setName("counter").setJarDigest(ServiceJar.openJar(jar).getDigest()).build();
+    Path jar =
+        CounterJars.buildJar(
+            directory.resolve("v1.jar"),
+            "1",
+            "static { System.setProperty(\"service.initialized\", \"true\"); }");
+    ServiceVersion version =
+        ServiceVersion.newBuilder()
+            .setName("counter")
+            .setJarDigest(ServiceJar.openJar(jar).getDigest())
+            .build();
     ServiceCatalog catalog = new ServiceCatalog(directory);
 
     assertThat(catalog.findCodec(version)).isPresent();

@@ -1,7 +1,5 @@
 package io.cordon.cli;
 
-import io.cordon.protocol.proto.ResultStatus;
-import org.junit.jupiter.params.provider.CsvSource;
 import static io.cordon.protocol.proto.ResultStatus.RESULT_STATUS_BUDGET_EXCEEDED;
 import static io.cordon.protocol.proto.ResultStatus.RESULT_STATUS_EXECUTED;
 import static io.cordon.protocol.proto.ResultStatus.RESULT_STATUS_SERVICE_FAILED;
@@ -18,6 +16,7 @@ import io.cordon.manager.ServiceCatalog;
 import io.cordon.manager.ServiceJar;
 import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.Result;
+import io.cordon.protocol.proto.ResultStatus;
 import io.cordon.protocol.proto.ServiceVersion;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -32,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ServiceContainmentTest {

@@ -91,6 +91,7 @@ public final class BatchExecutor {
         run.usedUnits,
         run.newRequestBytes,
         List.copyOf(run.repeats),
+        List.copyOf(run.retainedResults),
         List.copyOf(run.failures));
   }
 
@@ -102,6 +103,7 @@ public final class BatchExecutor {
     private final Service service;
     private final List<String> failures = new ArrayList<>();
     private final List<Request> repeats = new ArrayList<>();
+    private final List<ExecutedBatch.RetainedResult> retainedResults = new ArrayList<>();
     private long usedUnits;
     private int newRequestBytes;
 
@@ -155,7 +157,7 @@ public final class BatchExecutor {
       if (stored.isVisible(entry.getLogTimeMs())) {
         if (expiresAtMs > stored.expiresAtMs()) {
           // Otherwise a replay of this copy could execute after the entry expires.
-          state.putEntry(key, new Entry(stored.value(), expiresAtMs));
+          storeResult(request, key, new Entry(stored.value(), expiresAtMs));
         }
         if (expiresAtMs != stored.expiresAtMs()
             && request.getDeadlineMs() >= entry.getLogTimeMs()) {
@@ -178,9 +180,20 @@ public final class BatchExecutor {
       newRequestBytes += signedRequest.getSerializedSize();
       usedUnits += call.getUsedUnits();
       call.describeFailure().ifPresent(failures::add);
-      state.putEntry(
-          key, new Entry(result.setRequestDigest(payloadHash).build().toByteArray(), expiresAtMs));
+      storeResult(
+          request,
+          key,
+          new Entry(result.setRequestDigest(payloadHash).build().toByteArray(), expiresAtMs));
       return result;
+    }
+
+    private void storeResult(Request request, KeyHash key, Entry result) {
+      state.putEntry(key, result);
+      if (request.getRetentionMs() != 0) {
+        retainedResults.add(
+            new ExecutedBatch.RetainedResult(
+                request.getClient(), KeyHash.BYTES + result.value().length, result.expiresAtMs()));
+      }
     }
 
     private Result.Builder answerDuplicate(Entry stored, ByteString payloadHash, int index) {

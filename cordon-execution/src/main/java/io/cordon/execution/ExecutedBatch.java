@@ -14,6 +14,7 @@ import java.util.List;
  * @param usedUnits the work done, as {@link ExecutionLimits} measures it
  * @param newRequestBytes the size of the signed requests that called the service
  * @param repeats the unexpired requests whose id has also been signed with another expiry
+ * @param retainedResults the results that requests with a retention have stored or extended
  * @param failures the class and location of each exception of the service, for this host's log
  */
 public record ExecutedBatch(
@@ -24,4 +25,8 @@ public record ExecutedBatch(
     long usedUnits,
     int newRequestBytes,
     List<Request> repeats,
-    List<String> failures) {}
+    List<RetainedResult> retainedResults,
+    List<String> failures) {
+  /** An entry of the deduplication table, which does not itself name its client. */
+  public record RetainedResult(int client, int byteCount, long expiresAtMs) {}
+}

@@ -55,6 +55,24 @@ public final class ObjectState {
     return rootNode.byteCount;
   }
 
+  /**
+   * Returns the size of the pages that this version keeps in memory beside {@code newer}. It visits
+   * only the nodes that differ.
+   */
+  public long countUnsharedBytes(ObjectState newer) {
+    return countUnsharedBytes(rootNode, newer.rootNode);
+  }
+
+  private static long countUnsharedBytes(TrieNode older, TrieNode newer) {
+    if (older == newer) {
+      return 0;
+    }
+    return older instanceof Branch olderBranch && newer instanceof Branch newerBranch
+        ? countUnsharedBytes(olderBranch.left, newerBranch.left)
+            + countUnsharedBytes(olderBranch.right, newerBranch.right)
+        : older.byteCount;
+  }
+
   /** Returns the size of the deduplication table, or 0 if the whole state is one page. */
   public long getStoredResultBytes() {
     return rootNode instanceof Branch root ? root.right.byteCount : 0;

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 
 /** One object on which a test executes batches with a service that it scripts. */
 final class ExecutorHarness {
@@ -32,6 +33,7 @@ final class ExecutorHarness {
   boolean authenticated;
   OptionalLong retentionMs = OptionalLong.empty();
   int batchKib;
+  Consumer<ServiceContext> firstAttemptPrefix = _ -> {};
   BiFunction<ServiceContext, byte[], byte[]> script = ExecutorHarness::incrementCounter;
 
   static byte[] incrementCounter(ServiceContext context, byte[] key) {
@@ -71,7 +73,13 @@ final class ExecutorHarness {
             .setConfigDigest(clients.getConfigDigest())
             .build();
     Service service =
-        new Service() {
+        new CachingService() {
+          @Override
+          public byte[] executeFirstAttempt(ServiceContext context, byte[] payload) {
+            firstAttemptPrefix.accept(context);
+            return execute(context, payload);
+          }
+
           @Override
           public String getName() {
             return "scripted";

@@ -60,6 +60,40 @@ class ServiceFailureTest {
   }
 
   @Test
+  void aDiscardedAttemptLeavesNoWriteFailureOrCharge() {
+    List<SignedRequest> requests = createRequests(30);
+    ExecutedBatch expected = harness.executeOn(harness.state, requests);
+    harness.firstAttemptPrefix =
+        context -> {
+          ExecutorHarness.incrementCounter(context, Digests.encodeLong(0).toByteArray());
+          ignoreFailure(() -> context.chargeBudget(Long.MAX_VALUE));
+          throw new CachingService.DiscardedAttemptException();
+        };
+
+    ExecutedBatch repeated = harness.executeOn(harness.state, requests);
+
+    assertThat(repeated.header()).isEqualTo(expected.header());
+    assertThat(repeated.usedUnits()).isEqualTo(expected.usedUnits());
+  }
+
+  @Test
+  void aBatchPaysForBothAttemptsOfARequestThatExceedsALimit() {
+    class DepthError extends StackOverflowError implements CachingService.LimitViolation {
+      private static final long serialVersionUID = 1;
+    }
+    harness.firstAttemptPrefix =
+        _ -> {
+          throw new CachingService.DiscardedAttemptException();
+        };
+    harness.script =
+        (_, _) -> {
+          throw new DepthError();
+        };
+
+    assertThat(harness.executeBatch(createRequests(30)).failures()).hasSize(10);
+  }
+
+  @Test
   void anExceptionOrAStackOverflowDiscardsTheWrites() {
     assertThat(runAfterWrite(_ -> Integer.parseInt("x"))).isEqualTo(RESULT_STATUS_SERVICE_FAILED);
     assertThat(runAfterWrite(ServiceFailureTest::recurseForever))

@@ -1,16 +1,25 @@
 package io.cordon.replica;
 
+import io.cordon.protocol.Views;
+import io.cordon.protocol.proto.View;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which copies keep their state in memory. Members come first, then candidates, then
  * retired copies. A retired copy that does not fit stays on disk and still stores the order, so
- * nothing is lost. One whose group may need it as a source is loaded even if it does not fit.
+ * nothing is lost. If its group may need it as a source, copies that their groups can lose resign
+ * for it.
  */
 final class MemoryPolicy {
+  private static final Comparator<Replica> LOAD_ORDER =
+      Comparator.<Replica, Boolean>comparing(copy -> !RetirementPolicy.mayBeOnlySource(copy))
+          .thenComparing(MemoryPolicy::isStale)
+          .thenComparing(copy -> !copy.loader.isStarted());
+
   private MemoryPolicy() {}
 
   /**
@@ -22,8 +31,7 @@ final class MemoryPolicy {
     long activeBytes = active.stream().mapToLong(MemoryPolicy::getMemoryBytes).sum();
     long sourceBytes =
         copies.stream()
-            .filter(
-                copy -> copy.role.hasGroup() && isEvictable(copy) && mayExceedLimit(copy, copies))
+            .filter(copy -> isOnlySource(copy, copies))
             .mapToLong(copy -> copy.loader.getStoredBytes())
             .max()
             .orElse(0);
@@ -39,13 +47,31 @@ final class MemoryPolicy {
         .orElse(null);
   }
 
+  /** Returns the candidate or member that must resign so that an only source fits, or null. */
+  static @Nullable Replica selectYieldingCopy(List<Replica> copies, long limitBytes) {
+    if (!(selectSource(copies, limitBytes) instanceof Replica source)
+        || fitsBeside(source, streamCompetitors(source, copies), limitBytes)) {
+      return null;
+    }
+    return streamCompetitors(source, copies)
+        .filter(MemoryPolicy::canYield)
+        .max(
+            Comparator.<Replica, Boolean>comparing(copy -> copy.role.isCandidate())
+                .thenComparingLong(MemoryPolicy::getMemoryBytes))
+        .orElse(null);
+  }
+
   /** Returns the number of members and candidates. */
   static int countActiveCopies(List<Replica> copies) {
     return (int) copies.stream().filter(MemoryPolicy::isActive).count();
   }
 
-  /** Returns the copies whose state must be on disk only. */
-  static List<Replica> selectEvictedCopies(List<Replica> copies, long limitBytes) {
+  /**
+   * Returns the copies whose state must be on disk only. With {@code isFeedOverdue}, copies of
+   * unknown role exceed the limit, because a stale backup needs the members among them.
+   */
+  static List<Replica> selectEvictedCopies(
+      List<Replica> copies, long limitBytes, boolean isFeedOverdue) {
     List<Replica> optional = new ArrayList<>();
     long usedBytes = 0;
     for (Replica copy : copies) {
@@ -55,20 +81,63 @@ final class MemoryPolicy {
         usedBytes += getMemoryBytes(copy);
       }
     }
+    Replica source = selectSource(copies, limitBytes);
     optional.sort(
-        Comparator.<Replica, Boolean>comparing(copy -> !RetirementPolicy.mayBeOnlySource(copy))
-            .thenComparing(MemoryPolicy::isStale)
-            .thenComparing(copy -> !copy.loader.isStarted()));
+        Comparator.<Replica, Boolean>comparing(copy -> !copy.equals(source))
+            .thenComparing(LOAD_ORDER));
+
     int loadedCount = 0;
     for (Replica copy : optional) {
       // The stored size is the same whether the copy is loaded or not, so the choice is stable.
       usedBytes += copy.loader.getStoredBytes();
-      if (usedBytes > limitBytes && (loadedCount > 0 || !mayExceedLimit(copy, copies))) {
+      boolean isRequired =
+          copy.role.hasGroup()
+              ? copy.equals(source)
+              : isFeedOverdue && mayExceedLimit(copy, copies);
+      if (usedBytes > limitBytes && (loadedCount > 0 || !isRequired)) {
         break;
       }
       loadedCount++;
     }
     return optional.subList(loadedCount, optional.size());
+  }
+
+  /** Returns the first only source that fits beside the copies that cannot resign, or null. */
+  private static @Nullable Replica selectSource(List<Replica> copies, long limitBytes) {
+    return copies.stream()
+        .filter(copy -> isOnlySource(copy, copies))
+        .filter(
+            copy ->
+                fitsBeside(
+                    copy,
+                    streamCompetitors(copy, copies).filter(other -> !canYield(other)),
+                    limitBytes))
+        .min(LOAD_ORDER)
+        .orElse(null);
+  }
+
+  private static boolean isOnlySource(Replica copy, List<Replica> copies) {
+    return copy.role.hasGroup() && isEvictable(copy) && mayExceedLimit(copy, copies);
+  }
+
+  /** Omits a candidate of the source's own object, which may be downloading from it. */
+  private static Stream<Replica> streamCompetitors(Replica source, List<Replica> copies) {
+    return copies.stream()
+        .filter(copy -> isActive(copy) && copy.role.getObject() != source.role.getObject());
+  }
+
+  /** Alone, a source may exceed the limit as it could when it was a member. */
+  private static boolean fitsBeside(Replica source, Stream<Replica> others, long limitBytes) {
+    long otherBytes = others.mapToLong(MemoryPolicy::getMemoryBytes).sum();
+    return otherBytes == 0 || otherBytes + source.loader.getStoredBytes() <= limitBytes;
+  }
+
+  /** Returns whether a resignation frees the copy's memory, and makes no further only source. */
+  private static boolean canYield(Replica copy) {
+    View view = copy.role.getGroup().getView();
+    return copy.role.isMember()
+        ? view.getMembersCount() > Views.getQuorum(view) && canUnload(copy)
+        : copy.role.isSpare() || isUnfinished(copy) || Views.hasQuorum(view);
   }
 
   private static boolean isActive(Replica copy) {
@@ -80,16 +149,18 @@ final class MemoryPolicy {
     return (copy.role.isRetired()
             || copy.role.isResigned()
             || (!copy.role.hasGroup() && !copy.loader.isStarted()))
-        && copy.loader.getStoredBytes() > 0
+        && canUnload(copy);
+  }
+
+  private static boolean canUnload(Replica copy) {
+    return copy.loader.getStoredBytes() > 0
         && !copy.loader.isReadingFile()
         && copy.checkpoints.getFirstDisputed() == null;
   }
 
   /** Returns whether a candidate downloads its state, or is about to load it from disk. */
   private static boolean isUnfinished(Replica copy) {
-    return copy.loader.isDownloading()
-        || copy.loader.hasUnreadFile()
-        || (!copy.loader.isStarted() && !RetirementPolicy.mayBeOnlySource(copy));
+    return copy.loader.isDownloading() || !copy.loader.isStarted();
   }
 
   /**

@@ -73,6 +73,7 @@ final class Replica implements ExecutionPipeline.Listener {
   final Asker asker;
   final StoredResultLimit storedResults;
   final EndorsementRequester endorsements;
+  final ClientResultSizes clientResults = new ClientResultSizes();
   private final CheckpointReporter reporter;
 
   private final ReplicaContext context;
@@ -241,6 +242,7 @@ final class Replica implements ExecutionPipeline.Listener {
     checkpoints.recordExecuted(entry, executed.state());
     proposer.recordExecuted(entry, executed);
     endorsements.recordExecuted(entry, executed.state());
+    clientResults.recordExecuted(executed, entry.getLogTimeMs());
     if (batches.findBatch(entry.getBatchDigest()) instanceof StoredBatch stored) {
       proposer.chargeBatch(stored);
     }

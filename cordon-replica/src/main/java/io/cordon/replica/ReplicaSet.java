@@ -32,10 +32,14 @@ final class ReplicaSet {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaSet.class);
   private static final long RESIGNATION_REPEAT_MS = 300;
 
+  /** Covers a start that has to wait for the election of a validator. */
+  private static final long FIRST_FEED_TIMEOUT_MS = 15_000;
+
   private final ReplicaContext context;
   private final ReplicaStorage storage;
   private final MissingBatchClaims missingBatchClaims;
   private final StoredResultLimit storedResults;
+  private final long feedDeadlineMs;
 
   /** Each list is immutable, and the oldest copy comes first. */
   private final TreeMap<Integer, List<Replica>> copiesByObject = new TreeMap<>();
@@ -56,6 +60,7 @@ final class ReplicaSet {
     this.context = context;
     storage = new ReplicaStorage(context.environment);
     missingBatchClaims = new MissingBatchClaims(context, this::getCopies);
+    feedDeadlineMs = context.getNowMs() + FIRST_FEED_TIMEOUT_MS;
     storedResults = new StoredResultLimit(context, this);
   }
 
@@ -154,7 +159,11 @@ final class ReplicaSet {
   /** Loads, unloads and resigns copies as {@link MemoryPolicy} says. */
   private void balanceMemory() {
     long limitBytes = context.environment.getStateMemoryBytes();
-    if (MemoryPolicy.selectExcessCandidate(listCopies(), limitBytes) instanceof Replica excess) {
+    Replica excess = MemoryPolicy.selectExcessCandidate(listCopies(), limitBytes);
+    if (excess == null) {
+      excess = MemoryPolicy.selectYieldingCopy(listCopies(), limitBytes);
+    }
+    if (excess != null) {
       String reason = "the host's states exceed " + limitBytes + " bytes of memory";
       excess.role.resignId();
       resignId(excess.role.getObject(), excess.role.getReplicaId(), reason);
@@ -169,7 +178,8 @@ final class ReplicaSet {
       }
     }
     List<Replica> copies = listCopies();
-    List<Replica> evictedCopies = MemoryPolicy.selectEvictedCopies(copies, limitBytes);
+    List<Replica> evictedCopies =
+        MemoryPolicy.selectEvictedCopies(copies, limitBytes, context.getNowMs() >= feedDeadlineMs);
     for (Replica copy : copies) {
       if (!evictedCopies.contains(copy)) {
         loadState(copy);

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class StoredResultLimit {
 
+  /** Proposers use this part of the reserve, which is half of what voters allow. */
+  private static final int SHARED_RESERVE_DIVISOR = 4;
+
   private final ReplicaContext context;
   private final ReplicaSet replicas;
   private long measuredCommitIndex = -1;
@@ -42,7 +45,8 @@ final class StoredResultLimit {
         || !(member.execution.findState() instanceof ObjectState state)
         || state.getStoredResultBytes() * copyCount
             <= Math.max(reserveBytes, usedBytes / RESERVE_DIVISOR)
-        || isExemptRepeat(state, request)) {
+        || isExemptRepeat(state, request)
+        || isWithinClientShare(request.getClient())) {
       return true;
     }
     // Only batches purge, and a batch of one request can purge more than it stores.
@@ -112,6 +116,24 @@ final class StoredResultLimit {
     boolean retainsReserve = request.getRetentionMs() != 0 && !hasHalfReserve();
     return state.hasStoredResult(
         request, Math.max(request.getDeadlineMs(), retainsReserve ? maxDeadlineMs + 1 : 0));
+  }
+
+  /**
+   * A client's share falls from the size of the reserve to 0 as the reserve's first part fills. So
+   * the clients with the most stored results are refused first, and leave memory for the others.
+   */
+  private boolean isWithinClientShare(int client) {
+    long limitBytes = context.environment.getStateMemoryBytes();
+    long reserveBytes = limitBytes / RESERVE_DIVISOR;
+    long shareBytes =
+        reserveBytes - SHARED_RESERVE_DIVISOR * (usedBytes - (limitBytes - reserveBytes));
+    long logTimeMs = context.clusterState.getLogTimeMs();
+    return shareBytes > 0
+        && replicas.listCopies().stream()
+                .filter(copy -> copy.role.isMember())
+                .mapToLong(copy -> copy.clientResults.getByteCount(client, logTimeMs))
+                .sum()
+            < shareBytes;
   }
 
   private boolean hasHalfReserve() {

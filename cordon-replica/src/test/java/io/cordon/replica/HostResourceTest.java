@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cordon.execution.ObjectState;
 import io.cordon.execution.StateBuilder;
 import io.cordon.execution.StateChunk;
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.Latency;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.proto.ReplicaStatus;
@@ -95,15 +94,76 @@ class HostResourceTest {
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "the only source of a group without a quorum is loaded beyond the memory limit",
-      messagePattern = "states in memory")
   void anOnlySourceBesideMembersStaysWithinTheMemoryLimit() {
     harness.waitUntil(() -> harness.getMetric(4, "replica_snapshots") == OBJECT_COUNT, 10_000);
 
     loadOnlySourceOnHost4();
 
     assertThat(listLoadedObjects(4)).as("states in memory").hasSizeLessThanOrEqualTo(2);
+  }
+
+  @Test
+  void anOnlySourceStaysOnDiskUntilAnotherGroupCanLoseItsMember() {
+    harness.waitUntil(() -> harness.getMetric(4, "replica_snapshots") == OBJECT_COUNT, 10_000);
+    int object = OBJECT_COUNT - 1;
+    harness.waitForCount(harness.sendRequest(0, harness.createRequest(0, object, "")));
+    for (ScriptedGroup group : harness.log.groups.subList(0, object)) {
+      group.removeReplica(group.findMember(0).getReplicaId());
+    }
+    loadOnlySourceOnHost4();
+    assertThat(listLoadedObjects(4)).containsExactly(0, 1);
+
+    ScriptedGroup lostGroup = harness.log.groups.getLast();
+    long reusingId = lostGroup.addCandidate(4);
+    harness.cluster.runForMs(1_000);
+    assertThat(listLoadedObjects(4)).containsExactly(0, 1);
+    assertThat(harness.log.resignedIds).containsOnly(reusingId);
+
+    harness.group.addCandidate(0);
+    harness.waitUntil(() -> listLoadedObjects(4).equals(List.of(1, object)), 3_000);
+    for (int host = 0; host < 4; host++) {
+      harness.getHost(host).crash();
+      lostGroup.addCandidate(host + 5);
+    }
+    harness.waitUntil(() -> lostGroup.getView().getMembersCount() == 4, 5_000);
+    harness.cluster.runForMs(100);
+    assertThat(harness.waitForCount(harness.sendRequest(5, harness.createRequest(0, object, ""))))
+        .isEqualTo(2);
+  }
+
+  @Test
+  void copiesOfUnknownRoleExceedTheLimitOnlyOnceTheFeedIsOverdue() {
+    harness.waitUntil(() -> harness.getMetric(4, "replica_snapshots") == OBJECT_COUNT, 10_000);
+    harness.log.hostsWithoutFeed.add(4);
+    harness.getHost(4).restart();
+    setMemory(4, 2 * COPY_BYTES);
+
+    harness.cluster.runForMs(10_000);
+    assertThat(listLoadedObjects(4)).hasSize(2);
+    harness.waitUntil(() -> listLoadedObjects(4).size() == OBJECT_COUNT, 6_000);
+  }
+
+  @Test
+  void aSpareBesideSmallStatesSurvivesARestart() {
+    StateBuilder smallState = new StateBuilder();
+    smallState.put(new byte[8], new byte[1_000]);
+    harness = createHarness(smallState.buildState());
+    harness.waitUntil(() -> harness.getMetric(4, "replica_snapshots") == OBJECT_COUNT, 10_000);
+    harness.group.removeReplica(harness.group.findMember(4).getReplicaId());
+    harness.group.acceptsJoins = false;
+    harness.group.spareReplicaId = harness.group.addCandidate(4);
+    harness.cluster.runForMs(1_000);
+
+    // The feed must show the roles before the states are loaded.
+    harness.getHost(4).setComputeLatency(Latency.ofMs(500, 500));
+    harness.getHost(4).crash();
+    harness.getHost(4).restart();
+    harness.cluster.runForMs(1);
+    setMemory(4, StateChunk.SPAN_BYTES);
+    harness.cluster.runForMs(5_000);
+
+    assertThat(harness.log.resignedIds).isEmpty();
+    assertThat(listLoadedObjects(4)).hasSize(OBJECT_COUNT);
   }
 
   @ParameterizedTest

@@ -3,7 +3,6 @@ package io.cordon.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.ManagerMessage;
 import io.cordon.protocol.proto.Receipt;
@@ -64,9 +63,6 @@ class StoredResultLimitTest {
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "The limit on stored results is for each object, not for each client",
-      messagePattern = "stored results exceed")
   void oneClientsStoredResultsGetNoOtherClientRefused() {
     harness.getHost(0).getHandler(TestHost.class).stateMemoryBytes = MEMORY_BYTES;
     storeResultsUntilRefusal();
@@ -74,6 +70,20 @@ class StoredResultLimitTest {
     ManagerMessage reply = harness.waitForReply(startRequest(createRetainedRequest().setClient(1)));
 
     assertThat(reply.hasReceipt()).as("receipt in %s", reply).isTrue();
+  }
+
+  @Test
+  void aSecondClientLeavesMemoryForRequestsWithoutARetentionAndTheirSharesExpire() {
+    for (int host = 0; host < 4; host++) {
+      harness.getHost(host).getHandler(TestHost.class).stateMemoryBytes = MEMORY_BYTES;
+    }
+    for (int firstClient : new int[] {0, 1}) {
+      int firstCount = countAdmittedRequests(firstClient);
+      assertThat(countAdmittedRequests(1 - firstClient)).isBetween(2, firstCount / 4);
+      assertThat(countAdmittedRequests(firstClient)).isZero();
+      harness.waitForReceipt(harness.sendIncrement(0));
+      harness.cluster.runForMs(RETENTION_MS + 10_000);
+    }
   }
 
   /** Host 0 proposes, and applies no limit. */
@@ -118,6 +128,16 @@ class StoredResultLimitTest {
     isRetainedRequestCertified();
 
     assertThat(countComplaints()).isPositive();
+  }
+
+  private int countAdmittedRequests(int client) {
+    int admittedCount = 0;
+    while (harness
+        .waitForReply(startRequest(createRetainedRequest().setClient(client)))
+        .hasReceipt()) {
+      assertThat(++admittedCount * MIN_RESULT_BYTES).isLessThan(MEMORY_BYTES);
+    }
+    return admittedCount;
   }
 
   private void storeResultsUntilRefusal() {

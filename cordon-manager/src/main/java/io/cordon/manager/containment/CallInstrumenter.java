@@ -6,7 +6,6 @@ import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDesc;
-import java.lang.constant.ConstantDescs;
 import java.lang.constant.DirectMethodHandleDesc;
 import java.lang.constant.DynamicCallSiteDesc;
 import java.lang.constant.MethodHandleDesc;
@@ -42,7 +41,8 @@ final class CallInstrumenter {
       Pattern.compile("java/util/stream/\\w*Stream[.]flatMap.*");
 
   /** The array of a buffer already exists, and loops ask for it repeatedly. */
-  private static final Pattern RESULT_CREATORS = Pattern.compile("java/(?!nio/\\w+Buffer[.]array[(]).*");
+  private static final Pattern RESULT_CREATORS =
+      Pattern.compile("java/(?!nio/\\w+Buffer[.]array[(]).*");
 
   private static final Pattern HANDLE_LOOKUPS =
       Pattern.compile(
@@ -133,7 +133,9 @@ final class CallInstrumenter {
               .pop();
       case "java/lang/reflect/Constructor.newInstance" ->
           callReflectiveCheck(
-              builder.dup2().aconst_null().swap(), "checkTarget", "(Ljava/lang/reflect/Executable;Ljava/lang/Object;[Ljava/lang/Object;)V");
+              builder.dup2().aconst_null().swap(),
+              "checkTarget",
+              "(Ljava/lang/reflect/Executable;Ljava/lang/Object;[Ljava/lang/Object;)V");
       case "java/lang/Class.newInstance" ->
           callReflectiveCheck(builder.dup(), "checkDefaultConstructor", "(Ljava/lang/Class;)V");
       default -> {}

@@ -1,7 +1,7 @@
 package io.cordon.manager.containment;
 
-import io.cordon.execution.CachingService;
 import com.sun.management.ThreadMXBean;
+import io.cordon.execution.CachingService;
 import io.cordon.execution.ServiceFailures;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A <em>step</em> is a method entry, a backward jump, a switch, an element of a stream or an
  * array element that is allocated. Once the jar's caches are filled, steps and call depth depend on
- * the bytecode alone, so exceeding them is a result; see {@link CachingService}. Allocated bytes and stack bytes depend on the JVM, so exceeding them is a
- * failure of this host.
+ * the bytecode alone, so exceeding them is a result; see {@link CachingService}. Allocated bytes
+ * and stack bytes depend on the JVM, so exceeding them is a failure of this host.
  */
 public final class CallMeter {
   /** Decides results, so it is part of the protocol. */
@@ -67,7 +67,8 @@ public final class CallMeter {
 
   /** Runs {@code call}. An exceeded limit is thrown even if the service has caught it. */
   static <T, X extends Throwable> T meterCall(
-      ClassFailures classFailures, boolean isFirstAttempt, ScopedValue.CallableOp<T, X> call) throws X {
+      ClassFailures classFailures, boolean isFirstAttempt, ScopedValue.CallableOp<T, X> call)
+      throws X {
     CallMeter meter = new CallMeter(classFailures, isFirstAttempt);
     try {
       T result = ScopedValue.where(CURRENT, meter).call(call);
@@ -112,7 +113,8 @@ public final class CallMeter {
       return 0;
     }
     CallMeter meter = CURRENT.get();
-    meter.depthExceeded |= meter.depth >= MAX_DEPTH && !meter.tryUseMargin(meter.depth + 1L, MAX_DEPTH);
+    meter.depthExceeded |=
+        meter.depth >= MAX_DEPTH && !meter.tryUseMargin(meter.depth + 1L, MAX_DEPTH);
     meter.addSteps(1);
     return ++meter.depth;
   }
@@ -208,7 +210,8 @@ public final class CallMeter {
   private void addSteps(int stepCount) {
     remainingSteps -= Math.max(0, stepCount);
     if (++callCount % CALLS_PER_ALLOCATION_CHECK == 0
-        && THREADS.getCurrentThreadAllocatedBytes() - startAllocatedBytes > (discarded ? addMargin(MAX_ALLOCATED_BYTES) : MAX_ALLOCATED_BYTES)) {
+        && THREADS.getCurrentThreadAllocatedBytes() - startAllocatedBytes
+            > (discarded ? addMargin(MAX_ALLOCATED_BYTES) : MAX_ALLOCATED_BYTES)) {
       hostFailure =
           new OutOfMemoryError("one call allocated more than " + MAX_ALLOCATED_BYTES + " bytes");
     }

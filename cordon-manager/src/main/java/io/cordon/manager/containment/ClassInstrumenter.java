@@ -1,11 +1,11 @@
 package io.cordon.manager.containment;
 
-import java.lang.classfile.ClassModel;
 import io.cordon.api.Service;
 import java.io.ByteArrayInputStream;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassHierarchyResolver;
 import java.lang.classfile.ClassHierarchyResolver.ClassHierarchyInfo;
+import java.lang.classfile.ClassModel;
 import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
@@ -36,7 +36,11 @@ import java.util.Set;
 public final class ClassInstrumenter {
   /** The classes of the manager that instrumented code refers to. */
   public static final Set<String> RUNTIME_CLASS_NAMES =
-      Set.of(CallMeter.class.getName(), JdkCalls.class.getName(), ReflectiveCalls.class.getName(), SizedCall.class.getName());
+      Set.of(
+          CallMeter.class.getName(),
+          JdkCalls.class.getName(),
+          ReflectiveCalls.class.getName(),
+          SizedCall.class.getName());
 
   private static final ClassDesc METER = ClassDesc.of(CallMeter.class.getName());
 
@@ -104,7 +108,8 @@ public final class ClassInstrumenter {
         default -> {}
       }
       switch (element) {
-        case InvokeInstruction call -> calls.emitCall(builder, call, superclass, frame.getFirstFreeSlot());
+        case InvokeInstruction call ->
+            calls.emitCall(builder, call, superclass, frame.getFirstFreeSlot());
         case InvokeDynamicInstruction call -> calls.emitDynamicCall(builder, call);
         case ExceptionCatch entry -> builder.with(frame.redirectHandler(entry));
         default -> builder.with(element);

@@ -1,8 +1,6 @@
 package io.cordon.manager.containment;
 
 import java.util.Calendar;
-import java.util.Collections;
-import java.util.List;
 import java.util.Map;
 import java.util.function.DoubleFunction;
 import java.util.function.Function;

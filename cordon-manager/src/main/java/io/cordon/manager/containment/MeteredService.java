@@ -1,10 +1,10 @@
 package io.cordon.manager.containment;
 
-import io.cordon.execution.ServiceFailures;
-import io.cordon.execution.CachingService;
 import io.cordon.api.BudgetExceededException;
 import io.cordon.api.Service;
 import io.cordon.api.ServiceContext;
+import io.cordon.execution.CachingService;
+import io.cordon.execution.ServiceFailures;
 import java.util.Map;
 import java.util.OptionalLong;
 
@@ -81,13 +81,16 @@ public final class MeteredService implements CachingService {
     return callJar(/* isFirstAttempt= */ false, call);
   }
 
-  private <T, X extends Throwable> T callJar(boolean isFirstAttempt, ScopedValue.CallableOp<T, X> call) throws X {
+  private <T, X extends Throwable> T callJar(
+      boolean isFirstAttempt, ScopedValue.CallableOp<T, X> call) throws X {
     try {
       // Under version 0 a stack overflow is a result, so the stack must keep its default size.
       return containmentVersion == 0
           ? CallMeter.meterCall(classFailures, isFirstAttempt, call)
           : ServiceThreads.<T, X>runCall(
-              () -> CallMeter.<T, X>meterCall(classFailures, isFirstAttempt, () -> isolateCall(call)));
+              () ->
+                  CallMeter.<T, X>meterCall(
+                      classFailures, isFirstAttempt, () -> isolateCall(call)));
     } catch (NoClassDefFoundError e) {
       if (classFailures.findJarDefect(e) instanceof String defect) {
         throw new MissingClassException(defect, e);

@@ -62,7 +62,8 @@ final class ReferenceBridges {
   private void redirectReference(CodeBuilder builder, CodeElement element) {
     if (!(element instanceof InvokeDynamicInstruction call)
         || !call.bootstrapMethod().owner().equals(LAMBDA_FACTORY)
-        || !(call.bootstrapArgs().get(IMPLEMENTATION_INDEX) instanceof DirectMethodHandleDesc target)
+        || !(call.bootstrapArgs().get(IMPLEMENTATION_INDEX)
+            instanceof DirectMethodHandleDesc target)
         || !isSizedCall(target)) {
       builder.with(element);
       return;
@@ -106,7 +107,8 @@ final class ReferenceBridges {
     }
     MethodTypeDesc descriptor = MethodTypeDesc.ofDescriptor(target.lookupDescriptor());
     switch (target.kind()) {
-      case CONSTRUCTOR -> builder.invokespecial(target.owner(), ConstantDescs.INIT_NAME, descriptor);
+      case CONSTRUCTOR ->
+          builder.invokespecial(target.owner(), ConstantDescs.INIT_NAME, descriptor);
       case STATIC -> builder.invokestatic(target.owner(), target.methodName(), descriptor);
       default -> builder.invokevirtual(target.owner(), target.methodName(), descriptor);
     }

@@ -1,30 +1,35 @@
 package io.cordon.manager.containment;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Arrays;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Executable;
 import java.lang.reflect.Method;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Applies the rules for direct calls to the JDK methods that a jar calls through reflection. */
 public final class ReflectiveCalls {
   private ReflectiveCalls() {}
 
   /** Precedes {@link Method#invoke}, and returns the method to invoke. */
-  public static Method checkMethod(Method method, @Nullable Object receiver, @Nullable Object @Nullable [] arguments) throws NoSuchMethodException {
+  public static Method checkMethod(
+      Method method, @Nullable Object receiver, @Nullable Object @Nullable [] arguments)
+      throws NoSuchMethodException {
     checkTarget(method, receiver, arguments);
     return isPlatformMath(method) ? findStrictMethod(method) : method;
   }
 
   /** Precedes {@link Constructor#newInstance}. */
-  public static void checkTarget(Executable target, @Nullable Object receiver, @Nullable Object @Nullable [] arguments) {
+  public static void checkTarget(
+      Executable target, @Nullable Object receiver, @Nullable Object @Nullable [] arguments) {
     if (isForbidden(target)) {
       CallMeter.refuseCall(target.toString());
     }
-    if (arguments != null && arguments.length == target.getParameterCount() && findSizedCall(target) instanceof SizedCall sizedCall) {
+    if (arguments != null
+        && arguments.length == target.getParameterCount()
+        && findSizedCall(target) instanceof SizedCall sizedCall) {
       sizedCall.countElements(receiver, arguments);
     }
   }
@@ -51,7 +56,9 @@ public final class ReflectiveCalls {
     if (isForbidden(target) || findSizedCall(target) != null) {
       MethodHandle check =
           lookup
-              .unreflect(ReflectiveCalls.class.getDeclaredMethod("checkOperands", Executable.class, Object[].class))
+              .unreflect(
+                  ReflectiveCalls.class.getDeclaredMethod(
+                      "checkOperands", Executable.class, Object[].class))
               .bindTo(target)
               .asCollector(Object[].class, handle.type().parameterCount())
               .asType(handle.type().changeReturnType(void.class));
@@ -63,15 +70,21 @@ public final class ReflectiveCalls {
   /** Precedes the call of a handle. {@code operands} starts with the receiver, if there is one. */
   static void checkOperands(Executable target, Object[] operands) {
     int receiverCount = operands.length - target.getParameterCount();
-    checkTarget(target, receiverCount == 0 ? null : operands[0], Arrays.copyOfRange(operands, receiverCount, operands.length));
+    checkTarget(
+        target,
+        receiverCount == 0 ? null : operands[0],
+        Arrays.copyOfRange(operands, receiverCount, operands.length));
   }
 
   private static boolean isForbidden(Executable target) {
-    return describeJdkMethod(target) instanceof String method && CallInstrumenter.isForbidden(method, 1);
+    return describeJdkMethod(target) instanceof String method
+        && CallInstrumenter.isForbidden(method, 1);
   }
 
   private static @Nullable SizedCall findSizedCall(Executable target) {
-    return describeJdkMethod(target) instanceof String method ? SizedCall.findByMethod(method) : null;
+    return describeJdkMethod(target) instanceof String method
+        ? SizedCall.findByMethod(method)
+        : null;
   }
 
   private static @Nullable String describeJdkMethod(Executable target) {
@@ -81,9 +94,9 @@ public final class ReflectiveCalls {
     String name = target instanceof Method ? target.getName() : "<init>";
     Class<?> returnType = target instanceof Method method ? method.getReturnType() : void.class;
     return getInternalName(target.getDeclaringClass())
-            + "."
-            + name
-            + MethodType.methodType(returnType, target.getParameterTypes()).descriptorString();
+        + "."
+        + name
+        + MethodType.methodType(returnType, target.getParameterTypes()).descriptorString();
   }
 
   private static boolean isPlatformMath(Executable target) {

@@ -28,6 +28,8 @@ class CallMeterTest {
           return true;
         };
 
-    assertThatCode(() -> CallMeter.meterCall(new ClassFailures(), /* isFirstAttempt= */ false, call)).doesNotThrowAnyException();
+    assertThatCode(
+            () -> CallMeter.meterCall(new ClassFailures(), /* isFirstAttempt= */ false, call))
+        .doesNotThrowAnyException();
   }
 }

@@ -1,5 +1,6 @@
 package io.cordon.replica.endorsement;
 
+import com.google.protobuf.ByteString;
 import io.cordon.evidence.ExecutionInput;
 import io.cordon.execution.ObjectState;
 import io.cordon.execution.ProofRecorder;
@@ -31,19 +32,17 @@ final class ProofSender {
   private static final int MAX_CACHED_BYTES = 1 << 20;
   private static final int MAX_QUEUED_TRANSFERS = 4096;
 
-  /** Covers the heights that other proposers have in one commit. Older ones need a replay. */
-  private static final int MIN_RECENT_STATES = 4;
-
-  private static final int MAX_RECENT_STATES = 32;
-
   /** {@code callback} receives the last height that was sent. */
   private record Transfer(int host, long firstHeight, long lastHeight, LongConsumer callback) {}
 
   private final ReplicaContext context;
   private final ExecutionPipeline execution;
   private final CheckpointTracker checkpoints;
-  private final TreeMap<Long, ObjectState> recentStates = new TreeMap<>();
-  private final TreeMap<Long, HeightProof> proofs = new TreeMap<>();
+  private final RecentStates recentStates = new RecentStates();
+
+  /** Each is an encoded message with one proof, which the frames of all endorsers share. */
+  private final TreeMap<Long, ByteString> proofs = new TreeMap<>();
+
   private final ArrayDeque<Transfer> transfers = new ArrayDeque<>();
   private boolean building;
   private boolean stopped;
@@ -55,17 +54,15 @@ final class ProofSender {
   }
 
   void addState(long height, ObjectState state) {
-    recentStates.put(height, state);
-    if (recentStates.size() > MAX_RECENT_STATES) {
-      recentStates.pollFirstEntry();
-    }
+    recentStates.addState(height, state);
   }
 
   /** Drops the states and proofs that only heights below the given ones need. */
   void dropOldItems(long firstAwaitedHeight, long certifiedHeight) {
-    long firstHeight =
-        Math.min(firstAwaitedHeight - 1, execution.getExecutedHeight() + 1 - MIN_RECENT_STATES);
-    recentStates.headMap(firstHeight).clear();
+    recentStates.dropStatesBelow(
+        Math.min(
+            firstAwaitedHeight - 1,
+            execution.getExecutedHeight() + 1 - RecentStates.MIN_RECENT_STATES));
     proofs.headMap(Math.min(firstAwaitedHeight, certifiedHeight + 1)).clear();
   }
 
@@ -86,14 +83,14 @@ final class ProofSender {
   }
 
   private boolean trySend(Transfer transfer) {
-    EndorsementMessage.Builder message = EndorsementMessage.newBuilder();
+    List<ByteString> messages = new ArrayList<>();
     long height = transfer.firstHeight();
     long byteCount = 0;
     while (height <= transfer.lastHeight()
         && byteCount < MAX_TRANSFER_BYTES
-        && proofs.get(height) instanceof HeightProof proof) {
-      message.addProofs(proof);
-      byteCount += proof.getSerializedSize();
+        && proofs.get(height) instanceof ByteString proof) {
+      messages.add(proof);
+      byteCount += proof.size();
       height++;
     }
     if (byteCount > 0) {
@@ -101,7 +98,7 @@ final class ProofSender {
       context.metrics.proofBytes.accept(byteCount);
       context.endorsementTasks.addTask(
           () -> {
-            context.outbox.sendEndorsement(transfer.host(), message);
+            context.outbox.sendEndorsement(transfer.host(), ByteString.copyFrom(messages));
             transfer.callback().accept(lastSentHeight);
           });
     }
@@ -135,7 +132,7 @@ final class ProofSender {
   }
 
   private Map.@Nullable Entry<Long, ObjectState> findStartState(long height) {
-    Map.Entry<Long, ObjectState> recent = recentStates.floorEntry(height);
+    Map.Entry<Long, ObjectState> recent = recentStates.findFloorState(height);
     return recent == null ? checkpoints.findFloorState(height) : recent;
   }
 
@@ -178,11 +175,15 @@ final class ProofSender {
 
   private void acceptProofs(List<HeightProof> built) {
     building = false;
-    long cachedBytes = proofs.values().stream().mapToLong(HeightProof::getSerializedSize).sum();
+    long cachedBytes = proofs.values().stream().mapToLong(ByteString::size).sum();
     while (cachedBytes > MAX_CACHED_BYTES) {
-      cachedBytes -= proofs.pollFirstEntry().getValue().getSerializedSize();
+      cachedBytes -= proofs.pollFirstEntry().getValue().size();
     }
-    built.forEach(proof -> proofs.put(proof.getHeight(), proof));
+    built.forEach(
+        proof ->
+            proofs.put(
+                proof.getHeight(),
+                EndorsementMessage.newBuilder().addProofs(proof).build().toByteString()));
     if (built.isEmpty() || stopped) {
       transfers.clear();
     }

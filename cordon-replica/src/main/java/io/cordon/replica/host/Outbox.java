@@ -56,7 +56,12 @@ public final class Outbox {
   }
 
   public void sendEndorsement(int host, EndorsementMessage.Builder items) {
-    appendItem(new Destination(host, Channel.ENDORSEMENT), items.build().toByteString());
+    sendEndorsement(host, items.build().toByteString());
+  }
+
+  /** {@code message} is an encoded {@link EndorsementMessage}, and is not copied. */
+  public void sendEndorsement(int host, ByteString message) {
+    appendItem(new Destination(host, Channel.ENDORSEMENT), message);
   }
 
   public void sendTransfer(int host, TransferMessage.Builder items) {

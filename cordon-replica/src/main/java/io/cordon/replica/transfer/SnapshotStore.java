@@ -34,6 +34,7 @@ public final class SnapshotStore {
   private final ReplicaRole role;
   private @Nullable SnapshotManifest manifest;
   private long durableHeight = -1;
+  private long snapshotBytes;
   private long draftPartition;
   private boolean writing;
   private boolean stopped;
@@ -68,9 +69,18 @@ public final class SnapshotStore {
     return manifest == null ? -1 : manifest.getCheckpoint().getHeight();
   }
 
-  /** Returns the size of the newest snapshot, rounded up to whole chunks, or 0. */
+  /** Returns the size of the newest snapshot, or 0. The first call reads its last chunk. */
   public long getSnapshotBytes() {
-    return manifest == null ? 0 : (long) manifest.getChunkCount() * StateChunk.SPAN_BYTES;
+    if (manifest != null && snapshotBytes == 0) {
+      int lastIndex = manifest.getChunkCount() - 1;
+      ByteString lastChunk =
+          storage.get(
+              new StorageKey(Table.REPLICA_SNAPSHOTS, manifest.getChunkPartition(), lastIndex));
+      snapshotBytes =
+          (long) lastIndex * StateChunk.SPAN_BYTES
+              + Math.clamp(lastChunk == null ? 0 : lastChunk.size(), 1, StateChunk.SPAN_BYTES);
+    }
+    return snapshotBytes;
   }
 
   /** Returns the height of the newest snapshot that is durable, or -1. */
@@ -98,6 +108,7 @@ public final class SnapshotStore {
     }
     SnapshotManifest previous = manifest;
     manifest = next.build();
+    snapshotBytes = 0;
     draftPartition = context.environment.getRandom().nextLong();
     storage.put(createManifestKey(role.getPartition()), manifest.toByteString());
     if (previous != null) {
