@@ -135,8 +135,8 @@ class HostResourceTest {
   void copiesOfUnknownRoleExceedTheLimitOnlyOnceTheFeedIsOverdue() {
     harness.waitUntil(() -> harness.getMetric(4, "replica_snapshots") == OBJECT_COUNT, 10_000);
     harness.log.hostsWithoutFeed.add(4);
+    harness.stateMemoryBytesAtStart = 2 * COPY_BYTES;
     harness.getHost(4).restart();
-    setMemory(4, 2 * COPY_BYTES);
 
     harness.cluster.runForMs(10_000);
     assertThat(listLoadedObjects(4)).hasSize(2);

@@ -62,6 +62,7 @@ public final class ReplicaHarness {
   public final ScriptedLog log;
   final ScriptedGroup group;
   final Set<Integer> lyingHosts = new HashSet<>();
+  long stateMemoryBytesAtStart = Long.MAX_VALUE;
   final List<Accusation> accusations = new ArrayList<>();
 
   private final Map<Long, ManagerMessage> replies = new HashMap<>();
@@ -81,12 +82,16 @@ public final class ReplicaHarness {
     log = new ScriptedLog(cluster);
     group = log.groups.getFirst();
     cluster.startAll(
-        context ->
-            new TestHost(
-                context,
-                new CounterService(() -> lyingHosts.contains(context.host())),
-                sources.apply(context.host()),
-                new RecordingOutputs(context.host())));
+        context -> {
+          TestHost host =
+              new TestHost(
+                  context,
+                  new CounterService(() -> lyingHosts.contains(context.host())),
+                  sources.apply(context.host()),
+                  new RecordingOutputs(context.host()));
+          host.stateMemoryBytes = stateMemoryBytesAtStart;
+          return host;
+        });
     cluster.runForMs(100);
   }
 
