@@ -261,7 +261,7 @@ public final class CallMeter {
   }
 
   /** An error, so that a service's handlers for exceptions let it pass. */
-  static final class StepLimitError extends Error {
+  static final class StepLimitError extends Error implements CachingService.LimitViolation {
     private static final long serialVersionUID = 1;
 
     StepLimitError() {
@@ -275,7 +275,8 @@ public final class CallMeter {
   }
 
   /** A stack overflow that occurs at the same instruction on every host. */
-  private static final class DepthLimitError extends StackOverflowError {
+  private static final class DepthLimitError extends StackOverflowError
+      implements CachingService.LimitViolation {
     private static final long serialVersionUID = 1;
 
     DepthLimitError() {
