@@ -61,6 +61,16 @@ final class MemoryPolicy {
         .orElse(null);
   }
 
+  /** Returns whether the states' versions exceed the limit while some can be dropped. */
+  static boolean hasExcessVersions(List<Replica> copies, long limitBytes) {
+    return copies.stream().anyMatch(copy -> copy.checkpoints.hasIntermediateStates())
+        && copies.stream()
+                .mapToLong(
+                    copy -> copy.execution.getStateBytes() + copy.checkpoints.countVersionBytes())
+                .sum()
+            > limitBytes;
+  }
+
   /** Returns the number of members and candidates. */
   static int countActiveCopies(List<Replica> copies) {
     return (int) copies.stream().filter(MemoryPolicy::isActive).count();

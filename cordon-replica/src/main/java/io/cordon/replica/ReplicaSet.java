@@ -54,6 +54,7 @@ final class ReplicaSet {
   private @Nullable MemoryReport memoryReport;
 
   private long nextResignationMs = Long.MIN_VALUE;
+  private long nextVersionCheckMs = Long.MIN_VALUE;
   private boolean placementSeen;
 
   ReplicaSet(ReplicaContext context) {
@@ -133,6 +134,7 @@ final class ReplicaSet {
       deleteCopy(excess, "the host has too many retired copies");
     }
     balanceMemory();
+    limitStateVersions();
     if (context.getNowMs() >= nextResignationMs) {
       submitResignations();
     }
@@ -186,6 +188,17 @@ final class ReplicaSet {
       } else if (copy.loader.isStarted()) {
         LOG.info("A retired copy of object {} stays on disk only", copy.role.getObject());
         reopenCopy(copy);
+      }
+    }
+  }
+
+  /** Measuring versions traverses them, and each copy adds about one in a checkpoint interval. */
+  private void limitStateVersions() {
+    if (context.getNowMs() >= nextVersionCheckMs) {
+      nextVersionCheckMs =
+          context.getNowMs() + context.cluster.getParameters().getCheckpointIntervalMs();
+      if (MemoryPolicy.hasExcessVersions(listCopies(), context.environment.getStateMemoryBytes())) {
+        listCopies().forEach(copy -> copy.checkpoints.dropIntermediateStates());
       }
     }
   }

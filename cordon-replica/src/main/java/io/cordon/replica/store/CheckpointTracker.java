@@ -3,6 +3,7 @@ package io.cordon.replica.store;
 import com.google.protobuf.ByteString;
 import io.cordon.execution.ObjectState;
 import io.cordon.protocol.Limits;
+import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Checkpoint;
 import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.ResultHeader;
@@ -24,6 +25,9 @@ public final class CheckpointTracker {
 
   /** A replay can precede the feed. Steady load was measured to keep this many states. */
   private static final int MAX_STATES_WITHOUT_GROUP = 6;
+
+  /** Half of the heights that a proof may replay from a kept state. */
+  private static final int MAX_STATE_GAP_HEIGHTS = 4096;
 
   private static final long PIN_IDLE_MS = 5_000;
   private static final long MAX_PIN_MS = 120_000;
@@ -170,6 +174,57 @@ public final class CheckpointTracker {
     return states.size();
   }
 
+  /** Returns the memory that the older versions take beside the newest. */
+  public long countVersionBytes() {
+    long byteCount = 0;
+    ObjectState older = null;
+    for (ObjectState state : states.values()) {
+      byteCount += older == null ? 0 : older.countUnsharedBytes(state);
+      older = state;
+    }
+    return byteCount;
+  }
+
+  public boolean hasIntermediateStates() {
+    return !listIntermediateHeights().isEmpty();
+  }
+
+  public void dropIntermediateStates() {
+    for (long height : listIntermediateHeights()) {
+      if (states.higherKey(height) instanceof Long nextHeight
+          && nextHeight - states.headMap(height).lastKey() <= MAX_STATE_GAP_HEIGHTS) {
+        states.remove(height);
+      }
+    }
+  }
+
+  /**
+   * Returns the kept checkpoints between the settled one and the two newest, except the one that a
+   * new candidate downloads. A proof or a voiding can replay from the settled one.
+   */
+  private List<Long> listIntermediateHeights() {
+    if (!role.hasGroup() || lastAgreed == null || firstDisputed != null) {
+      return List.of();
+    }
+    long endHeight = lastAgreed.getHeight();
+    long transferHeight = Views.getLastUndisputed(role.getGroup()).getHeight();
+    List<Long> heights =
+        role.getGroup().getCheckpointsList().stream()
+            .map(Checkpoint::getHeight)
+            .filter(height -> height > role.getGroup().getSettledHeight() && height < endHeight)
+            .toList();
+    // A candidate's feed can be one checkpoint behind.
+    return heights.reversed().stream()
+        .skip(1)
+        .filter(
+            height ->
+                states.containsKey(height)
+                    && height > states.firstKey()
+                    && height != transferHeight
+                    && !isPinned(height))
+        .toList();
+  }
+
   private boolean hasOwnResult(long height) {
     return states.containsKey(height) || order.findHeader(height) != null;
   }
@@ -202,7 +257,11 @@ public final class CheckpointTracker {
 
   private boolean isListedOrPinned(long height) {
     return role.getGroup().getCheckpointsList().stream().anyMatch(c -> c.getHeight() == height)
-        || auditSamples.stream().anyMatch(sample -> sample.height() == height)
+        || isPinned(height);
+  }
+
+  private boolean isPinned(long height) {
+    return auditSamples.stream().anyMatch(sample -> sample.height() == height)
         || pinsByHost.values().stream().anyMatch(pin -> pin.height() == height);
   }
 }
