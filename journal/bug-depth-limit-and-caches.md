@@ -1,4 +1,4 @@
-# The depth limit depends on a library's cache (partly open)
+# The depth limit depends on a library's cache
 
 A model found it while testing real processes. A jar read a chain of 70 types with a static Jackson `ObjectMapper`. An earlier request had
 cached the inner 35. A member that had restarted since exceeded the depth limit of 256 alone, and its domain was excluded.
@@ -14,7 +14,6 @@ The finder's reproduction script exits 0, as do those of the [recursion](bug-rec
 
 **Cost.** On a busy machine, an empty call took 38 to 89 µs with the thread switch, and 1 to 5 µs under version 0.
 An infinite recursion that allocates more than 8 KiB a frame (less with a heap below 1 GiB) now reaches the allocation limit first, which stops its object.
-The limit of 256 rejected it. Signing a rejection there would make a result depend on the host. Arrays and [sized JDK calls](bug-jdk-allocation.md) reach the step limit first. For other allocations, `aRecursionWithLargeAllocationsInsideTheJdkIsRejected` is expected to fail.
+The limit of 256 rejected it. Signing a rejection there would make a result depend on the host. Arrays and [sized JDK calls](bug-jdk-allocation.md) reach the step limit first. So do [large strings](bug-indirect-sized-calls.md).
 
-**Open.** A cache still decides a request near the new limit, and by reading, one near the step limit.
-`aCacheDoesNotChangeWhetherARequestReachesTheDepthLimit` is expected to fail.
+A cache still decided a request near the new limit, until a [later fix](bug-cache-near-limit.md).

@@ -18,7 +18,7 @@ is a process for the service, which was not attempted.
 
 ## Test
 
-`ServiceContainmentTest.aStreamStopsAtTheAllocationLimit` and `elementsAreStepsFromContainmentVersion1` fail without the fix. `aJdkCallWithoutASizeArgumentStopsAtTheAllocationLimit` is an expected failure.
+`ServiceContainmentTest.aStreamStopsAtTheAllocationLimit` and `elementsAreStepsFromContainmentVersion1` fail without the fix. A [later fix](bug-indirect-sized-calls.md) covers more calls.
 The finder's reproduction script passes: the object stops, and no manager exits.
 
 ## Cost

@@ -10,4 +10,5 @@ The same held for a host that had been down long enough to be convicted.
 **Cost.** While a group cannot be filled, for example because its object is lost, every restarted host in a domain without a member of it is unready. It still serves its other objects.
 
 **Tests.** `HostMaintenanceTest.aHostWithAnOldDiskIsNotReadyUntilItsCopiesAreRebuilt` failed without the fix. `OldDiskReadinessTest` checks every step from the restart to the replacement.
+With the earlier rule put back, its case of a long outage fails. Its three cases with a restored disk pass either way.
 The finder's reproduction script for empty disks still passes, with 40 of 40 writes readable.

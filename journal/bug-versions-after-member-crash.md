@@ -1,0 +1,16 @@
+# State versions and proofs exhausted the heaps of a crashed member's peers
+
+**Found by** a model that tested endorsements, as three leads. Another reproduced a crash on real processes: a group of 4 in 10 domains, heaps of 160 MiB, about 95 MB of state, 5 MB of it
+rewritten continually, and one member killed. A survivor ended with an `OutOfMemoryError`. The run passed without the kill, and with 72 MB of state. Each was run once.
+
+**Causes and fixes.**
+
+| cause | fix | test that failed without it |
+|---|---|---|
+| Where q is at most f, a missing report keeps 20 s of checkpoints listed, and each kept a state version | A host whose versions exceed its state memory drops those between the settled one and the two newest | `StateVersionMemoryTest` |
+| A proof was encoded once for each endorser | The frames share one encoding | `ProofMemoryTest` |
+| While receipts stalled, 32 versions were kept for proofs, of up to 10 MiB each | They keep at most 40 MiB for each object | `RecentStatesTest` |
+
+RERUN
+
+**Cost.** On a host that is short of memory, a proof replays further, and a candidate cannot download a dropped checkpoint from it.
