@@ -5,9 +5,11 @@ with a filled cache, and was rejected with an empty one.
 
 **Cause.** Any fixed limit has requests that the work of filling a cache pushes over it.
 
-**Fix.** A first attempt that exceeds a limit never has a result. It continues for a further quarter of each limit, which fills the caches, and is discarded with its writes and charges.
-The second attempt has exact limits, and does the work that every host does once its caches are filled. A batch pays for both attempts of a rejected request, because every host makes both.
-A limit's error that the service wraps in an exception is now charged too.
+**Fix.** A first attempt that exceeds a limit continues for a further quarter of it, which fills the caches. It is then discarded with its writes and charges.
+The second attempt has exact limits, and does the work that every host does once its caches are filled. Only an attempt that exhausts the margin of one limit is rejected at once.
+The rejection and its charge do not depend on where the attempt stopped, or on what the service made of the error.
+
+The first version repeated every attempt. The script of the [lazy streams](bug-lazy-stream-recursion.md) then took 6.1 s instead of 3.0 s on a busy machine, and timed out.
 
 **Rejected on paper.**
 
@@ -18,7 +20,7 @@ A limit's error that the service wraps in an exception is now charged too.
 **Tests.** In `ServiceContainmentTest`, `aCacheDoesNotChangeWhetherARequestReachesTheDepthLimit` and `...TheStepLimit` failed without the fix. Two tests in `ServiceFailureTest` fail if the
 discarded writes stay or the charge is omitted. The finder's reproduction script exits 0.
 
-**Cost.** A rejected request does 2.25 times the work, and a batch holds 10 of them. A discarded attempt may allocate a quarter more. Service stacks have 160 MiB of address space.
+**Cost.** An infinite loop or recursion does 1.25 times the work, and a request within a margin up to 2.25 times. A batch holds 10 such rejections. A discarded attempt may allocate a quarter more. Service stacks have 160 MiB of address space.
 
 **Open.** Filling a cache for more than 8,192 frames or 2,097,152 steps, or past the allocation margin, cannot be told from an infinite recursion or loop. Static initializers have no margin.
 `aCacheDeeperThanTheMarginDoesNotChangeARequest` is expected to fail.

@@ -12,12 +12,22 @@ public interface CachingService extends Service {
   /**
    * Executes like {@link #execute}, but continues for a margin beyond the limits.
    *
-   * @throws DiscardedAttemptException if a limit was exceeded; {@code context} must be reset
+   * @throws DiscardedAttemptException if caches may have decided that a limit was exceeded; {@code
+   *     context} must be reset
    */
   byte[] executeFirstAttempt(ServiceContext context, byte[] payload);
 
-  /** Marks the errors with which {@link #execute} reports an exceeded limit. */
-  interface LimitViolation {}
+  /**
+   * Ends an attempt that exceeds a limit on every host. The cause is a {@link StackOverflowError}
+   * for the depth limit.
+   */
+  final class LimitExceededException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    public LimitExceededException(Error cause) {
+      super(cause);
+    }
+  }
 
   /** Ends a first attempt whose outcome may depend on this host's caches. */
   final class DiscardedAttemptException extends RuntimeException {

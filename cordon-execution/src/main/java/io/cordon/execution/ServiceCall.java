@@ -49,7 +49,6 @@ final class ServiceCall implements ServiceContext {
   private final NavigableMap<KeyHash, Entry> reads = new TreeMap<>();
   private final NavigableMap<KeyHash, Entry> writes = new TreeMap<>();
   private long usedUnits;
-  private boolean repeated;
   private @Nullable Throwable failure;
   private @Nullable Throwable thrownByService;
 
@@ -82,6 +81,16 @@ final class ServiceCall implements ServiceContext {
             .setStatus(ResultStatus.RESULT_STATUS_EXECUTED)
             .setPayload(ByteString.copyFrom(output));
       }
+    } catch (CachingService.LimitExceededException e) {
+      rethrowLocalFailure(failure);
+      thrownByService = e.getCause();
+      // Hosts stop at different points, and some make two attempts, so the charge is fixed.
+      usedUnits = 2L * ExecutionLimits.MAX_REQUEST_UNITS;
+      return Result.newBuilder()
+          .setStatus(
+              thrownByService instanceof StackOverflowError
+                  ? ResultStatus.RESULT_STATUS_SERVICE_FAILED
+                  : ResultStatus.RESULT_STATUS_BUDGET_EXCEEDED);
     } catch (Throwable thrown) {
       rethrowLocalFailure(thrown);
       thrownByService = thrown;
@@ -94,10 +103,6 @@ final class ServiceCall implements ServiceContext {
       // How far the service got depends on the JVM, and must not affect the rest of the batch.
       usedUnits = ExecutionLimits.MAX_REQUEST_UNITS;
     }
-    if (repeated && thrownByService instanceof CachingService.LimitViolation) {
-      // Every host has made both attempts, so the batch pays for both.
-      usedUnits *= 2;
-    }
     return Result.newBuilder()
         .setStatus(
             failure instanceof BudgetExceededException
@@ -109,14 +114,18 @@ final class ServiceCall implements ServiceContext {
     if (service instanceof CachingService cachingService) {
       try {
         return cachingService.executeFirstAttempt(this, payload.toByteArray());
+      } catch (CachingService.LimitExceededException e) {
+        // Beyond the limit, the attempt can have read a key that a valid proof lacks.
+        if (failure == null) {
+          throw e;
+        }
       } catch (CachingService.DiscardedAttemptException _) {
-        reads.clear();
-        writes.clear();
-        usedUnits = 0;
-        // Beyond the limit, the attempt can also have read a key that a valid proof lacks.
-        failure = null;
-        repeated = true;
+        // The second attempt decides.
       }
+      reads.clear();
+      writes.clear();
+      usedUnits = 0;
+      failure = null;
     }
     return service.execute(this, payload.toByteArray());
   }

@@ -78,16 +78,13 @@ class ServiceFailureTest {
 
   @Test
   void aBatchPaysForBothAttemptsOfARequestThatExceedsALimit() {
-    class DepthError extends StackOverflowError implements CachingService.LimitViolation {
-      private static final long serialVersionUID = 1;
-    }
     harness.firstAttemptPrefix =
         _ -> {
           throw new CachingService.DiscardedAttemptException();
         };
     harness.script =
         (_, _) -> {
-          throw new DepthError();
+          throw new CachingService.LimitExceededException(new StackOverflowError());
         };
 
     assertThat(harness.executeBatch(createRequests(30)).failures()).hasSize(10);

@@ -51,7 +51,9 @@ public final class CallMeter {
 
   private final ClassFailures classFailures;
   private final boolean isFirstAttempt;
-  private boolean discarded;
+  private boolean usesDepthMargin;
+  private boolean usesStepMargin;
+  private @Nullable Error firstLimitError;
   private long startAllocatedBytes = THREADS.getCurrentThreadAllocatedBytes();
   private long remainingSteps = MAX_STEPS;
   private int depth;
@@ -77,6 +79,13 @@ public final class CallMeter {
     } finally {
       meter.checkNotDiscarded();
       meter.checkHostFailure();
+    }
+  }
+
+  /** Throws the current call's first exceeded limit, whatever the service has made of it. */
+  static void rethrowLimitError() {
+    if (CURRENT.get().firstLimitError instanceof Error error) {
+      throw error;
     }
   }
 
@@ -113,8 +122,10 @@ public final class CallMeter {
       return 0;
     }
     CallMeter meter = CURRENT.get();
-    meter.depthExceeded |=
-        meter.depth >= MAX_DEPTH && !meter.tryUseMargin(meter.depth + 1L, MAX_DEPTH);
+    if (meter.depth >= MAX_DEPTH) {
+      meter.usesDepthMargin |= meter.hasMargin();
+      meter.depthExceeded |= !meter.hasMargin() || meter.depth >= addMargin(MAX_DEPTH);
+    }
     meter.addSteps(1);
     return ++meter.depth;
   }
@@ -211,7 +222,9 @@ public final class CallMeter {
     remainingSteps -= Math.max(0, stepCount);
     if (++callCount % CALLS_PER_ALLOCATION_CHECK == 0
         && THREADS.getCurrentThreadAllocatedBytes() - startAllocatedBytes
-            > (discarded ? addMargin(MAX_ALLOCATED_BYTES) : MAX_ALLOCATED_BYTES)) {
+            > (usesDepthMargin || usesStepMargin
+                ? addMargin(MAX_ALLOCATED_BYTES)
+                : MAX_ALLOCATED_BYTES)) {
       hostFailure =
           new OutOfMemoryError("one call allocated more than " + MAX_ALLOCATED_BYTES + " bytes");
     }
@@ -221,27 +234,35 @@ public final class CallMeter {
 
   private void checkLimits() {
     if (depthExceeded) {
-      throw new DepthLimitError();
+      throw recordLimitError(new DepthLimitError());
     }
-    if (remainingSteps < 0 && !tryUseMargin(MAX_STEPS - remainingSteps, MAX_STEPS)) {
-      throw new StepLimitError();
+    if (remainingSteps < 0) {
+      usesStepMargin |= hasMargin();
+      if (!hasMargin() || MAX_STEPS - remainingSteps > addMargin(MAX_STEPS)) {
+        throw recordLimitError(new StepLimitError());
+      }
     }
+  }
+
+  private Error recordLimitError(Error error) {
+    if (firstLimitError == null && suspendedCallers.isEmpty()) {
+      firstLimitError = error;
+    }
+    return error;
+  }
+
+  /** An initializer cannot run again, so it has no margin. */
+  private boolean hasMargin() {
+    return isFirstAttempt && suspendedCallers.isEmpty();
   }
 
   /**
-   * Discards a first attempt whose {@code count} exceeds {@code limit}, and returns whether it may
-   * continue. An initializer cannot run again, so it has no margin.
+   * An attempt that exhausts one margin, and stays within the other limits, stands: a second one
+   * would end with the same error.
    */
-  private boolean tryUseMargin(long count, long limit) {
-    if (!isFirstAttempt || !suspendedCallers.isEmpty()) {
-      return false;
-    }
-    discarded = true;
-    return count <= addMargin(limit);
-  }
-
   private void checkNotDiscarded() {
-    if (discarded) {
+    if ((usesDepthMargin || usesStepMargin)
+        && (firstLimitError == null || hostFailure != null || usesDepthMargin == usesStepMargin)) {
       throw new CachingService.DiscardedAttemptException();
     }
   }
@@ -261,7 +282,7 @@ public final class CallMeter {
   }
 
   /** An error, so that a service's handlers for exceptions let it pass. */
-  static final class StepLimitError extends Error implements CachingService.LimitViolation {
+  static final class StepLimitError extends Error {
     private static final long serialVersionUID = 1;
 
     StepLimitError() {
@@ -275,8 +296,7 @@ public final class CallMeter {
   }
 
   /** A stack overflow that occurs at the same instruction on every host. */
-  private static final class DepthLimitError extends StackOverflowError
-      implements CachingService.LimitViolation {
+  static final class DepthLimitError extends StackOverflowError {
     private static final long serialVersionUID = 1;
 
     DepthLimitError() {

@@ -4,7 +4,6 @@ import io.cordon.api.BudgetExceededException;
 import io.cordon.api.Service;
 import io.cordon.api.ServiceContext;
 import io.cordon.execution.CachingService;
-import io.cordon.execution.ServiceFailures;
 import java.util.Map;
 import java.util.OptionalLong;
 
@@ -34,11 +33,14 @@ public final class MeteredService implements CachingService {
   public byte[] executeFirstAttempt(ServiceContext context, byte[] payload) {
     return containmentVersion == 0
         ? execute(context, payload)
-        : callJar(/* isFirstAttempt= */ true, () -> service.execute(context, payload));
+        : executeAttempt(/* isFirstAttempt= */ true, context, payload);
   }
 
   @Override
   public byte[] execute(ServiceContext context, byte[] payload) {
+    if (containmentVersion > 0) {
+      return executeAttempt(/* isFirstAttempt= */ false, context, payload);
+    }
     try {
       return callJar(() -> service.execute(context, payload));
     } catch (CallMeter.StepLimitError e) {
@@ -69,6 +71,14 @@ public final class MeteredService implements CachingService {
           service.validateSettings(settings);
           return settings;
         });
+  }
+
+  private byte[] executeAttempt(boolean isFirstAttempt, ServiceContext context, byte[] payload) {
+    try {
+      return callJar(isFirstAttempt, () -> service.execute(context, payload));
+    } catch (CallMeter.StepLimitError | CallMeter.DepthLimitError e) {
+      throw new LimitExceededException(e);
+    }
   }
 
   /** The constructor runs once in a process, so the rules of class initializers apply to it. */
@@ -105,15 +115,12 @@ public final class MeteredService implements CachingService {
     ClassLoader previousLoader = thread.getContextClassLoader();
     thread.setContextClassLoader(loader);
     try {
-      return call.call();
+      T result = call.call();
+      CallMeter.rethrowLimitError();
+      return result;
     } catch (Throwable thrown) {
       CallMeter.recordHostFailure(thrown);
-      // A wrapped limit must cost the batch as much as any other.
-      for (Throwable cause : ServiceFailures.listCauses(thrown)) {
-        if (cause instanceof LimitViolation && cause instanceof Error limitError) {
-          throw limitError;
-        }
-      }
+      CallMeter.rethrowLimitError();
       throw thrown;
     } finally {
       thread.setContextClassLoader(previousLoader);
