@@ -103,10 +103,8 @@ public final class Asker {
       return;
     }
     // A saturated host is probably the cause of its own waits, and new connections would keep it
-    // saturated. Its backlog does not explain a member that delivers nothing.
-    boolean mayAskOthers =
-        !context.isSaturated() || context.askerBudget().isWithheld(copy.getObject());
-    if (mayAskOthers && (hasGap || !awaitsSubstitutes())) {
+    // saturated.
+    if (!context.isSaturated() && (hasGap || !awaitsSubstitutes())) {
       overdueTicks = Math.min(2 * RAMP_TICKS, overdueTicks + 1);
       double fullRate = overdue.unreportedReplicaIds().isEmpty() ? 0 : REPORT_REQUESTS_PER_TICK;
       if (hasGap || (stalled && isWithinBudget())) {

@@ -11,22 +11,11 @@ public final class AskerBudget {
   /** The objects in which the local witness has found a member late since its last delivery. */
   private final BitSet lateObjects = new BitSet();
 
-  /** The objects in which the local witness has a late member that delivers nothing. */
-  private final BitSet withheldObjects = new BitSet();
-
   private int timelyObject;
   private long timelyObjectRound = -1;
 
   void setLate(int object, boolean late) {
     lateObjects.set(object, late);
-  }
-
-  void setWithheld(int object, boolean withheld) {
-    withheldObjects.set(object, withheld);
-  }
-
-  boolean isWithheld(int object) {
-    return withheldObjects.get(object);
   }
 
   /** Admits each late object, and on a host with idle processor time one other in each round. */

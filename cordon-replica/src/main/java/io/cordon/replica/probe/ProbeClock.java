@@ -24,7 +24,6 @@ final class ProbeClock {
   private OrderStatus lastStatus = OrderStatus.getDefaultInstance();
   private Instant now = new Instant(0, 0);
   private Instant epochStart = now;
-  private long discountedMs;
 
   ProbeClock(Parameters parameters) {
     allowanceMs = parameters.getSuspicionTimeoutMs() / 8;
@@ -32,15 +31,18 @@ final class ProbeClock {
   }
 
   /**
-   * Returns the time that counts since the previous status. At most half does on a {@code
-   * saturated} host, where answers wait in the queue.
+   * Returns the time that counts since the previous status. None does on a {@code saturated} host,
+   * where answers wait in the queue.
    */
   long advanceTo(OrderStatus status, boolean saturated) {
     long roundCount = Math.max(0, status.getCommitIndex() - lastStatus.getCommitIndex());
-    long activeMs =
-        Math.clamp(status.getActiveTimeMs() - lastStatus.getActiveTimeMs(), 0, allowanceMs);
-    long elapsedMs = Math.min(saturated ? activeMs / 2 : activeMs, roundCount * maxRoundMs);
-    discountedMs += saturated ? activeMs - elapsedMs : 0;
+    long elapsedMs =
+        saturated
+            ? 0
+            : Math.clamp(
+                status.getActiveTimeMs() - lastStatus.getActiveTimeMs(),
+                0,
+                Math.min(allowanceMs, roundCount * maxRoundMs));
     now = new Instant(now.timeMs() + elapsedMs, status.getCommitIndex());
     if (status.getEpoch() != lastStatus.getEpoch()) {
       epochStart = now;
@@ -67,11 +69,6 @@ final class ProbeClock {
   /** Returns the time in which witnesses hand over the largest backlog that the log allows. */
   long getBacklogAllowanceMs() {
     return 24 * allowanceMs;
-  }
-
-  /** Returns the total active time that did not count because the host was saturated. */
-  long getDiscountedMs() {
-    return discountedMs;
   }
 
   Instant getNow() {

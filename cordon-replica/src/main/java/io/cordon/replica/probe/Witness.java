@@ -130,7 +130,6 @@ public final class Witness {
     long elapsedMs = clock.advanceTo(status, context.isSaturated());
     for (ObjectStatus objectStatus : status.getObjectsList()) {
       if (objects.get(objectStatus.getObject()) instanceof ObjectWitness witness) {
-        context.askerBudget().setWithheld(objectStatus.getObject(), false);
         witness
             .applyStatus(objectStatus)
             .forEach(
@@ -160,14 +159,16 @@ public final class Witness {
       latenessCounter.accept(1);
       context.askerBudget().setLate(object, true);
     }
-    // A saturated witness reads answers late, so it can observe only that none arrives.
-    boolean full = chargeDelay(object, delay, context.isSaturated() ? 0 : elapsedMs, activeTimeMs);
-    boolean withholding = chargeWithholding(object, delay, elapsedMs, activeTimeMs);
+    boolean full = chargeDelay(object, delay, elapsedMs, activeTimeMs);
+    if (status.getDomainLagging()) {
+      withholdingBuckets.emptyBucket(object, member.getDomain());
+    }
+    long lateMs = delay.late() ? elapsedMs : 0;
     boolean slow =
-        !withholding
+        !withholdingBuckets.addLateness(object, member.getDomain(), lateMs, activeTimeMs)
             && context.clusterState().getStanding().getProtocolVersion()
                 >= Limits.PROTOCOL_VERSION_3;
-    if ((full || withholding)
+    if (full
         && (!status.getComplained() || (status.getComplainedAsSlow() && !slow))
         && submittedComplaints.putIfAbsent(member.getReplicaId(), clock.getNow()) == null) {
       // The domain gets no free pause when it returns to the group.
@@ -191,23 +192,6 @@ public final class Witness {
     }
     longTermBuckets.addLateness(object, domain, lateMs, activeTimeMs);
     return full || longTermBuckets.getRemainingMs(object, domain) <= delay.gapMs();
-  }
-
-  /** Returns whether the member's bucket in {@link #withholdingBuckets} is full. */
-  private boolean chargeWithholding(
-      int object, ObjectWitness.Delay delay, long elapsedMs, long activeTimeMs) {
-    int domain = delay.member().getMember().getDomain();
-    if (delay.member().getDomainLagging()) {
-      withholdingBuckets.emptyBucket(object, domain);
-    }
-    boolean full =
-        withholdingBuckets.addLateness(
-            object, domain, delay.late() ? elapsedMs : 0, activeTimeMs - clock.getDiscountedMs());
-    if (withholdingBuckets.getRemainingMs(object, domain)
-        <= context.host().cluster().getParameters().getSuspicionTimeoutMs() / 2) {
-      context.askerBudget().setWithheld(object, true);
-    }
-    return full;
   }
 
   /** Only a new commit advances the clock or shows a vote. */

@@ -58,27 +58,9 @@ class AvailabilityUnderAttackTest {
     assertNoFailure(new AttackScript("delay-answers", 13, 1, 7, List.of(3, 4, 4)), 5_000, 36_000);
   }
 
-  /** The hostile members of object 1 answer no witness. */
-  @Test
-  void saturatedHostsDisplaceMembersThatDeliverNothingWithinFifteenSeconds() {
-    AttackScript script = new AttackScript("withhold-replies", 7, 1, 5, List.of(2, 2, 2));
-    script.setCpuSlowdown(24);
-
-    script.runSteps(
-        () -> {
-          script.compromiseDomains();
-          waitUntil(
-              script.simulation,
-              () ->
-                  listMembers(script.simulation, 1).stream()
-                      .allMatch(member -> script.isCorrectHost(member.getHost())),
-              MAX_BLOCKED_MS);
-        });
-  }
-
   @Test
   @ExpectedFailure(
-      reason = "Relays for members that answer only witnesses overload saturated hosts",
+      reason = "Saturated hosts neither ask other witnesses nor count lateness",
       messagePattern = FAILURE_PATTERN)
   void withheldRepliesOnSaturatedHostsFailNoRequestAfterFifteenSeconds() {
     AttackScript script = new AttackScript("withhold-replies", 7, 1, 5, List.of(2, 2, 2));
