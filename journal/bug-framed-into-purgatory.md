@@ -21,3 +21,8 @@ With equally slow hosts and random groups, `flood-gaps` sanctioned nobody before
 
 Two rules were rejected on paper, because a captured group could use either to starve its correct member: excusing a voter while it serves other gaps, and one handover at a time
 for each asking domain.
+
+A rule for busy witnesses [kept the seats and failed five times as many requests](bug-pause-purgatory.md#why-the-displacement-stays).
+
+**A side effect of the fix,** which a model saw on real processes: two slow hostile domains can replace each other in a group every 6 s. By reading, that needs a group without another free domain,
+since an ineligible one ranks last and waits only 5 s. Those groups had five correct members and no late failure, so it was not changed.

@@ -44,3 +44,17 @@ With the rules on and off, three seeds each, `silent` and `withhold-replies` los
 - **Busy hosts are still displaced:** up to 12 members in a simulated run, and 32 in the first real run, both before and after. `pausesOfTwoSecondsDisplaceNoMember` is the expected failure.
 - The [review's command](review-probes.md#open-1) with `--interruption PAUSE` still fails 3 of 8 seeds, now for a displaced member, on hosts that are half busy.
   The [one with slow standbys](simulator-cpu-model.md#the-pause-failure) passes 10 of 10.
+
+## Why the displacement stays
+
+A witness sees the same from a member that pauses for 2 s and then works off its backlog as from a hostile one that imitates it. Either blocks its group for most of a request's 5 s,
+so a rule that keeps the first lets the second fail requests. A displacement waits for a ready substitute, and is no purgatory.
+
+One rule was tried: a witness counts no slow delivery from half of the load at which it is saturated. Its clock kept running, for members that deliver nothing.
+
+| the tests' settings, sums of seeds 1 to 4 | displaced members | with the rule | failed requests | with the rule |
+|---|---|---|---|---|
+| Three pauses in 36 s | 24 | 21 | 0 | 65 |
+| `false-accuse` for 30 s | 57 | 1 | 141 | 708 |
+
+It was not kept. The displacements appear to relieve the slowest hosts.
