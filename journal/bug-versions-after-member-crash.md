@@ -14,3 +14,7 @@ rewritten continually, and one member killed. A survivor ended with an `OutOfMem
 With the fixes, the failing run kept at most 9 versions, not 20, and passed.
 
 **Cost.** On a host that is short of memory, a proof replays further, and a candidate cannot download a dropped checkpoint from it.
+
+**Open.** Another model's script writes 7 MB a second to such a group, also with heaps of 160 MiB. On a busy machine it failed in both runs with these fixes, once before the kill.
+In the other, two members ran out of memory while they built proofs, with 20 versions of 7 MB. Dropping versions at half the size also failed, and was undone.
+Proofs, their recent states and uncertified versions are not counted against the state memory.
