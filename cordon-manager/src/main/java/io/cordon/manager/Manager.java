@@ -154,7 +154,9 @@ public final class Manager implements AutoCloseable {
   /** The stores open last, so a start that fails for another reason leaves them untouched. */
   private void startHost(HandlerFactory factory) throws IOException {
     ManagerConfig config = directory.getConfig();
-    ClusterIdentity cluster = directory.getCluster();
+    EpochRecorder epochRecorder =
+        new EpochRecorder(directory.getServiceDirectory().resolveSibling("epochs"));
+    ClusterIdentity cluster = epochRecorder.loadEpochs(directory.getCluster());
     ServiceResolver services =
         new ServiceCatalog(directory.getServiceDirectory(), () -> !loop.isCurrentThread());
     if (services.findService(cluster.getGenesis().getService()).isEmpty()) {
@@ -210,6 +212,9 @@ public final class Manager implements AutoCloseable {
           requireNonNull(data).acknowledgeLoss();
           transport.startAccepting();
           LoopMonitor.startMonitoring(environment, workers);
+          if (handler instanceof Node node) {
+            epochRecorder.startRecording(environment, node::getEpochChain);
+          }
           onStarted(stores.log().getOrigin());
           started.complete(null);
         });

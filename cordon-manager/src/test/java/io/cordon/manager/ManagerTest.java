@@ -3,13 +3,19 @@ package io.cordon.manager;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cordon.fixtures.ScriptedAuthority;
+import io.cordon.node.Node;
+import io.cordon.protocol.files.EpochFile;
+import io.cordon.protocol.files.GenesisFile;
 import io.cordon.protocol.proto.Host;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -20,6 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ManagerTest {
   private final List<Manager> managers = new ArrayList<>();
   private TestHosts hosts;
+  private Node node;
 
   @BeforeEach
   void createHosts(@TempDir Path root) throws IOException {
@@ -40,6 +47,40 @@ class ManagerTest {
     startManager(3);
     assertThat(hosts.sendCommand(0, "ask 3")).isEqualTo("answer from 3");
     assertThat(hosts.sendCommand(0, "ask 0")).isEqualTo("answer from 0");
+  }
+
+  @Test
+  void aManagerKnowsItsLastEpochAfterItsDataIsReplaced() throws Exception {
+    Path directory = hosts.getDirectory(0);
+    ScriptedAuthority authority = new ScriptedAuthority(hosts.cluster);
+    authority.moveHost(3, hosts.getEndpoint(3).getPort(), /* timeMs= */ 1);
+    EpochFile.writeEpochs(
+        hosts
+            .cluster
+            .getIdentity()
+            .withKnownEpochs(authority.certifyState(1).getEpochsList())
+            .getKnownChain(),
+        directory.resolve(GenesisFile.FILE_NAME));
+    try (Manager _ = startNode(directory)) {
+      long deadlineNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(30);
+      while (!Files.exists(directory.resolve("epochs").resolve(EpochFile.FILE_NAME))) {
+        assertThat(System.nanoTime() - deadlineNs).as("waiting for the saved epochs").isNegative();
+        Thread.sleep(10);
+      }
+    }
+    Files.delete(directory.resolve(EpochFile.FILE_NAME));
+    Files.move(directory.resolve("data"), directory.resolve("replaced-data"));
+
+    managers.add(startNode(directory));
+
+    assertThat(node.getEpochChain().getRoster().getEpoch()).isOne();
+  }
+
+  private Manager startNode(Path path) throws IOException {
+    HostDirectory directory = HostDirectory.readDirectory(path);
+    return Manager.startManager(
+        directory,
+        (context, services) -> node = new Node(context, services, directory.getInitialStates()));
   }
 
   @Test

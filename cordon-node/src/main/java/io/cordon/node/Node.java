@@ -7,6 +7,7 @@ import io.cordon.execution.ServiceResolver;
 import io.cordon.node.proto.FeedMessage;
 import io.cordon.node.proto.HistoryMessage;
 import io.cordon.node.records.RecordExchange;
+import io.cordon.protocol.EpochChain;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.LocalClusterState;
@@ -261,6 +262,10 @@ public final class Node implements EventHandler {
   /** Returns this host's copy of the cluster state, to be read on the event loop. */
   public LocalClusterState getClusterState() {
     return clusterState;
+  }
+
+  public EpochChain getEpochChain() {
+    return standby.getChain();
   }
 
   private boolean isReady() {

@@ -149,7 +149,8 @@ class ReleaseIT {
                 "(?m)^((?:StateDirectory|ReadWritePaths|ProtectSystem)=.*)",
                 Files.readString(unit)))
         .as("the only writable directory, which must not hold the configuration")
-        .containsExactly("StateDirectory=cordon/host/data", "ProtectSystem=strict");
+        .containsExactly(
+            "StateDirectory=cordon/host/data cordon/host/epochs", "ProtectSystem=strict");
     assertThat(runProgram(directory, analyzer, "verify", unit)).doesNotContain("cordon.service");
     runProgram(directory, analyzer, "security", "--offline=true", "--threshold=20", unit);
   }

@@ -8,8 +8,10 @@ import io.cordon.consensus.proto.HistoryConflict;
 import io.cordon.consensus.proto.Progress;
 import io.cordon.consensus.proto.Snapshot;
 import io.cordon.consensus.proto.SnapshotManifest;
+import io.cordon.protocol.EpochChain;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Roster;
+import io.cordon.protocol.proto.EpochChange;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.Environment;
 import io.cordon.protocol.runtime.HistoryConflictException;
@@ -32,6 +34,7 @@ public final class ForkDetector {
   private static final int HALT_DELAY_MS = 500;
 
   private static final int MAX_MANIFESTS = 2;
+  private static final int MAX_EPOCH_CHANGE_BYTES = 1 << 20;
 
   private static final class Conflict {
     private final long startMs;
@@ -87,32 +90,44 @@ public final class ForkDetector {
   /** Handles a message for which {@link #isConflicting} holds, in place of its body. */
   public void onConflict(int host, int domain, ConsensusMessage message)
       throws InvalidMessageException {
+    long commonEpoch = Math.min(message.getProgress().getEpoch(), log.getProgress().getEpoch());
     Conflict conflict = conflictsByDomain.get(domain);
     if (conflict == null) {
       conflict = new Conflict(environment.getMonotonicTimeMs());
       conflictsByDomain.put(domain, conflict);
-      peers.sendMessage(host, Channel.CONSENSUS, createReport(List.of()));
+      peers.sendMessage(
+          host,
+          Channel.CONSENSUS,
+          createReport(List.of(), log.getChain().getChangesAfter(commonEpoch)));
     }
     Roster roster = log.getChain().getRoster();
     conflictsByDomain.keySet().retainAll(roster.getActiveDomains());
+    List<EpochChange> changes = message.getHistoryConflict().getEpochChangesList();
     if (!conflict.verified
         && findContradictingManifest(message) instanceof SnapshotManifest manifest
-        && log.isCoveredByChain(manifest.getState())) {
+        && (log.isCoveredByChain(manifest.getState()) || !changes.isEmpty())) {
       conflict.verified = true;
+      // These epochs are of the other history, so the log must not adopt them.
+      EpochChain chain = log.getChain().extendChain(changes);
       haltHost(
           log.describeConflict(manifest.getState()),
-          List.of(SnapshotDownload.verifyManifest(log, manifest)));
+          List.of(SnapshotDownload.verifyManifest(chain, manifest)),
+          chain.getChangesAfter(commonEpoch));
     } else if (conflictsByDomain.size() > roster.getMaxFaulty()) {
       haltHost(
           "the history of domains %s contradicts this host's commit %d"
               .formatted(conflictsByDomain.keySet(), log.getProgress().getCommitIndex()),
-          List.of());
+          List.of(),
+          log.getChain().getChangesAfter(commonEpoch));
     }
   }
 
   /** The conflicts that {@code host} counted cannot be forwarded, and their senders halt too. */
   public void onOwnStandbyHalting(int host) {
-    haltHost("standby host " + host + " found a history that contradicts this domain's", List.of());
+    haltHost(
+        "standby host " + host + " found a history that contradicts this domain's",
+        List.of(),
+        List.of());
   }
 
   private @Nullable SnapshotManifest findContradictingManifest(ConsensusMessage message) {
@@ -125,10 +140,11 @@ public final class ForkDetector {
     return null;
   }
 
-  private void haltHost(String reason, List<SnapshotManifest> otherManifests) {
+  private void haltHost(
+      String reason, List<SnapshotManifest> otherManifests, List<EpochChange> changes) {
     halting = true;
-    peers.sendToValidators(createReport(otherManifests));
-    peers.sendToOwnStandbys(Channel.CONSENSUS, createReport(otherManifests));
+    peers.sendToValidators(createReport(otherManifests, changes));
+    peers.sendToOwnStandbys(Channel.CONSENSUS, createReport(otherManifests, changes));
     environment.schedule(
         HALT_DELAY_MS,
         () -> {
@@ -136,9 +152,14 @@ public final class ForkDetector {
         });
   }
 
-  private ConsensusMessage.Builder createReport(List<SnapshotManifest> otherManifests) {
+  private ConsensusMessage.Builder createReport(
+      List<SnapshotManifest> otherManifests, List<EpochChange> changes) {
     HistoryConflict.Builder report =
         HistoryConflict.newBuilder().setHalting(halting).addAllManifests(otherManifests);
+    if (changes.stream().mapToLong(EpochChange::getSerializedSize).sum()
+        <= MAX_EPOCH_CHANGE_BYTES) {
+      report.addAllEpochChanges(changes);
+    }
     if (log.getSnapshot() instanceof Snapshot own) {
       report.addManifests(own.getManifest());
     }

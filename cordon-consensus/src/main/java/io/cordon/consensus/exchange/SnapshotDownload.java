@@ -6,6 +6,7 @@ import io.cordon.consensus.proto.Chunk;
 import io.cordon.consensus.proto.ChunkRequest;
 import io.cordon.consensus.proto.Snapshot;
 import io.cordon.consensus.proto.SnapshotManifest;
+import io.cordon.protocol.EpochChain;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Purpose;
@@ -27,13 +28,13 @@ final class SnapshotDownload {
     if (!log.isCoveredByChain(manifest.getState())) {
       throw new InvalidMessageException("snapshot ends an epoch but lacks the epoch change");
     }
-    return new SnapshotDownload(verifyManifest(log, manifest));
+    return new SnapshotDownload(verifyManifest(log.getChain(), manifest));
   }
 
   /** Returns {@code manifest} with a minimal, verified certificate. */
-  static SnapshotManifest verifyManifest(LocalLog log, SnapshotManifest manifest)
+  static SnapshotManifest verifyManifest(EpochChain chain, SnapshotManifest manifest)
       throws InvalidMessageException {
-    CommitCertificate certificate = log.getChain().minimizeCertificate(manifest.getCertificate());
+    CommitCertificate certificate = chain.minimizeCertificate(manifest.getCertificate());
     if (!Digests.computeDigest(Purpose.CONSENSUS_STATE, manifest.getState())
         .equals(certificate.getStatement().getConsensusDigest())) {
       throw new InvalidMessageException("consensus state does not match its certificate");

@@ -1,12 +1,15 @@
 package io.cordon.consensus.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.cordon.consensus.commit.Timelines;
 import io.cordon.consensus.proto.ConsensusMessage;
 import io.cordon.consensus.proto.SnapshotManifest;
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.HostFailureException;
+import io.cordon.fixtures.SimulatedHost;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Purpose;
@@ -70,6 +73,35 @@ final class HistoryConflictTest {
       cluster.runForMs(2_000);
     }
     assertManifestRejected(/* certificateEpoch= */ 1, /* stateEpoch= */ 1, List.of(0, 1));
+  }
+
+  /** The cluster grows from two domains to seven, so those two are within f. */
+  @Test
+  @ExpectedFailure(
+      reason = "Nothing on the old disks shows that their epoch has ended",
+      messagePattern = "fork of the earlier epoch")
+  void oldDisksOfFDomainsDoNotContinueAnEarlierEpoch() {
+    setLaterDomainsRemoved(true);
+    List<SimulatedHost> machines = List.of(cluster.getMachine(0), cluster.getMachine(1));
+    List<SimulatedHost.DiskImage> images = machines.stream().map(SimulatedHost::copyDisk).toList();
+    cluster.runForMs(1_000);
+    setLaterDomainsRemoved(false);
+    assertThat(cluster.getHost(0).log.getEpochChain().getRoster().getEpoch()).isEqualTo(2);
+    cluster.network.partition(List.of(0, 1));
+    machines.forEach(machine -> machine.restoreDisk(images.get(machine.getIndex())));
+    machines.forEach(SimulatedHost::restart);
+
+    assertThatCode(() -> cluster.runForMs(3_000))
+        .as("fork of the earlier epoch")
+        .doesNotThrowAnyException();
+  }
+
+  private void setLaterDomainsRemoved(boolean removed) {
+    cluster.scheduleEpochChange(
+        membership ->
+            LogCluster.listRange(2, 7)
+                .forEach(domain -> membership.getDomainsBuilder(domain).setRemoved(removed)));
+    cluster.runForMs(2_000);
   }
 
   /** Domains 5 and 6 have left, so domain 0 is the only hostile one. */

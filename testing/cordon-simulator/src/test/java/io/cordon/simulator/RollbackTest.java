@@ -22,6 +22,8 @@ import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.Corroboration;
 import io.cordon.protocol.proto.Evidence;
 import io.cordon.protocol.proto.HeaderSignature;
+import io.cordon.protocol.proto.OperatorChange;
+import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.proto.Receipt;
 import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.SignedHeader;
@@ -34,6 +36,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -205,6 +208,45 @@ class RollbackTest {
     for (int host = 0; host < 6; host++) {
       cluster.getHost(6).getEnvironment().getNetwork().send(host, channel, message.toByteString());
     }
+  }
+
+  @Test
+  void aConflictAcrossAnEpochChangeHaltsTheRolledBackHostsToo() {
+    createCluster(2);
+    List<SimulatedHost> rolledBack = cluster.getHosts().subList(0, ROLLED_BACK_DOMAINS * 2);
+    startHosts(cluster.getHosts(), false);
+    sendRequests(3);
+    List<SimulatedHost.DiskImage> images =
+        rolledBack.stream().map(SimulatedHost::copyDisk).toList();
+    Roster roster = cluster.getTestCluster().getRoster();
+    OperatorChange.Builder change = OperatorChange.newBuilder();
+    change
+        .addActionsBuilder()
+        .getSetStandbysBuilder()
+        .setDomain(roster.getDomain(6).getName())
+        .addHosts(roster.getHost(13).getName());
+    cluster
+        .getHost(0)
+        .getEnvironment()
+        .getNetwork()
+        .send(
+            0,
+            Channel.SUBMISSION,
+            Payload.newBuilder()
+                .addOperatorChanges(cluster.getTestCluster().signOperatorChange(change.build()))
+                .build()
+                .toByteString());
+    runForMs(12_000);
+    assertThat(cluster.getHost(0).getHandler(Node.class).getStatus().getEpoch()).isOne();
+    cluster.getHosts().forEach(SimulatedHost::crash);
+    rolledBack.forEach(host -> host.restoreDisk(images.get(host.getIndex())));
+    startHosts(rolledBack, false);
+    runForMs(12_000);
+
+    startHosts(cluster.getHostsOfDomain(ROLLED_BACK_DOMAINS), false);
+    runForMs(10_000);
+
+    assertThat(haltedHosts).as("halted standbys").contains(0, 2, 4, 6, 8, 10);
   }
 
   private void createCluster(int hostsPerDomain) {

@@ -1,12 +1,9 @@
 package io.cordon.simulator.faults;
 
-import com.google.protobuf.ByteString;
 import io.cordon.fixtures.SimulatedCluster;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.LocalClusterState;
-import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Roster;
-import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.AddHost;
 import io.cordon.protocol.proto.ClientMessage;
 import io.cordon.protocol.proto.Host;
@@ -54,15 +51,7 @@ final class OperatorChanges {
             .setSequence(state.getStanding().getOperatorSequence())
             .addAllActions(actions)
             .build();
-    SignedOperatorChange.Builder signed = SignedOperatorChange.newBuilder().setChange(change);
-    ByteString digest = MessageDigests.hashOperatorChange(change);
-    for (int operator = 0; operator < keys.getGenesis().getOperators().getThreshold(); operator++) {
-      signed
-          .addSignaturesBuilder()
-          .setKeyIndex(operator)
-          .setSignature(
-              keys.createOperatorSigner(operator).signDigest(Purpose.OPERATOR_CHANGE, digest));
-    }
+    SignedOperatorChange signed = keys.signOperatorChange(change);
     int receiverDomain = RandomChoices.drawElement(random, roster.getActiveDomains());
     cluster
         .getNetwork()
