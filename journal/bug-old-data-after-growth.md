@@ -8,7 +8,7 @@ for a client with only the genesis file. Their certificate also halted all seven
 **Fix.** A manager also saves the chain in `epochs/`, and reads it at its start. A validator proposes nothing in an epoch that has ended.
 The halt and the receipt's verification were fixed with the [forged certificates](bug-certificates-before-growth.md). Rewriting the host's own `epochs.json` was rejected, because the systemd unit keeps that directory read-only.
 
-**Test.** `ManagerTest.aManagerKnowsItsLastEpoch…` fails without the fix. The finder's reproduction script exits 0.
+**Test.** `ManagerTest.aManagerKnowsItsLastEpoch…` fails without the fix. The finder's reproduction script exits 0 in both variants.
 
 **Cost.** One more writable directory. To return every host to `data/` from before a membership change, operators must delete `epochs/` too.
 
