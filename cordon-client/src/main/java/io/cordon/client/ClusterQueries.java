@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +49,14 @@ final class ClusterQueries {
 
   /** A host's reply, or null with the reason. */
   record Reply(int host, @Nullable ManagerMessage message, String error) {}
+
+  /** A standby's part in a state query, from the best source for further calls to the worst. */
+  private enum StateQueryResult {
+    RECENT_STATE,
+    NOT_ASKED,
+    OLD_STATE,
+    NO_STATE
+  }
 
   static final long CALL_TIMEOUT_MS = 5_000;
   private static final long GROUP_INTERVAL_MS = 500;
@@ -67,6 +77,7 @@ final class ClusterQueries {
   private volatile @Nullable VerifiedState newestState;
   private volatile @Nullable VerifiedState newestDetailedState;
   private volatile @Nullable History knownOperatorChanges;
+  private volatile Map<Integer, StateQueryResult> lastResultsByHost = Map.of();
 
   ClusterQueries(ClusterIdentity cluster, LogTimeEstimator logTime, HostCaller caller) {
     this(cluster, logTime, caller, _ -> 0);
@@ -96,6 +107,10 @@ final class ClusterQueries {
     return newestState;
   }
 
+  @Nullable VerifiedState findNewestDetailedState() {
+    return newestDetailedState;
+  }
+
   /** Returns the standing of the newest detailed state, or the default before the first. */
   Standing getKnownStanding() {
     VerifiedState state = newestDetailedState;
@@ -107,7 +122,28 @@ final class ClusterQueries {
     return state == null ? cluster.getKnownChain().getRoster() : state.getRoster();
   }
 
-  /** Returns every standby in random order, each domain once before any domain twice. */
+  /**
+   * Returns every standby, each domain once before any domain twice, and otherwise by its result in
+   * the last state query. Ties are random. It is for callers that cannot ask every standby.
+   */
+  List<Integer> rankStandbys() {
+    Map<Integer, StateQueryResult> results = lastResultsByHost;
+    List<Integer> hosts = shuffleStandbys();
+    Collections.shuffle(hosts);
+    hosts.sort(
+        Comparator.comparing(host -> results.getOrDefault(host, StateQueryResult.NOT_ASKED)));
+
+    Map<Integer, List<Integer>> hostsByDomain =
+        hosts.stream().collect(Collectors.groupingBy(getRoster()::getDomainOf));
+    Map<Integer, Integer> ranksByHost = new HashMap<>();
+    for (List<Integer> standbys : hostsByDomain.values()) {
+      standbys.forEach(host -> ranksByHost.put(host, standbys.indexOf(host)));
+    }
+    hosts.sort(Comparator.comparingInt(host -> ranksByHost.getOrDefault(host, 0)));
+    return hosts;
+  }
+
+  /** Returns the first standby of each domain, in random order, then the second, and so on. */
   List<Integer> shuffleStandbys() {
     Roster roster = getRoster();
     List<Integer> domains = new ArrayList<>(roster.getActiveDomains());
@@ -138,11 +174,13 @@ final class ClusterQueries {
     Deadline nextGroupDeadline = new Deadline(0);
     int outstandingCount = 0;
     Set<Integer> answeredDomains = new HashSet<>();
+    Map<Integer, StateQueryResult> resultsByHost = new HashMap<>();
     String lastError = "no reply";
     while (!endDeadline.hasPassed() && outstandingCount + unasked.size() > 0) {
       if (outstandingCount == 0 || nextGroupDeadline.hasPassed()) {
         for (int i = 0; i <= getRoster().getMaxFaulty() && !unasked.isEmpty(); i++) {
           ClientMessage.Builder call = ClientMessage.newBuilder().setStateQuery(query);
+          resultsByHost.put(unasked.getFirst(), StateQueryResult.NO_STATE);
           startCall(
               unasked.removeFirst(), call, ReplyCase.STATE, deadline, /* transferMs= */ 0, replies);
           outstandingCount++;
@@ -162,8 +200,12 @@ final class ClusterQueries {
         answeredDomains.add(getRoster().getDomainOf(reply.host()));
         long ageMs = requireMessage(reply).getState().getAgeMs();
         long roundTripMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs);
-        if (logTime.addReport(reply.host(), state, ageMs, roundTripMs)
-            && state.isRecent(getParameters(), getLogTimeMs())
+        boolean timeAccepted = logTime.addReport(reply.host(), state, ageMs, roundTripMs);
+        boolean recent = state.isRecent(getParameters(), getLogTimeMs());
+        resultsByHost.put(
+            reply.host(), recent ? StateQueryResult.RECENT_STATE : StateQueryResult.OLD_STATE);
+        if (timeAccepted
+            && recent
             && (!needsQuorum || answeredDomains.size() > 2 * getRoster().getMaxFaulty())) {
           unasked.clear();
           endDeadline = endDeadline.limitTo(STRAGGLER_WAIT_MS);
@@ -172,6 +214,7 @@ final class ClusterQueries {
         lastError = describeError(reply.host(), e);
       }
     }
+    lastResultsByHost = resultsByHost;
     if (answeredDomains.isEmpty()) {
       throw new IOException("no standby returned a certified state; last error: " + lastError);
     }

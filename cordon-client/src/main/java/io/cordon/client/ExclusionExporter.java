@@ -61,14 +61,15 @@ final class ExclusionExporter {
     }
     // The corroborating domains have the evidence first; all other standbys copy it later.
     Set<Source> sources = new LinkedHashSet<>();
-    List<Integer> standbys = queries.shuffleStandbys();
+    List<Integer> standbys = queries.rankStandbys();
     for (int host : standbys) {
       if (digestsByDomain.get(queries.getRoster().getDomainOf(host)) instanceof ByteString digest) {
         sources.add(new Source(host, digest));
       }
     }
-    standbys.forEach(
-        host -> digestsByDomain.values().forEach(digest -> sources.add(new Source(host, digest))));
+    for (ByteString digest : digestsByDomain.values()) {
+      standbys.forEach(host -> sources.add(new Source(host, digest)));
+    }
     String lastError = "timeout";
     for (Source source : sources) {
       int host = source.host();

@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One download of the management history, backwards from a certified digest. Each page is verified
  * on arrival, so the next standby continues where one failed. Verified bytes extend the deadline,
- * so it bounds the time that standbys can waste, and not the length of the history.
+ * so it bounds the time that standbys can waste, and not the length of the history. Each of the
+ * first f + 1 sources gets its whole share of the timeout, because f of them can be hostile.
  */
 final class HistoryDownload {
   private static final long MAX_UNVERIFIED_BYTES = 1L << 30;
@@ -73,7 +74,8 @@ final class HistoryDownload {
     Deadline deadline = initialDeadline;
     long sourceTimeoutMs = deadline.getRemainingMs() / SOURCES_PER_TIMEOUT;
     String lastError = "timeout";
-    Deque<Integer> sources = new ArrayDeque<>(queries.shuffleStandbys());
+    Deque<Integer> sources = new ArrayDeque<>(queries.rankStandbys());
+    int failureCount = 0;
     while (!sources.isEmpty() && !deadline.hasPassed()) {
       int host = sources.removeFirst();
       long initialEndSequence = endSequence;
@@ -102,6 +104,9 @@ final class HistoryDownload {
         if (endSequence < initialEndSequence) {
           // The slow link may be this client's own.
           sources.addLast(host);
+        }
+        if (++failureCount <= state.getRoster().getMaxFaulty()) {
+          deadline = new Deadline(Math.max(deadline.getRemainingMs(), sourceTimeoutMs));
         }
       }
     }

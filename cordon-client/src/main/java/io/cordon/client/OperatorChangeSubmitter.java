@@ -47,7 +47,7 @@ final class OperatorChangeSubmitter {
       int domainCount = queries.getRoster().getMaxFaulty() + 1;
       BlockingQueue<ClusterQueries.Reply> replies =
           queries.callHosts(
-              queries.shuffleStandbys().subList(0, domainCount),
+              queries.rankStandbys().subList(0, domainCount),
               ClientMessage.newBuilder().setOperatorChange(change),
               ManagerMessage.ReplyCase.ACCEPTED,
               deadline);
