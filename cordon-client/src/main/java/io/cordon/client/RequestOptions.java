@@ -39,6 +39,10 @@ public record RequestOptions(
   /** Returns options under which requests with equal {@code idempotencyKey} execute once. */
   public static RequestOptions createIdempotent(
       long timeoutMs, String idempotencyKey, int retentionMs) {
+    if (idempotencyKey.isEmpty()) {
+      throw new IllegalArgumentException(
+          "the idempotency key is empty, expected at least 1 character");
+    }
     byte[] id = Digests.createSha256().digest(idempotencyKey.getBytes(StandardCharsets.UTF_8));
     return new RequestOptions(timeoutMs, ByteString.copyFrom(id), retentionMs);
   }
