@@ -3,7 +3,6 @@ package io.cordon.node;
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
-import io.cordon.protocol.proto.Domain;
 import io.cordon.protocol.proto.View;
 import io.cordon.protocol.runtime.HostContext;
 import io.cordon.protocol.runtime.Metrics;
@@ -26,7 +25,7 @@ final class ClusterGauges {
     metrics.registerGauge("epoch", "The current epoch.", () -> clusterState.getRoster().getEpoch());
     metrics.registerGauge(
         "excluded_domains",
-        "Domains that are excluded.",
+        "Domains that are excluded and not removed.",
         () -> countExcluded(clusterState.getRoster()));
     metrics.registerGauge(
         "exclusion_alarm",
@@ -51,8 +50,10 @@ final class ClusterGauges {
                 v -> clusterState.isInitialized() && !Views.hasQuorum(v)));
   }
 
-  private static long countExcluded(Roster roster) {
-    return roster.getMembership().getDomainsList().stream().filter(Domain::hasExclusion).count();
+  static long countExcluded(Roster roster) {
+    return roster.getMembership().getDomainsList().stream()
+        .filter(domain -> domain.hasExclusion() && !domain.getRemoved())
+        .count();
   }
 
   private static long countViews(
