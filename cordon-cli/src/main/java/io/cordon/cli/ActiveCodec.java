@@ -1,5 +1,6 @@
 package io.cordon.cli;
 
+import com.google.protobuf.ByteString;
 import io.cordon.client.CordonClient;
 import io.cordon.client.VerifiedState;
 import io.cordon.gateway.VersionedCodec;
@@ -12,8 +13,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The codec of the cluster's active service version. No earlier codec replaces a missing one,
@@ -29,46 +30,62 @@ final class ActiveCodec {
     VerifiedState fetchState(long timeoutMs) throws IOException;
   }
 
-  /** {@code state} is null if the codecs were selected without a query. */
-  private record Selection(List<VersionedCodec> codecs, @Nullable VerifiedState state) {}
+  private record Selection(ByteString jarDigest, List<VersionedCodec> codecs) {}
 
   private final ClusterIdentity cluster;
   private final StateSource states;
+  private final Supplier<Optional<VerifiedState>> knownState;
   private final LongSupplier logTimeMs;
   private final ServiceCatalog catalog;
-  private volatile Selection selection = new Selection(List.of(), null);
+  private volatile Selection selection = new Selection(ByteString.EMPTY, List.of());
 
   ActiveCodec(CordonClient client, ServiceCatalog catalog) {
-    this(client.getCluster(), client::fetchStatus, client::getLogTimeMs, catalog);
+    this(
+        client.getCluster(),
+        client::fetchStatus,
+        client::findDetailedState,
+        client::getLogTimeMs,
+        catalog);
   }
 
+  /** {@code knownState} returns the newest state of any query or tracking, and does not block. */
   ActiveCodec(
-      ClusterIdentity cluster, StateSource states, LongSupplier logTimeMs, ServiceCatalog catalog) {
+      ClusterIdentity cluster,
+      StateSource states,
+      Supplier<Optional<VerifiedState>> knownState,
+      LongSupplier logTimeMs,
+      ServiceCatalog catalog) {
     this.cluster = cluster;
     this.states = states;
     this.logTimeMs = logTimeMs;
     this.catalog = catalog;
+    this.knownState = knownState;
     refreshCodec();
-    if (listCodecs(catalog, getGenesisVersion()).isEmpty()) {
+    List<VersionedCodec> available = listCodecs(catalog, getGenesisVersion());
+    boolean lacksAllJars =
+        !getGenesisVersion().getJarDigest().isEmpty()
+            && available.stream().allMatch(codec -> codec.jarDigest().isEmpty());
+    if (available.isEmpty()
+        || (lacksAllJars && knownState.get().isPresent() && selection.codecs().isEmpty())) {
       throw new IllegalArgumentException(
           "no jar with a ServiceCodec of the active service version is available; give --service-jar");
     }
   }
 
-  /** A built-in codec refuses unknown fields, so a process without a jar does not query. */
   void refreshCodec() {
-    VerifiedState state = null;
+    Optional<VerifiedState> state;
     try {
-      if (!catalog.listJars().isEmpty()) {
-        state = states.fetchState(QUERY_TIMEOUT_MS);
-      }
+      state = Optional.of(states.fetchState(QUERY_TIMEOUT_MS));
     } catch (IOException _) {
-      // The last reported version stays in use until it expires.
-      return;
+      state = knownState.get();
     }
-    ServiceVersion version = state == null ? getGenesisVersion() : state.getStanding().getService();
+    // Without a state, the genesis version is prepared, and used only once a state names it.
+    ServiceVersion version =
+        state.map(known -> known.getStanding().getService()).orElse(getGenesisVersion());
     selection =
-        new Selection(findCodec(catalog, version).map(this::orderCodecs).orElse(List.of()), state);
+        new Selection(
+            version.getJarDigest(),
+            findCodec(catalog, version).map(this::orderCodecs).orElse(List.of()));
   }
 
   /**
@@ -78,11 +95,16 @@ final class ActiveCodec {
    */
   List<VersionedCodec> getCodecs() {
     Selection current = selection;
-    return current.state() instanceof VerifiedState state
-            && !state.isRecent(
-                cluster.getParameters(), logTimeMs.getAsLong() - 2 * REFRESH_INTERVAL_MS)
-        ? List.of()
-        : current.codecs();
+    return knownState
+        .get()
+        .filter(
+            state ->
+                state.isRecent(
+                    cluster.getParameters(), logTimeMs.getAsLong() - 2 * REFRESH_INTERVAL_MS))
+        .filter(
+            state -> state.getStanding().getService().getJarDigest().equals(current.jarDigest()))
+        .map(_ -> current.codecs())
+        .orElse(List.of());
   }
 
   /** Returns the codec of every available version. */
@@ -92,9 +114,8 @@ final class ActiveCodec {
       jar.findCodec(genesisVersion.getName())
           .ifPresent(codec -> available.add(new VersionedCodec(codec, jar.getDigest())));
     }
-    if (genesisVersion.getJarDigest().isEmpty()) {
-      findCodec(catalog, genesisVersion).ifPresent(available::add);
-    }
+    findCodec(catalog, genesisVersion.toBuilder().clearJarDigest().build())
+        .ifPresent(available::add);
     return available;
   }
 

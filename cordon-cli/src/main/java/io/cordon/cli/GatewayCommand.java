@@ -136,10 +136,12 @@ final class GatewayCommand implements Callable<Integer> {
           new EpochFileUpdater(client, genesis.file, command.commandLine().getErr()::println);
       // A download of the history can outlast the codec's expiry.
       BackgroundTask revocations = new BackgroundTask(() -> refreshRevocations(client));
+      BackgroundTask epochUpdates =
+          new BackgroundTask(() -> client.findTrackedState().ifPresent(epochFile::updateFile));
       while (true) {
         Thread.sleep(ActiveCodec.REFRESH_INTERVAL_MS);
         revocations.startIfIdle();
-        client.findTrackedState().ifPresent(epochFile::updateFile);
+        epochUpdates.startIfIdle();
         codec.refreshCodec();
       }
     }

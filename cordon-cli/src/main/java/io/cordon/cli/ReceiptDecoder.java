@@ -56,7 +56,14 @@ final class ReceiptDecoder {
    * A codec that reproduces the payload takes precedence over the annotation, which is the client's
    * claim.
    */
-  ObjectNode describeReceipt(List<VersionedCodec> codecs) throws InvalidMessageException {
+  ObjectNode describeReceipt(List<VersionedCodec> available) throws InvalidMessageException {
+    // The built-in codec is always available, even if the cluster has only run jars of that name.
+    boolean builtInAtGenesis = cluster.getGenesis().getService().getJarDigest().isEmpty();
+    List<VersionedCodec> codecs =
+        available.stream()
+            .filter(
+                version -> builtInAtGenesis || !version.jarDigest().isEmpty() || isNamed(version))
+            .toList();
     List<VersionedCodec> encoders =
         codecs.stream().filter(version -> reproducesPayload(version.codec())).toList();
     List<VersionedCodec> named =

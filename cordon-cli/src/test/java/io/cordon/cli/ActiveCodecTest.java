@@ -2,6 +2,7 @@ package io.cordon.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.cordon.client.ClientOptions;
 import io.cordon.client.CordonClient;
 import io.cordon.client.VerifiedState;
@@ -18,6 +19,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,6 +29,7 @@ class ActiveCodecTest {
   private long logTimeMs = 1_000_000;
   private boolean reachable = true;
   private CertifiedState reply;
+  private VerifiedState knownState;
 
   /** A standby on the gateway's side of a partition still answers, with its last state. */
   @ParameterizedTest
@@ -44,6 +47,7 @@ class ActiveCodecTest {
         new ActiveCodec(
             cluster.getIdentity(),
             _ -> fetchState(cluster),
+            () -> Optional.ofNullable(knownState),
             () -> logTimeMs,
             new ServiceCatalog(directory));
 
@@ -60,6 +64,48 @@ class ActiveCodecTest {
     activateJar(authority, secondJar);
     codec.refreshCodec();
     assertThat(codec.getCodecs().getFirst().jarDigest()).isEqualTo(secondJar.getDigest());
+  }
+
+  @Test
+  void aProcessWithoutJarsStopsEncodingAfterAnUpgrade(@TempDir Path directory) throws IOException {
+    TestCluster cluster = TestCluster.newBuilder().build();
+    ScriptedAuthority authority = new ScriptedAuthority(cluster);
+    authority.setStanding(
+        Standing.newBuilder().setService(cluster.getGenesis().getService()).build());
+    reply = authority.certifyState(logTimeMs);
+    ActiveCodec codec =
+        new ActiveCodec(
+            cluster.getIdentity(),
+            _ -> fetchState(cluster),
+            () -> Optional.ofNullable(knownState),
+            () -> logTimeMs,
+            new ServiceCatalog(null));
+    assertThat(codec.getCodecs()).hasSize(1);
+
+    // After a stall, a tracked state renews the codec before the next refresh.
+    logTimeMs += 60_000;
+    assertThat(codec.getCodecs()).isEmpty();
+    reply = authority.certifyState(logTimeMs);
+    fetchState(cluster);
+    assertThat(codec.getCodecs()).hasSize(1);
+
+    activateJar(
+        authority, ServiceJar.readJar(CounterJars.buildJar(directory.resolve("v2.jar"), "2", "")));
+    fetchState(cluster);
+    assertThat(codec.getCodecs()).isEmpty();
+    codec.refreshCodec();
+    assertThat(codec.getCodecs()).isEmpty();
+  }
+
+  @Test
+  void theBuiltInCodecIsAvailableIfTheGenesisVersionIsAJar() {
+    ServiceVersion version =
+        ServiceVersion.newBuilder()
+            .setName("prescriptions")
+            .setJarDigest(ByteString.copyFrom(new byte[32]))
+            .build();
+
+    assertThat(ActiveCodec.listCodecs(new ServiceCatalog(null), version)).hasSize(1);
   }
 
   @Test
@@ -119,7 +165,8 @@ class ActiveCodecTest {
       throw new IOException("connection failed");
     }
     try {
-      return VerifiedState.verifyState(cluster.getIdentity(), null, true, reply);
+      knownState = VerifiedState.verifyState(cluster.getIdentity(), null, true, reply);
+      return knownState;
     } catch (InvalidMessageException e) {
       throw new AssertionError(e);
     }

@@ -16,7 +16,10 @@ import io.cordon.gateway.ReceiptJson;
 import io.cordon.gateway.VersionedCodec;
 import io.cordon.prescriptions.Field;
 import io.cordon.prescriptions.Status;
+import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.crypto.Ed25519;
+import io.cordon.protocol.proto.Genesis;
 import io.cordon.protocol.proto.Request;
 import java.util.List;
 import java.util.Map;
@@ -70,6 +73,28 @@ class ReceiptDecoderTest {
                 .at("/result/version")
                 .asInt())
         .isEqualTo(1);
+  }
+
+  @Test
+  void afterAGenesisJarTheBuiltInCodecDecodesOnlyRequestsThatNameIt()
+      throws InvalidMessageException {
+    Genesis.Builder genesis = cluster.getGenesis().toBuilder();
+    genesis.getServiceBuilder().setJarDigest(first.jarDigest());
+    ClusterIdentity identity = new ClusterIdentity(genesis.build(), Ed25519.INSTANCE);
+    List<VersionedCodec> codecs =
+        List.of(new VersionedCodec(new NumberedCodec(1, true), ByteString.EMPTY));
+    ReceiptDecoder builtInDecoder =
+        new ReceiptDecoder(identity, createOutcome(DIGEST).toRecord(), cluster.getRoster(), null);
+    ReceiptDecoder jarDecoder =
+        new ReceiptDecoder(
+            identity,
+            createOutcome(DIGEST.concat(first.jarDigest())).toRecord(),
+            cluster.getRoster(),
+            null);
+
+    assertThat(builtInDecoder.describeReceipt(codecs).at("/result/version").asInt()).isEqualTo(1);
+    assertThatThrownBy(() -> jarDecoder.describeReceipt(codecs))
+        .hasMessageContaining("--service-jar with 0101");
   }
 
   @Test

@@ -336,6 +336,11 @@ public final class CordonClient implements AutoCloseable {
         .reduce((first, second) -> first.isOlderThan(second.getStatement()) ? second : first);
   }
 
+  /** Returns the newest known state with details, without any call to the cluster. */
+  public Optional<VerifiedState> findDetailedState() {
+    return Optional.ofNullable(queries.findNewestDetailedState());
+  }
+
   /**
    * Returns the epochs and client names up to at least {@code state}, for {@link
    * EpochFile#writeEpochs}. It calls the cluster only if a client was enrolled. Until one of them
