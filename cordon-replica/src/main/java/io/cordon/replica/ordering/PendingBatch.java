@@ -16,9 +16,10 @@ import org.jspecify.annotations.Nullable;
 /** A batch that this host proposed, until its calls have their receipts. */
 final class PendingBatch {
   /** This host's outcome of the batch, without the state, which must not be kept alive. */
-  record Outcome(ResultHeader header, List<Result> results, MerkleTree resultsTree) {
+  record Outcome(
+      ResultHeader header, List<Result> results, MerkleTree resultsTree, long usedUnits) {
     Outcome(ExecutedBatch executed) {
-      this(executed.header(), executed.results(), executed.resultsTree());
+      this(executed.header(), executed.results(), executed.resultsTree(), executed.usedUnits());
     }
 
     Receipt.Builder createReceipt(int index, Receipt signatures) {
@@ -39,6 +40,7 @@ final class PendingBatch {
   final long proposedAtMs;
   @Nullable Outcome outcome;
   @Nullable SignatureCollector collector;
+  long executedAtMs;
 
   /** Other members have delayed its order or its receipts for the stall delay. */
   boolean stalled;

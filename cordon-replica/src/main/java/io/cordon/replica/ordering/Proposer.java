@@ -59,6 +59,9 @@ public final class Proposer {
   private static final int MAX_STALLED_CALLS_WHEN_SATURATED = 4 * Limits.MAX_BATCH_REQUESTS;
   private static final long MAX_WAITING_BYTES = 4 << 20;
 
+  /** A unit is about a byte of a proof, and an endorser drops proofs beyond this many bytes. */
+  private static final long MAX_UNENDORSED_UNITS = 4 << 20;
+
   /** Above this delay only clients below their fair share are admitted; above twice it, none. */
   private static final long PRESSURE_DELAY_MS = 300;
 
@@ -99,6 +102,9 @@ public final class Proposer {
   /** Whether a batch was stalled at the last tick. */
   private boolean stalled;
 
+  /** The result of {@link #computeEndorsementLoad} at the last tick. */
+  private double endorsementLoad;
+
   public Proposer(
       ReplicaContext context,
       ReplicaRole role,
@@ -131,7 +137,7 @@ public final class Proposer {
             Math.max(
                 calls.getUnansweredCount() / (double) MAX_UNANSWERED_CALLS,
                 calls.getWaitingBytes() / (double) MAX_WAITING_BYTES));
-    load = Math.max(load, getWindowLoad());
+    load = Math.max(load, Math.max(getWindowLoad(), endorsementLoad));
     return load >= 1 || (load >= 0.5 && calls.hasUsedFairShare(call.getClient()))
         ? OVERLOADED
         : null;
@@ -165,6 +171,7 @@ public final class Proposer {
     if (pendingBatches.get(entry.getBatchDigest()) instanceof PendingBatch pending) {
       PendingBatch.Outcome outcome = new PendingBatch.Outcome(executed);
       pending.outcome = outcome;
+      pending.executedAtMs = context.getNowMs();
       pending.collector =
           new SignatureCollector(
               context, role, entry, signatures -> sendReceipts(pending, outcome, signatures));
@@ -206,6 +213,7 @@ public final class Proposer {
         pending.calls.forEach(this::retryCall);
       }
     }
+    endorsementLoad = computeEndorsementLoad();
     scheduleProposal();
   }
 
@@ -269,6 +277,25 @@ public final class Proposer {
 
   public int getUnansweredCount() {
     return calls.getUnansweredCount();
+  }
+
+  /**
+   * Endorsers can be slower than members, and must execute every height, also after its requests
+   * have timed out. Their backlog counts if it is both large and old: refusals do not shorten the
+   * delay of a small one.
+   */
+  private double computeEndorsementLoad() {
+    long unitCount = 0;
+    long delayMs = 0;
+    for (PendingBatch pending : pendingBatches.values()) {
+      if (pending.outcome != null
+          && pending.collector != null
+          && pending.collector.countMissingEndorsements() > 0) {
+        unitCount += pending.outcome.usedUnits();
+        delayMs = Math.max(delayMs, context.getNowMs() - pending.executedAtMs);
+      }
+    }
+    return Math.min(unitCount / (double) MAX_UNENDORSED_UNITS, delayMs / (2.0 * PRESSURE_DELAY_MS));
   }
 
   /** A stalled object's calls wait for other members, and must not use other objects' capacity. */
