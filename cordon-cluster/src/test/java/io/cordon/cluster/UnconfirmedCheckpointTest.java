@@ -23,6 +23,23 @@ class UnconfirmedCheckpointTest {
   }
 
   @Test
+  void aRootIsNotFinalUntilAQuorumOfCurrentMembersHasIt() {
+    LogDriver driver = certifyWithoutLastMember(/* domainCount= */ 10);
+    for (Member member : driver.getMembers(0)) {
+      driver.getPayload(member.getDomain()).addResignedReplicaIds(member.getReplicaId());
+    }
+
+    driver.runFor(80_000);
+
+    assertThat(driver.clusterState.getGroup(0).getSettledHeight()).isOne();
+    assertThat(Views.getLastUndisputed(driver.clusterState.getGroup(0)).getHeight()).isOne();
+
+    driver.joinFilter = _ -> true;
+    driver.stallingDomains.clear();
+    driver.runUntil(() -> driver.clusterState.getGroup(0).getSettledHeight() > 1, 30_000);
+  }
+
+  @Test
   void aRootOfMoreThanFDomainsSettlesAtOnce() {
     LogDriver driver = certifyWithoutLastMember(/* domainCount= */ 7);
     assertThat(driver.clusterState.getGroup(0).getSettledHeight()).isEqualTo(2);

@@ -156,15 +156,27 @@ public final class Checkpoints {
 
   /**
    * A root that at most f domains report can be a captured group's, and the member that has not
-   * reported it can be the only correct one. Its removal must not make that root final.
+   * reported it can be the only correct one. Its removal must not make that root final. Nor must
+   * time, while few members have that state: a rebuild may then have to start from an earlier one.
    */
   private void updateUnconfirmed(GroupState group, PendingCheckpoint.Builder pending) {
     boolean unconfirmed =
-        state.getActiveMs() < pending.getRefutationEndMs() && lacksConfirmation(group, pending);
+        (state.getActiveMs() < pending.getRefutationEndMs() && lacksConfirmation(group, pending))
+            || (pending.getUnconfirmed()
+                && lacksHolders(group, pending.getCheckpoint().getHeight()));
     if (unconfirmed != pending.getUnconfirmed()) {
       pending.setUnconfirmed(unconfirmed);
       state.changes.markGroupChanged(group);
     }
+  }
+
+  /**
+   * Endorsers delete settled batches, which are the last copies if the reporters have lost theirs.
+   */
+  private boolean lacksHolders(GroupState group, long height) {
+    return CheckpointEndorsements.isRequired(state, group)
+        && group.members.stream().filter(member -> member.reportedHeight >= height).count()
+            < group.getQuorum();
   }
 
   private boolean lacksConfirmation(GroupState group, PendingCheckpoint.Builder pending) {
@@ -231,7 +243,8 @@ public final class Checkpoints {
       countReports(group, pending);
       if (state.getActiveMs() < pending.getDisputeEndMs()
           || pending.getUnconfirmed()
-          || !isComplete(group, height)) {
+          || !isComplete(group, height)
+          || lacksHolders(group, height)) {
         return;
       }
       if (group.checkpoints.certified.containsKey(height)) {
