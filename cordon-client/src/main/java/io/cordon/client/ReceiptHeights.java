@@ -80,7 +80,7 @@ public final class ReceiptHeights {
 
     long height = order.headHeight();
     while (height > Math.max(0, fenced.getKey())
-        && (!mayHaveReceipt(order, fenced.getValue(), height)
+        && (!mayHaveReceipt(roster, order, fenced.getValue(), height)
             || (trustsMembers
                 && !(mayHaveQuorumResult(order, fenced.getValue(), height)
                     && mayBeEndorsed(roster, order, statuses, fenced.getValue(), height))))) {
@@ -94,13 +94,22 @@ public final class ReceiptHeights {
         .build();
   }
 
-  /** Of a receipt's q signers, at most n - q can be faulty and deny their result. */
+  /**
+   * Of a receipt's q signers, n - q can be faulty or f can be hostile, and deny their result. A
+   * vacancy counts only as a fault. One signer is assumed to be correct.
+   */
   private static boolean mayHaveReceipt(
-      UncertifiedOrder order, Map<Member, ReplicaStatus> copies, long height) {
-    return !(order.viewsByHeight().get(height) instanceof View view)
-        || countPossibleSigners(
-                view, copies, (member, copy) -> findSignedResults(member, copy, height))
-            >= 2 * Views.getQuorum(view) - view.getReplicaCount();
+      Roster roster, UncertifiedOrder order, Map<Member, ReplicaStatus> copies, long height) {
+    if (!(order.viewsByHeight().get(height) instanceof View view)) {
+      return true;
+    }
+    int quorum = Views.getQuorum(view);
+    int signerCount =
+        countPossibleSigners(
+            view, copies, (member, copy) -> findSignedResults(member, copy, height));
+    int vacancyCount = Math.max(0, view.getReplicaCount() - view.getMembersCount());
+    return signerCount >= 2 * quorum - view.getReplicaCount()
+        || signerCount - vacancyCount >= Math.max(1, quorum - roster.getMaxFaulty());
   }
 
   /** After an abandonment that kept the failure, only the height's own view has members. */

@@ -3,6 +3,7 @@ package io.cordon.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.crypto.Digests;
@@ -21,8 +22,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class ReceiptHeightsTest {
   private static final long HEAD_HEIGHT = 3;
-  private static final Roster ROSTER =
-      TestCluster.newBuilder().setDomains(7, 1).build().getRoster();
 
   /**
    * Each word is one member's results from height 1. It is faulted after them; "?" is no answer.
@@ -38,6 +37,39 @@ class ReceiptHeightsTest {
     "? ? ? a a a a, 3"
   })
   void aHeightIsKeptIfThreeOfSevenMembersCanAgreeOnIt(String results, long expectedHeight) {
+    assertLastKeptHeight(7, results, expectedHeight);
+  }
+
+  /** The members without "b" include hostile signers that deny it. */
+  @ParameterizedTest
+  @CsvSource({
+    "10, ab ab a a a a a, 2",
+    "10, ab a a a a a a, 1",
+    "13, ab a a a a a a, 2",
+    "40, ab a a a a a a, 2",
+    "40, ? a a a a a a, 3"
+  })
+  void aHeightIsKeptIfFHostileMembersCanCompleteItsReceipt(
+      int domainCount, String results, long expectedHeight) {
+    assertLastKeptHeight(domainCount, results, expectedHeight);
+  }
+
+  /** Five hostile members have signed height 2 with endorsers, and without the correct members. */
+  @Test
+  @ExpectedFailure(
+      reason = "A recovery assumes that one of a receipt's q signers is correct",
+      messagePattern = "last kept height")
+  void aHeightIsKeptIfACapturedGroupDeniesItsReceipt() {
+    EndorserResults endorsed =
+        EndorserResults.newBuilder()
+            .setFirstHeight(2)
+            .addResultDigests(Digests.encodeLong('b'))
+            .build();
+    assertLastKeptHeight(40, "a a a a a a a", 2, endorsed, endorsed);
+  }
+
+  private static void assertLastKeptHeight(
+      int domainCount, String results, long expectedHeight, EndorserResults... endorsers) {
     View.Builder view = View.newBuilder().setReplicaCount(7);
     Map<Integer, HostStatus> statuses = new HashMap<>();
     for (String word : results.split(" ")) {
@@ -54,7 +86,20 @@ class ReceiptHeightsTest {
         statuses.put(host, HostStatus.newBuilder().addReplicas(status).build());
       }
     }
-    assertThat(planAbandonment(view.build(), statuses).getFirstHeight() - 1)
+    for (int index = 0; index < endorsers.length; index++) {
+      statuses.put(
+          view.getMembersCount() + index,
+          HostStatus.newBuilder().setEndorserResults(endorsers[index]).build());
+    }
+    assertThat(
+            ReceiptHeights.planAbandonment(
+                        createRoster(domainCount),
+                        createOrder(view.build()),
+                        statuses,
+                        /* trustsMembers= */ false)
+                    .getFirstHeight()
+                - 1)
+        .as("last kept height")
         .isEqualTo(expectedHeight);
   }
 
@@ -157,7 +202,7 @@ class ReceiptHeightsTest {
     assertThat(planAbandonment(view, statuses).getFirstHeight()).isEqualTo(HEAD_HEIGHT + 1);
     assertThat(
             ReceiptHeights.planAbandonment(
-                    ROSTER, createOrder(view), statuses, /* trustsMembers= */ true)
+                    createRoster(7), createOrder(view), statuses, /* trustsMembers= */ true)
                 .getFirstHeight())
         .isEqualTo(expectedFirstHeight);
   }
@@ -171,7 +216,11 @@ class ReceiptHeightsTest {
 
   private static AbandonHeights planAbandonment(View view, Map<Integer, HostStatus> statuses) {
     return ReceiptHeights.planAbandonment(
-        ROSTER, createOrder(view), statuses, /* trustsMembers= */ false);
+        createRoster(4), createOrder(view), statuses, /* trustsMembers= */ false);
+  }
+
+  private static Roster createRoster(int domainCount) {
+    return TestCluster.newBuilder().setDomains(domainCount, 1).build().getRoster();
   }
 
   private static UncertifiedOrder createOrder(View view) {

@@ -2,14 +2,21 @@ package io.cordon.adversary;
 
 import com.google.protobuf.ByteString;
 import io.cordon.cluster.state.ReplicaIds;
+import io.cordon.protocol.Endorsements;
 import io.cordon.protocol.Limits;
+import io.cordon.protocol.Roster;
+import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.SignedRequest;
+import io.cordon.protocol.proto.View;
 import io.cordon.protocol.runtime.Channel;
+import io.cordon.replica.probe.WitnessSelection;
+import io.cordon.replica.proto.EndorsementMessage;
 import io.cordon.replica.proto.ReplicaMessage;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,11 +34,14 @@ record HostileProposer(AttackContext attack) {
   void startProposing(int maxBytes, long minIntervalMs) {
     attack.repeatEachRound(
         minIntervalMs,
-        () -> attack.listOwnMembers().forEach(self -> proposeBatch(self, maxBytes, _ -> true)));
+        () ->
+            attack
+                .listOwnMembers()
+                .forEach(self -> proposeBatch(self, maxBytes, _ -> true, /* omitsVotes= */ false)));
   }
 
   /** Sends a batch to the group's colluders, and to its correct members in {@code recipients}. */
-  void proposeBatch(Member self, int maxBytes, IntPredicate recipients) {
+  void proposeBatch(Member self, int maxBytes, IntPredicate recipients, boolean omitsVotes) {
     if (createBatch(self, maxBytes) instanceof Batch batch) {
       ByteString message = ReplicaMessage.newBuilder().addBatches(batch).build().toByteString();
       Group group = attack.getView().getGroup(batch.getObject());
@@ -39,8 +49,23 @@ record HostileProposer(AttackContext attack) {
           .map(Member::getHost)
           .filter(host -> !attack.isCorrectHost(host) || recipients.test(host))
           .forEach(host -> attack.sendMessage(host, Channel.REPLICA, message));
+      if (omitsVotes && Endorsements.isRequired(attack.getView(), group.getView())) {
+        requestStorageVotes(group.getView(), batch);
+      }
       attack.countAction("batches_proposed", 1);
     }
+  }
+
+  /** Asks as many endorsers as a correct proposer does, and prefers colluders. */
+  private void requestStorageVotes(View view, Batch batch) {
+    Roster roster = attack.getView().getRoster();
+    ByteString message = EndorsementMessage.newBuilder().addProposals(batch).build().toByteString();
+    roster.getActiveDomains().stream()
+        .map(domain -> WitnessSelection.selectWitness(attack.getView(), domain, view.getObject()))
+        .filter(host -> Views.findByHost(view.getMembersList(), host) == null)
+        .sorted(Comparator.comparing(attack::isCorrectHost))
+        .limit(roster.getMaxFaulty() + 2L - Views.getQuorum(view))
+        .forEach(host -> attack.sendMessage(host, Channel.ENDORSEMENT, message));
   }
 
   /** Returns a batch with at least one request, or null if none has been observed yet. */

@@ -110,7 +110,8 @@ final class LargeGapsBehavior implements Behavior {
 
   private void frameVoters(Member self) {
     int object = ReplicaIds.getObject(self.getReplicaId());
-    new HostileProposer(attack).proposeBatch(self, getBatchKib(object) << 10, _ -> true);
+    new HostileProposer(attack)
+        .proposeBatch(self, getBatchKib(object) << 10, _ -> true, /* omitsVotes= */ true);
     if (!(heightsByObject.get(object) instanceof TreeSet<Long> heights)) {
       return;
     }

@@ -67,7 +67,8 @@ final class StarveMembersBehavior implements Behavior {
         .proposeBatch(
             self,
             tactic == Tactic.OUTRUN ? Limits.MAX_BATCH_BYTES : BATCH_BYTES,
-            host -> WithholdDataBehavior.isNeededVoter(attack, host, object));
+            host -> WithholdDataBehavior.isNeededVoter(attack, host, object),
+            /* omitsVotes= */ true);
   }
 
   private void sendAfter(long delayMs, Runnable send) {
