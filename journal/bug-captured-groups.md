@@ -77,3 +77,8 @@ These earlier single runs shared a 32-core machine with other work, and failed n
 | 40 domains, 300 groups of 7, 2,000 requests/s, 32 cores | A kill and a liar | On | 1,199 / 2,379 | 10.9 |
 
 The slowest request of the last run took 4.5 s of its 5 s. With about 15 cores for the managers, most of its requests fail.
+
+At 220c73cd, before storage votes and the further signer, three runs of the comparison failed 11,215, 3,372 and 0 of 60,000 requests, with medians of 3,234, 2,135 and 929 ms.
+
+A profile of four managers at 6ea63b70, on a busy machine, showed no single cause to remove. Request signatures during execution took 11% of the Java threads' time,
+and counting reports 4%. Skipping either those checks or the endorsers when all n members sign would let a group without a correct member forge results, so the cost stays.
