@@ -308,6 +308,12 @@ public final class ClusterStateMachine {
     return domain < state.domains.size() && state.domains.get(domain).getClockAhead();
   }
 
+  /** Returns whether more than f domains report a clock ahead of log time. */
+  public boolean isDowntimeReported() {
+    return state.roster.getActiveDomains().stream().filter(this::isClockAhead).count()
+        > state.roster.getMaxFaulty();
+  }
+
   public ClusterSnapshot createSnapshot() {
     ByteString encodedState = state.toRecord().toByteString();
     List<ObjectViews> views = state.groups.stream().map(group -> group.getViews()).toList();

@@ -15,6 +15,9 @@ import java.util.OptionalLong;
  * <p>A machine can boot with the time that it saved at its shutdown, which agrees with log time. So
  * a step still counts for {@link Limits#MAX_CLOCK_STEP_MS} after a restart. Log time does not
  * follow it, so even a short one needs confirmation.
+ *
+ * <p>A process that starts after that step cannot observe it. So while more than f domains report a
+ * downtime, every host whose wall clock is ahead reports it too, until operators confirm the time.
  */
 final class DowntimeDetector {
   private final Environment environment;
@@ -32,11 +35,19 @@ final class DowntimeDetector {
   private long provisionalEndMs = Long.MIN_VALUE;
 
   private OptionalLong lastOffsetMs = OptionalLong.empty();
+  private long lastComparisonMs = Long.MAX_VALUE;
 
   /** The wall clock stepped forward while that still counted, and log time has not reached it. */
   private boolean steppedForward;
 
   private boolean clockAhead;
+
+  /** The wall clock was over {@link #maxIgnoredStepMs} ahead at the last comparison. */
+  private boolean exceedsLogTime;
+
+  private boolean downtimeReported;
+  private boolean downtimeConfirmed;
+  private long lastConfirmedTimeMs;
 
   DowntimeDetector(Environment environment, long suspicionTimeoutMs) {
     maxIgnoredStepMs = Math.max(Limits.CLOCK_WARNING_OFFSET_MS, suspicionTimeoutMs);
@@ -61,15 +72,29 @@ final class DowntimeDetector {
     if (agreedOffsetMs.isEmpty() && offsetMs >= minOffsetMs && lagMs <= Limits.MAX_CLOCK_STEP_MS) {
       agreedOffsetMs = OptionalLong.of(offsetMs);
     }
+    // A stall has no comparisons, so a step can be as old as the last one.
     steppedForward |=
-        monotonicMs < provisionalEndMs
+        lastComparisonMs < provisionalEndMs
             && offsetMs - lastOffsetMs.orElse(offsetMs) > maxIgnoredStepMs;
-    steppedForward &= monotonicMs + offsetMs - logTimeMs > maxIgnoredStepMs;
+    exceedsLogTime = monotonicMs + offsetMs - logTimeMs > maxIgnoredStepMs;
+    steppedForward &= exceedsLogTime;
     lastOffsetMs = OptionalLong.of(offsetMs);
+    lastComparisonMs = monotonicMs;
     clockAhead = steppedForward || lagMs > Limits.MAX_CLOCK_STEP_MS;
   }
 
+  /** Follows a commit. {@code reported} is whether more than f domains report a downtime. */
+  void observeReports(boolean reported, long confirmedTimeMs) {
+    // An older confirmation does not step log time to the wall clocks.
+    downtimeConfirmed |=
+        confirmedTimeMs > lastConfirmedTimeMs
+            && environment.getWallTimeMs() - confirmedTimeMs <= Limits.MAX_CLOCK_STEP_MS;
+    downtimeConfirmed &= downtimeReported;
+    downtimeReported = reported;
+    lastConfirmedTimeMs = confirmedTimeMs;
+  }
+
   boolean isClockAhead() {
-    return clockAhead;
+    return clockAhead || (downtimeReported && !downtimeConfirmed && exceedsLogTime);
   }
 }

@@ -282,7 +282,7 @@ final class Standby implements LogApplication {
     history.appendRecords(effects.records());
     archive.addRecords(commit, effects.acceptedRecords());
     feed.publishUpdate(effects.update());
-    downtime.compareClock(commit.logTimeMs());
+    detectDowntime(commit.logTimeMs());
     return new CommitOutcome(effects.checkpoint(), effects.nextMembership());
   }
 
@@ -311,7 +311,7 @@ final class Standby implements LogApplication {
     history.restartAt(snapshot.summary().getHistoryLength(), snapshot.summary().getHistoryDigest());
     ClusterUpdate update = stateMachine.createFullUpdate();
     feed.restartAt(update.getCommitIndex());
-    downtime.compareClock(update.getLogTimeMs());
+    detectDowntime(update.getLogTimeMs());
   }
 
   @Override
@@ -335,6 +335,11 @@ final class Standby implements LogApplication {
   @Override
   public void onEquivocation(SignedBlockHeader first, SignedBlockHeader second) {
     accuser.accept(EvidenceBuilders.buildTwinBlocks(first, second));
+  }
+
+  private void detectDowntime(long logTimeMs) {
+    downtime.compareClock(logTimeMs);
+    downtime.observeReports(stateMachine.isDowntimeReported(), getConfirmedTimeMs());
   }
 
   private boolean isClockReportDue() {

@@ -122,6 +122,73 @@ class ClockFaultTest {
   }
 
   @Test
+  void restartsOfSingleHostsDoNotConfirmLogTime() {
+    runUnderLoad(
+        () -> {
+          restartWithSavedClocks(HOUR_MS / 6);
+          for (SimulatedHost host : simulation.cluster.getHosts()) {
+            host.crash();
+            host.restart();
+            simulation.runForMs(5_000);
+          }
+          simulation.workload.startLoad(10);
+          assertThat(isServing()).isFalse();
+
+          confirmTime();
+          assertThat(getLogTimeErrorMs()).isBetween(-1_000L, 0L);
+          assertThat(isServing()).isTrue();
+        });
+  }
+
+  @Test
+  void aCorrectionSoonAfterARestartCountsHoweverLongTheLogStalls() {
+    runUnderLoad(
+        () -> {
+          simulation.workload.stopLoad();
+          List<SimulatedHost> hosts = simulation.cluster.getHosts();
+          hosts.forEach(SimulatedHost::crash);
+          setSkew(2, -HOUR_MS);
+          simulation.runForMs(HOUR_MS + 10_000);
+          hosts.subList(0, 2).forEach(SimulatedHost::restart);
+          simulation.runForMs(5_000);
+          setSkew(2, 0);
+          simulation.runForMs(Limits.MAX_CLOCK_STEP_MS);
+          hosts.get(2).restart();
+          simulation.workload.startLoad(10);
+          assertThat(isServing()).isFalse();
+
+          hosts.getLast().restart();
+          confirmTime();
+          assertThat(getLogTimeErrorMs()).isBetween(-1_000L, 0L);
+          assertThat(isServing()).isTrue();
+        });
+  }
+
+  @Test
+  void hostsThatStartWithCorrectedClocksDoNotOutvoteALaterCorrection() {
+    runUnderLoad(
+        () -> {
+          simulation.workload.stopLoad();
+          List<SimulatedHost> hosts = simulation.cluster.getHosts();
+          hosts.forEach(SimulatedHost::crash);
+          setSkew(2, -HOUR_MS / 6);
+          simulation.runForMs(HOUR_MS / 6 + 10_000);
+          hosts.subList(0, 3).forEach(SimulatedHost::restart);
+          simulation.runForMs(5_000);
+          hosts.getLast().restart();
+          simulation.runForMs(5_000);
+          setSkew(2, 0);
+          simulation.runForMs(3_000);
+          simulation.workload.startLoad(10);
+          assertThat(isServing()).isFalse();
+
+          confirmTime();
+          assertThat(getLogTimeErrorMs()).isBetween(-1_000L, 0L);
+          assertThat(isServing()).isTrue();
+        });
+  }
+
+  @Test
   void aConfirmationThatIsOlderThanTheDowntimeStillStepsLogTime() {
     runUnderLoad(
         () -> {
