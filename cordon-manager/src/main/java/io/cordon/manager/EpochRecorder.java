@@ -29,9 +29,15 @@ final class EpochRecorder {
     this.directory = directory;
   }
 
-  ClusterIdentity loadEpochs(ClusterIdentity cluster) throws InvalidFileException {
-    ClusterIdentity recorded =
-        EpochFile.loadEpochs(cluster, directory.resolve(EpochFile.FILE_NAME));
+  /** An unusable file counts as a lost one, and {@link #startRecording} replaces it. */
+  ClusterIdentity loadEpochs(ClusterIdentity cluster) {
+    ClusterIdentity recorded;
+    try {
+      recorded = EpochFile.loadEpochs(cluster, directory.resolve(EpochFile.FILE_NAME));
+    } catch (InvalidFileException _) {
+      LOG.atWarn().addKeyValue("directory", directory).log("the saved epoch chain is unusable");
+      return cluster;
+    }
     return recorded.getKnownChain().getRoster().getEpoch()
             > cluster.getKnownChain().getRoster().getEpoch()
         ? recorded

@@ -76,6 +76,16 @@ class ManagerTest {
     assertThat(node.getEpochChain().getRoster().getEpoch()).isOne();
   }
 
+  @Test
+  void aManagerStartsWithADamagedCopyOfItsEpochs() throws Exception {
+    Path directory = Files.createDirectory(hosts.getDirectory(0).resolve("epochs"));
+    Files.write(directory.resolve(EpochFile.FILE_NAME), new byte[8]);
+
+    startManager(0);
+
+    assertThat(hosts.sendCommand(0, "ask 0")).isEqualTo("answer from 0");
+  }
+
   private Manager startNode(Path path) throws IOException {
     HostDirectory directory = HostDirectory.readDirectory(path);
     return Manager.startManager(
