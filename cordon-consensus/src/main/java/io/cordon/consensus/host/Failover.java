@@ -409,7 +409,9 @@ final class Failover {
     } else if (draining && current.replicator.canFollowersTakeOver()) {
       return "the host is draining";
     } else if (standbys.size() > 1
-        && current.getBlockedTickCount() >= RESIGNATION_TICKS + acceptor.getLastSyncTickCount()) {
+        // A proposal's sync can be queued behind one that has just started.
+        && current.getBlockedTickCount()
+            >= RESIGNATION_TICKS + 2 * acceptor.getLastSyncTickCount()) {
       return "it cannot create blocks with the standbys that elected it";
     } else if (current.replicator.hasFollowerMajority(VALIDATOR_ALIVE_TICKS)
         && lagMonitor.tryStartHandover(environment.getMonotonicTimeMs())) {

@@ -48,9 +48,7 @@ final class PartialFailureTest {
   void standbysWithSlowDisksElectAValidator(int syncMs) {
     LogCluster cluster = startCluster();
     int validator = cluster.findValidator(0);
-    for (int host = 0; host < 3; host++) {
-      cluster.getMachine(host).getLogStorage().setSyncLatency(Latency.ofMs(syncMs, syncMs));
-    }
+    setSyncLatency(cluster, syncMs);
     cluster.getMachine(validator).crash();
     cluster.getMachine(validator).restart();
     cluster.runForMs(100);
@@ -61,5 +59,27 @@ final class PartialFailureTest {
   @Test
   void standbysWithSyncsOfFourSecondsElectAValidator() {
     standbysWithSlowDisksElectAValidator(4_000);
+  }
+
+  @Test
+  void aValidatorWithSlowDisksAwaitsASyncThatIsQueuedBehindAnother() {
+    LogCluster cluster = startCluster();
+    setSyncLatency(cluster, 4_000);
+    cluster.runForMs(10_000);
+    cluster.waitForDomains(List.of(0, 1, 2), 80_000);
+    int validator = cluster.findValidator(0);
+
+    setSyncLatency(cluster, 8_000);
+    cluster.runForMs(4_500);
+    setSyncLatency(cluster, 4_000);
+    cluster.runForMs(9_000);
+
+    assertThat(cluster.findValidator(0)).isEqualTo(validator);
+  }
+
+  private static void setSyncLatency(LogCluster cluster, int syncMs) {
+    for (int host = 0; host < 3; host++) {
+      cluster.getMachine(host).getLogStorage().setSyncLatency(Latency.ofMs(syncMs, syncMs));
+    }
   }
 }
