@@ -338,3 +338,25 @@ A reviewing model called these changes eased. It found `VoteChecker` and the ava
 | e75a3da2 merged `feign-gap` into `AttackTest.attacksOnProbes…`, and lost `requests_failed < requests_certified` | Restored, for all eight behaviors of that test |
 | `covert-fork` must withhold headers in four of eight seeds, not in each | The old check depended on the schedule: only a correct proposer is sent headers, and seed 1 excludes the liars with none withheld. `CapturedGroupTest.liarsThatWithholdHeaders…` makes a correct member the proposer, and requires withheld headers and the exclusions in seed 1 and in each of the four old seeds. |
 | `CapturedGroupTest` allowed three forgeries under version 3 | Exactly one again, in the old cases. After the first, clients cannot reach the liars, so that one receipt must exclude all three. |
+
+## From 6ea63b70 to 71728858
+
+A model that wrote none of these changes read the diffs of the existing tests, checkers, drivers and adversaries, and changed none. The last commit that it reviewed is 71728858.
+
+| change | verdict |
+|---|---|
+| The three restorations above | Confirmed, each stricter than before it. Blocking clients makes the count of one forgery nearly certain, but that receipt must still exclude all three liars. |
+| `EndorsementTest` pauses a member of 7 in 16 domains, not of 4 in 10 | **Weaker: the old case must be restored.** Only its first assertion, that nothing is endorsed, is outdated. Without that, it passed in one run. |
+| `EndorsementTest` expects two to three endorsements a height; `CheckpointEndorsementTest` has one more endorser | As strict, with the exact values for f + 2 |
+| `LogDriver` adds storage votes and one endorsement; `ScriptedGroup` answers endorsers | As strict. The driver adds only the minimum, even for domains that a test treats as faulty. `StorageVoteTest` covers missing votes. |
+| `VoteChecker`, `BoundsChecker` | Stricter. Members' checks are the same, and storage votes must be durable. `ORDER_QUORUM` and `RECEIPT_QUORUM` still check only q. |
+| `ServiceFaultTest.aRecoveryDiscards…` needs `--trust-members`, and waits 20 s | Weaker, and the old check was wrong: it required discarding a possible receipt by default. It fails without the wait, which the other divergence tests have too; by reading, only a failed member is fenced. |
+| `ServiceFaultTest.trustedFormerMembers…` | Stricter. It recovers an empty view again. |
+| `ClockFaultTest.…HideNoShortDowntime…` confirms the time | Weaker, and the old check was wrong: a wrong step gives the same inputs, and must not be followed. It now requires a refusal, and then the same bound. |
+| `Simulation` confirms the time if the log began over 5 s behind, not 15 minutes | Weaker, by the same rule. It needs both that start and an unconfirmed time, so it hides no refusal after a correct start. |
+| The starving behaviors and `LargeGapsBehavior` obtain storage votes | Stronger, and needed where q is at most f since f6ea0cba. **`AttackTest.aCapturedGroupThatStarves…` passes without those requests too,** so it does not show that a member was starved. |
+| `ServiceContainmentTest`, `ServiceCheckTest`, `OperationsIT`: other statements exhaust the memory | As strict. The old calls are now metered, and have their own cases. |
+| `ReceiptHeightsTest` names a roster | As strict. The old cases keep their values, and larger f has new ones. |
+| `ReleaseIT` allows a second writable directory | Outdated by `epochs/`. The list is still exact. |
+| Other tests that lost `@ExpectedFailure` | Stricter. Their steps are unchanged, and the harder cases that remain are new expected failures. |
+| All others | New cases and signatures, and setup that moved unchanged |
