@@ -2,20 +2,24 @@ package io.cordon.execution;
 
 import io.cordon.api.Service;
 import io.cordon.api.ServiceContext;
+import java.util.function.Predicate;
 
 /**
  * A service whose limits also count the work that fills its libraries' caches. That work differs
  * between hosts, so a first attempt that exceeds a limit has no result: it only fills the caches
- * for a second attempt through {@link #execute}, which does the same work on every host.
+ * for a second attempt, which does the same work on every host.
  */
 public interface CachingService extends Service {
   /**
-   * Executes like {@link #execute}, but continues for a margin beyond the limits.
+   * Executes like {@link #execute}, but the first attempt continues for a margin beyond the limits.
+   * Both attempts use one thread, because a cache can be thread-local.
    *
-   * @throws DiscardedAttemptException if caches may have decided that a limit was exceeded; {@code
-   *     context} must be reset
+   * @param prepareRetry receives the first attempt's {@link DiscardedAttemptException} or {@link
+   *     LimitExceededException}; it returns true if it has reset {@code context} for a second
+   *     attempt
    */
-  byte[] executeFirstAttempt(ServiceContext context, byte[] payload);
+  byte[] executeWithRetry(
+      ServiceContext context, byte[] payload, Predicate<RuntimeException> prepareRetry);
 
   /**
    * Ends an attempt that exceeds a limit on every host. The cause is a {@link StackOverflowError}

@@ -111,23 +111,21 @@ final class ServiceCall implements ServiceContext {
   }
 
   private byte[] executeService(Service service, ByteString payload) {
-    if (service instanceof CachingService cachingService) {
-      try {
-        return cachingService.executeFirstAttempt(this, payload.toByteArray());
-      } catch (CachingService.LimitExceededException e) {
-        // Beyond the limit, the attempt can have read a key that a valid proof lacks.
-        if (failure == null) {
-          throw e;
-        }
-      } catch (CachingService.DiscardedAttemptException _) {
-        // The second attempt decides.
-      }
-      reads.clear();
-      writes.clear();
-      usedUnits = 0;
-      failure = null;
+    return service instanceof CachingService cachingService
+        ? cachingService.executeWithRetry(this, payload.toByteArray(), this::prepareRetry)
+        : service.execute(this, payload.toByteArray());
+  }
+
+  private boolean prepareRetry(RuntimeException firstOutcome) {
+    // Beyond the limit, the attempt can have read a key that a valid proof lacks.
+    if (firstOutcome instanceof CachingService.LimitExceededException && failure == null) {
+      return false;
     }
-    return service.execute(this, payload.toByteArray());
+    reads.clear();
+    writes.clear();
+    usedUnits = 0;
+    failure = null;
+    return true;
   }
 
   Collection<Entry> listWrites() {

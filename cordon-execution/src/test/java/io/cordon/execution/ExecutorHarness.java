@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** One object on which a test executes batches with a service that it scripts. */
 final class ExecutorHarness {
@@ -75,8 +76,15 @@ final class ExecutorHarness {
     Service service =
         new CachingService() {
           @Override
-          public byte[] executeFirstAttempt(ServiceContext context, byte[] payload) {
-            firstAttemptPrefix.accept(context);
+          public byte[] executeWithRetry(
+              ServiceContext context, byte[] payload, Predicate<RuntimeException> prepareRetry) {
+            try {
+              firstAttemptPrefix.accept(context);
+            } catch (DiscardedAttemptException e) {
+              if (!prepareRetry.test(e)) {
+                throw e;
+              }
+            }
             return execute(context, payload);
           }
 

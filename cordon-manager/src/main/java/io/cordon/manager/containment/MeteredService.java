@@ -6,6 +6,7 @@ import io.cordon.api.ServiceContext;
 import io.cordon.execution.CachingService;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 
 /** Runs the instrumented service of a jar under a {@link CallMeter}. */
 public final class MeteredService implements CachingService {
@@ -30,16 +31,18 @@ public final class MeteredService implements CachingService {
   }
 
   @Override
-  public byte[] executeFirstAttempt(ServiceContext context, byte[] payload) {
+  public byte[] executeWithRetry(
+      ServiceContext context, byte[] payload, Predicate<RuntimeException> prepareRetry) {
     return containmentVersion == 0
         ? execute(context, payload)
-        : executeAttempt(/* isFirstAttempt= */ true, context, payload);
+        : runWithLimits(() -> executeAttempts(context, payload, prepareRetry));
   }
 
   @Override
   public byte[] execute(ServiceContext context, byte[] payload) {
     if (containmentVersion > 0) {
-      return executeAttempt(/* isFirstAttempt= */ false, context, payload);
+      return runWithLimits(
+          () -> meterAttempt(/* isFirstAttempt= */ false, () -> service.execute(context, payload)));
     }
     try {
       return callJar(() -> service.execute(context, payload));
@@ -73,9 +76,28 @@ public final class MeteredService implements CachingService {
         });
   }
 
-  private byte[] executeAttempt(boolean isFirstAttempt, ServiceContext context, byte[] payload) {
+  /** Both attempts have one call site, so that the service sees the same stack trace in each. */
+  private byte[] executeAttempts(
+      ServiceContext context, byte[] payload, Predicate<RuntimeException> prepareRetry) {
+    for (boolean isFirstAttempt = true; ; isFirstAttempt = false) {
+      byte[] copy = payload.clone();
+      try {
+        return meterAttempt(isFirstAttempt, () -> service.execute(context, copy));
+      } catch (CallMeter.StepLimitError | CallMeter.DepthLimitError e) {
+        if (!isFirstAttempt || !prepareRetry.test(new LimitExceededException(e))) {
+          throw e;
+        }
+      } catch (DiscardedAttemptException e) {
+        if (!isFirstAttempt || !prepareRetry.test(e)) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private byte[] runWithLimits(ScopedValue.CallableOp<byte[], RuntimeException> attempts) {
     try {
-      return callJar(isFirstAttempt, () -> service.execute(context, payload));
+      return runAttempts(attempts);
     } catch (CallMeter.StepLimitError | CallMeter.DepthLimitError e) {
       throw new LimitExceededException(e);
     }
@@ -88,19 +110,19 @@ public final class MeteredService implements CachingService {
   }
 
   private <T, X extends Throwable> T callJar(ScopedValue.CallableOp<T, X> call) throws X {
-    return callJar(/* isFirstAttempt= */ false, call);
+    return runAttempts(() -> meterAttempt(/* isFirstAttempt= */ false, call));
   }
 
-  private <T, X extends Throwable> T callJar(
+  private <T, X extends Throwable> T meterAttempt(
       boolean isFirstAttempt, ScopedValue.CallableOp<T, X> call) throws X {
+    return CallMeter.<T, X>meterCall(
+        classFailures, isFirstAttempt, containmentVersion == 0 ? call : () -> isolateCall(call));
+  }
+
+  private <T, X extends Throwable> T runAttempts(ScopedValue.CallableOp<T, X> attempts) throws X {
     try {
       // Under version 0 a stack overflow is a result, so the stack must keep its default size.
-      return containmentVersion == 0
-          ? CallMeter.meterCall(classFailures, isFirstAttempt, call)
-          : ServiceThreads.<T, X>runCall(
-              () ->
-                  CallMeter.<T, X>meterCall(
-                      classFailures, isFirstAttempt, () -> isolateCall(call)));
+      return containmentVersion == 0 ? attempts.call() : ServiceThreads.runCall(attempts);
     } catch (NoClassDefFoundError e) {
       if (classFailures.findJarDefect(e) instanceof String defect) {
         throw new MissingClassException(defect, e);

@@ -7,10 +7,19 @@ import java.lang.reflect.Constructor;
 import java.lang.reflect.Executable;
 import java.lang.reflect.Method;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the rules for direct calls to the JDK methods that a jar calls through reflection. */
 public final class ReflectiveCalls {
+  private record Rules(boolean isForbidden, boolean isPlatformMath, @Nullable SizedCall sizedCall) {
+    static final Rules NONE = new Rules(false, false, null);
+  }
+
+  /** Matching a name allocates kilobytes. Only the JDK's methods are keys, which bounds this. */
+  private static final Map<Executable, Rules> RULES_BY_TARGET = new ConcurrentHashMap<>();
+
   private ReflectiveCalls() {}
 
   /** Precedes {@link Method#invoke}, and returns the method to invoke. */
@@ -30,7 +39,7 @@ public final class ReflectiveCalls {
     if (arguments != null
         && arguments.length == target.getParameterCount()
         && findSizedCall(target) instanceof SizedCall sizedCall) {
-      sizedCall.countElements(receiver, arguments);
+      sizedCall.countBoxedArguments(receiver, arguments);
     }
   }
 
@@ -77,20 +86,29 @@ public final class ReflectiveCalls {
   }
 
   private static boolean isForbidden(Executable target) {
-    return describeJdkMethod(target) instanceof String method
-        && CallInstrumenter.isForbidden(method, 1);
+    return getRules(target).isForbidden();
   }
 
   private static @Nullable SizedCall findSizedCall(Executable target) {
-    return describeJdkMethod(target) instanceof String method
-        ? SizedCall.findByMethod(method)
-        : null;
+    return getRules(target).sizedCall();
   }
 
-  private static @Nullable String describeJdkMethod(Executable target) {
-    if (!target.getDeclaringClass().getName().startsWith("java.")) {
-      return null;
-    }
+  private static Rules getRules(Executable target) {
+    return target.getDeclaringClass().getName().startsWith("java.")
+        ? RULES_BY_TARGET.computeIfAbsent(target, ReflectiveCalls::matchRules)
+        : Rules.NONE;
+  }
+
+  private static Rules matchRules(Executable target) {
+    String method = describeJdkMethod(target);
+    return new Rules(
+        CallInstrumenter.isForbidden(method, 1),
+        CallInstrumenter.isPlatformMath(
+            getInternalName(target.getDeclaringClass()), target.getName()),
+        SizedCall.findByMethod(method));
+  }
+
+  private static String describeJdkMethod(Executable target) {
     String name = target instanceof Method ? target.getName() : "<init>";
     Class<?> returnType = target instanceof Method method ? method.getReturnType() : void.class;
     return getInternalName(target.getDeclaringClass())
@@ -100,8 +118,7 @@ public final class ReflectiveCalls {
   }
 
   private static boolean isPlatformMath(Executable target) {
-    return CallInstrumenter.isPlatformMath(
-        getInternalName(target.getDeclaringClass()), target.getName());
+    return getRules(target).isPlatformMath();
   }
 
   private static Method findStrictMethod(Executable target) throws NoSuchMethodException {

@@ -1,6 +1,5 @@
 package io.cordon.manager.containment;
 
-import io.cordon.execution.CachingService;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -55,9 +54,6 @@ final class ServiceThreads {
       // A throw ends the thread, which frees the stack pages that a recursion has made resident.
       if (failure instanceof Error error) {
         throw error;
-      }
-      if (failure instanceof CachingService.DiscardedAttemptException discarded) {
-        throw discarded;
       }
     }
 

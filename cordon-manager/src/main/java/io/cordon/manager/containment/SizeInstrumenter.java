@@ -37,26 +37,24 @@ final class SizeInstrumenter {
       builder.dup();
     }
     builder.getstatic(SIZED_CALL, sizedCall.name(), SIZED_CALL).swap();
-    builder.loadConstant(kinds.size()).anewarray(ConstantDescs.CD_Object);
-    for (int i = 0; i < kinds.size(); i++) {
-      builder.dup().loadConstant(i);
-      switch (kinds.get(i)) {
-        case REFERENCE -> builder.aload(firstFreeSlot + i);
-        case INT ->
-            builder
-                .iload(firstFreeSlot + i)
-                .invokestatic(
-                    ConstantDescs.CD_Integer,
-                    "valueOf",
-                    MethodTypeDesc.of(ConstantDescs.CD_Integer, ConstantDescs.CD_int));
-        default -> builder.aconst_null();
+    for (int i = 0; i < 2; i++) {
+      if (i < kinds.size() && kinds.get(i) == TypeKind.REFERENCE) {
+        builder.aload(firstFreeSlot + i);
+      } else {
+        builder.aconst_null();
       }
-      builder.aastore();
+    }
+    for (int index : List.of(kinds.indexOf(TypeKind.INT), kinds.lastIndexOf(TypeKind.INT))) {
+      if (index >= 0) {
+        builder.iload(firstFreeSlot + index);
+      } else {
+        builder.iconst_0();
+      }
     }
     builder.invokevirtual(
         SIZED_CALL,
         "countElements",
-        MethodTypeDesc.ofDescriptor("(Ljava/lang/Object;[Ljava/lang/Object;)V"));
+        MethodTypeDesc.ofDescriptor("(Ljava/lang/Object;Ljava/lang/Object;Ljava/lang/Object;II)V"));
     for (int i = 0; i < kinds.size(); i++) {
       builder.loadLocal(kinds.get(i), firstFreeSlot + i);
     }

@@ -41,16 +41,50 @@ public enum SizedCall {
         .orElse(null);
   }
 
-  /** {@code receiver} is null for a static method or a constructor. */
-  public void countElements(@Nullable Object receiver, @Nullable Object[] arguments) {
-    long size = getLastInt(arguments, arguments.length);
+  /** Counts a call through reflection or a handle. */
+  void countBoxedArguments(@Nullable Object receiver, @Nullable Object[] arguments) {
+    int firstInt = 0;
+    int lastInt = 0;
+    boolean hasInt = false;
+    for (Object argument : arguments) {
+      // Reflection widens the smaller integral types.
+      switch (argument) {
+        case Integer _, Short _, Byte _ -> lastInt = ((Number) argument).intValue();
+        case Character character -> lastInt = character;
+        case null, default -> {
+          continue;
+        }
+      }
+      firstInt = hasInt ? firstInt : lastInt;
+      hasInt = true;
+    }
+    countElements(
+        receiver, arguments[0], arguments.length > 1 ? arguments[1] : null, firstInt, lastInt);
+  }
+
+  /**
+   * Takes no array or boxed argument, which would count toward the service's allocation limit.
+   *
+   * @param receiver null for a static method or a constructor
+   * @param first the first argument, if it is a reference
+   * @param second the second argument, if it is a reference
+   * @param firstInt the first int argument, or 0
+   * @param lastInt the last int argument, or 0
+   */
+  public void countElements(
+      @Nullable Object receiver,
+      @Nullable Object first,
+      @Nullable Object second,
+      int firstInt,
+      int lastInt) {
+    long size = lastInt;
     long elementCount =
         switch (this) {
-          case ALLOCATION -> size;
-          case ELEMENT_REPETITION -> getLastInt(arguments, 1);
-          case RANGE_COPY -> size - getLastInt(arguments, 2);
-          case TEXT_REPETITION -> size * getLength(arguments.length == 1 ? receiver : arguments[0]);
-          case TEXT_REPLACEMENT -> computeGrowth(receiver, arguments[0], arguments[1]);
+          case ALLOCATION -> second instanceof int[] lengths ? multiplyDimensions(lengths) : size;
+          case ELEMENT_REPETITION -> firstInt;
+          case RANGE_COPY -> size - firstInt;
+          case TEXT_REPETITION -> size * getLength(receiver instanceof String ? receiver : first);
+          case TEXT_REPLACEMENT -> computeGrowth(receiver, first, second);
           case RESIZE -> computeResizeSteps(size);
           case BIT_SET_ALLOCATION -> size / Long.SIZE;
           case BIT_SET_RESIZE -> computeResizeSteps(size / Long.SIZE);
@@ -66,27 +100,12 @@ public enum SizedCall {
     return size > CallMeter.MAX_STEPS ? size : 0;
   }
 
-  /** Reflection widens the smaller integral types. An int array has the lengths of dimensions. */
-  private static long getLastInt(@Nullable Object[] arguments, int endIndex) {
-    for (int index = endIndex - 1; index >= 0; index--) {
-      switch (arguments[index]) {
-        case Number number when !(number instanceof Float) -> {
-          return number.intValue();
-        }
-        case Character character -> {
-          return character;
-        }
-        case int[] lengths -> {
-          return (long)
-              Arrays.stream(lengths)
-                  .takeWhile(length -> length > 0)
-                  .asDoubleStream()
-                  .reduce(1, (product, length) -> product * length);
-        }
-        case null, default -> {}
-      }
+  private static long multiplyDimensions(int[] lengths) {
+    double product = 1;
+    for (int index = 0; index < lengths.length && lengths[index] > 0; index++) {
+      product *= lengths[index];
     }
-    return 0;
+    return (long) product;
   }
 
   /** A string builder repeats a null {@code text} as "null". */
@@ -101,10 +120,15 @@ public enum SizedCall {
       return 0;
     }
     String pattern = target.toString();
-    long matchCount =
-        pattern.isEmpty()
-            ? text.length() + 1L
-            : (text.length() - text.replace(pattern, "").length()) / pattern.length();
+    if (pattern.isEmpty()) {
+      return (text.length() + 1L) * growthPerMatch;
+    }
+    long matchCount = 0;
+    for (int index = text.indexOf(pattern);
+        index >= 0;
+        index = text.indexOf(pattern, index + pattern.length())) {
+      matchCount++;
+    }
     return matchCount * growthPerMatch;
   }
 }

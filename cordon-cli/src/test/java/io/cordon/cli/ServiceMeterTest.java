@@ -1,0 +1,99 @@
+package io.cordon.cli;
+
+import static io.cordon.protocol.proto.ResultStatus.RESULT_STATUS_EXECUTED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.sun.management.ThreadMXBean;
+import io.cordon.api.Service;
+import io.cordon.execution.ObjectState;
+import io.cordon.execution.OfflineObject;
+import io.cordon.manager.ServiceCatalog;
+import io.cordon.manager.ServiceJar;
+import io.cordon.protocol.proto.Client;
+import io.cordon.protocol.proto.Result;
+import io.cordon.protocol.proto.ServiceVersion;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The meter's threads, attempts and allocations must not change a request's outcome. */
+class ServiceMeterTest {
+  @TempDir Path directory;
+  private ServiceVersion version;
+  private Service service;
+
+  @Test
+  void aThreadLocalCacheDoesNotChangeWhetherARequestReachesTheStepLimit() throws IOException {
+    loadService(
+        "CACHE.get(); for (int i = 0; i < 8_000_000; i++) {} return 1;",
+        "static final ThreadLocal<byte[]> CACHE = ThreadLocal.withInitial(() -> new byte[1_000_000]);");
+
+    assertThat(executeRequest().getStatus()).isEqualTo(RESULT_STATUS_EXECUTED);
+  }
+
+  @Test
+  void aSecondAttemptHasTheSamePayloadAndStackTraceAsAFirst() throws IOException {
+    loadService(
+        "if (cache == null) cache = new byte[9_000_000];"
+            + " return ++name[0] + java.util.Arrays.toString(new Throwable().getStackTrace()).hashCode();",
+        "static byte[] cache;");
+
+    Result withEmptyCache = executeRequest();
+
+    assertThat(withEmptyCache.getStatus()).isEqualTo(RESULT_STATUS_EXECUTED);
+    assertThat(executeRequest()).isEqualTo(withEmptyCache);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"bits.set(i);", "text.setLength(200);", "getter.invoke(\"x\", arguments);"})
+  void checkingAJdkCallAllocatesNothing(String statement) throws IOException {
+    loadService(
+        """
+        try {
+          var bits = new java.util.BitSet();
+          var text = new StringBuilder();
+          var getter = String.class.getMethod("length");
+          var arguments = new Object[0];
+          for (int i = 0; i < 1_000_000; i++) %s
+          return 1;
+        } catch (ReflectiveOperationException e) { throw new IllegalStateException(e); }
+        """
+            .formatted(statement),
+        "");
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    long startBytes = threads.getTotalThreadAllocatedBytes();
+
+    assertThat(executeRequest().getStatus()).isEqualTo(RESULT_STATUS_EXECUTED);
+
+    assertThat(threads.getTotalThreadAllocatedBytes() - startBytes).isLessThan(16_000_000);
+  }
+
+  private void loadService(String body, String declarations) throws IOException {
+    Path jar =
+        CounterJars.buildJar(
+            directory.resolve("counter.jar"),
+            "computeStep(name)",
+            declarations + " static long computeStep(byte[] name) { " + body + " }");
+    version =
+        ServiceVersion.newBuilder()
+            .setName("counter")
+            .setContainmentVersion(1)
+            .setJarDigest(ServiceJar.openJar(jar).getDigest())
+            .build();
+    service = new ServiceCatalog(directory).findService(version).orElseThrow();
+  }
+
+  private Result executeRequest() {
+    return new OfflineObject(ObjectState.EMPTY)
+        .executeCall(
+            service,
+            new OfflineObject.Call(
+                version, Client.getDefaultInstance(), 0, 1, 1, ByteString.copyFromUtf8("tickets")));
+  }
+}
