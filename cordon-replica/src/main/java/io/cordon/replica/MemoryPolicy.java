@@ -61,12 +61,23 @@ final class MemoryPolicy {
         .orElse(null);
   }
 
-  /** Returns whether the states' versions exceed the limit while some can be dropped. */
+  /**
+   * Returns whether the states' versions and proofs exceed the limit while some can be dropped or
+   * prevented. Versions count twice, because execution tasks, unfinished proofs and outbound queues
+   * hold such pages too.
+   */
   static boolean hasExcessVersions(List<Replica> copies, long limitBytes) {
-    return copies.stream().anyMatch(copy -> copy.checkpoints.hasIntermediateStates())
+    return copies.stream()
+            .anyMatch(
+                copy ->
+                    copy.checkpoints.hasIntermediateStates()
+                        || copy.checkpoints.hasCertificationBacklog())
         && copies.stream()
                 .mapToLong(
-                    copy -> copy.execution.getStateBytes() + copy.checkpoints.countVersionBytes())
+                    copy ->
+                        copy.execution.getStateBytes()
+                            + 2 * copy.checkpoints.countVersionBytes()
+                            + copy.endorsements.countProofBytes())
                 .sum()
             > limitBytes;
   }

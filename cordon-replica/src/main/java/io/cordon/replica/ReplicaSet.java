@@ -56,6 +56,7 @@ final class ReplicaSet {
   private long nextResignationMs = Long.MIN_VALUE;
   private long nextVersionCheckMs = Long.MIN_VALUE;
   private boolean placementSeen;
+  private boolean hasExcessVersions;
 
   ReplicaSet(ReplicaContext context) {
     this.context = context;
@@ -80,6 +81,11 @@ final class ReplicaSet {
 
   StoredResultLimit getStoredResultLimit() {
     return storedResults;
+  }
+
+  /** Uncertified versions cannot be dropped, so a host without memory admits no further ones. */
+  boolean lacksVersionMemory(Replica member) {
+    return hasExcessVersions && member.checkpoints.hasCertificationBacklog();
   }
 
   List<Replica> listCopies() {
@@ -197,7 +203,9 @@ final class ReplicaSet {
     if (context.getNowMs() >= nextVersionCheckMs) {
       nextVersionCheckMs =
           context.getNowMs() + context.cluster.getParameters().getCheckpointIntervalMs();
-      if (MemoryPolicy.hasExcessVersions(listCopies(), context.environment.getStateMemoryBytes())) {
+      hasExcessVersions =
+          MemoryPolicy.hasExcessVersions(listCopies(), context.environment.getStateMemoryBytes());
+      if (hasExcessVersions) {
         listCopies().forEach(copy -> copy.checkpoints.dropIntermediateStates());
       }
     }

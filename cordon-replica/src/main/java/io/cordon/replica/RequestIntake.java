@@ -123,6 +123,11 @@ final class RequestIntake {
           RefusalReason.REFUSAL_REASON_UNAVAILABLE,
           "the object's stored results exceed their share of the host's memory");
     }
+    if (replica != null && replicas.lacksVersionMemory(replica)) {
+      return new Rejection(
+          RefusalReason.REFUSAL_REASON_OVERLOADED,
+          "the object's uncertified state versions exceed the host's memory");
+    }
     return replica == null ? Proposer.NOT_MEMBER : replica.proposer.checkAdmission(call);
   }
 

@@ -39,6 +39,7 @@ final class ScriptedGroup {
   long renumberedHeight;
   int listedCheckpointCount = 3;
   boolean acceptsJoins = true;
+  boolean acceptsReports = true;
 
   private final ClusterIdentity cluster;
   private final int object;
@@ -145,7 +146,7 @@ final class ScriptedGroup {
   }
 
   void applyReport(CheckpointReport report) {
-    if (report.getReplicaId() == object) {
+    if (!acceptsReports || report.getReplicaId() == object) {
       // Only members' reports certify a checkpoint here.
       return;
     }

@@ -198,6 +198,13 @@ public final class EndorsementRequester {
     }
   }
 
+  /**
+   * Returns the memory of the cached proofs, and of the state versions that are kept for proofs.
+   */
+  public long countProofBytes() {
+    return proofs.countMemoryBytes();
+  }
+
   public void stopRequests() {
     proofs.stopProofs();
   }

@@ -57,6 +57,14 @@ final class ProofSender {
     recentStates.addState(height, state);
   }
 
+  long countMemoryBytes() {
+    return recentStates.countReplacedBytes() + countCachedBytes();
+  }
+
+  private long countCachedBytes() {
+    return proofs.values().stream().mapToLong(ByteString::size).sum();
+  }
+
   /** Drops the states and proofs that only heights below the given ones need. */
   void dropOldItems(long firstAwaitedHeight, long certifiedHeight) {
     recentStates.dropStatesBelow(
@@ -175,7 +183,7 @@ final class ProofSender {
 
   private void acceptProofs(List<HeightProof> built) {
     building = false;
-    long cachedBytes = proofs.values().stream().mapToLong(ByteString::size).sum();
+    long cachedBytes = countCachedBytes();
     while (cachedBytes > MAX_CACHED_BYTES) {
       cachedBytes -= proofs.pollFirstEntry().getValue().size();
     }

@@ -27,10 +27,13 @@ final class RecentStates {
     long replacedBytes = previous == null ? 0 : previous.getValue().countUnsharedBytes(state);
     versionsByHeight.put(height, new Version(state, replacedBytes));
     while (versionsByHeight.size() > MAX_RECENT_STATES
-        || versionsByHeight.values().stream().mapToLong(Version::replacedBytes).sum()
-            > MAX_REPLACED_BYTES) {
+        || countReplacedBytes() > MAX_REPLACED_BYTES) {
       versionsByHeight.pollFirstEntry();
     }
+  }
+
+  long countReplacedBytes() {
+    return versionsByHeight.values().stream().mapToLong(Version::replacedBytes).sum();
   }
 
   void dropStatesBelow(long height) {

@@ -185,6 +185,13 @@ public final class CheckpointTracker {
     return byteCount;
   }
 
+  /** Returns whether a further checkpoint was executed while the previous one is uncertified. */
+  public boolean hasCertificationBacklog() {
+    return role.hasGroup()
+        && states.higherKey(role.getLatestCheckpoint().getHeight()) instanceof Long height
+        && height < states.lastKey();
+  }
+
   public boolean hasIntermediateStates() {
     return !listIntermediateHeights().isEmpty();
   }
