@@ -2,6 +2,7 @@ package io.cordon.cli;
 
 import static io.cordon.protocol.proto.ResultStatus.RESULT_STATUS_EXECUTED;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.protobuf.ByteString;
 import com.sun.management.ThreadMXBean;
@@ -69,7 +70,9 @@ class ServiceMeterTest {
     ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
     long startBytes = threads.getTotalThreadAllocatedBytes();
 
-    assertThat(executeRequest().getStatus()).isEqualTo(RESULT_STATUS_EXECUTED);
+    // JUnit would end the JVM on the allocation limit's OutOfMemoryError.
+    assertThatCode(() -> assertThat(executeRequest().getStatus()).isEqualTo(RESULT_STATUS_EXECUTED))
+        .doesNotThrowAnyException();
 
     assertThat(threads.getTotalThreadAllocatedBytes() - startBytes).isLessThan(16_000_000);
   }
