@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteOutput;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.runtime.Channel;
 import java.io.IOException;
@@ -14,11 +15,34 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class ProofMemoryTest {
   @Test
   void theFramesForThreeEndorsersShareOneEncodingOfAProof() throws IOException {
+    List<ByteString> largeFrames = collectLargeFrames(Long.MAX_VALUE, /* stallsProofs= */ false);
+
+    assertThat(countArrayBytes(largeFrames))
+        .isLessThan(largeFrames.stream().mapToLong(ByteString::size).sum() / 2);
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "only the transport's fixed queue size limits the proofs that await delivery",
+      messagePattern = "undelivered proof bytes")
+  void undeliveredProofsFitTheStateMemory() throws IOException {
+    long stateMemoryBytes = 4 << 20;
+
+    List<ByteString> largeFrames = collectLargeFrames(stateMemoryBytes, /* stallsProofs= */ true);
+
+    assertThat(countArrayBytes(largeFrames))
+        .as("undelivered proof bytes")
+        .isLessThan(stateMemoryBytes);
+  }
+
+  /** With {@code stallsProofs}, returns the frames of the 10 s in which none is delivered. */
+  private static List<ByteString> collectLargeFrames(long stateMemoryBytes, boolean stallsProofs) {
     Simulation simulation =
         FailureCaseTest.createSimulation(
             TestCluster.newBuilder()
@@ -27,13 +51,17 @@ class ProofMemoryTest {
                 .setParameters(FailureCaseTest.PARAMETERS)
                 .build());
     List<ByteString> largeFrames = new ArrayList<>();
+    AtomicBoolean isStalled = new AtomicBoolean();
     simulation
         .cluster
         .getNetwork()
         .addFilter(
             (_, _, channel, frame) -> {
-              if (channel == Channel.ENDORSEMENT && frame.size() > 100_000) {
+              if (channel == Channel.ENDORSEMENT
+                  && frame.size() > 100_000
+                  && isStalled.get() == stallsProofs) {
                 largeFrames.add(frame);
+                return !stallsProofs;
               }
               return true;
             });
@@ -43,15 +71,26 @@ class ProofMemoryTest {
           long startTimeMs = simulation.getClusterState().getLogTimeMs() + 500;
           simulation.largeValueTimeFilter =
               timeMs -> timeMs >= startTimeMs && timeMs < startTimeMs + 8_000;
+          for (int host = 0; host < 10; host++) {
+            simulation.cluster.getHost(host).getEnvironment().setStateMemoryBytes(stateMemoryBytes);
+          }
+          if (stallsProofs) {
+            isStalled.set(true);
+            simulation.workload.startLoad(150);
+          }
           simulation.runForMs(10_000);
+          isStalled.set(false);
         });
 
+    return largeFrames;
+  }
+
+  private static long countArrayBytes(List<ByteString> largeFrames) throws IOException {
     ArrayCollector collector = new ArrayCollector();
     for (ByteString frame : largeFrames) {
       UnsafeByteOperations.unsafeWriteTo(frame, collector);
     }
-    assertThat(collector.arrays.stream().mapToLong(array -> array.length).sum())
-        .isLessThan(largeFrames.stream().mapToLong(ByteString::size).sum() / 2);
+    return collector.arrays.stream().mapToLong(array -> array.length).sum();
   }
 
   /** Collects the distinct arrays that back byte strings. */
