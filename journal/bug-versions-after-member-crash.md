@@ -15,6 +15,13 @@ With the fixes, the failing run kept at most 9 versions, not 20, and passed.
 
 **Cost.** On a host that is short of memory, a proof replays further, and a candidate cannot download a dropped checkpoint from it.
 
-**Open.** Another model's script writes 7 MB a second to such a group, also with heaps of 160 MiB. On a busy machine it failed in both runs with these fixes, once before the kill.
+**Heavier writes.** Another model's script writes 7 MB a second to such a group, also with heaps of 160 MiB. On a busy machine it failed in both runs with these fixes, once before the kill.
 In the other, two members ran out of memory while they built proofs, with 20 versions of 7 MB. Dropping versions at half the size also failed, and was undone.
-Proofs, their recent states and uncertified versions are not counted against the state memory.
+
+A third model's heap dumps had 60 to 95 MiB of versions, and 20 to 46 MiB of proofs and their states. Versions alone could fill the state memory, and nothing stopped uncertified ones.
+Now proofs count, versions count twice, and a host beyond the limit refuses requests of an object with two uncertified checkpoints.
+`StateVersionMemoryTest.uncertifiedVersionsStopAdmissionOnlyIfTheyExceedTheMemory` failed without that. On four cores the script failed two of two runs before, and passed three of three after,
+with a receipt for every request. On two cores it passed once with each build, although most requests timed out.
+
+**Open.** At 24 MB a second, members still ran out of heap before the kill, also with [the limit on the endorsers' backlog](bug-endorsement-backlog.md). Four dumps had 33 to 53 MiB in outbound queues,
+whose sizes do not depend on the heap. Admission cannot know how much state a request will access. `ProofMemoryTest.undeliveredProofsFitTheStateMemory` is expected to fail.
