@@ -360,3 +360,6 @@ A model that wrote none of these changes read the diffs of the existing tests, c
 | `ReleaseIT` allows a second writable directory | Outdated by `epochs/`. The list is still exact. |
 | Other tests that lost `@ExpectedFailure` | Stricter. Their steps are unchanged, and the harder cases that remain are new expected failures. |
 | All others | New cases and signatures, and setup that moved unchanged |
+
+After this review, the old pause case came back as `EndorsementTest.aPauseInAGroupOfFPlusOneMembersFailsNoRequest`. `aCapturedGroupThatStarves…` now also requires that
+the attackers withheld items from a transfer. That too holds without their extra requests for storage votes, so this test does not cover those requests.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cordon.execution.ObjectState;
 import io.cordon.execution.StateBuilder;
 import io.cordon.execution.StateChunk;
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.Latency;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.proto.ReplicaStatus;
@@ -141,6 +142,19 @@ class HostResourceTest {
     harness.cluster.runForMs(10_000);
     assertThat(listLoadedObjects(4)).hasSize(2);
     harness.waitUntil(() -> listLoadedObjects(4).size() == OBJECT_COUNT, 6_000);
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "a stale backup can read only loaded copies, so a host without a feed loads all",
+      messagePattern = "states in memory")
+  void aHostWithoutAFeedStaysWithinTheMemoryLimit() {
+    harness.waitUntil(() -> harness.getMetric(4, "replica_snapshots") == OBJECT_COUNT, 10_000);
+    harness.log.hostsWithoutFeed.add(4);
+    harness.stateMemoryBytesAtStart = 2 * COPY_BYTES;
+    harness.getHost(4).restart();
+    harness.cluster.runForMs(20_000);
+    assertThat(listLoadedObjects(4)).as("states in memory").hasSizeLessThanOrEqualTo(2);
   }
 
   @Test

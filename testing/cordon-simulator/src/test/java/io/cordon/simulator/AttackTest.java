@@ -56,7 +56,10 @@ class AttackTest {
 
   @Test
   void aCapturedGroupThatStarvesAndProbesItsCorrectMemberCannotRemoveIt() {
-    runAttacks(Stream.of(new Attack("starve-and-probe", 10, 1, 4, List.of(3), false, 2)));
+    List<RunResult> results =
+        runAttacks(Stream.of(new Attack("starve-and-probe", 10, 1, 4, List.of(3), false, 2)));
+    assertThat(results.getFirst().counts().get("starve-and-probe.transfer_items_withheld"))
+        .isPositive();
   }
 
   @Test

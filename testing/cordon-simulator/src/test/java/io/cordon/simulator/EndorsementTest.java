@@ -33,6 +33,19 @@ class EndorsementTest {
   }
 
   @Test
+  void aPauseInAGroupOfFPlusOneMembersFailsNoRequest() {
+    runWithoutFailedRequest(
+        createCluster(10, 4),
+        simulation -> {
+          StagedAttack.pauseHosts(simulation, listMemberHosts(simulation).subList(0, 1), 2_000);
+          assertThat(countEndorsedHeights(simulation)).isPositive();
+          simulation.runForMs(3_000);
+          assertThat(findMaxLatencyMs(simulation)).isLessThan(1_900);
+          assertThat(StagedAttack.listSanctionedHosts(simulation)).isEmpty();
+        });
+  }
+
+  @Test
   void endorsersStoreProposalsOnlyWhileAVoteIsMissing() {
     runWithoutFailedRequest(
         createCluster(13, 4),
