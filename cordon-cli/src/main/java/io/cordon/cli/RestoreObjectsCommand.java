@@ -8,9 +8,11 @@ import io.cordon.client.VerifiedState;
 import io.cordon.execution.StateChunk;
 import io.cordon.manager.HostDirectory;
 import io.cordon.manager.StateFile;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.OperatorChange;
+import io.cordon.protocol.proto.RestoreObject;
 import io.cordon.protocol.proto.View;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -70,10 +72,8 @@ final class RestoreObjectsCommand implements Callable<Integer> {
         if (Views.hasQuorum(view)) {
           throw new IOException("object " + object + " has a quorum, so it is not lost");
         }
-        if (view.getMembersCount() > 0 && !discardsMembers) {
-          throw new IOException(
-              "object %d has %d members, from which it should recover by itself; see --discard-members"
-                  .formatted(object, view.getMembersCount()));
+        if (!discardsMembers) {
+          NewerCopies.checkNoMember(view);
         }
         ObjectBackup backup =
             uncertifiedOptions.openBackup(client.getCluster(), backupDirectory).readObject(object);
@@ -90,12 +90,17 @@ final class RestoreObjectsCommand implements Callable<Integer> {
                     Math.max(0, height - backup.getHeight()),
                     StateFile.getPath(backupDirectory, object),
                     HostDirectory.INITIAL_STATE_DIRECTORY_NAME));
-        change
-            .addActionsBuilder()
-            .getRestoreObjectBuilder()
-            .setObject(object)
-            .setExpectedHeight(height)
-            .setStateRoot(backup.state().getRoot());
+        RestoreObject.Builder restore =
+            change
+                .addActionsBuilder()
+                .getRestoreObjectBuilder()
+                .setObject(object)
+                .setExpectedHeight(height)
+                .setStateRoot(backup.state().getRoot());
+        if (!discardsMembers
+            && state.getStanding().getProtocolVersion() >= Limits.PROTOCOL_VERSION_3) {
+          restore.setBackupHeight(backup.getHeight());
+        }
       }
       ChangeFiles.writeUnsignedChange(changeFile, change.build(), output);
       return CordonCommand.EXIT_SUCCESS;

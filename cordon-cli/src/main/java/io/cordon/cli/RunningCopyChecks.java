@@ -1,5 +1,6 @@
 package io.cordon.cli;
 
+import io.cordon.cli.backup.NewerCopies;
 import io.cordon.cluster.operator.ChangeContext;
 import io.cordon.cluster.operator.ChangeContext.ObjectStatus;
 import io.cordon.protocol.InvalidMessageException;
@@ -7,9 +8,12 @@ import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.OperatorAction;
 import io.cordon.protocol.proto.OperatorChange;
 import io.cordon.protocol.proto.ReplicaStatus;
+import io.cordon.protocol.proto.RestoreObject;
 import io.cordon.protocol.proto.View;
+import java.io.IOException;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -28,6 +32,7 @@ final class RunningCopyChecks {
       throws InvalidMessageException {
     context.validateChange(change);
 
+    validateRestores(context, change, statuses);
     Roster roster = context.planRoster(change);
     validateHistoryHolders(context.roster(), roster, statuses);
     Set<Integer> affectedObjects =
@@ -41,6 +46,26 @@ final class RunningCopyChecks {
       // Without a quorum, the log's checks pass only if the change restores the object.
       if (affectedObjects.contains(object.view().getObject()) && Views.hasQuorum(object.view())) {
         validateRemainingMembers(object.view(), roster, statuses);
+      }
+    }
+  }
+
+  /** A holder can return while operators sign a restore. */
+  private static void validateRestores(
+      ChangeContext context, OperatorChange change, Map<Integer, HostStatus> statuses)
+      throws InvalidMessageException {
+    for (OperatorAction action : change.getActionsList()) {
+      RestoreObject restore = action.getRestoreObject();
+      if (restore.hasBackupHeight()) {
+        try {
+          NewerCopies.checkNoMember(context.objects().get(restore.getObject()).view());
+          NewerCopies.checkNoNewerCopy(
+              context.roster(), statuses, restore.getObject(), restore.getBackupHeight());
+        } catch (IOException e) {
+          throw new InvalidMessageException(
+              "a host has returned since 'cordon restore objects': %s",
+              String.valueOf(e.getMessage()));
+        }
       }
     }
   }

@@ -21,6 +21,7 @@ public final class Version3Fields {
           "cordon.MissingBatch.expiry_ms",
           "cordon.OperatorChange.allow_loss_of_objects",
           "cordon.OperatorChange.previous_retention_ms",
+          "cordon.RestoreObject.backup_height",
           "cordon.ServiceVersion.containment_version");
 
   private Version3Fields() {}

@@ -3,6 +3,7 @@ package io.cordon.cli.backup;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.ReplicaStatus;
+import io.cordon.protocol.proto.View;
 import java.io.IOException;
 import java.util.Map;
 import java.util.TreeMap;
@@ -10,6 +11,15 @@ import java.util.TreeMap;
 /** Keeps a restore from discarding writes that a running host still has. */
 public final class NewerCopies {
   private NewerCopies() {}
+
+  /** A member shows that the group can recover without a backup. */
+  public static void checkNoMember(View view) throws IOException {
+    if (view.getMembersCount() > 0) {
+      throw new IOException(
+          "object %d has %d members, from which it should recover by itself; see --discard-members"
+              .formatted(view.getObject(), view.getMembersCount()));
+    }
+  }
 
   /** Throws if a host reports a copy of {@code object} above {@code backupHeight}, in any role. */
   public static void checkNoNewerCopy(
