@@ -4,7 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A violation, or a replacement that only faulty spare domains could have made.
+ * A violation, or a replacement that only faulty spare domains or a restore could have made.
  *
  * @param promise {@code P2}, {@code P3}, {@code P4} or {@code capacity}
  * @param object null if the finding is not about one object

@@ -9,6 +9,8 @@ import io.cordon.protocol.proto.Host;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.Membership;
+import io.cordon.protocol.proto.OperatorAction;
+import io.cordon.protocol.proto.OperatorChangeOutcome;
 import io.cordon.protocol.proto.PurgatoryChange;
 import io.cordon.protocol.proto.View;
 import java.util.ArrayDeque;
@@ -41,10 +43,16 @@ public final class HistoryAuditor {
     final BitSet unreadyDomains = new BitSet();
     long spareTimeMs;
 
+    /** Set if the limit was exceeded while the group had no member. */
+    @Nullable PendingWarning pendingWarning;
+
     Vacancy(long logTimeMs) {
       this.logTimeMs = logTimeMs;
     }
   }
+
+  /** Replaces the finding at {@code findingIndex} if a restore ends the vacancy. */
+  private record PendingWarning(int findingIndex, Finding warning) {}
 
   private record Candidate(int object, int host) {}
 
@@ -97,7 +105,28 @@ public final class HistoryAuditor {
           drainingHosts.set(
               record.getDrainChange().getHost(), record.getDrainChange().getDraining());
       case MEMBERSHIP_CHANGE -> applyMembership(record.getMembershipChange().getMembership());
+      case OPERATOR_CHANGE ->
+          applyOperatorChange(record.getOperatorChange(), record.getLogTimeMs());
       default -> {}
+    }
+  }
+
+  private void applyOperatorChange(OperatorChangeOutcome outcome, long logTimeMs) {
+    for (OperatorAction action : outcome.getChange().getChange().getActionsList()) {
+      if (action.hasRestoreObject() && outcome.getError().isEmpty()) {
+        applyRestore(action.getRestoreObject().getObject(), logTimeMs);
+      }
+    }
+  }
+
+  /** Only a restore shows that no host had a usable copy. The limit starts again with it. */
+  private void applyRestore(int object, long logTimeMs) {
+    Deque<Vacancy> open = vacancies.getOrDefault(object, new ArrayDeque<>());
+    for (int i = 0; i < open.size(); i++) {
+      if (open.removeFirst().pendingWarning instanceof PendingWarning pending) {
+        findings.set(pending.findingIndex(), pending.warning());
+      }
+      open.add(new Vacancy(logTimeMs));
     }
   }
 
@@ -237,12 +266,17 @@ public final class HistoryAuditor {
     String detail =
         "a replica convicted at log time %d was not replaced within %d ms"
             .formatted(vacancy.logTimeMs, REPLACEMENT_LIMIT_MS);
+    List<String> names = spareDomains.stream().mapToObj(this::getDomainName).toList();
     if (vacancy.unreadyDomains.cardinality() + spareDomains.cardinality() > roster.getMaxFaulty()
         || !spareDomains.stream().allMatch(vacancy.attemptedDomains::get)) {
+      if (Objects.requireNonNull(views.get(object)).getMembersCount() == 0) {
+        String reason = ": the object had no member, and operators restored it";
+        vacancy.pendingWarning =
+            new PendingWarning(findings.size(), new Finding("P4", object, detail + reason, names));
+      }
       addFinding("P4", object, detail + " despite a spare domain");
       return;
     }
-    List<String> names = spareDomains.stream().mapToObj(this::getDomainName).toList();
     findings.add(
         new Finding(
             "P4",

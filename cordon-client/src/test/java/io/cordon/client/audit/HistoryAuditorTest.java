@@ -90,6 +90,30 @@ class HistoryAuditorTest {
   }
 
   @Test
+  void anAppliedRestoreExcusesOnlyItsObjectsTimeWithoutMembers() {
+    addView(1_000, 0, 2, 4);
+    addView(40_000);
+    addRestore(80_000, 0, "rejected");
+    addRestore(81_000, 1, "");
+    assertThat(listViolationFlags(82_000)).containsExactly(true, true, true, true);
+
+    addRestore(90_000, 0, "");
+    assertThat(listViolationFlags(120_000)).containsExactly(true, false, false, false);
+    assertThat(listViolationFlags(120_001))
+        .as("the restored group must be rebuilt in time")
+        .containsExactly(true, false, false, false, true, true, true, true);
+  }
+
+  @Test
+  void aRestoreExcusesNoEarlierOutageFromWhichTheGroupRecovered() {
+    addView(1_000);
+    addView(40_000, 1, 3, 5, 7);
+    addView(50_000);
+    addRestore(51_000, 0, "");
+    assertThat(listViolationFlags(52_000)).containsExactly(true, true, true, true);
+  }
+
+  @Test
   void twoMembersInOneDomainViolateP2() {
     addView(1_000, 0, 1, 4, 6);
     assertThat(listPromises(2_000)).containsExactly("P2");
@@ -144,6 +168,26 @@ class HistoryAuditorTest {
     return HistoryAuditor.auditHistory(genesis, records, endTimeMs).stream()
         .map(Finding::promise)
         .toList();
+  }
+
+  private List<Boolean> listViolationFlags(long endTimeMs) {
+    return HistoryAuditor.auditHistory(genesis, records, endTimeMs).stream()
+        .map(finding -> finding.unreadyDomains().isEmpty())
+        .toList();
+  }
+
+  private void addRestore(long timeMs, int object, String error) {
+    addRecord(
+        timeMs,
+        record ->
+            record
+                .getOperatorChangeBuilder()
+                .setError(error)
+                .getChangeBuilder()
+                .getChangeBuilder()
+                .addActionsBuilder()
+                .getRestoreObjectBuilder()
+                .setObject(object));
   }
 
   private static Member.Builder createMember(int host) {
