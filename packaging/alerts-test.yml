@@ -19,6 +19,20 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: 1 domains are excluded for proven misbehaviour.}
+  - name: a stuck growth, which only each domain's validator reports, raises an alert
+    interval: 1m
+    input_series:
+      - {series: 'cordon_degraded_objects{domain="a",instance="a-1"}', values: 0x3}
+      - {series: 'cordon_growing_objects{domain="a",instance="a-1"}', values: 1x3}
+      - {series: 'cordon_growing_objects{domain="a",instance="a-2"}', values: 0x3}
+      - {series: 'cordon_growing_objects{domain="a",instance="a-3"}', values: 0x3}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: CordonObjectDegraded, exp_alerts: []}
+      - eval_time: 3m
+        alertname: CordonObjectDegraded
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: 1 objects lack a member.}
   - name: a host that is cut off is told apart from a stalled log
     interval: 2m
     input_series:

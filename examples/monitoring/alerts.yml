@@ -17,7 +17,7 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $value }} objects refuse requests."}
       - alert: CordonObjectDegraded
-        expr: quantile(0.5, quantile by (domain) (0.5, max by (domain, instance) (cordon_degraded_objects))) > 0
+        expr: quantile(0.5, quantile by (domain) (0.5, max by (domain, instance) (cordon_degraded_objects))) > 0 or quantile(0.5, max by (domain) (cordon_growing_objects)) > 0
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} objects lack a member."}

@@ -14,7 +14,7 @@ final class ClusterGauges {
   private ClusterGauges() {}
 
   static void registerGauges(
-      HostContext context, LocalClusterState clusterState, FeedSubscriber feed) {
+      HostContext context, LocalClusterState clusterState, FeedSubscriber feed, Standby standby) {
     Metrics metrics = context.environment().getMetrics();
     int objectCount = context.cluster().getObjectCount();
     metrics.registerGauge("commit_index", "The last commit applied.", clusterState::getCommitIndex);
@@ -41,6 +41,10 @@ final class ClusterGauges {
         () ->
             countViews(clusterState, objectCount, v -> v.getMembersCount() < v.getReplicaCount()));
     metrics.registerGauge(
+        "growing_objects",
+        "Objects that have not reached the size of set_replicas yet; 0 unless this host is a validator.",
+        () -> countGrowingObjects(clusterState, standby));
+    metrics.registerGauge(
         "objects_without_quorum",
         "Objects that refuse requests because they have fewer than q members.",
         () ->
@@ -53,6 +57,15 @@ final class ClusterGauges {
   static long countExcluded(Roster roster) {
     return roster.getMembership().getDomainsList().stream()
         .filter(domain -> domain.hasExclusion() && !domain.getRemoved())
+        .count();
+  }
+
+  private static long countGrowingObjects(LocalClusterState clusterState, Standby standby) {
+    return standby.listGroupTransitions().stream()
+        .filter(
+            group ->
+                group.getTargetCount()
+                    > clusterState.getGroup(group.getObject()).getView().getReplicaCount())
         .count();
   }
 

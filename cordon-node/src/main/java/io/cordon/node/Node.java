@@ -129,7 +129,7 @@ public final class Node implements EventHandler {
 
   @Override
   public void start() {
-    ClusterGauges.registerGauges(context, clusterState, feed);
+    ClusterGauges.registerGauges(context, clusterState, feed, standby);
     context
         .environment()
         .getMetrics()
