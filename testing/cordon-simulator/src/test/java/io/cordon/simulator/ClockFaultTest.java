@@ -237,6 +237,32 @@ class ClockFaultTest {
   }
 
   @Test
+  @ExpectedFailure(
+      reason = "A manager that is stopped during its clock's correction does not observe it",
+      messagePattern = "log time error")
+  void clocksThatAreCorrectedWhileEachManagerIsStoppedHideNoDowntime() {
+    runUnderLoad(
+        () -> {
+          simulation.workload.stopLoad();
+          simulation.cluster.getHosts().forEach(SimulatedHost::crash);
+          setSkew(4, -HOUR_MS / 6);
+          restartCluster(HOUR_MS / 6 + 10_000);
+          for (SimulatedHost host : simulation.cluster.getHosts()) {
+            host.crash();
+            host.setClockSkewMs(0);
+            host.restart();
+            simulation.runForMs(5_000);
+          }
+          simulation.workload.startLoad(10);
+          if (isServing()) {
+            assertThat(getLogTimeErrorMs()).as("log time error").isBetween(-1_000L, 0L);
+          } else {
+            confirmTime();
+          }
+        });
+  }
+
+  @Test
   void aStepLongAfterARestartFailsNoRequest() {
     runUnderLoad(
         () -> {
