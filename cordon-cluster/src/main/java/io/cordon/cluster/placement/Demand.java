@@ -2,6 +2,7 @@ package io.cordon.cluster.placement;
 
 import io.cordon.cluster.proto.CandidateRecord;
 import io.cordon.cluster.proto.DomainRecord;
+import io.cordon.cluster.proto.HostRecord;
 import io.cordon.cluster.state.Candidates;
 import io.cordon.cluster.state.ClusterState;
 import io.cordon.cluster.state.ComplaintLevel;
@@ -58,9 +59,25 @@ record Demand(
             && state.getActiveMs() >= member.earliestDrainMs);
   }
 
+  /**
+   * Returns whether {@code member} is leaving only because its domain is slow, and {@code domain}
+   * is slow too. A successor there would be displaceable as soon as it joined.
+   */
+  static boolean isReplacementIneffective(ClusterState state, MemberState member, int domain) {
+    HostRecord.Builder host = state.hosts.get(member.host);
+    return isDisplaceable(member)
+        && state.isSlowDomain(member.domain)
+        && state.isSlowDomain(domain)
+        && member.getComplainants().cardinality() <= state.roster.getMaxFaulty()
+        && !state.domains.get(member.domain).getLagging()
+        && !host.hasPurgatory()
+        && !host.getDraining();
+  }
+
+  /** Returns whether {@code domain} has a member that no candidate of that domain may replace. */
   static boolean hasRemainingMember(ClusterState state, GroupState group, int domain) {
     return group.findMemberInDomain(domain) instanceof MemberState member
-        && !isLeaving(state, member);
+        && (!isLeaving(state, member) || isReplacementIneffective(state, member, domain));
   }
 
   /**

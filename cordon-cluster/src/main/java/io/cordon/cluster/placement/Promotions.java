@@ -180,11 +180,12 @@ final class Promotions {
   private @Nullable MemberState selectDisplaced(
       GroupState group, CandidateRecord.Builder candidate, List<Integer> ranking) {
     MemberState worst = findWorstMember(group, ranking);
-    boolean ranksBetter =
-        ranking.indexOf(candidate.getMember().getDomain()) < ranking.indexOf(worst.domain);
+    int domain = candidate.getMember().getDomain();
+    boolean ranksBetter = ranking.indexOf(domain) < ranking.indexOf(worst.domain);
     return group.members.stream()
         .filter(member -> Demand.isLeaving(state, member))
+        .filter(member -> !Demand.isReplacementIneffective(state, member, domain))
         .max(Comparator.comparing(member -> member.complaintLevel))
-        .orElse(ranksBetter ? worst : null);
+        .orElse(ranksBetter && !Demand.isLeaving(state, worst) ? worst : null);
   }
 }

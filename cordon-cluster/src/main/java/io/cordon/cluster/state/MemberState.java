@@ -70,6 +70,13 @@ public final class MemberState {
         .build();
   }
 
+  /** Returns a new set of the domains whose complaint has not lapsed. */
+  public BitSet getComplainants() {
+    BitSet complainants = (BitSet) complaints.clone();
+    complainants.or(previousComplaints);
+    return complainants;
+  }
+
   /** Returns whether the replica was a member when {@code height} was ordered. */
   public boolean isAccountable(long height) {
     return height > joinHeight;

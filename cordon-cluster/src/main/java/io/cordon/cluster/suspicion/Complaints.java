@@ -74,7 +74,7 @@ public final class Complaints {
 
   /** Returns the domains of several hosts that would be late if slow complaints counted too. */
   public List<Integer> findSlowDomains() {
-    BitSet[] complainantsByHost = collectComplainants(Complaints::getComplainants);
+    BitSet[] complainantsByHost = collectComplainants(MemberState::getComplainants);
     return state.roster.getActiveDomains().stream()
         .filter(domain -> isLate(state.roster.getActiveHosts(domain), complainantsByHost))
         .toList();
@@ -157,14 +157,8 @@ public final class Complaints {
     return complainantsByHost;
   }
 
-  private static BitSet getComplainants(MemberState member) {
-    BitSet complainants = (BitSet) member.complaints.clone();
-    complainants.or(member.previousComplaints);
-    return complainants;
-  }
-
   private static BitSet getWithholdingComplainants(MemberState member) {
-    BitSet complainants = getComplainants(member);
+    BitSet complainants = member.getComplainants();
     complainants.andNot(member.slowComplaints);
     return complainants;
   }
