@@ -68,6 +68,20 @@ class AvailabilityUnderAttackTest {
     assertNoFailure(script, MAX_BLOCKED_MS, 25_000);
   }
 
+  /** Without the attack no request fails, and if the hostile domains crash, none after a second. */
+  @Test
+  @ExpectedFailure(
+      reason =
+          "Members that block no quorum stay, and endorsing in their place saturates the hosts",
+      messagePattern = FAILURE_PATTERN)
+  void withheldRepliesThatNeedEndorsersFailNoRequestAfterFifteenSeconds() {
+    AttackScript script =
+        new AttackScript("withhold-replies", 10, 1, 4, List.of(1, 2, 1, 2, 1, 2, 1, 2, 1, 2, 1, 2));
+    script.setCpuSlowdown(9);
+
+    assertNoFailure(script, MAX_BLOCKED_MS, 40_000);
+  }
+
   @Test
   void rotatingHostsFailNoRequestAfterFifteenSeconds() {
     assertNoFailure(
