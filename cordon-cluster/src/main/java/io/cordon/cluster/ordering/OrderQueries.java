@@ -15,6 +15,7 @@ import io.cordon.protocol.proto.OrderQuery;
 import io.cordon.protocol.proto.OrderStatus;
 import io.cordon.protocol.proto.OrderedHeight;
 import io.cordon.protocol.proto.Vote;
+import org.jspecify.annotations.Nullable;
 
 /** Tells a witness of the local domain what the log holds about the objects that it probes. */
 public final class OrderQueries {
@@ -90,13 +91,25 @@ public final class OrderQueries {
   }
 
   private static void addTally(GroupState group, Vote vote, ObjectStatus.Builder status) {
-    if (group.tallies.findTally(new VoteTallies.Key(vote)) instanceof VoteTallies.Tally tally) {
+    if (findTally(group, new VoteTallies.Key(vote)) instanceof VoteTallies.Tally tally) {
       status.addTallies(
           OpenTally.newBuilder()
               .setBatch(vote)
               .setVoterMask(tally.voterMask())
               .setFirstCommitIndex(tally.firstCommitIndex()));
     }
+  }
+
+  /**
+   * The vote that orders a batch also removes its tally, and a witness must still see that vote as
+   * a delivery. An ordered batch's tally is newer than every reservation, so it demands no vote.
+   */
+  private static VoteTallies.@Nullable Tally findTally(GroupState group, VoteTallies.Key key) {
+    if (group.tallies.findTally(key) instanceof VoteTallies.Tally tally) {
+      return tally;
+    }
+    OrderedBatch batch = group.chain.findByHeight(group.chain.findHeight(key.batchDigest()));
+    return batch == null ? null : new VoteTallies.Tally(batch.voterMask, Long.MAX_VALUE);
   }
 
   private static void addHeight(GroupState group, long height, ObjectStatus.Builder status) {

@@ -19,6 +19,22 @@ final class AttackScript {
       int hostsPerDomain,
       int groupSize,
       List<Integer> hostileMemberCounts) {
+    this(
+        behavior,
+        domainCount,
+        hostsPerDomain,
+        groupSize,
+        hostileMemberCounts,
+        Long.getLong("attack.seed", 1));
+  }
+
+  AttackScript(
+      String behavior,
+      int domainCount,
+      int hostsPerDomain,
+      int groupSize,
+      List<Integer> hostileMemberCounts,
+      long seed) {
     CoreLogging.disableLogging();
     scenario =
         new Attack(
@@ -28,7 +44,7 @@ final class AttackScript {
                 groupSize,
                 hostileMemberCounts,
                 /* withFaults= */ true,
-                Long.getLong("attack.seed", 1))
+                seed)
             .createScenario();
     simulation = new Simulation(scenario, TraceOptions.SILENT);
   }
