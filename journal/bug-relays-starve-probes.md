@@ -42,5 +42,5 @@ In 25f74d07, a saturated witness counted half of the time, only against members 
 In a lasting overload, a correct member delivers nothing for as long as a hostile one. A rule that displaces the second then sanctions the first, which is the worse bug.
 
 **The 16-domain run collapses, with or without the rule.** Its groups have 1 to 4 hostile members of 7. Without an attack no request fails, and the median is 194 ms. With it, failures almost
-end after 10 s and then rise again: from 30 s, nearly all requests fail, even with one hostile member. The cause was not isolated. Fetches of batches between correct hosts
+end after 10 s and then rise again: from 30 s, nearly all requests fail, even with one hostile member. The cause was [isolated later](bug-endorsements-saturate-hosts.md). Fetches of batches between correct hosts
 grow throughout, and by reading, displaced copies keep fetching for as long as their host is in purgatory. Fewer proposals and later, narrower fetches on saturated hosts did not prevent it.
