@@ -8,6 +8,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 
 /**
  * Limits a server's connections, their idle time and the memory of their incomplete requests and
@@ -45,6 +46,15 @@ final class ConnectionTable {
       idleStartNs.compareAndSet(BUSY, getElapsedNs());
     }
 
+    /** Subtracts up to {@code durationNs} from the idle time, unless it is busy or closed. */
+    void reduceIdleTime(long durationNs) {
+      idleStartNs.updateAndGet(
+          value ->
+              value == CLOSED || value == BUSY
+                  ? value
+                  : Math.min(value + durationNs, getElapsedNs()));
+    }
+
     Charge createCharge() {
       return new Charge(this);
     }
@@ -59,6 +69,10 @@ final class ConnectionTable {
       this.connection = connection;
     }
 
+    Connection getConnection() {
+      return connection;
+    }
+
     void setByteCount(int newByteCount) {
       int difference = newByteCount - byteCount;
       byteCount = newByteCount;
@@ -68,7 +82,8 @@ final class ConnectionTable {
     }
   }
 
-  private final long startNs = System.nanoTime();
+  private final LongSupplier clockNs;
+  private final long startNs;
   private final int maxConnections;
   private final Set<Connection> connections = new HashSet<>();
   private final SequencedMap<Connection, Integer> incompleteBytesByConnection =
@@ -76,7 +91,13 @@ final class ConnectionTable {
   private int incompleteByteCount;
 
   ConnectionTable(int maxConnections) {
+    this(maxConnections, System::nanoTime);
+  }
+
+  ConnectionTable(int maxConnections, LongSupplier clockNs) {
     this.maxConnections = maxConnections;
+    this.clockNs = clockNs;
+    startNs = clockNs.getAsLong();
   }
 
   synchronized Connection addConnection(Channel channel) {
@@ -144,6 +165,6 @@ final class ConnectionTable {
   }
 
   private long getElapsedNs() {
-    return System.nanoTime() - startNs;
+    return clockNs.getAsLong() - startNs;
   }
 }

@@ -44,6 +44,7 @@ import org.slf4j.LoggerFactory;
 /** The HTTP API. A caller acts as the client key of its token or certificate. */
 public final class Gateway implements AutoCloseable {
   static final int MAX_BODY_BYTES = HttpServer.MAX_BODY_BYTES;
+  static final int MAX_CONNECTIONS = 16_384;
   static final int MAX_IDEMPOTENCY_KEY_LENGTH = 255;
 
   public static final String UNKNOWN_VERSION_REASON =
@@ -52,7 +53,6 @@ public final class Gateway implements AutoCloseable {
   public static final long VERSION_POLL_INTERVAL_MS = 500;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Gateway.class);
-  private static final int MAX_CONNECTIONS = 16_384;
   private static final int MAX_LISTED_RECEIPTS = 1_000;
   private static final String REQUESTS_PATH = "/v1/requests";
   private static final String OTHER_PATH = "other";

@@ -12,8 +12,13 @@ import org.jspecify.annotations.Nullable;
  * without credentials count as one. It is thread-safe.
  */
 final class RequestBudget {
-  /** Lets one caller have a request of 400 bytes on each of the gateway's connections. */
   static final int MAX_BYTES = 128 << 20;
+
+  /**
+   * A request also holds its connection, which cannot be evicted. With this cost, at least an
+   * eighth of the connections have no request in progress.
+   */
+  private static final int MIN_COST_BYTES = MAX_BYTES / (Gateway.MAX_CONNECTIONS / 8 * 7);
 
   private static final int REQUEST_OVERHEAD_BYTES = 4 << 10;
 
@@ -28,7 +33,7 @@ final class RequestBudget {
 
   /** Returns the task that releases the reservation, or null if there is no room for it. */
   @Nullable Runnable tryReserve(@Nullable ClientKey key, int requestBytes) {
-    int cost = REQUEST_OVERHEAD_BYTES + COPIES_PER_REQUEST * requestBytes;
+    int cost = Math.max(MIN_COST_BYTES, REQUEST_OVERHEAD_BYTES + COPIES_PER_REQUEST * requestBytes);
     AtomicLong usedBytes =
         usedBytesByClient.computeIfAbsent(
             key == null ? ANONYMOUS_CLIENT_ID : key.clientId(), _ -> new AtomicLong());

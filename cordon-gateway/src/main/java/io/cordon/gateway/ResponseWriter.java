@@ -7,6 +7,7 @@ import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.FullHttpResponse;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Writes one response. A large body goes in parts, each after the socket has taken the previous
@@ -15,6 +16,12 @@ import io.netty.handler.codec.http.FullHttpResponse;
  */
 final class ResponseWriter {
   private static final int PART_BYTES = 8 << 10;
+
+  /**
+   * A part's duration at 64 kbit/s, which does not count as idle time. Without a minimum rate, a
+   * caller could keep every superseded epoch file in memory.
+   */
+  private static final long MAX_PART_DURATION_NS = TimeUnit.SECONDS.toNanos(1);
 
   private final Channel channel;
   private final FullHttpResponse response;
@@ -49,6 +56,7 @@ final class ResponseWriter {
     ByteBuf body = response.content();
     ChannelFuture write = previousWrite;
     while (write.isSuccess() && body.isReadable()) {
+      charge.getConnection().reduceIdleTime(MAX_PART_DURATION_NS);
       ByteBuf part = body.readRetainedSlice(Math.min(PART_BYTES, body.readableBytes()));
       write =
           channel.writeAndFlush(
