@@ -8,4 +8,4 @@
 
 **Test.** `ActiveCodecTest.aProcessWithoutJarsStopsEncodingAfterAnUpgrade` failed before the fix. The finder's reproduction script exits 0.
 
-**Cost.** Gateways without jars now query f + 1 standbys every 2 s, and `request` once more. While states are over 6 s old, their requests poll for the version every 500 ms, and the 503 names the unknown version.
+**Cost.** Gateways without jars queried f + 1 standbys every 2 s until [a later fix](bug-gateway-state-queries.md), and `request` queries once more. While states are over 6 s old, their requests poll for the version every 500 ms, and the 503 names the unknown version.

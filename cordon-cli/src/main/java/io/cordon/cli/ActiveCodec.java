@@ -7,13 +7,16 @@ import io.cordon.gateway.VersionedCodec;
 import io.cordon.manager.ServiceCatalog;
 import io.cordon.manager.ServiceJar;
 import io.cordon.protocol.ClusterIdentity;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.ServiceVersion;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -30,14 +33,14 @@ final class ActiveCodec {
     VerifiedState fetchState(long timeoutMs) throws IOException;
   }
 
-  private record Selection(ByteString jarDigest, List<VersionedCodec> codecs) {}
-
   private final ClusterIdentity cluster;
   private final StateSource states;
   private final Supplier<Optional<VerifiedState>> knownState;
   private final LongSupplier logTimeMs;
   private final ServiceCatalog catalog;
-  private volatile Selection selection = new Selection(ByteString.EMPTY, List.of());
+
+  /** The result of {@link #getCodecs} for each available version. */
+  private volatile Map<ByteString, List<VersionedCodec>> codecsByJarDigest = Map.of();
 
   ActiveCodec(CordonClient client, ServiceCatalog catalog) {
     this(
@@ -66,26 +69,46 @@ final class ActiveCodec {
         !getGenesisVersion().getJarDigest().isEmpty()
             && available.stream().allMatch(codec -> codec.jarDigest().isEmpty());
     if (available.isEmpty()
-        || (lacksAllJars && knownState.get().isPresent() && selection.codecs().isEmpty())) {
+        || (lacksAllJars
+            && knownState.get().map(this::selectCodecs).filter(List::isEmpty).isPresent())) {
       throw new IllegalArgumentException(
           "no jar with a ServiceCodec of the active service version is available; give --service-jar");
     }
   }
 
-  void refreshCodec() {
-    Optional<VerifiedState> state;
-    try {
-      state = Optional.of(states.fetchState(QUERY_TIMEOUT_MS));
-    } catch (IOException _) {
-      state = knownState.get();
+  /**
+   * As {@link #refreshCodec}, for a client that tracks the state. Up to the default view window,
+   * that yields a state in each refresh interval, so no query is needed.
+   */
+  void refreshTrackedCodec() {
+    if (cluster.getParameters().getViewWindowMs() > Limits.DEFAULT_PARAMETERS.getViewWindowMs()) {
+      refreshCodec();
+    } else {
+      loadCodecs();
     }
-    // Without a state, the genesis version is prepared, and used only once a state names it.
+  }
+
+  void refreshCodec() {
+    try {
+      states.fetchState(QUERY_TIMEOUT_MS);
+    } catch (IOException _) {
+      // The known state stays in use until it expires.
+    }
+    loadCodecs();
+  }
+
+  private void loadCodecs() {
     ServiceVersion version =
-        state.map(known -> known.getStanding().getService()).orElse(getGenesisVersion());
-    selection =
-        new Selection(
-            version.getJarDigest(),
-            findCodec(catalog, version).map(this::orderCodecs).orElse(List.of()));
+        knownState.get().map(known -> known.getStanding().getService()).orElse(getGenesisVersion());
+    // The active version can be a built-in revision that this release lacks.
+    List<VersionedCodec> available = listCodecs(catalog, getGenesisVersion());
+    available.removeIf(codec -> codec.jarDigest().equals(version.getJarDigest()));
+    findCodec(catalog, version).ifPresent(available::add);
+    codecsByJarDigest =
+        available.stream()
+            .collect(
+                Collectors.toMap(
+                    VersionedCodec::jarDigest, active -> orderCodecs(active, available)));
   }
 
   /**
@@ -94,16 +117,13 @@ final class ActiveCodec {
    * that version's jar is missing.
    */
   List<VersionedCodec> getCodecs() {
-    Selection current = selection;
     return knownState
         .get()
         .filter(
             state ->
                 state.isRecent(
                     cluster.getParameters(), logTimeMs.getAsLong() - 2 * REFRESH_INTERVAL_MS))
-        .filter(
-            state -> state.getStanding().getService().getJarDigest().equals(current.jarDigest()))
-        .map(_ -> current.codecs())
+        .map(this::selectCodecs)
         .orElse(List.of());
   }
 
@@ -119,11 +139,16 @@ final class ActiveCodec {
     return available;
   }
 
-  private List<VersionedCodec> orderCodecs(VersionedCodec active) {
+  private List<VersionedCodec> selectCodecs(VerifiedState state) {
+    return codecsByJarDigest.getOrDefault(
+        state.getStanding().getService().getJarDigest(), List.of());
+  }
+
+  private static List<VersionedCodec> orderCodecs(
+      VersionedCodec active, List<VersionedCodec> available) {
     return Stream.concat(
             Stream.of(active),
-            listCodecs(catalog, getGenesisVersion()).stream()
-                .filter(other -> !other.jarDigest().equals(active.jarDigest())))
+            available.stream().filter(other -> !other.jarDigest().equals(active.jarDigest())))
         .toList();
   }
 

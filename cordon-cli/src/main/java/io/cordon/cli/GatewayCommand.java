@@ -142,7 +142,7 @@ final class GatewayCommand implements Callable<Integer> {
         Thread.sleep(ActiveCodec.REFRESH_INTERVAL_MS);
         revocations.startIfIdle();
         epochUpdates.startIfIdle();
-        codec.refreshCodec();
+        codec.refreshTrackedCodec();
       }
     }
   }

@@ -8,26 +8,31 @@ import io.cordon.client.CordonClient;
 import io.cordon.client.VerifiedState;
 import io.cordon.fixtures.ScriptedAuthority;
 import io.cordon.fixtures.TestCluster;
+import io.cordon.gateway.VersionedCodec;
 import io.cordon.manager.ServiceCatalog;
 import io.cordon.manager.ServiceJar;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.proto.CertifiedState;
 import io.cordon.protocol.proto.Genesis;
+import io.cordon.protocol.proto.Parameters;
 import io.cordon.protocol.proto.ServiceVersion;
 import io.cordon.protocol.proto.Standing;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ActiveCodecTest {
   private long logTimeMs = 1_000_000;
   private boolean reachable = true;
+  private int queryCount;
   private CertifiedState reply;
   private VerifiedState knownState;
 
@@ -43,13 +48,7 @@ class ActiveCodecTest {
     ServiceJar secondJar =
         ServiceJar.readJar(CounterJars.buildJar(directory.resolve("v2.jar"), "2", ""));
     activateJar(authority, firstJar);
-    ActiveCodec codec =
-        new ActiveCodec(
-            cluster.getIdentity(),
-            _ -> fetchState(cluster),
-            () -> Optional.ofNullable(knownState),
-            () -> logTimeMs,
-            new ServiceCatalog(directory));
+    ActiveCodec codec = createCodec(cluster, new ServiceCatalog(directory));
 
     reachable = standbyAnswers;
     logTimeMs += 2 * ActiveCodec.REFRESH_INTERVAL_MS;
@@ -73,13 +72,7 @@ class ActiveCodecTest {
     authority.setStanding(
         Standing.newBuilder().setService(cluster.getGenesis().getService()).build());
     reply = authority.certifyState(logTimeMs);
-    ActiveCodec codec =
-        new ActiveCodec(
-            cluster.getIdentity(),
-            _ -> fetchState(cluster),
-            () -> Optional.ofNullable(knownState),
-            () -> logTimeMs,
-            new ServiceCatalog(null));
+    ActiveCodec codec = createCodec(cluster, new ServiceCatalog(null));
     assertThat(codec.getCodecs()).hasSize(1);
 
     // After a stall, a tracked state renews the codec before the next refresh.
@@ -95,6 +88,40 @@ class ActiveCodecTest {
     assertThat(codec.getCodecs()).isEmpty();
     codec.refreshCodec();
     assertThat(codec.getCodecs()).isEmpty();
+  }
+
+  @Test
+  void aTrackedUpgradeSelectsAnInstalledJarWithoutARefresh(@TempDir Path directory)
+      throws IOException {
+    TestCluster cluster = TestCluster.newBuilder().setServiceName("counter").build();
+    ScriptedAuthority authority = new ScriptedAuthority(cluster);
+    ServiceJar firstJar =
+        ServiceJar.readJar(CounterJars.buildJar(directory.resolve("v1.jar"), "1", ""));
+    ServiceJar secondJar =
+        ServiceJar.readJar(CounterJars.buildJar(directory.resolve("v2.jar"), "2", ""));
+    activateJar(authority, firstJar);
+    ActiveCodec codec = createCodec(cluster, new ServiceCatalog(directory));
+
+    activateJar(authority, secondJar);
+    fetchState(cluster);
+    assertThat(codec.getCodecs().stream().map(VersionedCodec::jarDigest).toList())
+        .isEqualTo(List.of(secondJar.getDigest(), firstJar.getDigest()));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10000, 0", "60000, 1"})
+  void aTrackingProcessQueriesOnlyIfTrackedStatesAreTooInfrequent(
+      int viewWindowMs, int expectedQueryCount) {
+    TestCluster cluster =
+        TestCluster.newBuilder()
+            .setParameters(Parameters.newBuilder().setViewWindowMs(viewWindowMs).build())
+            .build();
+    reply = new ScriptedAuthority(cluster).certifyState(logTimeMs);
+    ActiveCodec codec = createCodec(cluster, new ServiceCatalog(null));
+
+    queryCount = 0;
+    codec.refreshTrackedCodec();
+    assertThat(queryCount).isEqualTo(expectedQueryCount);
   }
 
   @Test
@@ -153,6 +180,15 @@ class ActiveCodecTest {
     assertThat(System.clearProperty("service.initialized")).isNull();
   }
 
+  private ActiveCodec createCodec(TestCluster cluster, ServiceCatalog catalog) {
+    return new ActiveCodec(
+        cluster.getIdentity(),
+        _ -> fetchState(cluster),
+        () -> Optional.ofNullable(knownState),
+        () -> logTimeMs,
+        catalog);
+  }
+
   private void activateJar(ScriptedAuthority authority, ServiceJar jar) {
     Standing.Builder standing = Standing.newBuilder();
     standing.getServiceBuilder().setName("counter").setJarDigest(jar.getDigest());
@@ -161,6 +197,7 @@ class ActiveCodecTest {
   }
 
   private VerifiedState fetchState(TestCluster cluster) throws IOException {
+    queryCount++;
     if (!reachable) {
       throw new IOException("connection failed");
     }
