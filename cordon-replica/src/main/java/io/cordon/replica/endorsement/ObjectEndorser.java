@@ -248,7 +248,7 @@ final class ObjectEndorser {
         .subMap(new Key(height, 0, 0), new Key(height, Integer.MAX_VALUE, 0))
         .keySet()
         .stream()
-        .filter(key -> !budget.isPenalized(key.domain(), context.getNowMs()))
+        .filter(key -> !budget.isPenalized(key.domain(), object, context.getNowMs()))
         .findFirst()
         .orElse(null);
   }
@@ -316,7 +316,7 @@ final class ObjectEndorser {
     task = finished.equals(task) ? null : task;
     if (outcome == Failure.INVALID_PROOF) {
       context.metrics.rejectedItems.accept(1);
-      budget.recordInvalidProof(finished.domain(), context.getNowMs());
+      budget.recordInvalidProof(finished.domain(), object, context.getNowMs());
     } else if (!(outcome instanceof Execution execution)) {
       nextExecutionMs = context.getNowMs() + ProofBudget.PENALTY_MS;
     } else if (chain.addHeader(execution.header(), finished.abandoned(), finished.previousRoot())) {

@@ -16,9 +16,15 @@ final class ProofBudget {
   /** Rejecting the largest proof takes tens of milliseconds. */
   static final long PENALTY_MS = 1_000;
 
+  /** For this long after an invalid proof, its domain's penalties apply to its object. */
+  static final long PENALTY_SCOPE_MS = 30_000;
+
+  private record Sender(int domain, int object) {}
+
   private final Map<Integer, Long> waitingBytesByDomain = new HashMap<>();
   private final Map<Integer, Long> requestBytesByDomain = new HashMap<>();
   private final Map<Integer, Long> penaltyEndsMsByDomain = new HashMap<>();
+  private final Map<Sender, Long> scopeEndsMsBySender = new HashMap<>();
 
   /** Reserves a proof. With {@code isBlocked}, the proof of an earlier height is missing. */
   boolean tryReserve(int domain, long byteCount, boolean isBlocked) {
@@ -52,12 +58,16 @@ final class ProofBudget {
     requestBytesByDomain.merge(domain, -MIN_ITEM_BYTES, Long::sum);
   }
 
-  void recordInvalidProof(int domain, long nowMs) {
+  void recordInvalidProof(int domain, int object, long nowMs) {
+    scopeEndsMsBySender.values().removeIf(endMs -> endMs <= nowMs);
+    scopeEndsMsBySender.put(new Sender(domain, object), nowMs + PENALTY_SCOPE_MS);
     penaltyEndsMsByDomain.put(domain, nowMs + PENALTY_MS);
   }
 
-  boolean isPenalized(int domain, long nowMs) {
-    return nowMs < penaltyEndsMsByDomain.getOrDefault(domain, Long.MIN_VALUE);
+  /** Other objects are exempt, because a diverged object's correct members send invalid proofs. */
+  boolean isPenalized(int domain, int object, long nowMs) {
+    return nowMs < penaltyEndsMsByDomain.getOrDefault(domain, Long.MIN_VALUE)
+        && nowMs < scopeEndsMsBySender.getOrDefault(new Sender(domain, object), Long.MIN_VALUE);
   }
 
   long getWaitingBytes() {
