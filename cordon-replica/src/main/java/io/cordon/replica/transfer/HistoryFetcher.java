@@ -152,12 +152,12 @@ public final class HistoryFetcher {
     }
   }
 
-  /** The last holder can lack the newest entries, if it has lost its feed. */
+  /** The last holder can lack any unsettled entry, if it was down or has lost its feed. */
   private void queryValidator(OrderLog.Gap gap) {
     if (getStalledMs() > STALLED_REQUEST_INTERVAL_MS
-        && role.isCandidate()
+        && (role.isMember() || role.isCandidate())
         && !Views.hasQuorum(role.getGroup().getView())
-        && gap.lastHeight() > role.getLatestCheckpoint().getHeight()
+        && gap.lastHeight() > role.getGroup().getSettledHeight()
         && context.clusterState.getStanding().getProtocolVersion() >= Limits.PROTOCOL_VERSION_3) {
       OrderQuery.Builder query = OrderQuery.newBuilder().setSequence(QUERY_SEQUENCE);
       query.addObjectsBuilder().setObject(role.getObject()).setKnownHeight(gap.firstHeight() - 1);
