@@ -10,3 +10,5 @@ download without end. A call that has not returned counts after 60 s, since a sh
 **Cost.** A transfer for each fault that occurs on one host only.
 
 **Test.** `RetirementTest.aCandidateReplacesACopyThatFaultsBelowTheCertifiedCheckpoint` failed without the fix. The finder's script passes at d57ed741.
+
+The step limit now rejects the script's allocating request, so it ends before its check. With list copies as the allocation, it passes at b10e4048.

@@ -13,3 +13,5 @@ A related lead was real: if the remaining members were faulted below the certifi
 
 **Test.** `ServiceFaultTest.aReceiptIsKeptAfterTheGroupHasDroppedItsSigners` and `ReceiptHeightsTest.aCertifiedHeightIsKeptIfTheRemainingMembersAreFaultedBelowIt` failed without the fix.
 The first version of the former passed without the fix, until it sent a request of its own into the fault's interval. The finder's script exits 0.
+
+The step limit now rejects the script's allocating request, so it ends before its check. With list copies as the allocation, it passes at b10e4048.

@@ -2,11 +2,13 @@ package io.cordon.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.Latency;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.PurgatoryEntry;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -15,6 +17,18 @@ class SlowDiskSanctionTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4})
   void aSlowMemberThatEveryQuorumNeedsStaysOutOfPurgatory(int seed) {
+    assertDisplacedWithoutPurgatory(seed, 1_200);
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "One item can need two syncs, which exceeds the allowance for delivering nothing",
+      messagePattern = "hosts in purgatory")
+  void aMemberWithSyncsOfThreeSecondsStaysOutOfPurgatory() {
+    assertDisplacedWithoutPurgatory(1, 3_000);
+  }
+
+  private static void assertDisplacedWithoutPurgatory(int seed, int syncMs) {
     AttackScript script = new AttackScript(Attack.NO_BEHAVIOR, 4, 2, 4, List.of(1), seed);
     Simulation simulation = script.simulation;
     script.runSteps(
@@ -27,11 +41,12 @@ class SlowDiskSanctionTest {
           simulation.runForMs(6_000);
 
           SimulatedHost slowHost = simulation.cluster.getHost(members.getLast().getHost());
-          slowHost.getLogStorage().setSyncLatency(Latency.ofMs(1_200, 1_200));
+          slowHost.getLogStorage().setSyncLatency(Latency.ofMs(syncMs, syncMs));
           simulation.runForMs(15_000);
 
           assertThat(StagedAttack.listMembers(simulation, 0)).doesNotContain(members.getLast());
           assertThat(simulation.getClusterState().getStanding().getPurgatoryList())
+              .as("hosts in purgatory")
               .extracting(PurgatoryEntry::getHost)
               .doesNotContain(slowHost.getIndex());
         });
