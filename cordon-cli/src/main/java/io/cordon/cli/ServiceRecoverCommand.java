@@ -152,7 +152,7 @@ final class ServiceRecoverCommand implements Callable<Integer> {
     }
     if (action.getFirstHeight() > order.headHeight()) {
       throw new IOException(
-          "object %d has nothing to discard: its last height, %d, may have a receipt, because too many replicas signed one result, are not fenced or lack the record of their results"
+          "object %d has nothing to discard: its last height, %d, or a later one may have a receipt, because too many replicas signed one result, are not fenced or lack the record of their results"
               .formatted(action.getObject(), order.headHeight()));
     }
 

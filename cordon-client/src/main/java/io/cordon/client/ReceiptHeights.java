@@ -79,7 +79,9 @@ public final class ReceiptHeights {
             .orElse(Map.entry(0L, Map.of()));
 
     long height = order.headHeight();
-    while (height > Math.max(0, fenced.getKey())
+    boolean isFenced = !mayGetLaterReceipt(roster, view, fenced.getValue(), trustsMembers);
+    while (isFenced
+        && height > Math.max(0, fenced.getKey())
         && (!mayHaveReceipt(roster, order, fenced.getValue(), height)
             || (trustsMembers
                 && !(mayHaveQuorumResult(order, fenced.getValue(), height)
@@ -95,18 +97,36 @@ public final class ReceiptHeights {
   }
 
   /**
-   * Of a receipt's q signers, n - q can be faulty or f can be hostile, and deny their result. A
-   * vacancy counts only as a fault. One signer is assumed to be correct.
+   * An abandonment also discards the heights that {@code view} orders until it is applied. Without
+   * a quorum it orders none, and the log refuses the change in a later view.
    */
+  private static boolean mayGetLaterReceipt(
+      Roster roster, View view, Map<Member, ReplicaStatus> copies, boolean trustsMembers) {
+    int signerCount = countPossibleSigners(view, copies, (_, _) -> Optional.of(List.of()));
+    return Views.hasQuorum(view)
+        && (trustsMembers
+            ? signerCount >= Views.getQuorum(view)
+            : mayCompleteReceipt(roster, view, signerCount));
+  }
+
   private static boolean mayHaveReceipt(
       Roster roster, UncertifiedOrder order, Map<Member, ReplicaStatus> copies, long height) {
     if (!(order.viewsByHeight().get(height) instanceof View view)) {
       return true;
     }
-    int quorum = Views.getQuorum(view);
-    int signerCount =
+    return mayCompleteReceipt(
+        roster,
+        view,
         countPossibleSigners(
-            view, copies, (member, copy) -> findSignedResults(member, copy, height));
+            view, copies, (member, copy) -> findSignedResults(member, copy, height)));
+  }
+
+  /**
+   * Of a receipt's q signers, n - q can be faulty or f can be hostile, and deny their result. A
+   * vacancy counts only as a fault. One signer is assumed to be correct.
+   */
+  private static boolean mayCompleteReceipt(Roster roster, View view, int signerCount) {
+    int quorum = Views.getQuorum(view);
     int vacancyCount = Math.max(0, view.getReplicaCount() - view.getMembersCount());
     return signerCount >= 2 * quorum - view.getReplicaCount()
         || signerCount - vacancyCount >= Math.max(1, quorum - roster.getMaxFaulty());

@@ -136,6 +136,46 @@ class ReceiptHeightsTest {
     assertThat(action.getExpectedCertifiedHeight()).isEqualTo(1);
   }
 
+  /** Hosts 0 to 3 ordered every height and are faulted after height 1. Others have joined since. */
+  @ParameterizedTest
+  @CsvSource({
+    "4, 0, false, 4",
+    "4, 2, false, 4",
+    "4, 3, false, 2",
+    "3, 2, false, 4",
+    "3, 3, false, 2",
+    "2, 0, false, 2",
+    "4, 1, true, 4",
+    "4, 2, true, 2"
+  })
+  void nothingIsAbandonedWhileNewMembersCanSignALaterHeight(
+      int memberCount, int fencedCount, boolean trustsMembers, long expectedFirstHeight) {
+    View.Builder former = View.newBuilder().setReplicaCount(4);
+    View.Builder current = View.newBuilder().setReplicaCount(4).setNumber(1);
+    Map<Integer, HostStatus> statuses = new HashMap<>();
+    for (int host = 0; host < 4 + memberCount; host++) {
+      (host < 4 ? former : current).addMembersBuilder().setHost(host);
+      HostStatus.Builder status = HostStatus.newBuilder();
+      status
+          .addReplicasBuilder()
+          .setFirstOriginalHeight(1)
+          .setPhase("faulted")
+          .setExecutedHeight(1);
+      if (host < 4 + fencedCount) {
+        status.getReplicasBuilder(0).getFenceBuilder().setCertifiedHeight(1);
+      }
+      statuses.put(host, status.build());
+    }
+    UncertifiedOrder order =
+        new UncertifiedOrder(
+            current.build(), HEAD_HEIGHT, createOrder(former.build()).viewsByHeight());
+
+    AbandonHeights action =
+        ReceiptHeights.planAbandonment(createRoster(4), order, statuses, trustsMembers);
+
+    assertThat(action.getFirstHeight()).isEqualTo(expectedFirstHeight);
+  }
+
   @Test
   void aCertifiedHeightIsKeptIfTheRemainingMembersAreFaultedBelowIt() {
     ReplicaStatus.Builder copy =
