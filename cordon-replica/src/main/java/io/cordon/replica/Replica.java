@@ -312,6 +312,8 @@ final class Replica implements ExecutionPipeline.Listener {
         .setExecutedHeight(execution.getExecutedHeight())
         .setOrderedHeight(order.getOrderedHeight())
         .setStateBytes(execution.getStateBytes())
+        .setReplayableHeight(
+            RetirementPolicy.lacksState(this) ? 0 : RetirementPolicy.getLastStoredHeight(this))
         .build();
   }
 

@@ -89,10 +89,15 @@ final class RetirementPolicy {
   static boolean hasCheckpointHistory(Replica copy) {
     long height =
         copy.role.hasGroup() ? Views.getLastUndisputed(copy.role.getGroup()).getHeight() : 0;
-    return copy.order.getLastHeight() >= height
-        && copy.batches.getMissingHeights().values().stream()
-            .limit(1)
-            .allMatch(first -> first > height);
+    return getLastStoredHeight(copy) >= height;
+  }
+
+  /** Returns the height up to which the copy stores every entry and batch after its base state. */
+  static long getLastStoredHeight(Replica copy) {
+    return copy.batches.getMissingHeights().values().stream()
+        .findFirst()
+        .map(firstMissing -> firstMissing - 1)
+        .orElse(copy.order.getLastHeight());
   }
 
   /**

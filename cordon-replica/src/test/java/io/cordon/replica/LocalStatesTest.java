@@ -8,6 +8,7 @@ import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.proto.BackupChunk;
 import io.cordon.protocol.proto.ResultHeader;
 import io.cordon.protocol.proto.StateOffer;
+import io.cordon.protocol.runtime.Channel;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -40,6 +41,33 @@ class LocalStatesTest {
     harness.getHost(0).restart();
     harness.cluster.runForMs(90_000);
     assertStateIsSupplied(header);
+  }
+
+  @Test
+  void aRestartedCopyReportsItsLastStoredHeightBeforeItsReplay() {
+    long height = writeBeyondCheckpoint().getHeight();
+    harness.getHost(0).getEnvironment().getLogStorage().sync(() -> {});
+    harness.cluster.runForMs(20);
+
+    harness.getHost(0).restart();
+
+    assertThat(harness.getStatus(0).getExecutedHeight()).isLessThan(height);
+    assertThat(harness.getStatus(0).getReplayableHeight()).isEqualTo(height);
+  }
+
+  @Test
+  void theReplayableHeightEndsBeforeAMissingBatch() {
+    long height = writeBeyondCheckpoint().getHeight();
+    harness.removeMember(0);
+    harness
+        .cluster
+        .getNetwork()
+        .addFilter((_, receiver, channel, _) -> receiver != 0 || channel == Channel.FEED);
+    harness.incrementCounter(1);
+    harness.cluster.runForMs(200);
+
+    assertThat(harness.getStatus(0).getOrderedHeight()).isGreaterThan(height);
+    assertThat(harness.getStatus(0).getReplayableHeight()).isEqualTo(height);
   }
 
   @Test

@@ -6,7 +6,9 @@ import io.cordon.protocol.proto.ReplicaStatus;
 import io.cordon.protocol.proto.View;
 import java.io.IOException;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** Keeps a restore from discarding writes that a running host still has. */
 public final class NewerCopies {
@@ -21,31 +23,39 @@ public final class NewerCopies {
     }
   }
 
-  /** Throws if a host reports a copy of {@code object} above {@code backupHeight}, in any role. */
+  /** Throws if a host stores a copy of {@code object} above {@code backupHeight}, loaded or not. */
   public static void checkNoNewerCopy(
       Roster roster, Map<Integer, HostStatus> statuses, int object, long backupHeight)
       throws IOException {
     Map<String, Long> heightsByHost = new TreeMap<>();
+    Set<String> replayingHosts = new TreeSet<>();
     statuses.forEach(
         (host, status) -> {
           for (ReplicaStatus copy : status.getReplicasList()) {
-            if (copy.getObject() == object
-                && copy.getStateBytes() > 0
-                && copy.getExecutedHeight() > backupHeight) {
-              heightsByHost.merge(
-                  roster.getHost(host).getName(), copy.getExecutedHeight(), Math::max);
+            long loadedHeight = copy.getStateBytes() > 0 ? copy.getExecutedHeight() : 0;
+            long height = Math.max(loadedHeight, copy.getReplayableHeight());
+            if (copy.getObject() == object && height > backupHeight) {
+              String name = roster.getHost(host).getName();
+              heightsByHost.merge(name, height, Math::max);
+              if (height > loadedHeight) {
+                replayingHosts.add(name);
+              }
             }
           }
         });
     if (!heightsByHost.isEmpty()) {
       throw new IOException(
-          "the backup has object %d at height %d, but hosts have newer copies: %s; save one with 'cordon backup --allow-stale --object %d --source %s', naming those that you trust, or see --discard-members"
+          "the backup has object %d at height %d, but hosts have newer copies: %s; save one with 'cordon backup --allow-stale --object %d --source %s', naming those that you trust, or see --discard-members%s"
               .formatted(
                   object,
                   backupHeight,
                   heightsByHost,
                   object,
-                  String.join(",", heightsByHost.keySet())));
+                  String.join(",", heightsByHost.keySet()),
+                  replayingHosts.isEmpty()
+                      ? ""
+                      : "; %s must first finish a replay, which needs the service jar and enough heap"
+                          .formatted(replayingHosts)));
     }
   }
 }

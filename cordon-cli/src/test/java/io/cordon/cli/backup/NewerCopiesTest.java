@@ -24,4 +24,18 @@ class NewerCopiesTest {
         .hasMessageContaining("{d02-h00=23}")
         .hasMessageContaining("--object 0 --source d02-h00'");
   }
+
+  @Test
+  void anUnfinishedReplayAboveTheBackupPreventsARestore() throws IOException {
+    HostStatus.Builder unloaded = HostStatus.newBuilder();
+    unloaded.addReplicasBuilder().setReplayableHeight(23);
+    HostStatus.Builder replaying = HostStatus.newBuilder();
+    replaying.addReplicasBuilder().setExecutedHeight(5).setStateBytes(100).setReplayableHeight(24);
+    Map<Integer, HostStatus> statuses = Map.of(1, unloaded.build(), 2, replaying.build());
+
+    NewerCopies.checkNoNewerCopy(roster, statuses, 0, 24);
+    assertThatThrownBy(() -> NewerCopies.checkNoNewerCopy(roster, statuses, 0, 22))
+        .hasMessageContaining("{d01-h00=23, d02-h00=24}")
+        .hasMessageContaining("[d01-h00, d02-h00] must first finish");
+  }
 }
