@@ -12,4 +12,4 @@ The check of a restore's memory still runs only once; it protects no data.
 
 **Test.** Two cases of `RestoreSubmissionTest` failed without the fix. The reproduction script exits 0: the submission is refused, and a restore of the returned copy has the write.
 
-**Cost and limits.** The field needs protocol version 3; under version 2 the checks still run once. They see only copies that are loaded when `submit` asks.
+**Cost and limits.** The field needs protocol version 3; under version 2 the checks still run once. Copies that are not loaded were [added later](bug-unreplayed-copy-before-restore.md).
