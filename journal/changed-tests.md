@@ -363,3 +363,18 @@ A model that wrote none of these changes read the diffs of the existing tests, c
 
 After this review, the old pause case came back as `EndorsementTest.aPauseInAGroupOfFPlusOneMembersFailsNoRequest`. `aCapturedGroupThatStarves…` now also requires that
 the attackers withheld items from a transfer. That too holds without their extra requests for storage votes, so this test does not cover those requests.
+
+## From 71728858 to c74a6d9a
+
+A model that wrote none of these changes read the diffs of the existing tests, checkers, drivers and fixtures, and ran none of them. The last commit that it reviewed is c74a6d9a.
+No test was deleted, and no seed, limit, timing or workload of an existing test changed.
+
+| change | verdict |
+|---|---|
+| `EndorsementTest.aPauseInAGroupOfFPlusOneMembers…` | Restored: the old cluster, pause and assertions, without only the outdated first one. This group is endorsed before the pause too, so the checks of failures, latency and sanctions decide. |
+| `AttackTest.aCapturedGroupThatStarves…` requires withheld items | Stricter |
+| `HistoryAuditor` makes a restored object's time without members a warning, and restarts its limit at the restore | **Weaker after an applied restore,** and accepted: [the old rule was wrong](bug-audit-after-restore.md). The testkit still fails on the warning, but gets the restarted limit too. |
+| `ExecutorHarness` implements `executeWithRetry` | As strict. `ServiceCall` still resets the discarded attempt, and the assertions are the same. |
+| `ProofMemoryTest`, `ActiveCodecTest` share their setup with new cases | As strict. The old cases keep their inputs and assertions. |
+| `SimulatedEnvironment` has a state memory, `ScriptedGroup` can ignore reports, `AttackScript` takes a seed | As strict. The defaults are the old behavior. |
+| All others | New cases |
