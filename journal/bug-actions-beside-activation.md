@@ -6,6 +6,6 @@
 
 **Fix.** `prepare` and `submit` accept `set_protocol_version` only as the single action. Under version 2, `prepare` refuses a `set_service` that may lengthen the retention, unless `--force` is given.
 
-**Tests.** `ChangeInputsTest.aProtocolVersion…` and `PreviousRetentionTest.aLongerRetention…` fail without the fixes. The finder's reproduction script cannot pass, because `prepare` refuses its change. Its control, with two changes, exits 0.
+**Tests.** `ChangeInputsTest.aProtocolVersionIsActivatedByAChangeOfItsOwn` and `PreviousRetentionTest.aLongerRetentionUnderProtocolVersion2NeedsForce` fail without the fixes. The finder's reproduction script cannot pass, because `prepare` refuses its change. Its control, with two changes, exits 0.
 
 **Cost.** Two changes in place of one. Under version 2, `prepare` needs both jars to compare their retentions.

@@ -8,3 +8,5 @@
 Excusing every group without members was rejected: that would hide a failure to rebuild from a surviving copy. So `audit` still exits 1 until the restore. The testkit counts warnings as violations, as before.
 
 **Test.** `HistoryAuditorTest.anAppliedRestoreExcusesOnlyItsObjectsTimeWithoutMembers` failed without the fix. The reproduction script exits 0.
+
+**Cost.** No format or protocol changes. Such an outage no longer fails `audit` once its object is restored.

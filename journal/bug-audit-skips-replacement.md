@@ -6,7 +6,7 @@
 
 **Fix.** Each query also goes to members that have joined since. If at most f hosts signed, each vacancy of the view needs a successor's confirmation. Spares and candidates keep states for the audit window.
 
-**Tests,** which fail without the fix: `CapturedGroupTest.theSpareProvesAReceipt…` and `DisputeTest.aCandidateProvesAReceipt…`. Under some seeds the adversary forges nothing, so the first test uses seeds under which it does, and omits the unordered height.
+**Tests,** which fail without the fix: `CapturedGroupTest.theSpareProvesAReceiptWhoseCorrectMemberNeverAnswers` and `DisputeTest.aCandidateProvesAReceiptThroughoutTheAuditWindow`. Under some seeds the adversary forges nothing, so the first test uses seeds under which it does, and omits the unordered height.
 The finder's script passed once each with a pause, a kill and an unordered height.
 
 **Cost.** A spare keeps up to four more state versions. `awaitAudits` can take 30 s after a receipt of a short view.

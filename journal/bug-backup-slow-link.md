@@ -4,10 +4,10 @@
 
 | cause | fix | test that fails without it |
 |---|---|---|
-| Four parallel chunks had 5 s | Arriving bytes extend a call by up to 30 s, also for state proofs and `evidence export` | `ClusterQueriesTest.aDownloadOutlasts…` |
-| A further host was asked every 500 ms, over the same link | No hedge while replies arrive | `BackupDownloaderTest.noFurtherHost…` |
-| A host kept a checkpoint for 120 s, or 5 s between chunks, and did not keep its newest state at all | It keeps one state for each backup key, until 30 s after the last chunk | `LocalStatesTest.aBusyCopy…` |
-| The history had to arrive at 1 MiB/s, also for `loadKeys` and revocations | A standby that made progress gets another turn, and the total timeout assumes 64 KB/s | `HistoryDownloadTest.aHistoryArrives…` |
+| Four parallel chunks had 5 s | Arriving bytes extend a call by up to 30 s, also for state proofs and `evidence export` | `ClusterQueriesTest.aDownloadOutlastsItsTimeoutOnlyWhileBytesArrive` |
+| A further host was asked every 500 ms, over the same link | No hedge while replies arrive | `BackupDownloaderTest.noFurtherHostIsAskedWhileAReplyArrives` |
+| A host kept a checkpoint for 120 s, or 5 s between chunks, and did not keep its newest state at all | It keeps one state for each backup key, until 30 s after the last chunk | `LocalStatesTest.aBusyCopyKeepsAStateForAsLongAsABackupReadsIt` |
+| The history had to arrive at 1 MiB/s, also for `loadKeys` and revocations | A standby that made progress gets another turn, and the total timeout assumes 64 KB/s | `HistoryDownloadTest.aHistoryArrivesAtTwoMegabitsPerSecondFromEveryStandby` |
 
 The finder's reproduction script exits 0, with a backup of 27 s. With 1 Mbit/s shared by all connections, one run took 45 s.
 

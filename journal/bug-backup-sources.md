@@ -9,3 +9,5 @@ host after each failure or 500 ms, the interval of state queries, and asks hosts
 
 **Test.** `BackupDownloaderTest.theOnlyRunningHostSuppliesTheProofAndTheCheckpointWithoutBeingAMember` fails without the fix. The finders' three reproduction
 scripts exit 0. With 2 of 12 hosts paused, 8 backups of 20 objects took 187 s and none failed; the finder had measured 860 and 918 s, with 2 failures.
+
+**Cost.** Hedged queries can repeat work, and a missing object is requested from every host. That load was not measured.

@@ -6,6 +6,6 @@
 
 **Fix.** Both first wait for 2f + 1 domains, or until every standby has answered or failed. A machine that reaches fewer domains still depends on those or on its own clock.
 
-**Test.** Without the fix, `ClusterQueriesTest.oneOldState…` gets an estimate that is 60 s behind.
+**Test.** Without the fix, `ClusterQueriesTest.oneOldStateThatAgreesWithASlowClockDoesNotDecideTheLogTimeOfAQuorumQuery` gets an estimate that is 60 s behind.
 
 **Cost.** Up to 10 s at the start, if more than f domains are silent.

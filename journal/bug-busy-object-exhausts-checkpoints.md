@@ -9,4 +9,4 @@ Their distance grows with T, up to 512 heights, so that small batches rarely wai
 
 **Cost.** With T = 40 s, such an object orders at most about 330 KiB a second, and a batch can wait 1.6 s. A dispute over 512 heights was not tested.
 
-**Tests.** `UnconfirmedCheckpointTest.aLongSuspicionTimeout…` and `anObjectThatWouldExhaustItsCheckpointsIsOnlyThrottled` failed without the fix.
+**Tests.** `UnconfirmedCheckpointTest.aLongSuspicionTimeoutDoesNotStopABusyObject` and `anObjectThatWouldExhaustItsCheckpointsIsOnlyThrottled` failed without the fix.

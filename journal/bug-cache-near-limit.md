@@ -17,7 +17,7 @@ The first version repeated every attempt. The script of the [lazy streams](bug-l
 - Deciding the rejection in a new class loader. A host with a filled cache would still sign a success.
 - A new class loader for every request. That is exact, but each request would load, instrument and interpret its libraries.
 
-**Tests.** In `ServiceContainmentTest`, `aCacheDoesNotChangeWhetherARequestReachesTheDepthLimit` and `...TheStepLimit` failed without the fix. Two tests in `ServiceFailureTest` fail if the
+**Tests.** In `ServiceContainmentTest`, `aCacheDoesNotChangeWhetherARequestReachesTheDepthLimit` and `aCacheDoesNotChangeWhetherARequestReachesTheStepLimit` failed without the fix. Two tests in `ServiceFailureTest` fail if the
 discarded writes stay or the charge is omitted. The finder's reproduction script exits 0.
 
 **Cost.** An infinite loop or recursion does 1.25 times the work, and a request within a margin up to 2.25 times. A batch holds 10 such rejections. A discarded attempt may allocate a quarter more. Service stacks have 160 MiB of address space.

@@ -50,6 +50,7 @@ requests/s where the unchanged code had 450. Timeouts now scale with the round a
 Under a similar shortage, about nine endorsers then executed each batch, where eight are intended.
 
 Not tried: ordering a batch only once more than f domains store it. That would end the withholding of ordered batches, but doubles the votes in the log at 40 domains.
+[Storage votes](bug-withheld-batch.md) later did so for batches that lack a vote.
 
 ## Tests
 
@@ -82,3 +83,8 @@ At 220c73cd, before storage votes and the further signer, three runs of the comp
 
 A profile of four managers at 6ea63b70, on a busy machine, showed no single cause to remove. Request signatures during execution took 11% of the Java threads' time,
 and counting reports 4%. Skipping either those checks or the endorsers when all n members sign would let a group without a correct member forge results, so the cost stays.
+
+## Open
+
+A group whose every copy is hostile can delete its object; `HostileQuorumTest.writesReadBackAfterAGroupWithoutACorrectMemberDeletesItsState` is an expected failure.
+The other open cases are a [withheld batch](bug-withheld-batch.md), a [lost disk](bug-only-correct-signer.md) and a [recovery](bug-recovery-trusts-hostile-members.md).

@@ -6,7 +6,7 @@
 
 **Fix.** It trusts no clock that any commit is over 1 s ahead of, which is the bound of `LogClock`. Comparing only with the current commit was rejected by reading: the clock can agree with an older one during the replay.
 
-**Test.** `ClockFaultTest.clocksThatStartBehind…`. The finder's reproduction script passes.
+**Test.** `ClockFaultTest.clocksThatStartBehindLogTimeHideNoDowntimeAfterTheirCorrection`. The finder's reproduction script passes.
 
 **Cost.** After a start with such clocks in most domains, a wrong step of over 15 minutes stops requests until it is undone.
-A clock that boots with a time at or after the last commit still hides the downtime, because its correction cannot be told from a wrong step.
+A clock that boots with a time at or after the last commit still hid the downtime; a [later fix](bug-saved-clock-hides-downtime.md) covers a part of that.

@@ -12,3 +12,5 @@ checkpoints. The finder's reproduction script, which has the old steps, cannot p
 A copy with the new steps restored 2 of 40 objects, and its final backup had all 48 expected writes.
 
 **Limit.** Such an object has the discarded history's later writes. The rollback itself destroyed the chosen history's.
+
+**Cost.** The procedure needs two backups and more steps, and keeps the old data on disk.

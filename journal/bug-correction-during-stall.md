@@ -7,6 +7,6 @@ A third host ended the stall 15 minutes later, and the cluster approved a prescr
 
 **Fix.** A step counts if the previous comparison was in those 15 minutes.
 
-**Test.** `ClockFaultTest.aCorrectionSoonAfterARestart…` fails without the fix. The finder's reproduction script exits 0.
+**Test.** `ClockFaultTest.aCorrectionSoonAfterARestartCountsHoweverLongTheLogStalls` fails without the fix. The finder's reproduction script exits 0.
 
 **Cost.** In a stall that began that soon after a restart, a later wrong step in more than f domains also makes log time unconfirmed.

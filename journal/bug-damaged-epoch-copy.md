@@ -6,6 +6,6 @@
 
 **Fix.** It logs a warning, starts as if the file were lost, and writes it again.
 
-**Test.** `ManagerTest.aManagerStartsWithADamagedCopy…` fails without the fix. The finder's reproduction script exits 0.
+**Test.** `ManagerTest.aManagerStartsWithADamagedCopyOfItsEpochs` fails without the fix. The finder's reproduction script exits 0.
 
 **Cost.** A host with both that damage and old data is like one with a snapshot of its whole machine.

@@ -8,4 +8,6 @@
 
 **Test.** `ConflictProcedureTest` shows that the halted hosts supply their last write. No test in the project covers the copying of files.
 
-**Limit.** If an object is in no backup at all, the others can be neither exported nor restored into a new cluster.
+**Limit.** If an object is in no backup at all, the others could be neither exported nor restored, until a [later fix](bug-lost-object-blocks-restore.md).
+
+**Cost.** That backup is uncertified, so it trusts the named hosts.

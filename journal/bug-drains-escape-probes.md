@@ -3,6 +3,8 @@
 A model found it while reviewing probes. Under `rotate-hosts`, a member drained 0.4 s after its first demand, before it was late. Its domain blocked the object for as
 long as it had free drains, one for each host.
 
+**Cause.** A drain replaced a member as soon as its substitute was ready, which is sooner than complaints reach a majority.
+
 **Fix.** From protocol version 3, a drain replaces no member in its first 10 s, the time in which complaints reach a majority.
 
 **Tried.** The wait first applied only to a member that replaced one of its own domain. That passed the test's seed and failed three others, until 20 to 45 s, because

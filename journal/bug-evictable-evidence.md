@@ -1,7 +1,11 @@
 # A standby took an evictable copy of evidence for a permanent one
 
-**Found by** a model, by reading. `EvidenceRepair` stopped fetching a digest that the relay had, but the relay evicts wrong roots after 256 others.
+**Found by** a model, by reading.
 
-**Fix.** It copies the relay's bytes into its own table. A corroborating standby thus stores that evidence twice.
+**Cause.** `EvidenceRepair` stopped fetching a digest that the relay had, but the relay evicts wrong roots after 256 others.
 
-**Test.** `CapturedGroupTest.everyCorrectStandbyStoresListedEvidence…` fails without the fix. It checks the permanent copy, and causes no eviction.
+**Fix.** It copies the relay's bytes into its own table.
+
+**Cost.** A corroborating standby stores that evidence twice.
+
+**Test.** `CapturedGroupTest.everyCorrectStandbyStoresListedEvidenceOutsideTheRelay` fails without the fix. It checks the permanent copy, and causes no eviction.

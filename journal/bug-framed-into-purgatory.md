@@ -26,3 +26,5 @@ A rule for busy witnesses [kept the seats and failed five times as many requests
 
 **A side effect of the fix,** which a model saw on real processes: two slow hostile domains can replace each other in a group every 6 s. By reading, that needs a group without another free domain,
 since an ineligible one ranks last and waits only 5 s. Those groups had five correct members and no late failure, so it was not changed.
+
+**Cost.** That of [slow complaints](bug-pause-purgatory.md#cost-and-what-is-open): a hostile member that delivers late is displaced without a purgatory.

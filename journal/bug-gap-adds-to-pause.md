@@ -3,6 +3,8 @@
 A model found it while reviewing probes. Under `feign-gap`, members delayed each header by the allowance and a gap's extension, so requests took 2.6 s.
 A pause of 2.7 s then failed them, every 15 s, and was tolerated.
 
+**Cause.** A gap's extension was no lateness, so the buckets were still empty when the pause began.
+
 **Fix.** While a blocked group waits for a member's extension, that member's buckets hold as much less. The long-term bucket of a displaced domain no longer
 leaks during its absence, so on its return the first use of an extension in a blocked group causes complaints.
 
@@ -33,6 +35,6 @@ The wait for an extension now fills the short-term bucket up to its last second,
 
 Pauses of 1.7 s failed no request after 15 s even before. A fixed deduction of 1.5 s was tried first, and failed one run each with 1.7 and 2 s.
 
-**Tests.** `AvailabilityUnderAttackTest.feignedGapsFailNoRequestAfterFifteenSeconds` and `BlockingMembersTest.feignedGapsInGroupsOfSeven…` (12 seeds) were expected failures.
+**Tests.** `AvailabilityUnderAttackTest.feignedGapsFailNoRequestAfterFifteenSeconds` and `BlockingMembersTest.feignedGapsInGroupsOfSevenFailNoRequestAfterFifteenSeconds` (12 seeds) were expected failures.
 
 **Cost.** A correct member that keeps lacking batches in a blocked group is displaced after 1 s of lateness instead of 3.

@@ -8,3 +8,5 @@ By computation, about 5,800 gateways would use up the query budget of each first
 **Fix.** A gateway uses the tracked state. It still queries if `view_window_ms` exceeds its default, because tracking is then slower.
 
 **Test.** `ActiveCodecTest.aTrackingProcessQueriesOnlyIfTrackedStatesAreTooInfrequent` failed before the fix. The finder's reproduction script counts 10 replies, and exits 0.
+
+**Cost.** None known.

@@ -7,7 +7,7 @@ has, and returned 200.
 
 **Fix.** With more than one version available, nothing is encoded until a certified state names the active one. Requests wait for
 that within their timeout, and `/readyz` is 503. A first version refused them at once, which failed requests that could have been
-served. If the active version's jar is absent, an [earlier codec](bug-fallback-to-oldest-codec.md) is used.
+served. Without the active version's jar, an earlier codec was used until a [later fix](bug-fallback-to-oldest-codec.md).
 
 **Test.** `ActiveCodecTest` failed before the fix. The finder's reproduction script exits 0.
 

@@ -6,7 +6,7 @@
 
 **Fix.** The spec has the jar's path and settings, and the import compares the digest in the export's header. `restore cluster`, which takes the service from the backup, no longer opens the spec's jar.
 
-**Tests.** `RestoreInputsTest.anExportOfAJar…` and `aRestoreOfABackup…` fail without the fix. The finder's reproduction script exits 0; it alone covers the path in the exported spec.
+**Tests.** `RestoreInputsTest.anExportOfAJarIsNotImportedUnderTheBuiltInServiceOfThatName` and `aRestoreOfABackupDoesNotNeedTheJarOfTheSpec` fail without the fix. The finder's reproduction script exits 0; it alone covers the path in the exported spec.
 
 **Cost.** The header of export version 2 has one more field.
 

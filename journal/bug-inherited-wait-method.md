@@ -7,3 +7,5 @@ A model found it while testing real processes. A jar that called an interface's 
 **Fix.** The whole name must match. No other rule names `Object`, and no result of containment version 0 changes.
 
 **Test.** A case of `ServiceContainmentTest.deterministicCodeExecutes` failed before the fix. The finder's reproduction script exits 0.
+
+**Cost.** None known.

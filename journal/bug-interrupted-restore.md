@@ -9,3 +9,5 @@ and an interrupted import left records behind.
 file has a unique name and is deleted on exit.
 
 **Test.** `StagingDirectoryTest` fails if the cluster is written in place. The finder's reproduction script exits 0, and finds no staging file.
+
+**Cost.** One move of the output at the end, which was not measured. After a SIGKILL or a power loss, operators must delete the output directory.

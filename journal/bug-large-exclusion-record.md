@@ -8,3 +8,5 @@ After 13 epochs the record verified.
 **Fix.** `verify` reads any file up to protobuf's limit of 2 GiB. The record still grows with the number of epochs times the number of hosts, and is verified in memory. Deltas would need a new format.
 
 **Test.** A case of `OfflineCommandsTest` failed without the fix. The finder's record now verifies; the whole script was not run again.
+
+**Cost.** `verify` needs memory for the whole record. That was not measured.

@@ -7,4 +7,4 @@ With all four clocks right, the cluster still approved an expired prescription.
 
 **Fix and cost.** Such hosts now [join the report](bug-restarts-confirm-time.md).
 
-**Test.** `ClockFaultTest.hostsThatStartWithCorrectedClocks…` fails without the fix. The finder's reproduction script exits 0.
+**Test.** `ClockFaultTest.hostsThatStartWithCorrectedClocksDoNotOutvoteALaterCorrection` fails without the fix. The finder's reproduction script exits 0.

@@ -8,3 +8,5 @@ The simulator showed a second cause. The genesis counts as a change of every boo
 **Fix.** A dispute's lifetime is in active time. Timelines are [no longer the sign](bug-rollback-evidence.md) of a rollback. A separate change makes the client repeat its audit after a stall.
 
 **Test.** `CapturedGroupTest.aWrongOrderIsProvenAfterALongStallOfTheLog` fails with the old sign. No test isolates the lifetime. The finder's script passed its one rerun.
+
+**Cost.** A dispute stays in memory for the length of a stall. That was not measured.

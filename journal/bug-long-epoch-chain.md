@@ -19,5 +19,5 @@ so had the state that a host requests from its validator for a dispute, although
 and 1,000 replacements, the reply and the proof each have less than 1 MiB. The finder's script passes. No test has a long chain in the validator's reply.
 
 **Cost and limits.** 0.2.0 cannot read a proof of version 2, and its clients get the refusal where they timed out. Deltas are not paged: by calculation, one reply holds about 20,000 epochs
-of 40 domains, and a client that lacks more needs a newer `epochs.json`. An exclusion record still has complete memberships, so `verify` refuses it, with its limit of 128 MiB, after a calculated
+of 40 domains, and a client that lacks more needs a newer `epochs.json`. An exclusion record still has complete memberships, so `verify` [refused it](bug-large-exclusion-record.md), with its limit of 128 MiB, after a calculated
 1,600 replacements among 400 hosts.

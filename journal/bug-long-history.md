@@ -10,7 +10,7 @@ at the next host, and failed at the same record. Its fixed timeouts were a secon
 
 - `ClusterQueries` repeats any rate-limited call within that call's timeout.
 - `HistoryDownload` asks for pages backwards from the certified digest. Each is verified on arrival, and progress survives a change of source.
-- Each verified MiB adds 1 s to the timeout.
+- Each verified MiB adds 1 s to the timeout, and [later](bug-backup-slow-link.md) 16 s.
 - A standby omits the memberships that the client has in its epoch chain.
 - A running client downloads only the records since its last lookup.
 

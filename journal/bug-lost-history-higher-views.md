@@ -14,6 +14,6 @@ That needs the disks and clocks of more than f domains to be rolled back, which 
 
 **Cost.** A header with a view that the object never had excludes nobody. No client accepts it either. View numbers take two more bytes, and stay below 2^53 until the year 2255.
 
-**Tests,** which fail without the fix: `RestartEvidenceTest.aLostHistoryThatRestarted…`, `DisputeTest.aHeaderOfALaterView…`, `ProbeTest.aHeaderOfAViewThatTheObjectNeverHad…` and `CorroborationTest.historiesThatRestart…`.
+**Tests,** which fail without the fix: `RestartEvidenceTest.aLostHistoryThatRestartedAtALaterLogTimeExcludesNobody`, `DisputeTest.aHeaderOfALaterViewIsProvenOnlyOnceTheObjectHasThatView`, `ProbeTest.aHeaderOfAViewThatTheObjectNeverHadIsNoAnswer` and `CorroborationTest.historiesThatRestartOneMillisecondApartDifferByAThousandViews`.
 The first replaces the expected failure in `CorroborationTest`, which committed f + 1 corroborations that correct domains no longer submit. The log cannot make this check, because a corroboration names only its lowest view.
 The simulator's `VALID_VIEW`, `RestartViewTest` and `FailoverClockTest` have the new unit.

@@ -24,9 +24,9 @@ False reports of the resigning domains first undid the gain, so an ineligible do
 
 **Cost.** When 13 domains resign from two hosts each, and so stay eligible, and stall, 3 s transfers took 17.4 and 19.3 s (two rankings). They took 17.4 and 14.6 s.
 
-**Test.** `MassReplacementTest.noHostReceivesMoreThanItsShare…`, with 9.5 s transfers, failed without the fix. It takes 28.5 s. The finder's scenario needs separate machines, and was not rerun.
+**Test.** `MassReplacementTest.noHostReceivesMoreThanItsShareOfTheStatesOfThirteenResigningDomains`, with 9.5 s transfers, failed without the fix. It takes 28.5 s. The finder's scenario needs separate machines, and was not rerun.
 
 **Open.** The 400 machines finished 18 states a second, which is 10.5 s for each of 189 hosts. The model then still needs over 35 s, and no schedule on those hosts is below 31.5 s.
-The expected failure has transfers of 15 s. Even on all 270 correct hosts, 490 states would then take the whole 30 s, so only faster or fewer transfers can fix it.
+The expected failure, `transfersDuringAFloodReplaceThirteenResigningDomainsWithinThirtySeconds`, has transfers of 15 s. Even on all 270 correct hosts, 490 states would then take the whole 30 s, so only faster or fewer transfers can fix it.
 With three hosts a domain and 3 s transfers, a similar model needs 33 to 35 s, before and after. Transfers to standbys [silenced validators](recovery-at-scale.md), so they were not tried again.
 A second spare would save transfers, but costs every cluster an eighth more memory and execution, and was not tried.

@@ -9,3 +9,5 @@ Both counted toward the service's allocation limit, which gives no result.
 **Fix.** Sized calls pass their arguments unboxed, and the rules for a reflective JDK target are cached. The charges in steps are unchanged.
 
 **Test.** All three cases of `ServiceMeterTest.checkingAJdkCallAllocatesNothing` failed without the fix. The finder's reproduction script exits 0 for both requests.
+
+**Cost.** One cached rule for each reflective target. The time was not measured.

@@ -7,3 +7,5 @@ A model found it while testing real processes. A request with `100e2147483647` g
 **Fix.** Such a number is hashed as it was parsed.
 
 **Test.** A case of `RequestEncodingTest.aResponseToARequestAtTheParserLimitsVerifies` failed before the fix. The finder's reproduction script exits 0.
+
+**Cost.** None known.

@@ -2,6 +2,8 @@
 
 **Found** by a model in the simulator. With f hostile signers among f + 1, only one correct host held a write. It lost its disk, and the object stopped.
 
+**Cause.** f + 1 signers ensure one correct holder, and a lost disk needs two.
+
 **Fix.** Where q is at most f, receipts and checkpoints need f + 2 domains. Checkpoints need them too: an endorser starts from the last certified root, so the unsettled batches
 before it can be held by that checkpoint's endorsers alone. Records still keep f + 1 domains, which prove the result, so their format is unchanged.
 

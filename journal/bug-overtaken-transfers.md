@@ -20,8 +20,9 @@ The time of the last report needed its own field. With the existing one, a move 
 
 **Cost.** One domain that reports progress falsely delays a replacement for 20 s, where it could for one attempt. The group has a quorum meanwhile.
 
-**Tests.** `HostileCandidatesTest.claimsOfReadiness…` and the first two tests of `ReservedVacanciesTest` failed without the fix. There is no reproduction script.
+**Tests.** `HostileCandidatesTest.claimsOfReadinessGainHostileDomainsNoMemberBeyondTheirRank` and the first two tests of `ReservedVacanciesTest` failed without the fix. There is no reproduction script.
 
 **Open.** The log cannot tell a slow transfer from false reports. So the wait ends after 20 s for P4, and after one attempt in a group without a quorum, which must serve again within 15 s.
 Two runs give the same log: a slow correct candidate before a hostile one that is ready, and a stalling hostile candidate before a correct one that is ready.
 Any wait that keeps the rank in the first stops the object for as long in the second.
+`ReservedVacanciesTest.aGroupWithoutAQuorumGainsNoHostileMemberBeyondItsRank` is an expected failure.

@@ -22,7 +22,7 @@ A pause of 2 s is too short for that.
 
 | option | verdict |
 |---|---|
-| A larger bucket | Tried [earlier](review-probes.md#open-1): hostile members block for longer. |
+| A larger bucket | Tried [earlier](review-probes.md#open): hostile members block for longer. |
 | No purgatory for complaints | Not built. A host that ignores witnesses would keep its spares. |
 | The member acknowledges demands | Not built. A witness could not check that. |
 | Every valid item is a delivery | Members that mixed valid and invalid headers escaped purgatory in `StagedAttackTest`. An invalid header now voids the probe's later deliveries. |
@@ -42,7 +42,7 @@ With the rules on and off, three seeds each, `silent` and `withhold-replies` los
 
 - A hostile member that delivers late, as under `feign-gap`, or delays its domain's blocks by a second, is displaced without a purgatory. Its host keeps its spares unless its domain is late.
 - **Busy hosts are still displaced:** up to 12 members in a simulated run, and 32 in the first real run, both before and after. `pausesOfTwoSecondsDisplaceNoMember` is the expected failure.
-- The [review's command](review-probes.md#open-1) with `--interruption PAUSE` still fails 3 of 8 seeds, now for a displaced member, on hosts that are half busy.
+- The [review's command](review-probes.md#open) with `--interruption PAUSE` still fails 3 of 8 seeds, now for a displaced member, on hosts that are half busy.
   The [one with slow standbys](simulator-cpu-model.md#the-pause-failure) passes 10 of 10.
 
 ## Why the displacement stays

@@ -7,6 +7,6 @@
 **Fix.** It takes exclusions from the epoch chain, so they outlast a readmission. Once one signer is excluded, an alarm stands for the others. Removed signers count after an exclusion of one signer, or an alarm.
 Revoking at any signer's exclusion was rejected: with one member down, a single liar would revoke every recent receipt.
 
-**Test.** `ReceiptAuditorTest.anExclusionAlarm…`, `anExclusionStillCounts…` and `removedSigners…`. The finder's reproduction script passes.
+**Test.** `ReceiptAuditorTest.anExclusionAlarmRevokesAReceiptWithAnExcludedSigner`, `anExclusionStillCountsAfterAReadmissionOrRemoval` and `removedSignersCountOnlyAfterAnExclusionOrAnAlarm`. The finder's reproduction script passes.
 
 **Cost.** The alarm names no domain, so it can revoke a correct unconfirmed receipt with one excluded signer. If every signer's exclusion is pending, the revocation waits for the operators.

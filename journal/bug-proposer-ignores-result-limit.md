@@ -1,6 +1,8 @@
 # A hostile proposer ignored the limit on stored results
 
-A model found it in the [first fix](bug-stored-results-exhaust-heap.md): only the proposer applied the limit, so one hostile member could fill the heap of the others.
+A model found it in the [first fix](bug-stored-results-exhaust-heap.md).
+
+**Cause.** Only the proposer applied the limit, so one hostile member could fill the heap of the others.
 
 **Fix.** From protocol version 3, a member that is short of memory does not vote for such batches. Witnesses would then complain, so it has an excuse: the 112 bytes
 that each of its host's certified state roots hashes, which include the sizes. A witness accepts it if those states would fill three quarters of its own state memory, and the object's results

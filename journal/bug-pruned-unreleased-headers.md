@@ -7,3 +7,5 @@
 **Fix.** `Compactor` keeps the heights from the last released one on.
 
 **Test.** `CompactionTest.memberSignsAgainAfterALogSyncThatOutlastsTheRetention` failed without the fix.
+
+**Cost.** A copy keeps its history for as long as the sync hangs. The disk use was not measured.

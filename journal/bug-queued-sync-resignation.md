@@ -6,6 +6,6 @@
 
 **Fix.** It waits for two.
 
-**Test.** `PartialFailureTest.aValidatorWithSlowDisks…` fails without the fix. In one run each of the finder's script, commits in 190 s rose from 27 to 42, and no elected validator resigned.
+**Test.** `PartialFailureTest.aValidatorWithSlowDisksAwaitsASyncThatIsQueuedBehindAnother` fails without the fix. In one run each of the finder's script, commits in 190 s rose from 27 to 42, and no elected validator resigned.
 
 **Cost.** After a slow sync, a blocked validator resigns later. The first slow sync still causes one election.

@@ -9,6 +9,6 @@ They stop waiting when every current and former standby has answered that it lac
 
 `set_standbys` deletes nothing, so it does not wait. Former standbys keep serving their copies, and an emptied one now waits for its own.
 
-**Tests.** `EvidenceCopyTest` fails without the fix. `CapturedGroupTest.anEmptiedStandby…` was an expected failure.
+**Tests.** `EvidenceCopyTest` fails without the fix. `CapturedGroupTest.anEmptiedStandbyIsNotReadyUntilItHasTheEvidence` was an expected failure.
 
 **Cost.** One new message, so the waiting starts with protocol version 3. Former standbys store later evidence too. If a liar withholds its digest and the host lacks the jar that verifies the others, it stays not ready.

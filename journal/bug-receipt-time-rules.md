@@ -6,6 +6,8 @@
 
 **Fix.** It now rejects that receipt, so the request has no result, and a retry gets one that verifies. Such a record of a 0.2.0 client is still rejected, because it looks like a forgery.
 
-**Test.** `ClientFailureTest.aReceiptIsReturnedOnlyIf…` fails without the fix.
+**Test.** `ClientFailureTest.aReceiptIsReturnedOnlyIfItsTimePassesOfflineVerification` fails without the fix.
 
 **A related lead was wrong:** both verifiers read times as signed. Both accepted a negative one, though, and by reading Java's sums overflow near -2^63. Rule R14 rejects negative times, and has a vector.
+
+**Cost.** Such a request needs a retry, and verifiers have one more rule.

@@ -1,6 +1,8 @@
 # Hostile members could make a recovery discard a receipt
 
-**Found** by a model that read the code. `service recover` assumed that at most n - q of a receipt's signers deny it. With 13 domains, four members of seven can be hostile.
+**Found** by a model that read the code.
+
+**Cause.** `service recover` assumed that at most n - q of a receipt's signers deny it. With 13 domains, four members of seven can be hostile.
 
 **Fix.** The command also keeps a height that q - f members, and at least one, have signed or may have signed. `ReceiptHeightsTest.aHeightIsKeptIfFHostileMembersCanCompleteItsReceipt` failed without it.
 

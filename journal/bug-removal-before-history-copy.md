@@ -6,6 +6,8 @@
 
 **Fix.** Standbys report their missing records, and `prepare` and `submit` refuse a removal until f + 1 domains keep a standby that reports none. The log cannot check this.
 
-**Tests.** `RunningCopyChecksTest.noHostIsRemoved…` fails without the fix, and `HostMaintenanceTest` covers the report.
+**Tests.** `RunningCopyChecksTest.noHostIsRemovedWhileTooFewStandbysHaveTheHistory` fails without the fix, and `HostMaintenanceTest` covers the report.
 
 **Not covered.** A standby that is unreachable or runs 0.2.0 counts as complete. [Evidence](bug-ready-without-evidence.md) was added later.
+
+**Cost.** One status field. A removal waits about 2 s for each MiB of history, by the rate of the copy.

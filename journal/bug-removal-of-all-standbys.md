@@ -9,6 +9,6 @@ Letting removed hosts serve the snapshot was not built: operators may stop them 
 
 **Cost.** A rule of the log from protocol version 3; until then `prepare` and `submit` refuse. Such a replacement takes two changes.
 
-**Not covered.** The rule does not ensure that a remaining standby has applied the epoch's last commit before the removed ones are cut off.
+**Not covered.** The rule does not ensure that a remaining standby has applied the epoch's last commit before the removed ones are cut off. That was [fixed later](bug-epoch-end-holders.md).
 
 **Test.** `HostRemovalTest.moreThanFDomainsMustKeepAHostThatStoresTheLog` failed without the fix. The finder's script exits 0 because `prepare` refuses its change.

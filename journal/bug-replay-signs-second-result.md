@@ -13,3 +13,5 @@ that an earlier abandonment kept.
 failed without their fixes. The latter did so only once one member was unreachable. The finder's reproduction script exits 0.
 
 **Limit.** The command cannot tell whether the heights that it must keep contain the failure, so a change can still be too short and need a second one.
+
+**Cost.** Under a nondeterministic service, a restarted copy cannot sign a height whose replay differs. Nothing was measured.

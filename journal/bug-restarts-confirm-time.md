@@ -8,8 +8,9 @@ After three of four managers had restarted in turn, the cluster approved an expi
 **Fix.** While more than f domains report a downtime, every standby whose clock is over 5 s ahead of log time reports it too. Hostile domains alone cannot start that.
 A recent `confirm_time` ends it, because a minority of wrong clocks would otherwise keep each other's reports; `MinorityClockTest` guards this.
 
-**Test.** `ClockFaultTest.restartsOfSingleHosts…` fails without the fix. The finder's reproduction script exits 0.
+**Test.** `ClockFaultTest.restartsOfSingleHostsDoNotConfirmLogTime` fails without the fix. The finder's reproduction script exits 0.
 
 **Cost.** Once log time is unconfirmed, more than f clocks that stay over 5 s ahead keep it so until `confirm_time`. The rules of the log are unchanged.
 
 **Open,** by reading. If each manager in turn is stopped for its clock's correction, no process observes a step, and the downtime stays hidden.
+`ClockFaultTest.clocksThatAreCorrectedWhileEachManagerIsStoppedHideNoDowntime` is an expected failure.

@@ -8,6 +8,6 @@
 
 **Not built.** An expiry of `confirm_time` in the log needs protocol version 3, and a replay after a restart would apply it again. A confirmation can therefore still lead by the documented 24 hours.
 
-**Tests.** `RestoreClockTest` and `ChangeInputsTest.aConfirmedTime…` fail without the fixes. The finder's reproduction script exits 0. On four real processes, `prepare` refused clocks 2 and 3 years ahead, and confirmed a downtime of 5 days.
+**Tests.** `RestoreClockTest` and `ChangeInputsTest.aConfirmedTimeIsAtMostADayAfterTheClocksOfMostDomains` fail without the fixes. The finder's reproduction script exits 0. On four real processes, `prepare` refused clocks 2 and 3 years ahead, and confirmed a downtime of 5 days.
 
 **Cost.** Clocks that are corrected after a restored cluster's first commit need `confirm_time`, as in any other cluster.

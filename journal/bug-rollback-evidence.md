@@ -14,10 +14,10 @@ The 8 is an estimate, three rounds with slack. A corroboration names the lowest 
 | Require 2f + 1 new boot ids | On paper: hostile domains could keep theirs, and hide a rollback. |
 | Keep the old sign beside the new one | Built, and removed: it [erased a lie](bug-lie-erased-by-stall.md). |
 
-**Tests,** which fail without the fix: `FailoverClockTest.aClusterRestartWithoutDowntime…`, `CorroborationTest.orderEvidenceFromBeforeARestart…` and `RestartEvidenceTest`. There is no reproduction script.
+**Tests,** which fail without the fix: `FailoverClockTest.aClusterRestartWithoutDowntimeRenumbersTheViews`, `CorroborationTest.orderEvidenceFromBeforeARestartOfMoreThanFDomainsExcludesNobody` and `RestartEvidenceTest`. There is no reproduction script.
 
 **Cost.** Hostile domains that change their boot ids within 8 commits of a correct failover void order evidence that is not yet corroborated. The log cannot tell that from a rollback of f + 1 domains.
 Before, they needed a stall of 2 s, but could choose the time. A restart of more than f domains also voids order evidence that waits behind the exclusion alarm, and invalidates a prepared `service recover` change even without downtime.
-So `ServiceFaultTest.anObjectThatRecovers…` now has 13 domains, of which its four members are at most f.
+So `ServiceFaultTest.anObjectThatRecoversBeforeTheChangeIsSubmittedLosesNoWriteWithAReceipt` now has 13 domains, of which its four members are at most f.
 
 **Later fixes** cover [a lost history with higher views](bug-lost-history-higher-views.md) and [failovers](bug-failover-voids-evidence.md).

@@ -16,5 +16,5 @@ Followers count the proposals too. Three rounds can have blocks from before a do
 
 **Cost.** No format or rule of the log changes. What remains is a [documented limit](documented-limits.md#clocks).
 
-**Tests.** `FailoverClockTest.rollingRestartsWithClocksAhead…` was an expected failure. It failed without the fix, as did `rollingRestartsOfABareQuorum…` and `restartsOfOneHostInEveryDomain…`.
+**Tests.** `FailoverClockTest.rollingRestartsWithClocksAheadDoNotStepLogTime` was an expected failure. It failed without the fix, as did `rollingRestartsOfABareQuorumWithClocksAheadDoNotStepLogTime` and `restartsOfOneHostInEveryDomainWithClocksAheadDoNotStepLogTime`.
 On four real processes, in one run each, 0.2.0 ended 840 s ahead and answered `EXPIRED` for a valid prescription; 0917474c was 0 s ahead and approved it.

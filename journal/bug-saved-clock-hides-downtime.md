@@ -6,7 +6,7 @@
 
 **Fix.** On a host that recovers a commit from its disk, a step still counts for 15 minutes. That reuses the largest accepted step; the delays of NTP were not measured. Without any end, one wrong step would stop a cluster months after its restart.
 
-**Tests.** `ClockFaultTest.clocksThatResumeFromTheShutdownHideNoLong…` fails without the fix. `aStepLongAfterARestart…` covers the end.
+**Tests.** `ClockFaultTest.clocksThatResumeFromTheShutdownHideNoLongDowntimeAfterTheirCorrection` fails without the fix. `aStepLongAfterARestartFailsNoRequest` covers the end.
 
 **Cost.** If most domains have just restarted, a wrong step of over 15 minutes in them stops requests until it is undone.
 
@@ -16,12 +16,12 @@ Log time only slewed toward a correction of up to 15 minutes. A downtime of 10 m
 Ignoring the step approves expired prescriptions in the first run, and following it deletes valid ones in the second. Only a refusal is right in both.
 
 So in those 15 minutes, a forward step of over 5 s now makes log time unconfirmed too. A confirmation also steps the clocks if log time has already passed its time, because signing can outlast such a downtime.
-`clocksThatResumeFromTheShutdownHideNoShort…` had required the step without a confirmation; it now requires the refusal first. It and `aConfirmationThatIsOlder…` fail without the fix.
+`clocksThatResumeFromTheShutdownHideNoShortDowntimeAfterTheirCorrection` had required the step without a confirmation; it now requires the refusal first. It and `aConfirmationThatIsOlderThanTheDowntimeStillStepsLogTime` fail without the fix.
 The simulator's operators now confirm the time if the log began over 5 s behind, not 15 minutes.
 
 **Cost.** Machines without a hardware clock need `confirm_time` after any power loss, unless the managers start after NTP.
 
 ## Open
 
-Until the correction, the hosts have exactly the inputs of a restart without downtime, after which they must serve. No rule can prevent wrong answers then; `…BeforeTheirCorrection` is an expected failure.
+Until the correction, the hosts have exactly the inputs of a restart without downtime, after which they must serve. No rule can prevent wrong answers then; `clocksThatResumeFromTheShutdownHideNoDowntimeBeforeTheirCorrection` is an expected failure.
 A correction over 15 minutes after the restart is still ignored. Counting it would let any wrong step stop a cluster that has ever restarted.

@@ -6,6 +6,6 @@
 
 **Fix.** Every named host must answer. Otherwise the object is retried until `--timeout`, and then fails with their names.
 
-**Test.** `BackupDownloaderTest.aNamedSource…` fails without the fix. The finder's reproduction script exits 0, with all 222 writes.
+**Test.** `BackupDownloaderTest.aNamedSourceThatDoesNotAnswerFailsTheObject` fails without the fix. The finder's reproduction script exits 0, with all 222 writes.
 
 **Cost.** A named host that is down costs one timeout for each object.

@@ -6,6 +6,6 @@
 
 **Fix.** It slews forward only while it is less than one suspicion timeout ahead of the committed time, which bounds such a step.
 
-**Test.** `FailoverClockTest.hostsThatBecomeStandbysTogetherHaveNotSlewed…` fails without the fix.
+**Test.** `FailoverClockTest.hostsThatBecomeStandbysTogetherHaveNotSlewedAwayFromLogTime` fails without the fix.
 
 **Cost.** No clock slews forward during a stall.

@@ -9,7 +9,7 @@ slow domains for its quorum replaces their members, so one overloaded domain mov
 
 **Rejected by reasoning.** Ignoring slow complaints would let a broad attack that delivers a little keep each member until it has its own majority, which [took over 45 s](late-domains.md).
 
-**Tests.** `CorrectHostSanctionTest.anOverloadOfSeveralHostsOfADomainSanctionsNobody` was an expected failure. `DisplacementTest.oneSlowDomain…` and `everyGroupGetsAQuorum…` check the rules.
+**Tests.** `CorrectHostSanctionTest.anOverloadOfSeveralHostsOfADomainSanctionsNobody` was an expected failure. `DisplacementTest.oneSlowDomainKeepsItsMembersAndStaysOutOfPurgatory` and `everyGroupGetsAQuorumOutsideTheSlowDomainsWithoutAPurgatory` check the rules.
 There is no reproduction script, and nothing ran on real processes.
 
 **Cost.** Hostile domains that only delay keep up to n - q members of each group, and their time as slow domains does not double. A slow domain still loses its spares, and no status

@@ -14,3 +14,5 @@ By reading, unconfirmed log time had the verdict "Serving" too. It is "Not servi
 The other cases were not repeated on real processes.
 
 **Limit.** A domain counts as missing after 1 s of silence. The page does not ask other hosts, so only `cordon status` shows a reachable member that does not serve.
+
+**Cost.** Only the page changed. Its rendering time was not measured.

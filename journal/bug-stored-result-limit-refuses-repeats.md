@@ -6,6 +6,6 @@
 
 **Fix.** Proposers and voters exempt a request whose id is stored until its deadline. The current log time would not do: an entry could expire before the execution, and be replaced by a larger one.
 
-**Test.** `StoredResultLimitTest.aRepeatGetsItsStoredResult…`. The finder's reproduction script passes.
+**Test.** `StoredResultLimitTest.aRepeatGetsItsStoredResultWhileNewRequestsAreRefused`. The finder's reproduction script passes.
 
-**Cost.** One lookup for each request, only while memory is short. The limit is still per object, so one client can get the new keyed requests of others refused.
+**Cost.** One lookup for each request, only while memory is short. One client could still get the new keyed requests of others refused, until a [later fix](bug-one-client-fills-stored-results.md).

@@ -17,3 +17,5 @@ reads, no manager failed, and a read without a key succeeded.
 
 **Cost.** One client can make all requests with a retention to that object fail, repeats included, until results expire. The limit
 is the proposer's, so a hostile proposer can exceed it.
+
+**Later fixes** cover [repeats](bug-stored-result-limit-refuses-repeats.md), [other clients' requests](bug-one-client-fills-stored-results.md) and [hostile proposers](bug-proposer-ignores-result-limit.md).

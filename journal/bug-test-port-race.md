@@ -20,3 +20,5 @@ Only the last row gives both symptoms. `cluster up` restarts managers that have 
 **Cause of the race.** Tests checked that a port was free, and bound it up to a minute later.
 
 **Fix.** Test clusters take ports from `ReservedPorts`, which locks a block for the life of the process. `ReservedPortsTest` checks two independent allocators.
+
+**Cost.** None in the product. The cause of the original failure is not confirmed.

@@ -8,3 +8,5 @@ The one member without the buffer rejected it, and its domain was excluded, in t
 **Fix.** Both attempts are one task on one thread.
 
 **Test.** `ServiceMeterTest.aThreadLocalCacheDoesNotChangeWhetherARequestReachesTheStepLimit` failed without the fix. The finder's reproduction script exits 0.
+
+**Cost.** No format or protocol changes. The time was not measured.

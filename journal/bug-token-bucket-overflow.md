@@ -4,6 +4,8 @@
 
 **Cause.** The product of the idle time and the rate exceeded a `long`.
 
-**Fix.** `TokenBucket` counts at most the time that fills it. It costs one division a check.
+**Fix.** `TokenBucket` counts at most the time that fills it.
+
+**Cost.** One division a check.
 
 **Test.** `TokenBucketTest` failed without the fix at 50, 99 and 3,650 days. There is no reproduction script.

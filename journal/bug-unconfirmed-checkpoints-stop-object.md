@@ -7,6 +7,8 @@
 **Fix,** from protocol version 3. From 128 unsettled checkpoints, the interval is long enough for the other 128 to last ten timeouts. The default intervals are longer already.
 Ending the wait at the limit was rejected on paper: a captured group could then shorten it by ordering many heights.
 
-**Test.** `UnconfirmedCheckpointTest.aShortCheckpointInterval…` fails without the fix. In one rerun of the finder's reproduction script, the longest gap was 0.8 s.
+**Test.** `UnconfirmedCheckpointTest.aShortCheckpointIntervalDoesNotStopTheObject` fails without the fix. In one rerun of the finder's reproduction script, the longest gap was 0.8 s.
 
 Every 128th height is a checkpoint too, which needed [another fix](bug-busy-object-exhausts-checkpoints.md).
+
+**Cost.** A rule of the log. Such an object has fewer checkpoints than its interval asks for; the longer replays were not measured.

@@ -15,3 +15,5 @@ would take durable records and fences at every host.
 and the option discards it. `ReceiptHeightsTest` has the thresholds. The finder's reproduction script exits 0, after its first recovery with the option.
 
 `trustedFormerMembersEndAFailureThatAnEarlierAbandonmentKept` has a second case, which drops joins and so recovers an empty view again.
+
+**Cost.** The command also queries the endorsers. With `--trust-members`, it can discard such a height although it has a receipt.

@@ -7,3 +7,5 @@
 **Fix.** A refresh prepares every installed version, and the newest known state selects among them.
 
 **Test.** `ActiveCodecTest.aTrackedUpgradeSelectsAnInstalledJarWithoutARefresh` failed before the fix. The finder's reproduction script exits 0.
+
+**Cost.** A gateway keeps a codec for every installed version. The memory was not measured.

@@ -11,3 +11,5 @@ A copy with the new step exits 0.
 
 **A precaution.** By reading, the `backup` of 0.1.0 compares log time with the wall clock, so a clock that is behind could miss the last writes.
 None of the finder's 35 trials did. Step 1 now waits until those writes are in a certified state.
+
+**Cost.** One more move on such hosts, and at least a minute more of outage for the wait in step 1.

@@ -36,3 +36,4 @@ groups of 7 with one to three hostile members. They include the [further signer]
 Ten real managers with groups of four certified 2,000 of 2,000 requests through two pauses of 2 s and a kill.
 
 **Open.** A group whose n members are all hostile can still do this, even if its spare is correct.
+`HostileQuorumTest.writesReadBackAfterAGroupWithoutACorrectMemberWithholdsABatch` is an expected failure.
