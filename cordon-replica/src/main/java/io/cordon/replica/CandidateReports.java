@@ -110,9 +110,11 @@ final class CandidateReports {
         .distinct()
         .filter(host -> host != context.localHost && findCandidate(object, host) != null)
         .forEach(
-            host ->
-                context.outbox.sendTransfer(
-                    host, TransferMessage.newBuilder().addOfferedObjects(object)));
+            host -> {
+              replicas.getLoadRequests().addRequest(object);
+              context.outbox.sendTransfer(
+                  host, TransferMessage.newBuilder().addOfferedObjects(object));
+            });
   }
 
   /** Keeps n earlier spares. One that is placed in a group without a quorum has no copy yet. */

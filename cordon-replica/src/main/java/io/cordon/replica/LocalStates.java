@@ -25,7 +25,7 @@ final class LocalStates {
   private static final long PIN_IDLE_MS = 30_000;
 
   /** The one state that a client is downloading. A busy copy drops it within seconds. */
-  private record Pin(ObjectState state, long expiryMs) {}
+  private record Pin(int object, ObjectState state, long expiryMs) {}
 
   private final Map<Integer, Pin> pinsByClient = new HashMap<>();
   private final ReplicaContext context;
@@ -37,6 +37,7 @@ final class LocalStates {
   }
 
   StateOffers listOffers(int object) {
+    replicas.getLoadRequests().addRequest(object);
     List<StateOffer> offers = new ArrayList<>();
     for (Replica copy : replicas.getCopies(object)) {
       collectStates(copy)
@@ -51,6 +52,7 @@ final class LocalStates {
     offers.sort(Comparator.comparingLong(StateOffer::getHeight).reversed());
     return StateOffers.newBuilder()
         .addAllOffers(offers.stream().distinct().limit(MAX_OFFERS).toList())
+        .setLoading(replicas.getLoadRequests().isLoading(object))
         .build();
   }
 
@@ -62,11 +64,18 @@ final class LocalStates {
     if (state == null || chunk.getIndex() < 0 || chunk.getIndex() >= state.getChunkCount()) {
       return false;
     }
-    if (pinsByClient.put(client, new Pin(state, context.getNowMs() + PIN_IDLE_MS)) == null) {
+    replicas.getLoadRequests().recordUse(chunk.getObject());
+    Pin pin = new Pin(chunk.getObject(), state, context.getNowMs() + PIN_IDLE_MS);
+    if (pinsByClient.put(client, pin) == null) {
       expirePin(client);
     }
     context.exportQueue.addJob(-1 - client, () -> state.exportChunk(chunk.getIndex()), callback);
     return true;
+  }
+
+  /** Frees the states of objects that a host without a feed has unloaded for other requests. */
+  void dropEvictedPins() {
+    pinsByClient.values().removeIf(pin -> replicas.getLoadRequests().isOnDiskOnly(pin.object()));
   }
 
   private @Nullable ObjectState findState(int client, BackupChunk chunk) {

@@ -88,15 +88,15 @@ final class MemoryPolicy {
   }
 
   /**
-   * Returns the copies whose state must be on disk only. With {@code isFeedOverdue}, copies of
-   * unknown role exceed the limit, because a stale backup needs the members among them.
+   * Returns the copies whose state must be on disk only. {@code requestedCopies} displace other
+   * copies of unknown role, and the first of them may exceed the limit.
    */
   static List<Replica> selectEvictedCopies(
-      List<Replica> copies, long limitBytes, boolean isFeedOverdue) {
+      List<Replica> copies, long limitBytes, List<Replica> requestedCopies) {
     List<Replica> optional = new ArrayList<>();
     long usedBytes = 0;
     for (Replica copy : copies) {
-      if (isEvictable(copy)) {
+      if (isEvictable(copy) || (!requestedCopies.isEmpty() && yieldsToRequests(copy))) {
         optional.add(copy);
       } else {
         usedBytes += getMemoryBytes(copy);
@@ -105,16 +105,14 @@ final class MemoryPolicy {
     Replica source = selectSource(copies, limitBytes);
     optional.sort(
         Comparator.<Replica, Boolean>comparing(copy -> !copy.equals(source))
+            .thenComparing(requestedCopies.reversed()::indexOf, Comparator.reverseOrder())
             .thenComparing(LOAD_ORDER));
 
     int loadedCount = 0;
     for (Replica copy : optional) {
       // The stored size is the same whether the copy is loaded or not, so the choice is stable.
       usedBytes += copy.loader.getStoredBytes();
-      boolean isRequired =
-          copy.role.hasGroup()
-              ? copy.equals(source)
-              : isFeedOverdue && mayExceedLimit(copy, copies);
+      boolean isRequired = copy.equals(source) || requestedCopies.contains(copy);
       if (usedBytes > limitBytes && (loadedCount > 0 || !isRequired)) {
         break;
       }
@@ -165,12 +163,17 @@ final class MemoryPolicy {
     return copy.role.isMember() || copy.role.isCandidate();
   }
 
-  /** Until the feed shows a copy's role, it may be a member, so it is not unloaded. */
+  /** Until the feed shows a copy's role, it may be a member, so only a request unloads it. */
   private static boolean isEvictable(Replica copy) {
     return (copy.role.isRetired()
             || copy.role.isResigned()
             || (!copy.role.hasGroup() && !copy.loader.isStarted()))
         && canUnload(copy);
+  }
+
+  /** An eviction would hide that a snapshot is damaged, so that it would be requested again. */
+  private static boolean yieldsToRequests(Replica copy) {
+    return !copy.role.hasGroup() && canUnload(copy) && !RetirementPolicy.lacksState(copy);
   }
 
   private static boolean canUnload(Replica copy) {

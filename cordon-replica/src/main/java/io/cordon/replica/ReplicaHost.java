@@ -103,7 +103,12 @@ public final class ReplicaHost {
     witness.start();
     endorser.start();
     new ProgressReporter(context, replicas).start();
-    context.environment.scheduleRepeating(ReplicaContext.TICK_MS, replicas::handleTick);
+    context.environment.scheduleRepeating(
+        ReplicaContext.TICK_MS,
+        () -> {
+          replicas.handleTick();
+          localStates.dropEvictedPins();
+        });
     context.environment.scheduleRepeating(
         UnlistedSources.OFFER_INTERVAL_MS, unlistedSources::sendOffers);
     context.environment.scheduleRepeating(

@@ -32,14 +32,11 @@ final class ReplicaSet {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaSet.class);
   private static final long RESIGNATION_REPEAT_MS = 300;
 
-  /** Covers a start that has to wait for the election of a validator. */
-  private static final long FIRST_FEED_TIMEOUT_MS = 15_000;
-
   private final ReplicaContext context;
   private final ReplicaStorage storage;
   private final MissingBatchClaims missingBatchClaims;
   private final StoredResultLimit storedResults;
-  private final long feedDeadlineMs;
+  private final LoadRequests loadRequests;
 
   /** Each list is immutable, and the oldest copy comes first. */
   private final TreeMap<Integer, List<Replica>> copiesByObject = new TreeMap<>();
@@ -62,7 +59,7 @@ final class ReplicaSet {
     this.context = context;
     storage = new ReplicaStorage(context.environment);
     missingBatchClaims = new MissingBatchClaims(context, this::getCopies);
-    feedDeadlineMs = context.getNowMs() + FIRST_FEED_TIMEOUT_MS;
+    loadRequests = new LoadRequests(context, this::getCopies);
     storedResults = new StoredResultLimit(context, this);
   }
 
@@ -77,6 +74,10 @@ final class ReplicaSet {
 
   List<Replica> getCopies(int object) {
     return copiesByObject.getOrDefault(object, List.of());
+  }
+
+  LoadRequests getLoadRequests() {
+    return loadRequests;
   }
 
   StoredResultLimit getStoredResultLimit() {
@@ -139,6 +140,7 @@ final class ReplicaSet {
             instanceof Replica excess) {
       deleteCopy(excess, "the host has too many retired copies");
     }
+    loadRequests.expireRequests();
     balanceMemory();
     limitStateVersions();
     if (context.getNowMs() >= nextResignationMs) {
@@ -187,12 +189,12 @@ final class ReplicaSet {
     }
     List<Replica> copies = listCopies();
     List<Replica> evictedCopies =
-        MemoryPolicy.selectEvictedCopies(copies, limitBytes, context.getNowMs() >= feedDeadlineMs);
+        MemoryPolicy.selectEvictedCopies(copies, limitBytes, loadRequests.listCopies());
     for (Replica copy : copies) {
       if (!evictedCopies.contains(copy)) {
         loadState(copy);
       } else if (copy.loader.isStarted()) {
-        LOG.info("A retired copy of object {} stays on disk only", copy.role.getObject());
+        LOG.info("A copy of object {} stays on disk only", copy.role.getObject());
         reopenCopy(copy);
       }
     }
@@ -401,8 +403,11 @@ final class ReplicaSet {
       role.resignId();
     }
     removeCopy(copy);
-    openCopy(role, storage.listBatchKeys().getOrDefault(role.getPartition(), List.of()))
-        .applyUpdate(context.clusterState.getGroup(object), createHeadUpdate(object));
+    Replica reopened =
+        openCopy(role, storage.listBatchKeys().getOrDefault(role.getPartition(), List.of()));
+    if (copy.role.hasGroup()) {
+      reopened.applyUpdate(context.clusterState.getGroup(object), createHeadUpdate(object));
+    }
   }
 
   private void deleteCopy(Replica copy, String reason) {

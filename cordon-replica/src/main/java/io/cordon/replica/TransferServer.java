@@ -81,6 +81,7 @@ final class TransferServer {
               reported != null || isUrgent(replica.role, requester),
               reported != null || RetirementPolicy.mayBeOnlySource(replica),
               state)) {
+        replicas.getLoadRequests().recordUse(request.getObject());
         int index = request.getIndex() % state.getChunkCount();
         context.exportQueue.addJob(
             host,

@@ -6,10 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cordon.execution.ObjectState;
 import io.cordon.execution.StateBuilder;
 import io.cordon.execution.StateChunk;
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.Latency;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.proto.ReplicaStatus;
+import io.cordon.protocol.proto.StateOffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -132,22 +133,41 @@ class HostResourceTest {
         .isEqualTo(2);
   }
 
-  @Test
-  void copiesOfUnknownRoleExceedTheLimitOnlyOnceTheFeedIsOverdue() {
+  @ParameterizedTest
+  @CsvSource({"0, 1", "2, 2"})
+  void aHostWithoutAFeedLoadsEachCopyThatABackupRequests(int fittingCount, int maxLoadedCount) {
     harness.waitUntil(() -> harness.getMetric(4, "replica_snapshots") == OBJECT_COUNT, 10_000);
+    List<StateOffer> expectedOffers = new ArrayList<>();
+    for (int object = 0; object < OBJECT_COUNT; object++) {
+      harness.waitForCount(harness.sendRequest(4, harness.createRequest(0, object, "")));
+      harness.cluster.runForMs(3_000);
+      expectedOffers.add(harness.getReplicas(4).listStateOffers(object).getOffers(0));
+    }
     harness.log.hostsWithoutFeed.add(4);
-    harness.stateMemoryBytesAtStart = 2 * COPY_BYTES;
+    harness.stateMemoryBytesAtStart = fittingCount * COPY_BYTES;
     harness.getHost(4).restart();
 
-    harness.cluster.runForMs(10_000);
-    assertThat(listLoadedObjects(4)).hasSize(2);
-    harness.waitUntil(() -> listLoadedObjects(4).size() == OBJECT_COUNT, 6_000);
+    for (int object : List.of(0, 1, 2, 0, 1)) {
+      harness.waitUntil(
+          () -> {
+            assertThat(listLoadedObjects(4)).hasSizeLessThanOrEqualTo(maxLoadedCount);
+            return !harness.getReplicas(4).listStateOffers(object).getLoading();
+          },
+          15_000);
+      assertThat(harness.getReplicas(4).listStateOffers(object).getOffersList())
+          .startsWith(expectedOffers.get(object));
+    }
+
+    harness.log.hostsWithoutFeed.clear();
+    harness.cluster.runForMs(3_000);
+    for (int object = 0; object < OBJECT_COUNT; object++) {
+      assertThat(harness.waitForCount(harness.sendRequest(4, harness.createRequest(0, object, ""))))
+          .isEqualTo(2);
+    }
+    assertThat(harness.log.resignedIds).isEmpty();
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "a stale backup can read only loaded copies, so a host without a feed loads all",
-      messagePattern = "states in memory")
   void aHostWithoutAFeedStaysWithinTheMemoryLimit() {
     harness.waitUntil(() -> harness.getMetric(4, "replica_snapshots") == OBJECT_COUNT, 10_000);
     harness.log.hostsWithoutFeed.add(4);

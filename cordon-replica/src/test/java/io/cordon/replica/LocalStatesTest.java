@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.cordon.execution.StateChunk;
+import io.cordon.fixtures.Latency;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.proto.BackupChunk;
 import io.cordon.protocol.proto.ResultHeader;
@@ -53,6 +54,19 @@ class LocalStatesTest {
 
     assertThat(harness.getStatus(0).getExecutedHeight()).isLessThan(height);
     assertThat(harness.getStatus(0).getReplayableHeight()).isEqualTo(height);
+  }
+
+  @Test
+  void aRestartedCopyIsLoadingUntilItHasReplayedItsLastStoredHeight() {
+    long height = writeBeyondCheckpoint().getHeight();
+    harness.getHost(0).getEnvironment().getLogStorage().sync(() -> {});
+    harness.cluster.runForMs(20);
+    harness.getHost(0).setComputeLatency(Latency.ofMs(300, 300));
+
+    harness.getHost(0).restart();
+    harness.waitUntil(() -> !harness.getReplicas(0).listStateOffers(0).getLoading(), 30_000);
+
+    assertThat(harness.getStatus(0).getExecutedHeight()).isGreaterThanOrEqualTo(height);
   }
 
   @Test

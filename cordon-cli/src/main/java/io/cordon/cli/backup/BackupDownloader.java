@@ -125,7 +125,7 @@ public final class BackupDownloader {
     StateOffer settled = getSettledState(snapshot, object);
     List<RankedOffer> offers =
         OfferRanking.rankOffers(
-            fetchOffers(roster, object),
+            awaitOffers(roster, object, settled),
             settled,
             /* trustsHosts= */ !options.sourceNames().isEmpty(),
             snapshot.reader().listGroupHosts(object),
@@ -154,6 +154,42 @@ public final class BackupDownloader {
     }
     return new ObjectBackup(
         object, snapshot, downloadFromAnyHost(best.hosts(), object, best.offer()), uncertified);
+  }
+
+  /**
+   * Waits for hosts that load a copy. Only a named source can fail the object by that, because a
+   * compromised host can claim to load forever.
+   */
+  private Map<Integer, StateOffers> awaitOffers(Roster roster, int object, StateOffer settled)
+      throws IOException, InterruptedException {
+    long startNs = System.nanoTime();
+    while (true) {
+      Map<Integer, StateOffers> offersByHost = fetchOffers(roster, object);
+      List<String> loadingNames =
+          offersByHost.entrySet().stream()
+              .filter(entry -> entry.getValue().getLoading())
+              .map(entry -> roster.getHost(entry.getKey()).getName())
+              .sorted()
+              .toList();
+      if (loadingNames.isEmpty()) {
+        return offersByHost;
+      }
+      String message =
+          "hosts %s are still loading their copies, which may have newer writes; raise --timeout"
+              .formatted(loadingNames);
+      if (!options.sourceNames().isEmpty()) {
+        throw new IOException(message);
+      }
+      if (offersByHost.values().stream()
+          .anyMatch(offers -> offers.getOffersList().contains(settled))) {
+        return offersByHost;
+      }
+      if (hasElapsed(startNs, options.timeoutMs())) {
+        progress.accept("object %d: %s".formatted(object, message));
+        return offersByHost;
+      }
+      Thread.sleep(RETRY_INTERVAL_MS);
+    }
   }
 
   /** Every named source must answer, because any of them may have the newest state. */

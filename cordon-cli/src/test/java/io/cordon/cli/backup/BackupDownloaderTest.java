@@ -41,6 +41,11 @@ class BackupDownloaderTest {
   private final Set<Integer> pausedHosts = new HashSet<>();
   private final CompletableFuture<Void> testEnd = new CompletableFuture<>();
 
+  /** The number of further answers in which host 6 is loading its copy. */
+  private volatile int loadingAnswerCount;
+
+  private long timeoutMs;
+
   @AfterEach
   void resumeHosts() {
     testEnd.complete(null);
@@ -126,6 +131,28 @@ class BackupDownloaderTest {
   }
 
   @Test
+  void aHostThatLoadsANewerCopyIsAwaited() throws Exception {
+    storeStates(0, 12);
+    storeStates(6, 12, 15);
+    timeoutMs = 2_000;
+    loadingAnswerCount = 1;
+    assertThat(downloadObject(true, "d00-h00", "d06-h00").getHeight()).isEqualTo(15);
+
+    storeStates(6, SETTLED_HEIGHT);
+    loadingAnswerCount = 1;
+    assertThat(downloadObject(true).getHeight()).isEqualTo(SETTLED_HEIGHT);
+  }
+
+  @Test
+  void aHostThatLoadsBeyondTheTimeoutFailsTheObjectOnlyAsANamedSource() throws Exception {
+    storeStates(0, 12);
+    loadingAnswerCount = Integer.MAX_VALUE;
+    assertThat(downloadObject(true).getHeight()).isEqualTo(12);
+    assertThatThrownBy(() -> downloadObject(true, "d00-h00", "d06-h00"))
+        .hasMessageContaining("hosts [d06-h00] are still loading");
+  }
+
+  @Test
   void noFurtherHostIsAskedWhileAReplyArrives() throws Exception {
     AtomicLong receivedBytes = new AtomicLong();
     CompletableFuture<Integer> slowReply =
@@ -146,7 +173,7 @@ class BackupDownloaderTest {
   private ObjectBackup downloadObject(boolean allowsStale, String... sourceNames) throws Exception {
     return new BackupDownloader(
             new ScriptedHosts(),
-            new BackupDownloader.Options(0, allowsStale, List.of(sourceNames)),
+            new BackupDownloader.Options(timeoutMs, allowsStale, List.of(sourceNames)),
             _ -> {})
         .downloadObject(0);
   }
@@ -219,6 +246,9 @@ class BackupDownloaderTest {
     @Override
     public StateOffers fetchStateOffers(int host, int object) throws IOException {
       StateOffers.Builder offers = StateOffers.newBuilder();
+      if (host == 6 && loadingAnswerCount-- > 0) {
+        return offers.setLoading(true).build();
+      }
       fetchStates(host)
           .forEach(
               (height, state) ->

@@ -240,6 +240,14 @@ public final class ExecutionPipeline {
     return state != null && !stopped && catchUpHeight >= 0 && executedHeight >= catchUpHeight;
   }
 
+  /** Returns whether the copy is catching up, and has a stored height that it can execute. */
+  public boolean isReplaying() {
+    return !hasReachedCatchUpHeight()
+        && blockedTicks < FAULT_TICKS
+        && order.findPosition(executedHeight + 1) instanceof Position next
+        && !batches.isMissing(next.entry.getBatchDigest());
+  }
+
   public boolean isCaughtUp() {
     return hasReachedCatchUpHeight() && getLagMs() <= MAX_LAG_MS;
   }

@@ -8,6 +8,7 @@ import io.cordon.fixtures.Latency;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.fixtures.SimulatedNetwork;
 import io.cordon.fixtures.TestCluster;
+import io.cordon.node.Node;
 import io.cordon.prescriptions.PrescriptionService;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.Roster;
@@ -18,17 +19,19 @@ import io.cordon.protocol.runtime.Channel;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** One group of four is in domains 0 to 3, and domain 4 is free. Each domain has two hosts. */
+/** Each group of four is in domains 0 to 3, and domain 4 is free. Each domain has two hosts. */
 class RebuildTest {
   /** The host of domain 4 that gets the first candidate. */
   private static final int PREFERRED_HOST = 9;
 
   private Simulation simulation;
   private int spareCount;
+  private int objectCount = 1;
 
   @Test
   void aCopyThatMissedOnlyAnEmptyCheckpointRebuildsItsGroup() {
@@ -138,6 +141,42 @@ class RebuildTest {
   }
 
   @Test
+  void aHolderWithoutAValidatorRebuildsMoreGroupsThanFitItsMemory() {
+    objectCount = 3;
+    StateBuilder builder = new StateBuilder();
+    builder.put(new byte[8], new byte[1_000]);
+    runStages(
+        builder.buildState(),
+        () -> {
+          List<SimulatedHost> members = listMemberHosts();
+          SimulatedHost holder = members.getFirst();
+          simulation.cluster.getHostsOfDomain(holder.getDomain()).getFirst().crash();
+          members.forEach(SimulatedHost::crash);
+          holder.start(
+              context -> {
+                holder.getEnvironment().setStateMemoryBytes(1);
+                return simulation.createHandler(context);
+              });
+
+          StagedAttack.waitUntil(
+              simulation,
+              () -> {
+                assertThat(holder.getHandler(Node.class).getStatus().getReplicasList())
+                    .hasSize(objectCount)
+                    .filteredOn(status -> status.getStateBytes() > 0)
+                    .hasSizeLessThanOrEqualTo(1);
+                return IntStream.range(0, objectCount)
+                    .mapToObj(object -> StagedAttack.listMembers(simulation, object))
+                    .allMatch(
+                        group ->
+                            group.size() == 4
+                                && group.stream().noneMatch(m -> m.getHost() == holder.getIndex()));
+              },
+              90_000);
+        });
+  }
+
+  @Test
   void aSlowDownloadStaysOnItsHost() {
     StateBuilder builder = new StateBuilder();
     for (int key = 0; key < 10_000; key++) {
@@ -239,15 +278,18 @@ class RebuildTest {
     TestCluster cluster =
         TestCluster.newBuilder()
             .setDomains(5, 2)
-            .setObjects(1, 4)
+            .setObjects(objectCount, 4)
             .setServiceRevision(PrescriptionService.REVISION)
             .setParameters(Limits.DEFAULT_PARAMETERS.toBuilder().setSpareCount(spareCount).build())
             .customizeGenesis(
                 genesis ->
                     genesis
-                        .getObjectsBuilder(0)
-                        .addAllPinnedDomains(List.of(0, 1, 2, 3))
-                        .setInitialStateRoot(initialState.getRoot()))
+                        .getObjectsBuilderList()
+                        .forEach(
+                            object ->
+                                object
+                                    .addAllPinnedDomains(List.of(0, 1, 2, 3))
+                                    .setInitialStateRoot(initialState.getRoot())))
             .build();
     simulation =
         new Simulation(
