@@ -124,7 +124,7 @@ final class FeedSubscriber {
       return;
     }
     if (validatorHost.equals(OptionalInt.of(context.host()))) {
-      sendToValidator(Channel.SUBMISSION, payload.toByteString());
+      sendToValidator(Channel.SUBMISSION, submissions.encodeWithoutStaleVotes(payload));
     } else {
       submissions.addPayload(payload);
     }

@@ -5,7 +5,6 @@ import io.cordon.protocol.Endorsements;
 import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.proto.Vote;
 import io.cordon.protocol.runtime.Environment;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
@@ -111,17 +110,20 @@ final class SubmissionBuffer {
   }
 
   /** Drops expired votes and those of former members, because their batches may be deleted. */
-  private void sendBuffered() {
-    List<Vote> votes = List.copyOf(buffered.getVotesList());
-    buffered.clearVotes();
-    for (Vote vote : votes) {
+  ByteString encodeWithoutStaleVotes(Payload payload) {
+    Payload.Builder filtered = payload.toBuilder().clearVotes();
+    for (Vote vote : payload.getVotesList()) {
       if (vote.getExpiryMs() >= logTimeMs.getAsLong()
           && (Endorsements.isEndorserId(vote.getReplicaId())
               || isMember.test(vote.getReplicaId()))) {
-        buffered.addVotes(vote);
+        filtered.addVotes(vote);
       }
     }
-    ByteString encoding = buffered.build().toByteString();
+    return filtered.build().toByteString();
+  }
+
+  private void sendBuffered() {
+    ByteString encoding = encodeWithoutStaleVotes(buffered.build());
     buffered.clear();
     bufferedBytes = 0;
     timerDueMs = NO_TIMER;

@@ -15,6 +15,8 @@ import io.cordon.protocol.proto.ClusterUpdate;
 import io.cordon.protocol.proto.GroupUpdate;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.OrderHead;
+import io.cordon.protocol.proto.Payload;
+import io.cordon.protocol.proto.Vote;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.ClientConnection;
 import io.cordon.protocol.runtime.EventHandler;
@@ -24,6 +26,8 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Hosts 0 and 1 publish. Host 3 follows object 0, which every odd commit changes. */
 class FeedTest {
@@ -82,6 +86,32 @@ class FeedTest {
 
     assertThat(subscriber.clusterState.getCommitIndex()).isBetween(3L, 4L);
     assertThat(subscriber.feed.getProtocolVersion()).isEqualTo(Limits.MAX_PROTOCOL_VERSION + 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void neitherTheValidatorsHostNorAnotherSubmitsAnExpiredVote(int host) {
+    List<Vote> sentVotes = new ArrayList<>();
+    cluster
+        .getNetwork()
+        .addFilter(
+            (_, _, channel, frame) -> {
+              if (channel == Channel.SUBMISSION) {
+                sentVotes.addAll(Messages.parseTrusted(Payload.parser(), frame).getVotesList());
+              }
+              return channel != Channel.SUBMISSION;
+            });
+    ClusterUpdate update = ClusterUpdate.newBuilder().setCommitIndex(1).setLogTimeMs(1_000).build();
+    standbys.getFirst().publisher.publishUpdate(update);
+    cluster.runForMs(500);
+    Vote expired = Vote.newBuilder().setExpiryMs(999).build();
+    Vote valid = Vote.newBuilder().setExpiryMs(1_000).build();
+
+    FeedSubscriber feed = cluster.getHost(host).getHandler(FeedHost.class).feed;
+    feed.submitPayload(Payload.newBuilder().addVotes(expired).addVotes(valid).build());
+    cluster.runForMs(500);
+
+    assertThat(sentVotes).containsExactly(valid);
   }
 
   private void publishCommits(int count) {
