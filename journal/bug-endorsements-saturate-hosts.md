@@ -26,4 +26,4 @@ from 9 s on, and still collapsed. At 12 s, correct hosts sent each other 2.4 tim
 **Test.** `AvailabilityUnderAttackTest.withheldRepliesThatNeedEndorsersFailNoRequestAfterFifteenSeconds` is an expected failure.
 
 **A checker's finding.** After about 20 s of the 16-domain run, `VoteChecker` reports a storage vote for a batch that is not stored. The batch had expired 34 ms earlier in the host's log time,
-so the log cannot count that vote. The patched runs printed this and continued.
+so the log cannot count that vote. The patched runs printed this and continued. It was [fixed later](bug-expired-vote-on-validator-host.md).

@@ -13,5 +13,5 @@ Serving the copy from disk was rejected on paper: the certified checkpoint usual
 `copiesOfUnknownRoleExceedTheLimitOnlyOnceTheFeedIsOverdue` failed without the fix.
 
 **Cost.** Another group loses a member until it is replaced. If no group can lose one, the object stays down until a group grows or operators raise the heap.
-A host without a feed still exceeds the limit after 15 s; that timeout was not measured.
+A host without a feed still exceeded the limit after 15 s, which was [fixed later](bug-copies-without-feed-exceed-memory.md).
 `HostResourceTest.aHostWithoutAFeedStaysWithinTheMemoryLimit` is an expected failure.
