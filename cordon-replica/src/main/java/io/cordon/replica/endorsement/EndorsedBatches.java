@@ -100,6 +100,11 @@ final class EndorsedBatches {
       certifiedHeight = group.getCheckpointsList().getLast().getHeight();
       lastCertifiedMs = context.getNowMs();
     }
+    if (context.feed.isStale()) {
+      // A stalled log certifies and settles nothing, whatever the members hold.
+      lastCertifiedMs = context.getNowMs();
+      lastProgressMs = lastCertifiedMs;
+    }
     if (!Views.hasQuorum(group.getView())
         || (lastHeight > certifiedHeight && context.getNowMs() - lastCertifiedMs > overdueMs)) {
       recipients.addAll(group.getCandidatesList());
