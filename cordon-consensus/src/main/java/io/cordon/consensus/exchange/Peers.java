@@ -205,17 +205,6 @@ public final class Peers {
     }
   }
 
-  /** Sends to every standby of each other domain whose validator has not been heard recently. */
-  public void sendToSilentDomains(ConsensusMessage.Builder message) {
-    ByteString encoded = encodeMessage(message);
-    Roster roster = log.getChain().getRoster();
-    for (int domain : roster.getActiveDomains()) {
-      if (domain != context.domain() && findLiveValidator(domain) == null) {
-        roster.getStandbys(domain).forEach(host -> sendEncoded(host, Channel.CONSENSUS, encoded));
-      }
-    }
-  }
-
   /**
    * Connects to the likeliest validator of the next domain in turn. On one core, the handshakes
    * with all of them would delay a takeover for longer than the suspicion timeout.

@@ -64,6 +64,7 @@ public final class Validator {
   private final RoundInterval interval;
   private final Pacer pacer;
   private final HoldingQueries holdingQueries;
+  private final StandbyProbes probes;
   private @Nullable ColdStart coldStart;
   private boolean stopped;
   private long timerDueMs = NO_TIMER;
@@ -91,6 +92,7 @@ public final class Validator {
     this.coldStartId = inheritedId == 0 ? BootIds.getColdStartId(randomId) : inheritedId;
     this.builder = new BlockBuilder(context, BootIds.replaceColdStartId(randomId, coldStartId));
     this.holdingQueries = new HoldingQueries(context, peers);
+    this.probes = new StandbyProbes(context.host(), environment.getMonotonicTimeMs());
     Parameters parameters = context.cluster().getParameters();
     this.interval = new RoundInterval(parameters, takeSample());
     this.pacer = new Pacer(parameters, interval, environment.getMonotonicTimeMs());
@@ -151,8 +153,15 @@ public final class Validator {
     }
     if (nowMs - probeTimeMs >= MAX_ANNOUNCEMENT_INTERVAL_MS) {
       probeTimeMs = nowMs;
-      peers.sendToSilentDomains(createAnnouncement());
+      probeSilentDomains(nowMs);
     }
+  }
+
+  private void probeSilentDomains(long nowMs) {
+    ByteString announcement = peers.encodeMessage(createAnnouncement());
+    probes
+        .selectHosts(log.getChain().getRoster(), peers.listUnreachableDomains(), nowMs)
+        .forEach(host -> peers.sendEncoded(host, Channel.CONSENSUS, announcement));
   }
 
   private RoundInterval.Sample takeSample() {
