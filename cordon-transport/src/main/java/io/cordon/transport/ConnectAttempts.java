@@ -29,7 +29,7 @@ final class ConnectAttempts {
   private int attemptCount;
   private boolean finished;
 
-  /** Exactly one of the callbacks runs, on the event loop. */
+  /** Exactly one of the callbacks runs, on the event loop, unless {@link #tryCancel} succeeds. */
   ConnectAttempts(
       IoLoop loop,
       List<InetAddress> addresses,
@@ -62,6 +62,15 @@ final class ConnectAttempts {
             startAttempt();
           }
         });
+  }
+
+  /** Returns false if the attempts have already ended. */
+  boolean tryCancel() {
+    if (finished) {
+      return false;
+    }
+    closeAttempts();
+    return true;
   }
 
   private void onCompletion(ChannelFuture attempt) {

@@ -22,11 +22,16 @@ final class Dialer {
   private final SslContext tlsContext;
   private final @Nullable InetAddress localAddress;
 
-  /** Receives exactly one call on the event loop. */
+  /** Receives exactly one call on the event loop, unless the dial is cancelled. */
   interface Callback {
     void onDialed(SocketChannel socket);
 
     void onDialFailure(String reason);
+  }
+
+  interface Dial {
+    /** Ends a dial that still waits for its TCP connection, and returns whether it did. */
+    boolean tryCancel();
   }
 
   /**
@@ -45,7 +50,7 @@ final class Dialer {
         localAddress != null && localAddress.isLoopbackAddress() ? localAddress : null;
   }
 
-  void dialHost(Host endpoint, ConnectionKind kind, Callback callback) {
+  Dial dialHost(Host endpoint, ConnectionKind kind, Callback callback) {
     DialingHandshake handshake = new DialingHandshake(endpoint, kind, callback);
     InetAddress literal = NetUtil.createInetAddressFromIpAddressString(endpoint.getAddress());
     if (literal != null) {
@@ -53,6 +58,7 @@ final class Dialer {
     } else {
       Thread.startVirtualThread(() -> resolveAndConnect(handshake));
     }
+    return () -> handshake.attempts != null && handshake.attempts.tryCancel();
   }
 
   /** Runs off the event loop, because name resolution blocks. */
@@ -72,13 +78,14 @@ final class Dialer {
       handshake.reportFailure("port " + port + " is outside 1 to 65535");
       return;
     }
-    new ConnectAttempts(
+    handshake.attempts =
+        new ConnectAttempts(
             loop,
             addresses,
             address -> connectSocket(address, port),
             socket -> handshake.startHandshake(socket, tlsContext),
-            handshake::reportFailure)
-        .startAttempt();
+            handshake::reportFailure);
+    handshake.attempts.startAttempt();
   }
 
   private ChannelFuture connectSocket(InetAddress address, int port) {
@@ -96,6 +103,7 @@ final class Dialer {
     private final Host endpoint;
     private final ConnectionKind kind;
     private final Callback callback;
+    private @Nullable ConnectAttempts attempts;
 
     DialingHandshake(Host endpoint, ConnectionKind kind, Callback callback) {
       super(cluster.getClusterId());

@@ -5,6 +5,7 @@ import io.cordon.protocol.proto.Host;
 import io.cordon.protocol.runtime.Channel;
 import io.netty.channel.socket.SocketChannel;
 import java.net.InetAddress;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,6 +47,8 @@ final class Link implements Dialer.Callback, Connection.Listener {
   private final boolean preferDialed;
   private final Listener listener;
   private final OutboundQueue pendingMessages;
+  private final UnconfirmedMessages unconfirmedMessages;
+  private Dialer.@Nullable Dial lastDial;
   private @Nullable Connection dialed;
   private @Nullable Connection accepted;
   private boolean dialing;
@@ -74,6 +77,7 @@ final class Link implements Dialer.Callback, Connection.Listener {
     this.preferDialed = preferDialed;
     this.listener = listener;
     this.pendingMessages = new OutboundQueue(limits);
+    this.unconfirmedMessages = new UnconfirmedMessages(context.loop());
   }
 
   /** Returns whether {@code host} has the key, address and port that this link was created for. */
@@ -91,6 +95,7 @@ final class Link implements Dialer.Callback, Connection.Listener {
   boolean sendMessage(Channel channel, ByteString message) {
     Connection connection = getConnection();
     if (connection != null) {
+      unconfirmedMessages.recordSend(channel, message);
       return connection.sendMessage(channel, message);
     }
     if (!pendingMessages.offerMessage(channel, message)) {
@@ -110,12 +115,15 @@ final class Link implements Dialer.Callback, Connection.Listener {
   void prepareConnection() {
     if (!isConnected() && !dialing) {
       dialing = true;
-      context.dialer().dialHost(endpoint, kind, this);
+      lastDial = context.dialer().dialHost(endpoint, kind, this);
     }
   }
 
   /** A peer dials only when it has no connection, so the older connections are dead at its end. */
   void onAccepted(SocketChannel socket) {
+    if (lastDial != null && lastDial.tryCancel()) {
+      dialing = false;
+    }
     if (accepted != null) {
       accepted.close();
     }
@@ -164,11 +172,16 @@ final class Link implements Dialer.Callback, Connection.Listener {
 
   @Override
   public void onMessage(Channel channel, ByteString message) {
+    unconfirmedMessages.recordPeerActivity();
     listener.onMessage(channel, message);
   }
 
   @Override
   public void onClosed(Connection connection) {
+    if (connection == getConnection() && !context.loop().isClosing()) {
+      List<UnconfirmedMessages.Message> messages = unconfirmedMessages.takeMessages();
+      context.loop().defer(() -> resendMessages(messages));
+    }
     if (connection == dialed) {
       dialed = null;
     } else if (connection == accepted) {
@@ -188,6 +201,12 @@ final class Link implements Dialer.Callback, Connection.Listener {
     return accepted == null || (preferDialed && dialed != null) ? dialed : accepted;
   }
 
+  private void resendMessages(List<UnconfirmedMessages.Message> messages) {
+    if (!closed) {
+      messages.forEach(message -> sendMessage(message.channel(), message.bytes()));
+    }
+  }
+
   private void dialIfNeeded() {
     if (pendingMessages.isEmpty()) {
       dialing = false;
@@ -195,7 +214,7 @@ final class Link implements Dialer.Callback, Connection.Listener {
     }
     nextDialTimeMs = IoLoop.getMonotonicTimeMs() + dialIntervalMs;
     dialIntervalMs = Math.min(MAX_DIAL_INTERVAL_MS, 2 * dialIntervalMs);
-    context.dialer().dialHost(endpoint, kind, this);
+    lastDial = context.dialer().dialHost(endpoint, kind, this);
   }
 
   private Connection openConnection(SocketChannel socket) {
@@ -208,6 +227,7 @@ final class Link implements Dialer.Callback, Connection.Listener {
     }
     Connection connection =
         new Connection(context.loop(), socket, limits, scheduler, context.counters(), this);
+    unconfirmedMessages.recordPeerActivity();
     listener.onConnected(socket.remoteAddress().getAddress());
     pendingMessages.drainMessages(connection::sendMessage);
     return connection;

@@ -5,7 +5,8 @@ import io.cordon.protocol.proto.Membership;
 
 /**
  * Authenticated and encrypted delivery between hosts. Messages can be lost, delayed or reordered,
- * though a healthy connection keeps the order of one channel. Senders retransmit.
+ * though a healthy connection keeps the order of one channel. Senders retransmit. A message on a
+ * channel that is not domain-local can arrive twice.
  */
 public interface Network {
   /**
