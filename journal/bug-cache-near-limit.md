@@ -24,3 +24,6 @@ discarded writes stay or the charge is omitted. The finder's reproduction script
 
 **Open.** Filling a cache for more than 8,192 frames or 2,097,152 steps, or past the allocation margin, cannot be told from an infinite recursion or loop. Static initializers have no margin.
 `aCacheDeeperThanTheMarginDoesNotChangeARequest` is expected to fail.
+
+**Two attempts failed.** A model repeated that test's request 20 times in one class loader, and none executed: the recursion fills its cache only while it returns.
+Opening the jar in a new class loader for each request is exact, but a request to the counter service then took 6.5 to 11.4 ms instead of 0.1 to 0.7 ms (three alternating rounds of 200, on a busy machine).

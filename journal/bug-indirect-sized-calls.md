@@ -14,5 +14,9 @@ Tests that reached the allocation limit through calls that are now metered use o
 **Cost.** A request whose JDK calls return more than 64 Mi characters or bytes is rejected. A sized call boxes its arguments; that was not measured.
 
 **Open.** The result is counted after the call, so an unlisted one, such as `String.join`, can still fill the heap. Copies of collections are not counted.
-The only general rules are to instrument the JDK's own classes with an agent, or to run the service in another process. Neither was attempted.
+The only general rules are to instrument the JDK's own classes with an agent, or to run the service in another process.
 `anUnlistedJdkCallStopsAtTheAllocationLimit` and `aRecursionThatCopiesCollectionsIsRejected` are expected to fail.
+
+**An agent failed.** A model's prototype counted the array allocations of five JDK classes. In a new JVM it stopped the large `String.join`, and counted 4,096 elements for a copy of a list.
+After a million calls it counted none for the same copy, and let the same join allocate 400 MB: the compiler replaces such allocations with intrinsics, which ignore the instrumented bytecode.
+As steps, those counts would differ between hosts and get correct domains excluded. Listing the two tested calls would leave the cause, and was not done. Another process was not attempted.

@@ -25,3 +25,8 @@ with a receipt for every request. On two cores it passed once with each build, a
 
 **Open.** At 24 MB a second, members still ran out of heap before the kill, also with [the limit on the endorsers' backlog](bug-endorsement-backlog.md). Four dumps had 33 to 53 MiB in outbound queues,
 whose sizes do not depend on the heap. Admission cannot know how much state a request will access. `ProofMemoryTest.undeliveredProofsFitTheStateMemory` is expected to fail.
+
+**An attempt, not kept.** A model's patched transport dropped large proofs for a domain with over 1 MiB queued. Ten managers on four shared cores were offered up to 24 MB a second, once with each build.
+The members' largest sampled queue total fell from 47 to 18 MB, and a member exited only without the patch. Over 90% of the requests timed out with both.
+That is no bound: each domain can still hold another proof of up to 13 MiB. A dropped proof is also sent again only once a second. On paper, one budget for the host lets a stalled endorser
+fill it and stop every receipt, and evicting a partly written frame closes a connection that also carries state transfers.
