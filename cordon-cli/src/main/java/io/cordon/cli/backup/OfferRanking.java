@@ -2,6 +2,7 @@ package io.cordon.cli.backup;
 
 import static java.util.Objects.requireNonNull;
 
+import io.cordon.execution.ObjectState;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.StateOffer;
 import io.cordon.protocol.proto.StateOffers;
@@ -10,7 +11,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -38,7 +38,7 @@ final class OfferRanking {
     Set<Integer> votingDomains = new HashSet<>();
     offersByHost.forEach(
         (host, offers) -> {
-          for (StateOffer offer : new LinkedHashSet<>(offers.getOffersList())) {
+          for (StateOffer offer : normalizeOffers(offers, settled)) {
             if (offer.getHeight() < 0
                 || (offer.getHeight() == settled.getHeight() && !offer.equals(settled))) {
               continue;
@@ -70,6 +70,21 @@ final class OfferRanking {
                             .count())
                 .reversed())
         .map(offer -> new RankedOffer(offer, requireNonNull(hostsByOffer.get(offer))))
+        .toList();
+  }
+
+  /**
+   * Returns the distinct {@code offers}, with the settled state encoded as {@code settled}. Hosts
+   * offer the empty state's hash, which the checkpoint at height 0 writes as no bytes.
+   */
+  private static List<StateOffer> normalizeOffers(StateOffers offers, StateOffer settled) {
+    StateOffer offeredSettled =
+        settled.getStateRoot().isEmpty()
+            ? settled.toBuilder().setStateRoot(ObjectState.EMPTY.getRoot()).build()
+            : settled;
+    return offers.getOffersList().stream()
+        .map(offer -> offer.equals(offeredSettled) ? settled : offer)
+        .distinct()
         .toList();
   }
 }
