@@ -4,6 +4,7 @@ import io.cordon.client.ClientKey;
 import io.cordon.client.CordonClient;
 import io.cordon.client.History;
 import io.cordon.client.ReceiptHeights;
+import io.cordon.client.ReceiptHeights.Assumption;
 import io.cordon.client.UncertifiedOrder;
 import io.cordon.client.VerifiedState;
 import io.cordon.protocol.Roster;
@@ -20,6 +21,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -36,6 +38,12 @@ final class ServiceRecoverCommand implements Callable<Integer> {
   @Mixin GenesisOptions genesis;
   @Mixin ObjectOptions objectOptions;
   @Mixin BackupKeyOptions keyOptions;
+
+  @Option(
+      names = "--assume-uncaptured",
+      description =
+          "Assume that the attacker holds no quorum of the group. It is needed where q is at most f. A captured group can then hide a receipt that no endorser reports.")
+  boolean assumesUncaptured;
 
   @Option(
       names = "--trust-members",
@@ -141,14 +149,20 @@ final class ServiceRecoverCommand implements Callable<Integer> {
 
   private AbandonHeights planAbandonment(
       Roster roster, UncertifiedOrder order, Map<Integer, HostStatus> statuses) throws IOException {
-    AbandonHeights action = ReceiptHeights.planAbandonment(roster, order, statuses, trustsMembers);
-    long firstTrustedHeight =
-        ReceiptHeights.planAbandonment(roster, order, statuses, /* trustsMembers= */ true)
-            .getFirstHeight();
-    if (firstTrustedHeight < action.getFirstHeight()) {
+    Function<Assumption, AbandonHeights> planner =
+        assumption -> ReceiptHeights.planAbandonment(roster, order, statuses, assumption);
+    AbandonHeights action = planner.apply(getAssumption());
+    long firstUncapturedHeight = planner.apply(Assumption.UNCAPTURED).getFirstHeight();
+    long firstTrustedHeight = planner.apply(Assumption.TRUSTED_MEMBERS).getFirstHeight();
+    if (firstTrustedHeight < Math.min(firstUncapturedHeight, action.getFirstHeight())) {
       output.printProgress(
           "Object %d: too few hosts agree on height %d, which may have a receipt and is kept. If the object stays stopped, --trust-members discards that height."
               .formatted(action.getObject(), firstTrustedHeight));
+    }
+    if (firstUncapturedHeight < action.getFirstHeight()) {
+      throw new IOException(
+          "object %d has no receipt from height %d on, unless its group is captured, which %d hostile domains suffice for; --assume-uncaptured accepts that risk and discards those heights"
+              .formatted(action.getObject(), firstUncapturedHeight, roster.getMaxFaulty()));
     }
     if (action.getFirstHeight() > order.headHeight()) {
       throw new IOException(
@@ -156,15 +170,29 @@ final class ServiceRecoverCommand implements Callable<Integer> {
               .formatted(action.getObject(), order.headHeight()));
     }
 
-    long firstSafeHeight =
-        ReceiptHeights.planAbandonment(roster, order, statuses, /* trustsMembers= */ false)
-            .getFirstHeight();
     output.printProgress(
-        action.getFirstHeight() < firstSafeHeight
-            ? "Object %d: the requests from height %d on are discarded. Heights up to %d MAY HAVE RECEIPTS."
-                .formatted(action.getObject(), action.getFirstHeight(), firstSafeHeight - 1)
-            : "Object %d: no height from %d on has a receipt. Their requests are discarded."
-                .formatted(action.getObject(), action.getFirstHeight()));
+        describeAbandonment(
+            action, firstUncapturedHeight, planner.apply(Assumption.NONE).getFirstHeight()));
     return action;
+  }
+
+  private Assumption getAssumption() {
+    if (trustsMembers) {
+      return Assumption.TRUSTED_MEMBERS;
+    }
+    return assumesUncaptured ? Assumption.UNCAPTURED : Assumption.NONE;
+  }
+
+  private static String describeAbandonment(
+      AbandonHeights action, long firstUncapturedHeight, long firstSafeHeight) {
+    return action.getFirstHeight() < firstSafeHeight
+        ? "Object %d: the requests from height %d on are discarded. Heights up to %d MAY HAVE RECEIPTS%s."
+            .formatted(
+                action.getObject(),
+                action.getFirstHeight(),
+                firstSafeHeight - 1,
+                action.getFirstHeight() < firstUncapturedHeight ? "" : " if the group is captured")
+        : "Object %d: no height from %d on has a receipt. Their requests are discarded."
+            .formatted(action.getObject(), action.getFirstHeight());
   }
 }

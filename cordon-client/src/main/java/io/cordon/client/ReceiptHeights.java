@@ -27,6 +27,21 @@ import java.util.stream.Stream;
  * Bounds the heights that have a receipt, from the reports of the replicas that can have signed.
  */
 public final class ReceiptHeights {
+  /**
+   * What operators assume beyond the threat model. Each value discards at least as much as the
+   * previous one.
+   */
+  public enum Assumption {
+    NONE,
+    /** Every receipt has a correct signer, or an endorser that still reports its result. */
+    UNCAPTURED,
+    /**
+     * A height has no receipt if no quorum of the current members, or of those of its view, has one
+     * result now, or if too many endorsers contradict them.
+     */
+    TRUSTED_MEMBERS
+  }
+
   private ReceiptHeights() {}
 
   /**
@@ -51,15 +66,12 @@ public final class ReceiptHeights {
    * Returns the action that abandons the heights that cannot get a receipt. Its first height is
    * above the head if there are none. Only the copies that are fenced at the most common certified
    * height count, because any other can still sign any result.
-   *
-   * @param trustsMembers also abandons the heights for which no quorum of the current members, or
-   *     of those of their view, has one result now, or for which too many endorsers contradict them
    */
   public static AbandonHeights planAbandonment(
       Roster roster,
       UncertifiedOrder order,
       Map<Integer, HostStatus> statuses,
-      boolean trustsMembers) {
+      Assumption assumption) {
     View view = order.currentView();
     Map<Long, Map<Member, ReplicaStatus>> copiesByCertifiedHeight = new TreeMap<>();
     for (Member member : order.listPossibleSigners()) {
@@ -79,13 +91,11 @@ public final class ReceiptHeights {
             .orElse(Map.entry(0L, Map.of()));
 
     long height = order.headHeight();
-    boolean isFenced = !mayGetLaterReceipt(roster, view, fenced.getValue(), trustsMembers);
+    Map<Member, ReplicaStatus> copies = fenced.getValue();
+    boolean isFenced = !mayGetLaterReceipt(roster, view, copies, assumption);
     while (isFenced
         && height > Math.max(0, fenced.getKey())
-        && (!mayHaveReceipt(roster, order, fenced.getValue(), height)
-            || (trustsMembers
-                && !(mayHaveQuorumResult(order, fenced.getValue(), height)
-                    && mayBeEndorsed(roster, order, statuses, fenced.getValue(), height))))) {
+        && !mayHaveReceipt(roster, order, statuses, copies, height, assumption)) {
       height--;
     }
     return AbandonHeights.newBuilder()
@@ -101,16 +111,55 @@ public final class ReceiptHeights {
    * a quorum it orders none, and the log refuses the change in a later view.
    */
   private static boolean mayGetLaterReceipt(
-      Roster roster, View view, Map<Member, ReplicaStatus> copies, boolean trustsMembers) {
+      Roster roster, View view, Map<Member, ReplicaStatus> copies, Assumption assumption) {
     int signerCount = countPossibleSigners(view, copies, (_, _) -> Optional.of(List.of()));
     return Views.hasQuorum(view)
-        && (trustsMembers
+        && (assumption == Assumption.TRUSTED_MEMBERS
             ? signerCount >= Views.getQuorum(view)
-            : mayCompleteReceipt(roster, view, signerCount));
+            : mayCompleteReceipt(roster, view, signerCount, assumption));
   }
 
   private static boolean mayHaveReceipt(
-      Roster roster, UncertifiedOrder order, Map<Member, ReplicaStatus> copies, long height) {
+      Roster roster,
+      UncertifiedOrder order,
+      Map<Integer, HostStatus> statuses,
+      Map<Member, ReplicaStatus> copies,
+      long height,
+      Assumption assumption) {
+    boolean mayBeSigned = mayHaveQuorumSignatures(roster, order, copies, height, assumption);
+    return switch (assumption) {
+      case NONE -> mayBeSigned;
+      case UNCAPTURED ->
+          mayBeSigned
+              || (hasEndorserResult(roster, statuses, height)
+                  && mayHaveQuorumSignatures(roster, order, copies, height, Assumption.NONE));
+      case TRUSTED_MEMBERS ->
+          mayBeSigned
+              && mayHaveQuorumResult(order, copies, height)
+              && mayBeEndorsed(roster, order, statuses, copies, height);
+    };
+  }
+
+  private static boolean hasEndorserResult(
+      Roster roster, Map<Integer, HostStatus> statuses, long height) {
+    return statuses.entrySet().stream()
+        .filter(entry -> roster.isActiveHost(entry.getKey()))
+        .map(entry -> entry.getValue().getEndorserResults())
+        .anyMatch(
+            results -> {
+              long index = height - results.getFirstHeight();
+              return index >= 0
+                  && index < results.getResultDigestsCount()
+                  && !results.getResultDigests((int) index).isEmpty();
+            });
+  }
+
+  private static boolean mayHaveQuorumSignatures(
+      Roster roster,
+      UncertifiedOrder order,
+      Map<Member, ReplicaStatus> copies,
+      long height,
+      Assumption assumption) {
     if (!(order.viewsByHeight().get(height) instanceof View view)) {
       return true;
     }
@@ -118,18 +167,22 @@ public final class ReceiptHeights {
         roster,
         view,
         countPossibleSigners(
-            view, copies, (member, copy) -> findSignedResults(member, copy, height)));
+            view, copies, (member, copy) -> findSignedResults(member, copy, height)),
+        assumption);
   }
 
   /**
    * Of a receipt's q signers, n - q can be faulty or f can be hostile, and deny their result. A
-   * vacancy counts only as a fault. One signer is assumed to be correct.
+   * vacancy counts only as a fault. Where q is at most f, no report or fence of the members rules
+   * out a receipt.
    */
-  private static boolean mayCompleteReceipt(Roster roster, View view, int signerCount) {
+  private static boolean mayCompleteReceipt(
+      Roster roster, View view, int signerCount, Assumption assumption) {
     int quorum = Views.getQuorum(view);
     int vacancyCount = Math.max(0, view.getReplicaCount() - view.getMembersCount());
     return signerCount >= 2 * quorum - view.getReplicaCount()
-        || signerCount - vacancyCount >= Math.max(1, quorum - roster.getMaxFaulty());
+        || signerCount - vacancyCount
+            >= Math.max(assumption == Assumption.NONE ? 0 : 1, quorum - roster.getMaxFaulty());
   }
 
   /** After an abandonment that kept the failure, only the height's own view has members. */

@@ -3,7 +3,7 @@ package io.cordon.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.cordon.fixtures.ExpectedFailure;
+import io.cordon.client.ReceiptHeights.Assumption;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.crypto.Digests;
@@ -37,39 +37,55 @@ class ReceiptHeightsTest {
     "? ? ? a a a a, 3"
   })
   void aHeightIsKeptIfThreeOfSevenMembersCanAgreeOnIt(String results, long expectedHeight) {
-    assertLastKeptHeight(7, results, expectedHeight);
+    assertLastKeptHeight(Assumption.NONE, 7, results, expectedHeight);
   }
 
   /** The members without "b" include hostile signers that deny it. */
   @ParameterizedTest
   @CsvSource({
-    "10, ab ab a a a a a, 2",
-    "10, ab a a a a a a, 1",
-    "13, ab a a a a a a, 2",
-    "40, ab a a a a a a, 2",
-    "40, ? a a a a a a, 3"
+    "NONE, 10, ab ab a a a a a, 2",
+    "NONE, 10, ab a a a a a a, 1",
+    "NONE, 13, ab a a a a a a, 2",
+    "NONE, 13, a a a a a a a, 1",
+    "NONE, 16, a a a a a a a, 3",
+    "UNCAPTURED, 40, a a a a a a a, 1",
+    "UNCAPTURED, 40, ab a a a a a a, 2",
+    "UNCAPTURED, 40, ? a a a a a a, 3"
   })
   void aHeightIsKeptIfFHostileMembersCanCompleteItsReceipt(
-      int domainCount, String results, long expectedHeight) {
-    assertLastKeptHeight(domainCount, results, expectedHeight);
+      Assumption assumption, int domainCount, String results, long expectedHeight) {
+    assertLastKeptHeight(assumption, domainCount, results, expectedHeight);
   }
 
-  /** Five hostile members have signed height 2 with endorsers, and without the correct members. */
+  /**
+   * Five hostile members have signed height 2 with endorsers, and without the correct members. They
+   * can still obtain a receipt for height 3.
+   */
   @Test
-  @ExpectedFailure(
-      reason = "A recovery assumes that one of a receipt's q signers is correct",
-      messagePattern = "last kept height")
   void aHeightIsKeptIfACapturedGroupDeniesItsReceipt() {
     EndorserResults endorsed =
         EndorserResults.newBuilder()
             .setFirstHeight(2)
             .addResultDigests(Digests.encodeLong('b'))
             .build();
-    assertLastKeptHeight(40, "a a a a a a a", 2, endorsed, endorsed);
+    assertLastKeptHeight(Assumption.NONE, 40, "a a a a a a a", HEAD_HEIGHT, endorsed, endorsed);
+    assertLastKeptHeight(Assumption.UNCAPTURED, 40, "a a a a a a a", 2, endorsed);
+    assertLastKeptHeight(Assumption.TRUSTED_MEMBERS, 40, "a a a a a a a", 1, endorsed);
+    assertLastKeptHeight(Assumption.UNCAPTURED, 13, "a a a a a a a", 1, endorsed);
+    assertLastKeptHeight(
+        Assumption.UNCAPTURED,
+        40,
+        "a a a a a a a",
+        1,
+        endorsed.toBuilder().setResultDigests(0, ByteString.EMPTY).build());
   }
 
   private static void assertLastKeptHeight(
-      int domainCount, String results, long expectedHeight, EndorserResults... endorsers) {
+      Assumption assumption,
+      int domainCount,
+      String results,
+      long expectedHeight,
+      EndorserResults... endorsers) {
     View.Builder view = View.newBuilder().setReplicaCount(7);
     Map<Integer, HostStatus> statuses = new HashMap<>();
     for (String word : results.split(" ")) {
@@ -93,10 +109,7 @@ class ReceiptHeightsTest {
     }
     assertThat(
             ReceiptHeights.planAbandonment(
-                        createRoster(domainCount),
-                        createOrder(view.build()),
-                        statuses,
-                        /* trustsMembers= */ false)
+                        createRoster(domainCount), createOrder(view.build()), statuses, assumption)
                     .getFirstHeight()
                 - 1)
         .as("last kept height")
@@ -139,17 +152,17 @@ class ReceiptHeightsTest {
   /** Hosts 0 to 3 ordered every height and are faulted after height 1. Others have joined since. */
   @ParameterizedTest
   @CsvSource({
-    "4, 0, false, 4",
-    "4, 2, false, 4",
-    "4, 3, false, 2",
-    "3, 2, false, 4",
-    "3, 3, false, 2",
-    "2, 0, false, 2",
-    "4, 1, true, 4",
-    "4, 2, true, 2"
+    "4, 0, NONE, 4",
+    "4, 2, NONE, 4",
+    "4, 3, NONE, 2",
+    "3, 2, NONE, 4",
+    "3, 3, NONE, 2",
+    "2, 0, NONE, 2",
+    "4, 1, TRUSTED_MEMBERS, 4",
+    "4, 2, TRUSTED_MEMBERS, 2"
   })
   void nothingIsAbandonedWhileNewMembersCanSignALaterHeight(
-      int memberCount, int fencedCount, boolean trustsMembers, long expectedFirstHeight) {
+      int memberCount, int fencedCount, Assumption assumption, long expectedFirstHeight) {
     View.Builder former = View.newBuilder().setReplicaCount(4);
     View.Builder current = View.newBuilder().setReplicaCount(4).setNumber(1);
     Map<Integer, HostStatus> statuses = new HashMap<>();
@@ -171,7 +184,7 @@ class ReceiptHeightsTest {
             current.build(), HEAD_HEIGHT, createOrder(former.build()).viewsByHeight());
 
     AbandonHeights action =
-        ReceiptHeights.planAbandonment(createRoster(4), order, statuses, trustsMembers);
+        ReceiptHeights.planAbandonment(createRoster(4), order, statuses, assumption);
 
     assertThat(action.getFirstHeight()).isEqualTo(expectedFirstHeight);
   }
@@ -239,10 +252,14 @@ class ReceiptHeightsTest {
     View view =
         View.newBuilder().setReplicaCount(1).addMembers(Member.getDefaultInstance()).build();
 
-    assertThat(planAbandonment(view, statuses).getFirstHeight()).isEqualTo(HEAD_HEIGHT + 1);
     assertThat(
             ReceiptHeights.planAbandonment(
-                    createRoster(7), createOrder(view), statuses, /* trustsMembers= */ true)
+                    createRoster(4), createOrder(view), statuses, Assumption.UNCAPTURED)
+                .getFirstHeight())
+        .isEqualTo(HEAD_HEIGHT + 1);
+    assertThat(
+            ReceiptHeights.planAbandonment(
+                    createRoster(7), createOrder(view), statuses, Assumption.TRUSTED_MEMBERS)
                 .getFirstHeight())
         .isEqualTo(expectedFirstHeight);
   }
@@ -250,13 +267,17 @@ class ReceiptHeightsTest {
   private static long findFirstAbandonedHeight(ReplicaStatus.Builder onlyCopy) {
     View view =
         View.newBuilder().setReplicaCount(1).addMembers(Member.getDefaultInstance()).build();
-    return planAbandonment(view, Map.of(0, HostStatus.newBuilder().addReplicas(onlyCopy).build()))
+    return ReceiptHeights.planAbandonment(
+            createRoster(4),
+            createOrder(view),
+            Map.of(0, HostStatus.newBuilder().addReplicas(onlyCopy).build()),
+            Assumption.UNCAPTURED)
         .getFirstHeight();
   }
 
   private static AbandonHeights planAbandonment(View view, Map<Integer, HostStatus> statuses) {
     return ReceiptHeights.planAbandonment(
-        createRoster(4), createOrder(view), statuses, /* trustsMembers= */ false);
+        createRoster(4), createOrder(view), statuses, Assumption.NONE);
   }
 
   private static Roster createRoster(int domainCount) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.cordon.client.ReceiptHeights;
+import io.cordon.client.ReceiptHeights.Assumption;
 import io.cordon.client.UncertifiedOrder;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.fixtures.SimulatedNetwork;
@@ -75,10 +76,12 @@ class ServiceFaultTest {
           RequestSummary requests = member.createOverview().requests();
           assertThat(requests.failedCount()).isGreaterThan(requests.requestCount() / 2);
           // With a vacancy or a restart, one result of four could have a receipt.
-          boolean trustsMembers =
+          Assumption assumption =
               mode == FaultyServices.Mode.RESULT_PER_HOST
-                  || mode == FaultyServices.Mode.RESULT_PER_CALL;
-          submitAbandonment(planAbandonment(head, statuses, trustsMembers));
+                      || mode == FaultyServices.Mode.RESULT_PER_CALL
+                  ? Assumption.TRUSTED_MEMBERS
+                  : Assumption.NONE;
+          submitAbandonment(planAbandonment(head, statuses, assumption));
           assertThat(getLastChangeError()).isEmpty();
           simulation.monitor.setDivergent(0, false);
         });
@@ -90,7 +93,7 @@ class ServiceFaultTest {
     FailureCaseTest.runUnderLoad(
         simulation,
         _ -> {
-          submitAbandonment(injectFaultAndPrepareChange(25_000));
+          submitAbandonment(injectFaultAndPrepareChange(25_000, Assumption.UNCAPTURED));
           assertThat(getLastChangeError()).isEmpty();
         });
   }
@@ -117,7 +120,7 @@ class ServiceFaultTest {
         simulation,
         _ -> {
           waitForCheckpoint();
-          AbandonHeights action = prepareChangeAndEndFault();
+          AbandonHeights action = prepareChangeAndEndFault(Assumption.UNCAPTURED);
           simulation.runForMs(5_000);
           submitAbandonment(action);
           assertThat(getLastChangeError()).isEmpty();
@@ -132,7 +135,7 @@ class ServiceFaultTest {
         simulation,
         _ -> {
           waitForCheckpoint();
-          AbandonHeights action = prepareChangeAndEndFault();
+          AbandonHeights action = prepareChangeAndEndFault(Assumption.NONE);
           simulation.runForMs(5_000);
           submitAbandonment(action);
           assertThat(getLastChangeError()).contains("may have new receipts");
@@ -161,9 +164,9 @@ class ServiceFaultTest {
           OrderHead head = simulation.getClusterState().getHead(0);
           Map<Integer, HostStatus> statuses = queryMembers(view);
 
-          assertThat(planAbandonment(head, statuses, /* trustsMembers= */ true).getFirstHeight())
+          assertThat(planAbandonment(head, statuses, Assumption.TRUSTED_MEMBERS).getFirstHeight())
               .isLessThanOrEqualTo(signedHeight);
-          assertThat(planAbandonment(head, statuses, /* trustsMembers= */ false).getFirstHeight())
+          assertThat(planAbandonment(head, statuses, Assumption.NONE).getFirstHeight())
               .isGreaterThan(signedHeight);
           simulation.faultyServices.clearFault();
           restartMembers();
@@ -175,7 +178,7 @@ class ServiceFaultTest {
     FailureCaseTest.runUnderLoad(
         simulation,
         _ -> {
-          AbandonHeights action = prepareChangeAndEndFault();
+          AbandonHeights action = prepareChangeAndEndFault(Assumption.NONE);
           waitForCheckpoint();
           submitAbandonment(action);
           assertThat(getLastChangeError()).contains("certified");
@@ -187,7 +190,7 @@ class ServiceFaultTest {
     FailureCaseTest.runUnderLoad(
         simulation,
         _ -> {
-          AbandonHeights action = injectFaultAndPrepareChange(25_000);
+          AbandonHeights action = injectFaultAndPrepareChange(25_000, Assumption.NONE);
           submitAbandonment(
               action.toBuilder().setExpectedView(action.getExpectedView() + 1).build());
           assertThat(getLastChangeError()).contains("may have new receipts");
@@ -312,7 +315,7 @@ class ServiceFaultTest {
           // With one unreachable member, any other member's result may have a receipt.
           statuses.remove(view.getMembers(0).getHost());
           endDivergence(
-              planAbandonment(head, statuses, /* trustsMembers= */ true), divergentHeight);
+              planAbandonment(head, statuses, Assumption.TRUSTED_MEMBERS), divergentHeight);
           simulation.cluster.getNetwork().removeFilter(joinFilter);
         });
   }
@@ -330,10 +333,10 @@ class ServiceFaultTest {
           OrderHead head = simulation.getClusterState().getHead(0);
           Map<Integer, HostStatus> statuses = queryHosts(hosts);
 
-          assertThat(planAbandonment(head, statuses, /* trustsMembers= */ false).getFirstHeight())
+          assertThat(planAbandonment(head, statuses, Assumption.UNCAPTURED).getFirstHeight())
               .isGreaterThan(divergentHeight);
           endDivergence(
-              planAbandonment(head, statuses, /* trustsMembers= */ true), divergentHeight);
+              planAbandonment(head, statuses, Assumption.TRUSTED_MEMBERS), divergentHeight);
         });
   }
 
@@ -375,7 +378,7 @@ class ServiceFaultTest {
         TraceOptions.SILENT);
   }
 
-  private AbandonHeights injectFaultAndPrepareChange(long durationMs) {
+  private AbandonHeights injectFaultAndPrepareChange(long durationMs, Assumption assumption) {
     long startTimeMs = simulation.getClusterState().getLogTimeMs() + 500;
     simulation.faultyServices.setFault(
         FaultyServices.Mode.OUT_OF_MEMORY, 0, startTimeMs, startTimeMs + 5_000);
@@ -383,7 +386,7 @@ class ServiceFaultTest {
     View view = simulation.getClusterState().getGroup(0).getView();
     queryMembers(view);
     OrderHead head = simulation.getClusterState().getHead(0);
-    AbandonHeights action = planAbandonment(head, queryMembers(view), /* trustsMembers= */ false);
+    AbandonHeights action = planAbandonment(head, queryMembers(view), assumption);
     assertThat(action.getFirstHeight()).isLessThanOrEqualTo(head.getHeight());
     return action;
   }
@@ -392,19 +395,19 @@ class ServiceFaultTest {
   private AbandonHeights prepareChange(View view) {
     queryMembers(view);
     OrderHead head = simulation.getClusterState().getHead(0);
-    return planAbandonment(head, queryMembers(view), /* trustsMembers= */ false);
+    return planAbandonment(head, queryMembers(view), Assumption.NONE);
   }
 
   private AbandonHeights planAbandonment(
-      OrderHead head, Map<Integer, HostStatus> statuses, boolean trustsMembers) {
+      OrderHead head, Map<Integer, HostStatus> statuses, Assumption assumption) {
     UncertifiedOrder order =
         UncertifiedOrder.verifyOrder(head, simulation.monitor.getLog().getRecords(), statuses);
     return ReceiptHeights.planAbandonment(
-        simulation.getClusterState().getRoster(), order, statuses, trustsMembers);
+        simulation.getClusterState().getRoster(), order, statuses, assumption);
   }
 
-  private AbandonHeights prepareChangeAndEndFault() {
-    AbandonHeights action = injectFaultAndPrepareChange(1_500);
+  private AbandonHeights prepareChangeAndEndFault(Assumption assumption) {
+    AbandonHeights action = injectFaultAndPrepareChange(1_500, assumption);
     simulation.faultyServices.clearFault();
     restartMembers();
     return action;
