@@ -16,6 +16,22 @@ removed domains could halt a host (`aCertificateOfAnEarlierEpochCertifiesNoState
 
 **Cost.** A genuine receipt gets the warning once f rises to its number of signers, also through a readmission. An order contradiction that is not yet verified when f rises excludes nobody.
 
+## Backups and client names
+
+A model that reviewed the open cases found three that the later epochs did not cover. `GrownClusterTest` failed for each without the fix.
+
+| cause | fix |
+|---|---|
+| A backup was verified from the genesis file alone. `verify`, `export`, `spec export` and `restore cluster` accepted one that two of seven domains had forged. | They read `epochs.json`, and `restore objects` uses the running cluster's epochs. A fork breaks E3. Any other forgeable certificate needs `--allow-old-certificates`. |
+| Client names could have a certificate of any epoch, and a longer forged list was never replaced | Both verifiers ignore such names, and the writers of `epochs.json` replace them |
+| An epoch file that was mistyped or damaged counted as empty for a record with its own epochs, which skipped E3 | That is an error for a backup or a named file, and otherwise a warning |
+
+The option is unavoidable: the chain fixes only each epoch's last statement, so a genuine earlier backup and a forged one look the same.
+The first version replaced names only with those of a later epoch. On real processes it kept the old ones, because the latest certificate was still the one that ended their epoch.
+With the final version, six real managers added a seventh domain: the earlier backup needed the option and restored with it, a new one did not need it, and the names were renewed.
+
+**Cost.** Genuine backups from before an increase need the option, also after a readmission. An archived `epochs.json` with such names gives no `client_name`.
+
 ## Open: a party without the later epochs
 
 Let four domains grow to thirteen, and let the attacker then compromise those four. It has every key in the genesis file, and can run the original cluster as if it had never grown.

@@ -78,6 +78,21 @@ export class EpochChain {
   }
 
   /**
+   * Returns whether a later epoch tolerates as many hostile domains as a certificate of `statement`
+   * needs. The statement that ends an epoch of this chain is authentic regardless.
+   *
+   * @param {CommitCertificate["statement"]} statement
+   */
+  isForgeable(statement) {
+    const epoch = Number(statement.epoch);
+    return (
+      epoch < this.changes.length &&
+      this.getMaxFaultySince(epoch) >= getWitnessCount(this.memberships[epoch]) &&
+      !getEncoding(this.changes[epoch].certificate.statement).equals(getEncoding(statement))
+    );
+  }
+
+  /**
    * Returns the last epoch that both chains have.
    *
    * @param {EpochChain} other
@@ -91,7 +106,7 @@ export class EpochChain {
       if (first.equals(second)) continue;
       checkRule(
         "E3",
-        this.getMaxFaultySince(epoch) < getWitnessCount(this.memberships[epoch]),
+        !this.isForgeable(other.changes[epoch].certificate.statement),
         `the record and the epoch file end epoch ${epoch} differently, and f has risen since`,
       );
       return epoch;

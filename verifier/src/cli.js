@@ -25,10 +25,18 @@ try {
     throw new Error("usage: node cli.js GENESIS_FILE RECORD_FILE [EPOCH_FILE]");
   const genesis = parseGenesis(readFileSync(paths[0], "utf8"));
   const epochFile = paths[2] ?? join(dirname(paths[0]), "epochs.json");
-  const report = verifyRecord(genesis, readRecord(paths[1]), () =>
-    paths.length === 3 || existsSync(epochFile)
-      ? parseEpochs(genesis, readFileSync(epochFile, "utf8"))
-      : { epochs: [] },
+  const report = verifyRecord(
+    genesis,
+    readRecord(paths[1]),
+    () =>
+      paths.length === 3 || existsSync(epochFile)
+        ? parseEpochs(genesis, readFileSync(epochFile, "utf8"))
+        : { epochs: [] },
+    (error) => {
+      const message = `${epochFile} is unusable: ${error}`;
+      if (paths.length === 3) throw new Error(message);
+      console.error(`warning: the record is not compared with later epochs: ${message}`);
+    },
   );
   console.log(JSON.stringify({ valid: true, ...report }));
 } catch (error) {

@@ -1,4 +1,3 @@
-import { EpochChain } from "./chain.js";
 import { createMembership, isPresent, parseStoredEpochs } from "./codec.js";
 import { hashMessage } from "./digests.js";
 import { checkRule } from "./rules.js";
@@ -32,20 +31,20 @@ export function parseEpochs(genesis, text) {
 /**
  * Returns the certified name of a client that was enrolled after genesis, if the file has it.
  *
- * @param {Genesis} genesis
+ * @param {import("./chain.js").EpochChain} chain All epochs of `epochFile`.
  * @param {EpochFile} epochFile
  * @param {number} clientId
  */
-export function findEnrolledName(genesis, { epochs, client_names }, clientId) {
+export function findEnrolledName(chain, { client_names }, clientId) {
   if (!client_names || !isPresent(client_names)) return undefined;
   const { certificate, names } = client_names;
-  const chain = new EpochChain(genesis, epochs.slice(0, Number(certificate.statement.epoch)));
   chain.verifyMinimalCertificate(certificate, chain.getMembership(certificate.statement.epoch));
   checkRule(
     "N1",
     hashMessage("client_names", names).equals(certificate.statement.summary.client_names_digest),
     "the client names are not certified",
   );
+  if (chain.isForgeable(certificate.statement)) return undefined;
   return names.clients.find(({ id }) => id === clientId)?.name;
 }
 

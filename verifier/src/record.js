@@ -12,9 +12,16 @@ import { checkRule } from "./rules.js";
  * @param {import("./messages.js").Genesis} genesis
  * @param {Buffer} file
  * @param {() => import("./messages.js").EpochFile} readEpochs Reads the epoch file.
+ * @param {(error: unknown) => void} onUnusableEpochs Called if a record that contains its epochs
+ *   cannot be compared with the epoch file.
  * @throws {import("./rules.js").RuleViolation}
  */
-export function verifyRecord(genesis, file, readEpochs = () => ({ epochs: [] })) {
+export function verifyRecord(
+  genesis,
+  file,
+  readEpochs = () => ({ epochs: [] }),
+  onUnusableEpochs = () => {},
+) {
   const { format_version, epochs, receipt, exclusion } = decodeRecord(file);
   const hasEndorsements = receipt.receipt.endorsements.length > 0;
   const minVersion = hasEndorsements ? 3 : getMinFormatVersion(exclusion.evidence);
@@ -33,11 +40,11 @@ export function verifyRecord(genesis, file, readEpochs = () => ({ epochs: [] }))
   );
   const knownChain = usesEpochFile
     ? new EpochChain(genesis, epochFile.epochs)
-    : readOptionalChain(genesis, readEpochs);
+    : readOptionalChain(genesis, readEpochs, onUnusableEpochs);
   const commonEpoch = knownChain.verifyCommonPrefix(chain);
   if (!isPresent(receipt)) return verifyExclusion(chain, exclusion);
   const report = verifyReceipt(chain, receipt, knownChain, commonEpoch);
-  report.client_name ??= findEnrolledName(genesis, epochFile, report.client);
+  report.client_name ??= findEnrolledName(knownChain, epochFile, report.client);
   return report;
 }
 
@@ -46,11 +53,13 @@ export function verifyRecord(genesis, file, readEpochs = () => ({ epochs: [] }))
  *
  * @param {import("./messages.js").Genesis} genesis
  * @param {() => import("./messages.js").EpochFile} readEpochs
+ * @param {(error: unknown) => void} onUnusableEpochs
  */
-function readOptionalChain(genesis, readEpochs) {
+function readOptionalChain(genesis, readEpochs, onUnusableEpochs) {
   try {
     return new EpochChain(genesis, readEpochs().epochs);
-  } catch {
+  } catch (error) {
+    onUnusableEpochs(error);
     return new EpochChain(genesis, []);
   }
 }

@@ -103,14 +103,29 @@ test("a receipt of version 2 needs an unaltered epoch file, and names its client
 
 test("a client that was enrolled later is named only from a certified list", () => {
   const { genesis } = generated;
+  const chain = new EpochChain(genesis, readEpochs().epochs);
   /** @param {string} text */
-  const findName = (text) => findEnrolledName(genesis, parseEpochs(genesis, text), 1000);
+  const findName = (text) => findEnrolledName(chain, parseEpochs(genesis, text), 1000);
   assert.equal(findName(epochText), "enrolled");
-  assert.equal(findEnrolledName(genesis, readEpochs(), 1001), undefined);
+  assert.equal(findEnrolledName(chain, readEpochs(), 1001), undefined);
   assert.throws(() => findName(epochText.replace('"enrolled"', '"other"')), { rule: "N1" });
   const file = JSON.parse(epochText);
   file.client_names.certificate.attestations.pop();
   assert.throws(() => findName(JSON.stringify(file)), { rule: "C3" });
+});
+
+test("client names from before an increase of f are ignored", () => {
+  const file = parseEpochs(grown.genesis, grownEpochText);
+  const earlierChain = new EpochChain(grown.genesis, file.epochs.slice(0, 1));
+  assert.equal(findEnrolledName(earlierChain, file, 1000), "enrolled");
+  assert.equal(findEnrolledName(new EpochChain(grown.genesis, file.epochs), file, 1000), undefined);
+});
+
+test("an unusable EPOCH_FILE is an error even if the record contains its epochs", () => {
+  const cwd = new URL("../../test-vectors/release-0.1.0", import.meta.url);
+  const script = fileURLToPath(new URL("../src/cli.js", import.meta.url));
+  const paths = ["genesis.json", "exclusion.record", "missing.json"];
+  assert.equal(spawnSync(process.execPath, [script, ...paths], { cwd }).status, 2);
 });
 
 test("a signature covers at most 32 headers if the genesis file has version 2", () => {

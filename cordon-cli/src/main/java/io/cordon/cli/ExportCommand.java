@@ -50,7 +50,7 @@ final class ExportCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     BackupDirectory backups =
         lostObjectOptions.omitLostObjects(
-            uncertifiedOptions.openBackup(genesis.readIdentity(), backupDirectory));
+            uncertifiedOptions.openBackup(genesis.readIdentityWithEpochs(), backupDirectory));
     CertifiedSnapshot snapshot = backups.readNewestSnapshot();
     ServiceSpec service = services.loadService(genesis.file, snapshot);
     if (Files.exists(outputFile, LinkOption.NOFOLLOW_LINKS)) {

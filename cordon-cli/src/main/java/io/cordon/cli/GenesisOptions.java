@@ -21,12 +21,16 @@ final class GenesisOptions {
     return ClusterFiles.readIdentity(file);
   }
 
+  ClusterIdentity readIdentityWithEpochs() throws InvalidFileException {
+    return ClusterFiles.readIdentityWithEpochs(file);
+  }
+
   /** Returns a client sized for a few calls. */
   CordonClient connectClient() throws InvalidFileException {
     return connectClient(ClientOptions.DEFAULTS.withThreadCount(1));
   }
 
   CordonClient connectClient(ClientOptions options) throws InvalidFileException {
-    return CordonClient.connect(ClusterFiles.readIdentityWithEpochs(file), options);
+    return CordonClient.connect(readIdentityWithEpochs(), options);
   }
 }

@@ -50,7 +50,7 @@ final class RestoreClusterCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Path outputDirectory = destination.getEmptyDirectory();
-    ClusterIdentity source = genesis.readIdentity();
+    ClusterIdentity source = genesis.readIdentityWithEpochs();
     ClusterSpec spec = clusterOptions.readSpec(/* readsService= */ false);
     if (spec.getObjectCount() != source.getObjectCount()) {
       throw new IllegalArgumentException(

@@ -1,5 +1,6 @@
 package io.cordon.cli;
 
+import io.cordon.cli.backup.BackupDirectory;
 import io.cordon.cli.backup.NewerCopies;
 import io.cordon.cli.backup.ObjectBackup;
 import io.cordon.cli.backup.RestoreMemory;
@@ -8,6 +9,7 @@ import io.cordon.client.VerifiedState;
 import io.cordon.execution.StateChunk;
 import io.cordon.manager.HostDirectory;
 import io.cordon.manager.StateFile;
+import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.HostStatus;
@@ -55,7 +57,7 @@ final class RestoreObjectsCommand implements Callable<Integer> {
   @Mixin OutputOptions output;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InvalidMessageException {
     if (objectOptions.objects.isEmpty()) {
       throw new IllegalArgumentException(
           "--object is required, because a restore discards later writes");
@@ -64,6 +66,9 @@ final class RestoreObjectsCommand implements Callable<Integer> {
       List<Integer> objects = objectOptions.listObjects(client.getCluster());
       VerifiedState state = client.fetchStatus(TIMEOUT_MS);
       Map<Integer, HostStatus> statuses = client.queryHosts(TIMEOUT_MS);
+      BackupDirectory backups =
+          uncertifiedOptions.openBackup(
+              client.getCluster().withKnownEpochs(state.getChain().getChanges()), backupDirectory);
       BackupReport report = new BackupReport(output, objects);
       OperatorChange.Builder change =
           OperatorChange.newBuilder().setSequence(state.getStanding().getOperatorSequence());
@@ -75,8 +80,7 @@ final class RestoreObjectsCommand implements Callable<Integer> {
         if (!discardsMembers) {
           NewerCopies.checkNoMember(view);
         }
-        ObjectBackup backup =
-            uncertifiedOptions.openBackup(client.getCluster(), backupDirectory).readObject(object);
+        ObjectBackup backup = backups.readObject(object);
         report.addObject(backup);
         if (!discardsMembers) {
           NewerCopies.checkNoNewerCopy(state.getRoster(), statuses, object, backup.getHeight());

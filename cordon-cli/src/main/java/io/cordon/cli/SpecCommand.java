@@ -1,7 +1,6 @@
 package io.cordon.cli;
 
 import com.google.protobuf.ByteString;
-import io.cordon.cli.backup.BackupDirectory;
 import io.cordon.cli.setup.CertifiedSpec;
 import io.cordon.client.CordonClient;
 import io.cordon.client.History;
@@ -50,17 +49,20 @@ final class SpecCommand {
         description = "The new spec file.")
     Path specFile;
 
+    @Mixin OldCertificateOptions certificateOptions;
     @Mixin LostObjectOptions lostObjectOptions;
     @Mixin OutputOptions output;
 
     @Override
     public Integer call() throws IOException {
-      ClusterIdentity cluster = genesis.readIdentity();
+      ClusterIdentity cluster = genesis.readIdentityWithEpochs();
       CertifiedSpec spec =
           backupDirectory == null
               ? fetchSpec()
               : lostObjectOptions
-                  .omitLostObjects(new BackupDirectory(cluster, backupDirectory))
+                  .omitLostObjects(
+                      certificateOptions.openBackup(
+                          cluster, backupDirectory, /* allowsUncertified= */ false))
                   .readNewestSnapshot()
                   .describeCluster(cluster.getGenesis());
       DurableFiles.writePrivateFile(

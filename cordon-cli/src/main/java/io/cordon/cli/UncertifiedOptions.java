@@ -3,6 +3,7 @@ package io.cordon.cli;
 import io.cordon.cli.backup.BackupDirectory;
 import io.cordon.protocol.ClusterIdentity;
 import java.nio.file.Path;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The option of the commands that read a backup's states. */
@@ -12,7 +13,9 @@ final class UncertifiedOptions {
       description = "Accept objects of a stale backup for which only their hosts vouch.")
   private boolean allowsUncertified;
 
+  @Mixin OldCertificateOptions certificateOptions;
+
   BackupDirectory openBackup(ClusterIdentity cluster, Path directory) {
-    return new BackupDirectory(cluster, directory, allowsUncertified);
+    return certificateOptions.openBackup(cluster, directory, allowsUncertified);
   }
 }

@@ -78,15 +78,17 @@ final class VerifyCommand implements Callable<Integer> {
           ? EpochFile.loadEpochs(cluster, genesis.file)
           : EpochFile.readEpochs(cluster, epochFile);
     } catch (InvalidFileException e) {
-      if (isRequired) {
+      if (isRequired || epochFile != null) {
         throw e;
       }
+      output.printProgress(
+          "warning: the record is not compared with later epochs: " + e.getMessage());
       return cluster;
     }
   }
 
   private int verifyBackup() throws IOException {
-    ClusterIdentity cluster = genesis.readIdentity();
+    ClusterIdentity cluster = loadEpochs(genesis.readIdentity(), /* isRequired= */ true);
     BackupDirectory backup = uncertifiedOptions.openBackup(cluster, recordFile);
     BackupReport report = new BackupReport(output, objects.listObjects(cluster));
     try {

@@ -118,6 +118,21 @@ class ClusterQueriesTest {
   }
 
   @Test
+  void clientNamesAreFetchedAgainAfterAnIncreaseOfF() throws IOException {
+    EpochChainCache cache = new EpochChainCache(cluster.getIdentity(), queries);
+    Deadline deadline = new Deadline(20_000);
+    authority.resetDomain(6, /* removed= */ true, 1);
+    int clientId = authority.enrolClient("shop");
+    cache.fetchChain(queries.fetchState(deadline), deadline);
+    authority.resetDomain(6, /* removed= */ false, 2);
+
+    EpochChain chain = cache.fetchChain(queries.fetchState(deadline), deadline);
+
+    assertThat(chain.getClientNames().getCertificate().getStatement().getEpoch()).isEqualTo(2);
+    assertThat(chain.findClientName(clientId)).hasValue("shop");
+  }
+
+  @Test
   void clientNamesAreFetchedOncePerEnrolmentAndNeverReplacedByOlderOnes() throws IOException {
     EpochChainCache cache = new EpochChainCache(cluster.getIdentity(), queries);
     Deadline deadline = new Deadline(20_000);

@@ -121,15 +121,18 @@ public final class EpochChain {
     return new EpochChain(cluster, changes, deltas, rosters, names);
   }
 
+  /** Returns the default instance if the certificate of the names {@link #isForgeable}. */
   public CertifiedNames getClientNames() {
-    return clientNames;
+    return isForgeable(clientNames.getCertificate().getStatement())
+        ? CertifiedNames.getDefaultInstance()
+        : clientNames;
   }
 
   /** It is empty if the client was enrolled after the certificate of {@link #getClientNames}. */
   public Optional<String> findClientName(int clientId) {
     return Stream.concat(
             cluster.getGenesis().getClientsList().stream(),
-            clientNames.getNames().getClientsList().stream())
+            getClientNames().getNames().getClientsList().stream())
         .filter(client -> client.getId() == clientId)
         .map(Client::getName)
         .findFirst();

@@ -21,23 +21,36 @@ import org.jspecify.annotations.Nullable;
  *
  * @param allowsUncertified whether to read a state whose root only an {@link UncertifiedState}
  *     gives
+ * @param allowsOldCertificates whether to read a proof from before an increase of f in the known
+ *     epochs of {@code cluster}
  * @param lostObjects the objects without files whose loss the operator has accepted
  */
 public record BackupDirectory(
     ClusterIdentity cluster,
     Path directory,
     boolean allowsUncertified,
+    boolean allowsOldCertificates,
     List<Integer> lostObjects,
     ProofDecoder decoder) {
   /** The cluster state and the epochs each arrived in one message. */
   private static final long MAX_PROOF_BYTES = 2L * Channel.CLIENT.getMaxMessageBytes();
 
   public BackupDirectory(ClusterIdentity cluster, Path directory) {
-    this(cluster, directory, /* allowsUncertified= */ false);
+    this(cluster, directory, /* allowsUncertified= */ false, /* allowsOldCertificates= */ false);
   }
 
-  public BackupDirectory(ClusterIdentity cluster, Path directory, boolean allowsUncertified) {
-    this(cluster, directory, allowsUncertified, List.of(), new ProofDecoder(cluster));
+  public BackupDirectory(
+      ClusterIdentity cluster,
+      Path directory,
+      boolean allowsUncertified,
+      boolean allowsOldCertificates) {
+    this(
+        cluster,
+        directory,
+        allowsUncertified,
+        allowsOldCertificates,
+        List.of(),
+        new ProofDecoder(cluster));
   }
 
   /** Returns this backup without {@code objects}, none of which may have a proof file. */
@@ -58,7 +71,12 @@ public record BackupDirectory(
       throw new IllegalArgumentException("--lost-object names every object");
     }
     return new BackupDirectory(
-        cluster, directory, allowsUncertified, List.copyOf(objects), decoder);
+        cluster,
+        directory,
+        allowsUncertified,
+        allowsOldCertificates,
+        List.copyOf(objects),
+        decoder);
   }
 
   /** Lists the objects that are not in {@code lostObjects}. */
@@ -139,7 +157,16 @@ public record BackupDirectory(
   private CertifiedSnapshot readSnapshot(int object) throws IOException {
     Path proofFile = getProofFile(object);
     try {
-      return decoder.decodeProof(ByteString.copyFrom(readBoundedFile(proofFile, object)));
+      CertifiedSnapshot snapshot =
+          decoder.decodeProof(ByteString.copyFrom(readBoundedFile(proofFile, object)));
+      if (!allowsOldCertificates && cluster.getKnownChain().isForgeable(snapshot.getStatement())) {
+        long epoch = snapshot.getStatement().getEpoch();
+        throw new InvalidFileException(
+            proofFile,
+            "has a certificate of epoch %d, which hostile domains can forge because f has since risen to %d; if the backup has been in trusted storage since then, --allow-old-certificates accepts it"
+                .formatted(epoch, cluster.getKnownChain().getMaxFaultySince(epoch)));
+      }
+      return snapshot;
     } catch (InvalidMessageException e) {
       throw new InvalidFileException(
           proofFile, "is damaged or of another cluster: " + e.getMessage());

@@ -11,9 +11,11 @@ import java.util.List;
 
 /** Verifies the proof files of one backup, and the deltas that they have in common only once. */
 public final class ProofDecoder {
+  private final EpochChain knownChain;
   private EpochChain previousChain;
 
   ProofDecoder(ClusterIdentity cluster) {
+    knownChain = cluster.getKnownChain();
     previousChain = new EpochChain(cluster);
   }
 
@@ -30,6 +32,7 @@ public final class ProofDecoder {
             .getPrefix(commonCount)
             .applyDeltas(proof.getEpochDeltasList())
             .extendChain(proof.getEpochsList());
+    knownChain.verifyCommonPrefix(previousChain);
     CertifiedSnapshot snapshot = CertifiedSnapshot.verifyState(previousChain, proof);
     if (!snapshot.proof().toByteString().equals(bytes)) {
       throw new InvalidMessageException("the encoding is not canonical");

@@ -9,12 +9,7 @@ import io.cordon.fixtures.ScriptedAuthority;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.EpochChain;
 import io.cordon.protocol.InvalidMessageException;
-import io.cordon.protocol.MessageDigests;
-import io.cordon.protocol.crypto.Digests;
-import io.cordon.protocol.crypto.Purpose;
-import io.cordon.protocol.proto.Attestation;
 import io.cordon.protocol.proto.CertifiedState;
-import io.cordon.protocol.proto.CommitCertificate;
 import io.cordon.protocol.proto.StateProof;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -58,22 +53,10 @@ class ProofDecoderTest {
             .setMembership(chain.getRoster().getMembership())
             .build()
             .toByteString();
-    CommitCertificate.Builder certificate = state.getCertificate().toBuilder();
-    certificate
-        .getStatementBuilder()
-        .getSummaryBuilder()
-        .setStateDigest(Digests.computeDigest(Purpose.CLUSTER_STATE, clusterState));
-    ByteString digest = MessageDigests.hashStatement(certificate.getStatement());
-    for (Attestation.Builder attestation : certificate.getAttestationsBuilderList()) {
-      attestation.setSignature(
-          cluster
-              .createHostSigner(attestation.getHost())
-              .signDigest(Purpose.COMMIT_STATEMENT, digest));
-    }
     return CertifiedSnapshot.verifyProof(
             chain,
             StateProof.newBuilder()
-                .setCertificate(certificate)
+                .setCertificate(authority.certifyClusterState(clusterState, epochCount))
                 .setClusterState(clusterState)
                 .build())
         .proof();

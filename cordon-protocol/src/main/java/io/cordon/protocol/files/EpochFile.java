@@ -75,9 +75,11 @@ public final class EpochFile {
     }
     boolean hasNewEpochs = chain.getChanges().size() > stored.getDeltasCount();
     // No client is ever removed or renamed, so the longer list is the newer one.
-    boolean hasNewNames =
-        chain.getClientNames().getNames().getClientsCount()
-            > stored.getClientNames().getNames().getClientsCount();
+    int storedNameCount =
+        chain.isForgeable(stored.getClientNames().getCertificate().getStatement())
+            ? 0
+            : stored.getClientNames().getNames().getClientsCount();
+    boolean hasNewNames = chain.getClientNames().getNames().getClientsCount() > storedNameCount;
     if (!hasNewEpochs && !hasNewNames) {
       return false;
     }

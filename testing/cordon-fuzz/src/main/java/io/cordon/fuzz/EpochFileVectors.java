@@ -38,24 +38,12 @@ final class EpochFileVectors {
         samples
             .appendEpoch(storedEpochs, next -> next.getDomainsBuilder(0).getExclusionBuilder())
             .getLast());
-    ClientNames names =
-        ClientNames.newBuilder()
-            .addClients(Client.newBuilder().setId(1_000).setName("enrolled"))
-            .build();
     identity =
         samples
             .keys
             .getIdentity()
             .withKnownEpochs(storedEpochs)
-            .withClientNames(
-                CertifiedNames.newBuilder()
-                    .setNames(names)
-                    .setCertificate(
-                        samples.certifySummary(
-                            new Roster(storedEpochs.getLast().getMembership()),
-                            StateSummary.newBuilder()
-                                .setClientNamesDigest(EnrolledClients.hashNames(names))))
-                    .build());
+            .withClientNames(certifyNames(samples, storedEpochs));
     addValid("version 2 receipt in epoch 0", createVersion2Receipt(List.of()));
     addValid("version 2 receipt in epoch 2", createVersion2Receipt(twoEpochs));
     addValid("version 2 receipt under the certificate that starts its epoch", starting);
@@ -79,6 +67,21 @@ final class EpochFileVectors {
         "R2",
         "of epoch 1",
         createVersion2Receipt(samples.appendEpoch(List.of(), _ -> {})));
+  }
+
+  /** Returns the name of client 1000, certified in the last of {@code epochs}. */
+  static CertifiedNames certifyNames(SampleRecords samples, List<EpochChange> epochs) {
+    ClientNames names =
+        ClientNames.newBuilder()
+            .addClients(Client.newBuilder().setId(1_000).setName("enrolled"))
+            .build();
+    return CertifiedNames.newBuilder()
+        .setNames(names)
+        .setCertificate(
+            samples.certifySummary(
+                new Roster(epochs.getLast().getMembership()),
+                StateSummary.newBuilder().setClientNamesDigest(EnrolledClients.hashNames(names))))
+        .build();
   }
 
   private VerifiableRecord.Builder createVersion2Receipt(List<EpochChange> epochs) {

@@ -1,6 +1,7 @@
 package io.cordon.fuzz;
 
 import io.cordon.protocol.ClusterIdentity;
+import io.cordon.protocol.EpochChain;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.crypto.MerkleTree;
@@ -21,6 +22,10 @@ final class GrowthVectors {
 
   final List<RecordVectors.Vector> vectors = new ArrayList<>();
   final ClusterIdentity identity;
+
+  /** Ends with epoch 1, and has client names of that epoch. */
+  final EpochChain earlierChain;
+
   private final SampleRecords samples;
 
   GrowthVectors(SampleRecords samples) throws InvalidMessageException {
@@ -33,6 +38,11 @@ final class GrowthVectors {
             .getIdentity()
             .withKnownEpochs(
                 samples.appendEpoch(epochs, next -> next.getDomainsBuilder(6).clearRemoved()));
+    earlierChain =
+        identity
+            .getKnownChain()
+            .getPrefix(1)
+            .withClientNames(EpochFileVectors.certifyNames(samples, epochs));
     for (int version : List.of(1, 2)) {
       addVector(
           "forgeable receipt of version " + version,

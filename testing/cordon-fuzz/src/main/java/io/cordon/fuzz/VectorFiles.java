@@ -17,10 +17,9 @@ final class VectorFiles {
     RecordVectors records = new RecordVectors();
     GrowthVectors growth = new GrowthVectors(records.samples);
     writeDirectory(directory, records.epochFile.identity, records.vectors);
-    writeDirectory(
-        Files.createDirectories(directory.resolve(GrowthVectors.DIRECTORY_NAME)),
-        growth.identity,
-        growth.vectors);
+    Path grownDirectory = Files.createDirectories(directory.resolve(GrowthVectors.DIRECTORY_NAME));
+    writeDirectory(grownDirectory, growth.identity, growth.vectors);
+    EpochFile.mergeEpochs(growth.earlierChain, grownDirectory.resolve(GenesisFile.FILE_NAME));
   }
 
   private static void writeDirectory(
