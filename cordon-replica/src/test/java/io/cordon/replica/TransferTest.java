@@ -23,8 +23,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TransferTest {
   private static final int CANDIDATE = 8;
@@ -72,6 +75,33 @@ class TransferTest {
     harness.getHost(4).crash();
     harness.waitForJoin(CANDIDATE, 600);
     assertThat(harness.getMetric(CANDIDATE, "replica_rejected_items")).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 8, 10, 16, 25})
+  void aDownloadOverASlowLinkTakesAtMostTwiceTheTransmissionTime(int rateMbit) {
+    harness.runLoad(0, 1_500);
+    long bytesPerMs = 125L * rateMbit;
+    limitCandidateLink(bytesPerMs);
+    harness.group.addCandidate(CANDIDATE);
+    harness.waitForJoin(CANDIDATE, 2 * INITIAL_STATE.getByteCount() / bytesPerMs);
+  }
+
+  @Test
+  void aSourceThatReturnsAfterAnOutageTakesOverTheChunksOfSilentOnes() {
+    harness = createHarness(createState(1_000), host -> host < 5);
+    harness.runLoad(0, 1_500);
+    long outageEndMs = harness.getTimeMs() + 20_000;
+    harness
+        .cluster
+        .getNetwork()
+        .addFilter(
+            (from, to, channel, _) ->
+                from != CANDIDATE
+                    || channel != Channel.TRANSFER
+                    || (to == 2 && harness.getTimeMs() >= outageEndMs));
+    harness.group.addCandidate(CANDIDATE);
+    harness.waitForJoin(CANDIDATE, 24_000);
   }
 
   @Test
@@ -302,6 +332,29 @@ class TransferTest {
     assertThat(replies).containsExactly(ChunkReply.newBuilder().setRequest(request).build());
   }
 
+  /** Delivers the candidate's transfer messages through one queue of {@code bytesPerMs}. */
+  private void limitCandidateLink(long bytesPerMs) {
+    AtomicLong lastArrivalMs = new AtomicLong();
+    harness
+        .cluster
+        .getNetwork()
+        .addFilter(
+            (from, to, channel, frame) -> {
+              if (to != CANDIDATE || channel != Channel.TRANSFER) {
+                return true;
+              }
+              long nowMs = harness.getTimeMs();
+              lastArrivalMs.set(Math.max(nowMs, lastArrivalMs.get()) + frame.size() / bytesPerMs);
+              harness
+                  .getHost(to)
+                  .getEnvironment()
+                  .schedule(
+                      lastArrivalMs.get() - nowMs,
+                      () -> harness.getReplicas(to).onMessage(from, channel, frame));
+              return false;
+            });
+  }
+
   private void corruptChunksOf(int source) {
     harness
         .cluster
@@ -326,20 +379,27 @@ class TransferTest {
   }
 
   static ReplicaHarness createHarness(IntPredicate hasInitialState) {
+    return createHarness(INITIAL_STATE, hasInitialState);
+  }
+
+  private static ReplicaHarness createHarness(ObjectState state, IntPredicate hasInitialState) {
     return new ReplicaHarness(
         ReplicaHarness.createBuilder(5)
             .customizeGenesis(
-                genesis ->
-                    genesis.getObjectsBuilder(0).setInitialStateRoot(INITIAL_STATE.getRoot())),
-        host -> _ -> Optional.of(INITIAL_STATE).filter(_ -> hasInitialState.test(host)),
+                genesis -> genesis.getObjectsBuilder(0).setInitialStateRoot(state.getRoot())),
+        host -> _ -> Optional.of(state).filter(_ -> hasInitialState.test(host)),
         1);
   }
 
   /** Returns a state of about 20 chunks. */
   private static ObjectState createInitialState() {
+    return createState(10_000);
+  }
+
+  private static ObjectState createState(int entryCount) {
     StateBuilder builder = new StateBuilder();
     byte[] value = new byte[1_000];
-    for (int key = 0; key < 10_000; key++) {
+    for (int key = 0; key < entryCount; key++) {
       builder.put(Digests.encodeLong(key).toByteArray(), value);
     }
     return builder.buildState();

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches the chunks of one checkpoint from all sources at once, and stores them as they arrive.
@@ -39,7 +40,11 @@ final class StateDownload {
   private static final int TOTAL_WINDOW = 8;
 
   private static final long MIN_HEDGE_DELAY_MS = 50;
-  private static final long REQUEST_TIMEOUT_MS = 1_000;
+  private static final long MIN_REQUEST_TIMEOUT_MS = 1_000;
+
+  /** {@link #TOTAL_WINDOW} chunks take half of this at {@link #MIN_CHUNKS_PER_PERIOD}. */
+  private static final long MAX_REQUEST_TIMEOUT_MS = 8_000;
+
   private static final long REFUSAL_BACKOFF_MS = 20;
   private static final long NEVER_MS = Long.MIN_VALUE / 2;
   private static final int PROGRESS_PERIOD_TICKS = (int) (2_000 / ReplicaContext.TICK_MS);
@@ -51,6 +56,10 @@ final class StateDownload {
   private static final class Source {
     final int host;
     final Map<Integer, Long> requestTimesMs = new HashMap<>();
+
+    /** When each request that has timed out was sent. Its reply may still be queued. */
+    final Map<Integer, Long> expiredRequestTimesMs = new HashMap<>();
+
     int window = 1;
     int verifyingCount;
     int refusalCount;
@@ -68,6 +77,29 @@ final class StateDownload {
 
     Source(int host) {
       this.host = host;
+    }
+
+    /** A timeout below the latency would send requests faster than the link carries replies. */
+    void expireRequests(long nowMs) {
+      long timeoutMs =
+          Math.clamp(MAX_WINDOW * latencyMs, MIN_REQUEST_TIMEOUT_MS, MAX_REQUEST_TIMEOUT_MS);
+      for (Map.Entry<Integer, Long> request : new HashMap<>(requestTimesMs).entrySet()) {
+        if (nowMs - request.getValue() > timeoutMs) {
+          requestTimesMs.remove(request.getKey());
+          expiredRequestTimesMs.put(request.getKey(), request.getValue());
+          window = 1;
+          failing = true;
+        }
+      }
+    }
+
+    /**
+     * Returns when chunk {@code index} was last requested, or null if no reply is expected. An
+     * earlier request may be lost, so it would overstate the latency.
+     */
+    @Nullable Long removeRequest(int index) {
+      Long expiredTimeMs = expiredRequestTimesMs.remove(index);
+      return requestTimesMs.remove(index) instanceof Long timeMs ? timeMs : expiredTimeMs;
     }
   }
 
@@ -126,7 +158,7 @@ final class StateDownload {
       return;
     }
     int requestedIndex = reply.getRequest().getIndex();
-    Long requestedAtMs = source.requestTimesMs.remove(requestedIndex);
+    Long requestedAtMs = source.removeRequest(requestedIndex);
     if (reply.getChunk().isEmpty()) {
       source.window = 1;
       source.failing = true;
@@ -143,7 +175,8 @@ final class StateDownload {
       return;
     }
     if (requestedAtMs != null) {
-      source.latencyMs = context.getNowMs() - requestedAtMs;
+      // The limit keeps the hedge delay within MAX_REQUEST_TIMEOUT_MS.
+      source.latencyMs = Math.min(context.getNowMs() - requestedAtMs, MAX_REQUEST_TIMEOUT_MS / 2);
       source.failing = false;
     }
     if (!assembler.hasChunk(index) && source.verifyingCount < 2 * MAX_WINDOW) {
@@ -167,10 +200,7 @@ final class StateDownload {
     List<Source> orderedSources = new ArrayList<>(sources.values());
     orderedSources.sort(Comparator.comparingLong(source -> source.requestedAtMs));
     for (Source source : orderedSources) {
-      if (source.requestTimesMs.values().removeIf(time -> nowMs - time > REQUEST_TIMEOUT_MS)) {
-        source.window = 1;
-        source.failing = true;
-      }
+      source.expireRequests(nowMs);
       requestChunks(source);
       if (!stopped && !source.corrupt && nowMs - source.pinnedAtMs >= PIN_INTERVAL_MS) {
         sendRequest(source, ChunkRequest.newBuilder().setPinOnly(true));
