@@ -20,6 +20,9 @@ final class MemoryPolicy {
           .thenComparing(MemoryPolicy::isStale)
           .thenComparing(copy -> !copy.loader.isStarted());
 
+  /** A resignation reaches the other members in about the time of a request. */
+  private static final long RESIGNATION_INTERVAL_MS = 1_000;
+
   private MemoryPolicy() {}
 
   /**
@@ -48,13 +51,14 @@ final class MemoryPolicy {
   }
 
   /** Returns the candidate or member that must resign so that an only source fits, or null. */
-  static @Nullable Replica selectYieldingCopy(List<Replica> copies, long limitBytes) {
-    if (!(selectSource(copies, limitBytes) instanceof Replica source)
+  static @Nullable Replica selectYieldingCopy(
+      List<Replica> copies, long limitBytes, long logTimeMs) {
+    if (!(selectSource(copies, limitBytes, logTimeMs) instanceof Replica source)
         || fitsBeside(source, streamCompetitors(source, copies), limitBytes)) {
       return null;
     }
     return streamCompetitors(source, copies)
-        .filter(MemoryPolicy::canYield)
+        .filter(copy -> canYield(copy, source, logTimeMs))
         .max(
             Comparator.<Replica, Boolean>comparing(copy -> copy.role.isCandidate())
                 .thenComparingLong(MemoryPolicy::getMemoryBytes))
@@ -92,7 +96,7 @@ final class MemoryPolicy {
    * copies of unknown role, and the first of them may exceed the limit.
    */
   static List<Replica> selectEvictedCopies(
-      List<Replica> copies, long limitBytes, List<Replica> requestedCopies) {
+      List<Replica> copies, long limitBytes, long logTimeMs, List<Replica> requestedCopies) {
     List<Replica> optional = new ArrayList<>();
     long usedBytes = 0;
     for (Replica copy : copies) {
@@ -102,7 +106,7 @@ final class MemoryPolicy {
         usedBytes += getMemoryBytes(copy);
       }
     }
-    Replica source = selectSource(copies, limitBytes);
+    Replica source = selectSource(copies, limitBytes, logTimeMs);
     optional.sort(
         Comparator.<Replica, Boolean>comparing(copy -> !copy.equals(source))
             .thenComparing(requestedCopies.reversed()::indexOf, Comparator.reverseOrder())
@@ -122,14 +126,16 @@ final class MemoryPolicy {
   }
 
   /** Returns the first only source that fits beside the copies that cannot resign, or null. */
-  private static @Nullable Replica selectSource(List<Replica> copies, long limitBytes) {
+  private static @Nullable Replica selectSource(
+      List<Replica> copies, long limitBytes, long logTimeMs) {
     return copies.stream()
         .filter(copy -> isOnlySource(copy, copies))
         .filter(
             copy ->
                 fitsBeside(
                     copy,
-                    streamCompetitors(copy, copies).filter(other -> !canYield(other)),
+                    streamCompetitors(copy, copies)
+                        .filter(other -> !canYield(other, copy, logTimeMs)),
                     limitBytes))
         .min(LOAD_ORDER)
         .orElse(null);
@@ -152,11 +158,27 @@ final class MemoryPolicy {
   }
 
   /** Returns whether a resignation frees the copy's memory, and makes no further only source. */
-  private static boolean canYield(Replica copy) {
+  private static boolean canYield(Replica copy, Replica source, long logTimeMs) {
     View view = copy.role.getGroup().getView();
     return copy.role.isMember()
-        ? view.getMembersCount() > Views.getQuorum(view) && canUnload(copy)
+        ? view.getMembersCount() > Views.getQuorum(view)
+            && canUnload(copy)
+            && logTimeMs >= computeResignationTimeMs(copy, source)
         : copy.role.isSpare() || isUnfinished(copy) || Views.hasQuorum(view);
+  }
+
+  /**
+   * Several hosts can need memory after one view change, and together they would end the quorum. So
+   * a member waits one interval for each later member of its view.
+   */
+  private static long computeResignationTimeMs(Replica member, Replica source) {
+    View view = member.role.getGroup().getView();
+    long laterCount =
+        view.getMembersList().reversed().stream()
+            .takeWhile(other -> other.getReplicaId() != member.role.getReplicaId())
+            .count();
+    return Math.max(view.getStartTimeMs(), source.role.getGroup().getView().getStartTimeMs())
+        + laterCount * RESIGNATION_INTERVAL_MS;
   }
 
   private static boolean isActive(Replica copy) {

@@ -169,9 +169,10 @@ final class ReplicaSet {
   /** Loads, unloads and resigns copies as {@link MemoryPolicy} says. */
   private void balanceMemory() {
     long limitBytes = context.environment.getStateMemoryBytes();
+    long logTimeMs = context.clusterState.getLogTimeMs();
     Replica excess = MemoryPolicy.selectExcessCandidate(listCopies(), limitBytes);
     if (excess == null) {
-      excess = MemoryPolicy.selectYieldingCopy(listCopies(), limitBytes);
+      excess = MemoryPolicy.selectYieldingCopy(listCopies(), limitBytes, logTimeMs);
     }
     if (excess != null) {
       String reason = "the host's states exceed " + limitBytes + " bytes of memory";
@@ -189,7 +190,7 @@ final class ReplicaSet {
     }
     List<Replica> copies = listCopies();
     List<Replica> evictedCopies =
-        MemoryPolicy.selectEvictedCopies(copies, limitBytes, loadRequests.listCopies());
+        MemoryPolicy.selectEvictedCopies(copies, limitBytes, logTimeMs, loadRequests.listCopies());
     for (Replica copy : copies) {
       if (!evictedCopies.contains(copy)) {
         loadState(copy);

@@ -104,6 +104,26 @@ class HostResourceTest {
     assertThat(listLoadedObjects(4)).as("states in memory").hasSizeLessThanOrEqualTo(2);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 1", "3, 4"})
+  void membersThatYieldToOnlySourcesKeepTheirGroupsQuorum(int firstHost, int secondHost) {
+    harness.cluster.runForMs(10_000);
+    // Object 1 has no member to spare, so both hosts can only yield a member of object 0.
+    ScriptedGroup shortGroup = harness.log.groups.get(1);
+    shortGroup.removeReplica(shortGroup.findMember(2).getReplicaId());
+    ScriptedGroup lostGroup = harness.log.groups.getLast();
+    for (int host : List.of(firstHost, secondHost)) {
+      setMemory(host, 2 * COPY_BYTES);
+      lostGroup.removeReplica(lostGroup.findMember(host).getReplicaId());
+    }
+
+    harness.cluster.runForMs(10_000);
+
+    assertThat(harness.group.getView().getMembersCount()).isEqualTo(4);
+    assertThat(List.of(listLoadedObjects(firstHost), listLoadedObjects(secondHost)))
+        .containsExactlyInAnyOrder(List.of(0, 1), List.of(1, 2));
+  }
+
   @Test
   void anOnlySourceStaysOnDiskUntilAnotherGroupCanLoseItsMember() {
     harness.waitUntil(() -> harness.getMetric(4, "replica_snapshots") == OBJECT_COUNT, 10_000);

@@ -119,7 +119,9 @@ final class ScriptedGroup {
   void removeReplica(long replicaId) {
     candidates.removeIf(candidate -> candidate.getReplicaId() == replicaId);
     if (Views.findByReplicaId(view.getMembersList(), replicaId) instanceof Member member) {
-      view.removeMembers(view.getMembersList().indexOf(member)).setNumber(view.getNumber() + 1);
+      view.removeMembers(view.getMembersList().indexOf(member))
+          .setNumber(view.getNumber() + 1)
+          .setStartTimeMs(logTimeMs);
       formerMembers.add(member);
     }
   }
@@ -196,7 +198,7 @@ final class ScriptedGroup {
       candidates.remove(candidate);
       joins.add(join);
       view.addMembers(candidate.toBuilder().setJoinHeight(entries.size()));
-      view.setNumber(view.getNumber() + 1);
+      view.setNumber(view.getNumber() + 1).setStartTimeMs(logTimeMs);
     }
   }
 
