@@ -105,8 +105,11 @@ final class EndorsedBatches {
       lastCertifiedMs = context.getNowMs();
       lastProgressMs = lastCertifiedMs;
     }
-    if (!Views.hasQuorum(group.getView())
-        || (lastHeight > certifiedHeight && context.getNowMs() - lastCertifiedMs > overdueMs)) {
+    if (!Views.hasQuorum(group.getView())) {
+      recipients.addAll(group.getCandidatesList());
+      // The last copy can be a former member's, and behind the checkpoint that candidates fetch.
+      recipients.addAll(group.getFormerMembersList());
+    } else if (lastHeight > certifiedHeight && context.getNowMs() - lastCertifiedMs > overdueMs) {
       recipients.addAll(group.getCandidatesList());
     } else if (context.getNowMs() - lastProgressMs > overdueMs
         && group.getReportedHeightsCount() == recipients.size()) {

@@ -155,7 +155,6 @@ public final class HistoryFetcher {
   /** The last holder can lack any unsettled entry, if it was down or has lost its feed. */
   private void queryValidator(OrderLog.Gap gap) {
     if (getStalledMs() > STALLED_REQUEST_INTERVAL_MS
-        && (role.isMember() || role.isCandidate())
         && !Views.hasQuorum(role.getGroup().getView())
         && gap.lastHeight() > role.getGroup().getSettledHeight()
         && context.clusterState.getStanding().getProtocolVersion() >= Limits.PROTOCOL_VERSION_3) {
