@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.cordon.execution.ExecutedBatch;
 import io.cordon.execution.ObjectState;
 import io.cordon.protocol.MessageDigests;
+import io.cordon.protocol.Views;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.Batch;
@@ -282,19 +283,26 @@ final class Replica implements ExecutionPipeline.Listener {
 
   /**
    * Returns whether the copy must be opened again from its snapshot: after a checkpoint is voided,
-   * the latest one can be a version that the copy has dropped from memory.
+   * the latest one can be a version that the copy has dropped from memory. So can the one that
+   * candidates download, which stops advancing when the group loses its quorum.
    */
   boolean needsReplay() {
     if (order.isReplayRequired() || checkpoints.hasDroppedListedState()) {
       return true;
     }
-    Checkpoint latest = role.getLatestCheckpoint();
-    long snapshotHeight = Math.max(base.getHeight(), snapshots.getCommittedHeight());
+    Group group = role.getGroup();
     return role.hasGroup()
-        && execution.hasState()
-        && latest.getHeight() >= snapshotHeight
-        && checkpoints.findState(latest.getHeight()) == null
-        && checkpoints.isAgreed(latest);
+        && (hasDroppedState(role.getLatestCheckpoint())
+            || (!Views.hasQuorum(group.getView())
+                && hasDroppedState(Views.getLastUndisputed(group))));
+  }
+
+  /** Returns whether only a replay from the snapshot yields the state at {@code checkpoint}. */
+  private boolean hasDroppedState(Checkpoint checkpoint) {
+    return execution.hasState()
+        && checkpoint.getHeight() >= Math.max(base.getHeight(), snapshots.getCommittedHeight())
+        && checkpoints.findState(checkpoint.getHeight()) == null
+        && checkpoints.isAgreed(checkpoint);
   }
 
   boolean isHostInPurgatory() {
