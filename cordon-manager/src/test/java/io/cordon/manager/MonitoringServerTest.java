@@ -84,6 +84,7 @@ class MonitoringServerTest {
               /* maxCommitAgeMs= */ 2_000,
               0,
               List.of(),
+              /* inGracePeriod= */ false,
               new RequestSummary(10_000, 0, 0, Map.of(), new DurationHistogram()),
               List.of(),
               List.of());

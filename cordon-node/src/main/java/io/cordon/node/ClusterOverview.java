@@ -12,6 +12,7 @@ import java.util.List;
  *
  * @param groups indexed by object; empty until the first commit arrives
  * @param missingDomains those that take no part in the log, as the domain's validator sees it
+ * @param inGracePeriod hosts that have not started may not be reported as down yet
  * @param events the latest since the host started, newest first
  * @param recoveries the latest since the host started, newest first
  */
@@ -24,6 +25,7 @@ public record ClusterOverview(
     long maxCommitAgeMs,
     long activeTimeMs,
     List<Integer> missingDomains,
+    boolean inGracePeriod,
     RequestSummary requests,
     List<Event> events,
     List<Recovery> recoveries) {

@@ -254,6 +254,7 @@ public final class Node implements EventHandler {
         stallMonitor.getMaxCommitAgeMs(),
         clusterState.getActiveTimeMs(),
         stallMonitor.listMissingDomains(),
+        stallMonitor.isInGracePeriod(),
         replicas.createRequestSummary(),
         timeline.listEvents(),
         timeline.listRecoveries());

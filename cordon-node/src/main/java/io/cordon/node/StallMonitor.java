@@ -18,12 +18,14 @@ final class StallMonitor {
   private List<Integer> missingDomains = List.of();
   private long lastPageMs;
   private int stalledCheckCount;
+  private long lastStallMs;
 
   StallMonitor(HostContext context, LongSupplier commitAgeMs, EventTimeline timeline) {
     this.context = context;
     this.commitAgeMs = commitAgeMs;
     this.timeline = timeline;
     lastPageMs = context.environment().getMonotonicTimeMs();
+    lastStallMs = lastPageMs;
   }
 
   void start() {
@@ -46,6 +48,15 @@ final class StallMonitor {
     return commitAgeMs.getAsLong() > getMaxCommitAgeMs();
   }
 
+  /**
+   * Returns whether validators that started with this host or during a stall may still be in their
+   * grace period. A stall is detected only after {@link #getMaxCommitAgeMs}, which adds to it.
+   */
+  boolean isInGracePeriod() {
+    return context.environment().getMonotonicTimeMs() - lastStallMs
+        < context.cluster().getParameters().getGracePeriodMs() + getMaxCommitAgeMs();
+  }
+
   long getMaxCommitAgeMs() {
     long idleRoundMs = context.cluster().getParameters().getIdleRoundIntervalMs();
     return Math.max(Node.MAX_UPDATE_AGE_MS, STALL_IDLE_ROUNDS * idleRoundMs);
@@ -54,6 +65,9 @@ final class StallMonitor {
   /** The first check after a pause of this host can precede the commits that wait in its socket. */
   private void checkProgress() {
     stalledCheckCount = isStalled() ? stalledCheckCount + 1 : 0;
+    if (stalledCheckCount > 0) {
+      lastStallMs = context.environment().getMonotonicTimeMs();
+    }
     if (stalledCheckCount == 2) {
       timeline.onStall(listMissingDomains());
     }

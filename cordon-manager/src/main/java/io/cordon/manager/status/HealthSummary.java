@@ -19,6 +19,7 @@ final class HealthSummary {
   private enum Severity {
     NOT_SERVING("failed", "Not serving. "),
     ATTEMPTS_FAILING("failed", "Attempts fail here, and clients may retry elsewhere. "),
+    STARTING("degraded", "Starting. "),
     DEGRADED("degraded", "Serving. "),
     HEALTHY("healthy", "Serving. ");
 
@@ -111,6 +112,14 @@ final class HealthSummary {
     if (failedCount > 0) {
       addFinding(
           Severity.NOT_SERVING, "Objects without a quorum, which refuse requests: " + failedCount);
+    }
+    // The only host of a domain is its validator, whose absence shows without a report.
+    if (overview.inGracePeriod()
+        && model.roster.getActiveDomains().stream()
+            .anyMatch(domain -> model.roster.getActiveHosts(domain).size() > 1)) {
+      addFinding(
+          Severity.STARTING,
+          "Hosts that have not started count as reachable until the grace period ends. cordon status asks each host.");
     }
     long degradedCount = model.countObjects("degraded");
     if (degradedCount > 0) {

@@ -18,6 +18,8 @@ import org.junit.jupiter.api.Test;
 /** Seven domains, and one group in the first five. */
 class HealthSummaryTest {
   private final Standing.Builder standing = Standing.newBuilder();
+  private int hostsPerDomain = 1;
+  private boolean inGracePeriod;
 
   @Test
   void unreachableMembersDoNotCountTowardAQuorum() {
@@ -44,12 +46,23 @@ class HealthSummaryTest {
     assertThat(renderPage(List.of(), 0)).contains(">Not serving. ");
   }
 
+  @Test
+  void hostsThatMayNotHaveStartedAreNotReportedAsServing() {
+    inGracePeriod = true;
+    assertThat(renderPage(List.of(), 0)).contains(">Serving. ");
+    hostsPerDomain = 2;
+    assertThat(renderPage(List.of(6), 0)).contains(">Starting. ");
+    assertThat(renderPage(List.of(4, 5, 6), 0)).contains(">Not serving. ");
+    inGracePeriod = false;
+    assertThat(renderPage(List.of(), 0)).contains(">Serving. ");
+  }
+
   private String renderPage(List<Integer> missingDomains, int failedCount) {
     View.Builder view = View.newBuilder().setReplicaCount(5);
     IntStream.range(0, 5).forEach(host -> view.addMembersBuilder().setHost(host).setDomain(host));
     ClusterOverview overview =
         new ClusterOverview(
-            TestCluster.newBuilder().setDomains(7, 1).build().getRoster(),
+            TestCluster.newBuilder().setDomains(7, hostsPerDomain).build().getRoster(),
             standing.build(),
             List.of(Group.newBuilder().setView(view).build()),
             HostStatus.getDefaultInstance(),
@@ -57,6 +70,7 @@ class HealthSummaryTest {
             /* maxCommitAgeMs= */ 2_000,
             /* activeTimeMs= */ 1_000,
             missingDomains,
+            inGracePeriod,
             new RequestSummary(10_000, 100, failedCount, Map.of(), new DurationHistogram()),
             List.of(),
             List.of());
