@@ -16,6 +16,7 @@ final class ClockMonitor {
   private long lastLogTimeMs;
   private long lastSampleMs;
   private long offsetMs;
+  private boolean wasAdvancing;
 
   ClockMonitor(Environment environment, LocalClusterState clusterState) {
     this.environment = environment;
@@ -38,8 +39,9 @@ final class ClockMonitor {
   /** Two samples agree only if log time ran at its normal rate, not in a stall or a catch-up. */
   private void measureOffset() {
     long sampleMs = environment.getWallTimeMs() - clusterState.getLogTimeMs();
-    if (clusterState.getLogTimeMs() > lastLogTimeMs
-        && Math.abs(sampleMs - lastSampleMs) < CHECK_INTERVAL_MS / 2) {
+    boolean advancing = clusterState.getLogTimeMs() > lastLogTimeMs;
+    // The first commits after a stall advance log time only to the start of the stall.
+    if (advancing && wasAdvancing && Math.abs(sampleMs - lastSampleMs) < CHECK_INTERVAL_MS / 2) {
       if (isExcessive(sampleMs) && !isExcessive(offsetMs)) {
         LOG.atWarn().addKeyValue("offset_ms", sampleMs).log("the wall clock differs from log time");
       } else if (!isExcessive(sampleMs) && isExcessive(offsetMs)) {
@@ -49,6 +51,7 @@ final class ClockMonitor {
     }
     lastLogTimeMs = clusterState.getLogTimeMs();
     lastSampleMs = sampleMs;
+    wasAdvancing = advancing;
   }
 
   private static boolean isExcessive(long offsetMs) {
