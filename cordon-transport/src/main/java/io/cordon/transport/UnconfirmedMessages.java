@@ -54,9 +54,10 @@ final class UnconfirmedMessages {
     discardMessages();
   }
 
+  /** The retention continues, because the link's second connection can be half-open too. */
   List<Message> takeMessages() {
     List<Message> taken = List.copyOf(messages);
-    discardMessages();
+    messages.clear();
     return taken;
   }
 
