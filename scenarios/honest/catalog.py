@@ -256,7 +256,7 @@ SCENARIOS = {
         rate=50,
         seconds=55,
         options=ONE_CPU_OPTIONS,
-        burst=Burst(rate=4_000, start_ms=15_000, end_ms=40_000),
+        burst=Burst(rate=8_000, start_ms=15_000, end_ms=40_000),
         conditions=[
             *UNHARMED,
             partial(c.check_shedding, start_ms=15_000, end_ms=40_000),
