@@ -74,6 +74,11 @@ final class ScriptedHosts implements ClientEnvironment {
   int auditedHeaderCount;
   long deadlineMs;
   long computeDelayMs;
+
+  /** How long a state occupies the link that all replies share. */
+  long stateTransferMs;
+
+  private long linkIdleTimeMs;
   private final RandomGenerator random;
   private long requestCount;
 
@@ -191,8 +196,11 @@ final class ScriptedHosts implements ClientEnvironment {
     }
     if (reply != null) {
       ManagerMessage.Builder answer = reply.message();
+      long nowMs = getMonotonicTimeMs();
+      linkIdleTimeMs =
+          Math.max(linkIdleTimeMs, nowMs) + (message.hasStateQuery() ? stateTransferMs : 0);
       schedule(
-          reply.delayMs(),
+          linkIdleTimeMs - nowMs + reply.delayMs(),
           answer == null
               ? () -> core.onConnectionFailure(host)
               : () ->
