@@ -163,6 +163,7 @@ class StatusPageIT {
             /* maxCommitAgeMs= */ 2_000,
             /* activeTimeMs= */ 1_000,
             missingDomains,
+            /* inGracePeriod= */ false,
             requests,
             List.of(new Event(TIME_MS, EventKind.DOMAIN_EXCLUDED, excludedNames)),
             List.of(new Recovery(TIME_MS, 1250, true, excludedNames, 52)));
