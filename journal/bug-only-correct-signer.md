@@ -15,5 +15,19 @@ groups of 7 always need endorsers from 19 domains on, not from 22.
 **Open: q = f + 1.** Such groups are meant to answer with q members, and without outsiders. If the other n - q are down, only those q have the batch when the receipt
 leaves, and f of them can be hostile. So every fix waits for a further host, and none leaves that path as it is. `writesReadBackAfterTheOnlyCorrectSignerLosesItsDisk` remains an expected failure.
 
+The case has f + 1 faults, since a lost disk is none of a crash, pause, restart or partition. No protocol survives it if q signatures make a receipt: the f hostile signers discard the write, and the lost disk was its only other copy.
+
+**An attempt,** at 460eb209, changed one line: `Endorsements.isRequired` also held for q = f + 1 where f is at least 3, which leaves clusters of up to 9 domains as they are.
+
+| simulator | unchanged | attempt |
+|---|---|---|
+| `writesReadBackAfterTheOnlyCorrectSignerLosesItsDisk` | Fails | Passes |
+| `BlockingMembersTest.feignedGapsInGroupsOfSeven…`, 12 seeds with 13 domains | Passes | Seed 2 fails a request 26.6 s into the attack; the limit is 15 s |
+| Failed requests in those seeds | 50 | 48 |
+| Their median latencies, ms | 165 to 194 | 165 to 198 |
+
+The rest of that class, `AttackTest` and `EndorsementTest` passed. The attempt was not kept. It breaks a limit within the fault bound, for a cause that was not found, to survive a case beyond it.
+It would also show requests to further domains in clusters of 10 to 15 domains, and leave the case open in smaller ones. It was not run on real processes.
+
 **Settled writes.** Endorsers hold no state, and delete a batch once every member has reported it. A settled write thus survives a lost disk only if two of its copies are correct.
 Otherwise every remaining copy is hostile, which no protocol with n copies survives.

@@ -25,3 +25,4 @@ The simulator's operators now confirm the time if the log began over 5 s behind,
 
 Until the correction, the hosts have exactly the inputs of a restart without downtime, after which they must serve. No rule can prevent wrong answers then; `clocksThatResumeFromTheShutdownHideNoDowntimeBeforeTheirCorrection` is an expected failure.
 A correction over 15 minutes after the restart is still ignored. Counting it would let any wrong step stop a cluster that has ever restarted.
+That was tried: without an end to the period, `aStepLongAfterARestartFailsNoRequest` got no receipt. Hosts have the same inputs in that test and after a late correction, so a rule serves in both or in neither.

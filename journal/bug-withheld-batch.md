@@ -9,7 +9,7 @@
 | option | outcome |
 |---|---|
 | 2f + 1 signers for a receipt, so that refusals can rule one out | Not built: 27 executions of each height with 40 domains |
-| f + 1 holders for every batch | Not built: twice the votes and nine further writes without any fault. Only this would also cover a group without a correct member. |
+| f + 1 holders for every batch | Twice the votes and nine further writes without any fault. Tried later, as described below. |
 | Storage votes after a timeout at the proposer | Not built: it cannot tell a missing last vote from a congested log or a blocked group, where further votes only add load |
 | **Storage votes when the log reports a quorum without enough holders** | Chosen |
 
@@ -36,4 +36,8 @@ groups of 7 with one to three hostile members. They include the [further signer]
 Ten real managers with groups of four certified 2,000 of 2,000 requests through two pauses of 2 s and a kill.
 
 **Open.** A group whose n members are all hostile can still do this, even if its spare is correct.
+
+**An attempt,** at 460eb209, required f + 1 holders despite n votes, and sent every batch to endorsers at once where n is at most f. No withheld batch was ordered. But `writesReadBackAfterAGroupWithoutACorrectMemberWithholdsABatch`
+still failed: 11 writes did not read back without a spare, and 12 with one. The members only had to ignore clients, and none was replaced in 45 s.
+Median latency with 22 simulated domains stayed at 164 to 168 ms, but that simulation has no processor cost, and endorsements already saturate 40 real domains on one machine. The attempt was not kept.
 `HostileQuorumTest.writesReadBackAfterAGroupWithoutACorrectMemberWithholdsABatch` is an expected failure.
