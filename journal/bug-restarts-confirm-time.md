@@ -12,5 +12,14 @@ A recent `confirm_time` ends it, because a minority of wrong clocks would otherw
 
 **Cost.** Once log time is unconfirmed, more than f clocks that stay over 5 s ahead keep it so until `confirm_time`. The rules of the log are unchanged.
 
-**Open,** by reading. If each manager in turn is stopped for its clock's correction, no process observes a step, and the downtime stays hidden.
-`ClockFaultTest.clocksThatAreCorrectedWhileEachManagerIsStoppedHideNoDowntime` is an expected failure.
+## Corrections while the manager is stopped
+
+If each manager in turn was stopped for its clock's correction, no process observed a step. A model found this by reading, and four real managers then approved an expired prescription.
+
+**Fix.** The log already has the time of the last restart of more than f domains, in `restart_view`. A process that starts within 15 minutes of it reports a step if its wall clock is over 5 s ahead of
+its `LogClock`, unless operators have confirmed the time since. Committed log time is no reference, because it trails every clock during a catch-up. No format or rule of the log changes; the fix needs protocol version 3.
+
+**Tests.** `ClockFaultTest.clocksThatAreCorrectedWhileEachManagerIsStoppedHideNoDowntime` was an expected failure, and passes unchanged. `rollingRestartsWithClocksAheadServe…` covers both ends of the rule.
+The real managers now refuse, and answer `EXPIRED` after `confirm_time`. With right clocks, the same restarts need no confirmation.
+
+**Cost.** A rolling restart with wrong clocks, that soon after a restart of the cluster or the activation of version 3, stops requests until they are corrected.

@@ -299,6 +299,11 @@ public final class ClusterStateMachine {
     return state.operators.getConfirmedTimeMs();
   }
 
+  /** Returns the log time of the last restart of over f domains, from protocol version 3. */
+  public long getRestartTimeMs() {
+    return state.progress.getRestartView() / Restarts.VIEWS_PER_MS;
+  }
+
   public int getProtocolVersion() {
     return state.operators.getProtocolVersion();
   }

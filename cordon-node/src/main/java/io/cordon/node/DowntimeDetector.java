@@ -21,6 +21,7 @@ import java.util.OptionalLong;
  */
 final class DowntimeDetector {
   private final Environment environment;
+  private final long processStartMs;
 
   /** A running log trails a correct clock by less than this. */
   private final long maxIgnoredStepMs;
@@ -52,6 +53,7 @@ final class DowntimeDetector {
   DowntimeDetector(Environment environment, long suspicionTimeoutMs) {
     maxIgnoredStepMs = Math.max(Limits.CLOCK_WARNING_OFFSET_MS, suspicionTimeoutMs);
     this.environment = environment;
+    processStartMs = environment.getMonotonicTimeMs();
   }
 
   /** Follows the replay of the stored log, which has a commit only after a restart. */
@@ -59,6 +61,21 @@ final class DowntimeDetector {
     if (minOffsetMs != Long.MIN_VALUE) {
       provisionalEndMs = environment.getMonotonicTimeMs() + Limits.MAX_CLOCK_STEP_MS;
     }
+  }
+
+  /**
+   * A correction while the manager was stopped is no step for this process. So if it started soon
+   * after the cluster's restart at {@code restartTimeMs}, a wall clock that is ahead of {@code
+   * clockTimeMs}, the time of the {@link LogClock}, counts as one.
+   */
+  void compareClockAfterRestart(long restartTimeMs, long clockTimeMs) {
+    long monotonicMs = environment.getMonotonicTimeMs();
+    long startDelayMs = clockTimeMs - (monotonicMs - processStartMs) - restartTimeMs;
+    steppedForward |=
+        monotonicMs < provisionalEndMs
+            && startDelayMs > 0
+            && startDelayMs < Limits.MAX_CLOCK_STEP_MS
+            && environment.getWallTimeMs() - clockTimeMs > maxIgnoredStepMs;
   }
 
   void compareClock(long logTimeMs) {

@@ -338,6 +338,9 @@ final class Standby implements LogApplication {
   }
 
   private void detectDowntime(long logTimeMs) {
+    if (stateMachine.getRestartTimeMs() > getConfirmedTimeMs()) {
+      downtime.compareClockAfterRestart(stateMachine.getRestartTimeMs(), log.getClockTimeMs());
+    }
     downtime.compareClock(logTimeMs);
     downtime.observeReports(stateMachine.isDowntimeReported(), getConfirmedTimeMs());
   }

@@ -118,6 +118,11 @@ public final class ConsensusLog {
     return log.getClock().estimateLogTimeMs(getStatus().logTimeMs(), commitAgeMs);
   }
 
+  /** Returns this host's time for blocks, which neither a stall nor a replay delays. */
+  public long getClockTimeMs() {
+    return log.getClock().getTimeMs();
+  }
+
   /** Takes the time of a commit from the feed, on a host that is not a standby. */
   public void observeLogTime(long logTimeMs) {
     log.getClock().observeFeedTime(logTimeMs);

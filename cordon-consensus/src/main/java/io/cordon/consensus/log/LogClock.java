@@ -149,7 +149,7 @@ public final class LogClock {
    * Returns the time without adjusting the clock, or the wall time before the first block or
    * commit.
    */
-  long getTimeMs() {
+  public long getTimeMs() {
     return started
         ? timeMs + environment.getMonotonicTimeMs() - monotonicTimeMs
         : environment.getWallTimeMs();

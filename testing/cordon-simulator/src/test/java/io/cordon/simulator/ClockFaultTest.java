@@ -237,9 +237,6 @@ class ClockFaultTest {
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "A manager that is stopped during its clock's correction does not observe it",
-      messagePattern = "log time error")
   void clocksThatAreCorrectedWhileEachManagerIsStoppedHideNoDowntime() {
     runUnderLoad(
         () -> {
@@ -278,6 +275,33 @@ class ClockFaultTest {
           assertThat(isServing()).isTrue();
           assertThat(getStatus().getNotReadyReason()).isEmpty();
           assertThat(simulation.workload.getFailedCount()).isEqualTo(failedCount);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rollingRestartsWithClocksAheadServeAfterAConfirmedOrOldClusterRestart(boolean isConfirmed) {
+    runUnderLoad(
+        () -> {
+          simulation.workload.stopLoad();
+          restartCluster(3_000);
+          if (isConfirmed) {
+            confirmTime();
+          } else {
+            simulation.cluster.getHosts().forEach(SimulatedHost::pause);
+            simulation.runForMs(Limits.MAX_CLOCK_STEP_MS - 10_000);
+            simulation.cluster.getHosts().forEach(SimulatedHost::resume);
+            simulation.runForMs(10_000);
+          }
+          for (SimulatedHost host : simulation.cluster.getHosts()) {
+            host.crash();
+            host.setClockSkewMs(HOUR_MS / 6);
+            host.restart();
+            simulation.runForMs(5_000);
+          }
+          simulation.workload.startLoad(10);
+          assertThat(isServing()).isTrue();
+          assertThat(getLogTimeErrorMs()).isBetween(-1_000L, 1_000L);
         });
   }
 
