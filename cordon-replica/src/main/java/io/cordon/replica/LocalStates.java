@@ -52,7 +52,8 @@ final class LocalStates {
     offers.sort(Comparator.comparingLong(StateOffer::getHeight).reversed());
     return StateOffers.newBuilder()
         .addAllOffers(offers.stream().distinct().limit(MAX_OFFERS).toList())
-        .setLoading(replicas.getLoadRequests().isLoading(object))
+        .setLoading(
+            replicas.getLoadRequests().isLoading(object) || hasNewerCopyOnDisk(object, offers))
         .build();
   }
 
@@ -76,6 +77,14 @@ final class LocalStates {
   /** Frees the states of objects that a host without a feed has unloaded for other requests. */
   void dropEvictedPins() {
     pinsByClient.values().removeIf(pin -> replicas.getLoadRequests().isOnDiskOnly(pin.object()));
+  }
+
+  /** Returns whether a copy that waits for memory stores a height above all {@code offers}. */
+  private boolean hasNewerCopyOnDisk(int object, List<StateOffer> offers) {
+    return replicas.getCopies(object).stream()
+        .filter(copy -> copy.role.hasGroup() && !copy.loader.isStarted())
+        .mapToLong(RetirementPolicy::getLastStoredHeight)
+        .anyMatch(height -> offers.stream().allMatch(offer -> offer.getHeight() < height));
   }
 
   private @Nullable ObjectState findState(int client, BackupChunk chunk) {

@@ -65,6 +65,17 @@ class HostResourceTest {
   }
 
   @Test
+  void aRetiredCopyOnDiskIsReportedToBackupsAsLoading() {
+    int object = OBJECT_COUNT - 1;
+    retireCopiesOfHost4();
+    assertThat(harness.getReplicas(4).listStateOffers(object).getLoading()).isTrue();
+
+    setMemory(4, OBJECT_COUNT * COPY_BYTES);
+    harness.waitUntil(() -> !harness.getReplicas(4).listStateOffers(object).getLoading(), 3_000);
+    assertThat(harness.getReplicas(4).listStateOffers(object).getOffersList()).isNotEmpty();
+  }
+
+  @Test
   void aGroupIsRebuiltFromACopyThatWasOnDiskOnly() {
     // The stable order keeps the lowest loaded object, so the last one is evicted.
     ScriptedGroup group = harness.log.groups.getLast();
