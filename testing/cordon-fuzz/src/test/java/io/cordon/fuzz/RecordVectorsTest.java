@@ -14,6 +14,8 @@ import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.crypto.Ed25519;
 import io.cordon.protocol.files.EpochFile;
 import io.cordon.protocol.files.GenesisFile;
+import io.cordon.protocol.proto.EpochChange;
+import io.cordon.protocol.proto.VerifiableRecord;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -108,6 +110,47 @@ class RecordVectorsTest {
     RecordChecker checker = new RecordChecker(new SampleRecords().keys.getIdentity());
     assertThat(catchThrowable(() -> checker.verifyFile(record)))
         .as("rejection of a forked epoch")
+        .isInstanceOf(InvalidMessageException.class);
+  }
+
+  /** Domains 0 to 2 are compromised and removed in turn, so only one is hostile at any time. */
+  @Test
+  @ExpectedFailure(
+      reason = "The keys of removed domains still certify the epochs in which they were active",
+      messagePattern = "rejection of a fork by removed domains")
+  void aForkByDomainsThatWereRemovedInTurnIsRejected() throws Exception {
+    SampleRecords samples = new SampleRecords();
+    List<EpochChange> epochs = List.of();
+    for (int domain : List.of(0, 1, 2)) {
+      epochs = samples.appendEpoch(epochs, next -> next.getDomainsBuilder(domain).setRemoved(true));
+    }
+    RecordChecker checker = new RecordChecker(samples.keys.getIdentity().withKnownEpochs(epochs));
+    // Those domains sign both certificates, and have the view's first three members.
+    VerifiableRecord.Builder record =
+        samples.createReceipt(
+            samples.appendEpoch(List.of(), _ -> {}), 0, view -> view.setReplicaCount(3));
+    record.getReceiptBuilder().getReceiptBuilder().removeSignatures(3);
+
+    assertThat(catchThrowable(() -> checker.verifyFile(record.build().toByteString())))
+        .as("rejection of a fork by removed domains")
+        .isInstanceOf(InvalidMessageException.class);
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "A forgery under a certificate of protocol version 2 looks like a genuine receipt",
+      messagePattern = "rejection of an unendorsed receipt")
+  void aReceiptThatACapturedGroupBackdatesToProtocolVersion2IsRejected() throws Exception {
+    ByteString record =
+        listVectors().stream()
+            .filter(vector -> vector.name().equals(EndorsementVectors.FORGEABLE_VECTOR_NAME))
+            .findFirst()
+            .orElseThrow()
+            .record();
+    RecordChecker checker = createChecker("generated");
+
+    assertThat(catchThrowable(() -> checker.verifyFile(record)))
+        .as("rejection of an unendorsed receipt")
         .isInstanceOf(InvalidMessageException.class);
   }
 }

@@ -57,10 +57,26 @@ class CorrectHostSanctionTest {
     assertNoSanction(script);
   }
 
-  /** Two JVMs are ten times slower during the 35 s in which they compile. */
   @Test
   void aColdStartAfterAPowerLossSanctionsNobody() {
-    AttackScript script = createScript(Attack.NO_BEHAVIOR, 8);
+    assertNoSanctionAfterColdStart(createScript(Attack.NO_BEHAVIOR, 8));
+  }
+
+  /** About one seed in twelve fails, and the first that does ends the test. */
+  @Test
+  @ExpectedFailure(
+      reason = "A cold validator can send nothing for longer than the suspicion timeout",
+      messagePattern = "sanctions of correct hosts.*CAUSE_DOMAIN_SILENT")
+  void aColdStartSanctionsNobodyWithAnySeed() {
+    for (long seed = 2; seed <= 80; seed++) {
+      AttackScript script = new AttackScript(Attack.NO_BEHAVIOR, 7, 1, 5, List.of(1, 1, 1), seed);
+      script.setCpuSlowdown(8);
+      assertNoSanctionAfterColdStart(script);
+    }
+  }
+
+  /** Two JVMs are ten times slower during the 35 s in which they compile. */
+  private static void assertNoSanctionAfterColdStart(AttackScript script) {
     List<SimulatedHost> hosts = script.simulation.cluster.getHosts();
 
     script.runSteps(

@@ -1,0 +1,64 @@
+package io.cordon.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cordon.fixtures.ExpectedFailure;
+import io.cordon.fixtures.TestCluster;
+import io.cordon.protocol.Complaint;
+import io.cordon.protocol.proto.Member;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Groups of 9 in 10 domains lose domain 1, so each has exactly one spare domain. */
+class SpareInPurgatoryTest {
+  private static final int OBJECT_COUNT = 10;
+
+  private final LogDriver driver =
+      new LogDriver(TestCluster.newBuilder().setDomains(10, 1).setObjects(OBJECT_COUNT, 9));
+
+  @Test
+  void theOnlySpareDomainReplacesAConvictedReplicaWithinThirtySeconds() {
+    driver.runFor(25_000);
+
+    assertReplacementOfSilentDomain();
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "A late domain stays in purgatory for 4 minutes while groups have over q members",
+      messagePattern = "group sizes 30 s after the conviction")
+  void aSpareDomainThatWasLateReplacesAConvictedReplicaWithinThirtySeconds() {
+    driver.runFor(25_000);
+    for (Member member : listMembers(0).subList(0, 2)) {
+      for (int complainant = 1; complainant <= 6; complainant++) {
+        driver
+            .getPayload(complainant)
+            .addComplaintReplicaIds(
+                new Complaint(member.getReplicaId(), /* slow= */ false).encodeComplaint());
+      }
+    }
+    driver.runFor(30_000);
+    assertThat(driver.getPurgatoryHosts()).containsExactly(0);
+
+    assertReplacementOfSilentDomain();
+  }
+
+  private void assertReplacementOfSilentDomain() {
+    driver.silentDomains.add(1);
+    driver.runUntil(() -> listMembers(1).isEmpty(), 10_000);
+    driver.runFor(30_000);
+
+    assertThat(IntStream.range(0, OBJECT_COUNT).map(object -> driver.getMembers(object).size()))
+        .as("group sizes 30 s after the conviction")
+        .containsOnly(9);
+  }
+
+  private List<Member> listMembers(int domain) {
+    return IntStream.range(0, OBJECT_COUNT)
+        .boxed()
+        .flatMap(object -> driver.getMembers(object).stream())
+        .filter(member -> member.getDomain() == domain)
+        .toList();
+  }
+}
