@@ -48,3 +48,8 @@ Requiring f + 2 domains, a trial change of five lines, made `HostileQuorumTest.w
 it extends the costs of endorsements to every group with q = f + 1, and needs an exception for a single domain.
 
 A withheld batch still cannot be abandoned while a host is silent. The [threat model](../docs/threat-model.md#what-remains) has the argument.
+
+## Open
+
+A forgery under a certificate from before the activation has the same form as a genuine receipt of that time, so no rule can reject only the forgery.
+`RecordVectorsTest.aReceiptThatACapturedGroupBackdatesToProtocolVersion2IsRejected` is an expected failure.

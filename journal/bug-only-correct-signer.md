@@ -22,7 +22,7 @@ The case has f + 1 faults, since a lost disk is none of a crash, pause, restart 
 | simulator | unchanged | attempt |
 |---|---|---|
 | `writesReadBackAfterTheOnlyCorrectSignerLosesItsDisk` | Fails | Passes |
-| `BlockingMembersTest.feignedGapsInGroupsOfSeven…`, 12 seeds with 13 domains | Passes | Seed 2 fails a request 26.6 s into the attack; the limit is 15 s |
+| `BlockingMembersTest.feignedGapsInGroupsOfSevenFailNoRequestAfterFifteenSeconds`, 12 seeds with 13 domains | Passes | Seed 2 fails a request 26.6 s into the attack; the limit is 15 s |
 | Failed requests in those seeds | 50 | 48 |
 | Their median latencies, ms | 165 to 194 | 165 to 198 |
 

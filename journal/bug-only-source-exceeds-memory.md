@@ -10,8 +10,7 @@ the copy waits on disk until it can, and a candidate that reuses it resigns. Aft
 Serving the copy from disk was rejected on paper: the certified checkpoint usually needs a replay. So was a resignation that ends another quorum, since the two copies would displace each other.
 
 **Tests.** In `HostResourceTest`, `anOnlySourceBesideMembersStaysWithinTheMemoryLimit`, `anOnlySourceStaysOnDiskUntilAnotherGroupCanLoseItsMember` and
-`copiesOfUnknownRoleExceedTheLimitOnlyOnceTheFeedIsOverdue` failed without the fix.
+a test of the 15 s failed without the fix. `aHostWithoutAFeedLoadsEachCopyThatABackupRequests` has replaced the last.
 
 **Cost.** Another group loses a member until it is replaced. If no group can lose one, the object stays down until a group grows or operators raise the heap.
 A host without a feed still exceeded the limit after 15 s, which was [fixed later](bug-copies-without-feed-exceed-memory.md).
-`HostResourceTest.aHostWithoutAFeedStaysWithinTheMemoryLimit` is an expected failure.

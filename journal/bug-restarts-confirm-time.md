@@ -19,7 +19,7 @@ If each manager in turn was stopped for its clock's correction, no process obser
 **Fix.** The log already has the time of the last restart of more than f domains, in `restart_view`. A process that starts within 15 minutes of it reports a step if its wall clock is over 5 s ahead of
 its `LogClock`, unless operators have confirmed the time since. Committed log time is no reference, because it trails every clock during a catch-up. No format or rule of the log changes; the fix needs protocol version 3.
 
-**Tests.** `ClockFaultTest.clocksThatAreCorrectedWhileEachManagerIsStoppedHideNoDowntime` was an expected failure, and passes unchanged. `rollingRestartsWithClocksAheadServe…` covers both ends of the rule.
+**Tests.** `ClockFaultTest.clocksThatAreCorrectedWhileEachManagerIsStoppedHideNoDowntime` was an expected failure, and passes unchanged. `rollingRestartsWithClocksAheadServeAfterAConfirmedOrOldClusterRestart` covers both ends of the rule.
 The real managers now refuse, and answer `EXPIRED` after `confirm_time`. With right clocks, the same restarts need no confirmation.
 
 **Cost.** A rolling restart with wrong clocks, that soon after a restart of the cluster or the activation of version 3, stops requests until they are corrected.

@@ -34,4 +34,5 @@ The fixes need protocol version 3.
 
 - A lagging domain keeps its spares and can get candidates, each of which can cost an attempt. One that then dies is silent after up to 6 s, not 4 s.
 - A host that sends nothing for 4 s is still silent. In the one such cold start that was traced, a single event, apparently a page of blocks, took over 5 s.
+  At afea884e, seeds 7 and 21 of the first 24 still ended in a purgatory for silence; `CorrectHostSanctionTest.aColdStartSanctionsNobodyWithAnySeed` is an expected failure. The log cannot tell such a host from a dead one.
 - Slow members on several hosts have [their own entry](bug-slow-domain-is-late.md).
