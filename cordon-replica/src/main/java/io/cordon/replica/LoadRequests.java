@@ -38,7 +38,7 @@ final class LoadRequests {
 
   void expireRequests() {
     long nowMs = context.getNowMs();
-    lastUseMsByObject.replaceAll((object, lastUseMs) -> isLoading(object) ? nowMs : lastUseMs);
+    lastUseMsByObject.replaceAll((object, lastUseMs) -> isProgressing(object) ? nowMs : lastUseMs);
     lastUseMsByObject.values().removeIf(lastUseMs -> nowMs - lastUseMs >= IDLE_TIMEOUT_MS);
   }
 
@@ -49,6 +49,13 @@ final class LoadRequests {
 
   /** Returns whether the host's disk is yet to yield further states of the requested object. */
   boolean isLoading(int object) {
+    return isProgressing(object)
+        || copiesByObject.apply(object).stream()
+            .anyMatch(copy -> copy.execution.isWaitingForService());
+  }
+
+  /** Excludes a wait for the service jar, which may never end and must not block other requests. */
+  private boolean isProgressing(int object) {
     return isOnDiskOnly(object)
         || copiesByObject.apply(object).stream()
             .filter(copy -> copy.loader.isStarted() && !RetirementPolicy.lacksState(copy))

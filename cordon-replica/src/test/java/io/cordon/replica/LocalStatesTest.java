@@ -70,6 +70,26 @@ class LocalStatesTest {
   }
 
   @Test
+  void aRestartedCopyIsLoadingUntilItsServiceIsAvailable() throws Exception {
+    ResultHeader header = writeBeyondCheckpoint();
+    harness.getHost(0).getEnvironment().getLogStorage().sync(() -> {});
+    harness.cluster.runForMs(20);
+    for (int host = 1; host < 5; host++) {
+      harness.getHost(host).crash();
+    }
+    harness.serviceInstalledAtStart = false;
+
+    harness.getHost(0).restart();
+    harness.cluster.runForMs(10_000);
+    assertThat(harness.getStatus(0).getExecutedHeight()).isLessThan(header.getHeight());
+    assertThat(harness.getReplicas(0).listStateOffers(0).getLoading()).isTrue();
+
+    harness.getHost(0).getHandler(TestHost.class).serviceInstalled = true;
+    harness.waitUntil(() -> !harness.getReplicas(0).listStateOffers(0).getLoading(), 1_000);
+    assertStateIsSupplied(header);
+  }
+
+  @Test
   void theReplayableHeightEndsBeforeAMissingBatch() {
     long height = writeBeyondCheckpoint().getHeight();
     harness.removeMember(0);

@@ -63,6 +63,7 @@ public final class ReplicaHarness {
   final ScriptedGroup group;
   final Set<Integer> lyingHosts = new HashSet<>();
   long stateMemoryBytesAtStart = Long.MAX_VALUE;
+  boolean serviceInstalledAtStart = true;
   final List<Accusation> accusations = new ArrayList<>();
 
   private final Map<Long, ManagerMessage> replies = new HashMap<>();
@@ -90,6 +91,7 @@ public final class ReplicaHarness {
                   sources.apply(context.host()),
                   new RecordingOutputs(context.host()));
           host.stateMemoryBytes = stateMemoryBytesAtStart;
+          host.serviceInstalled = serviceInstalledAtStart;
           return host;
         });
     cluster.runForMs(100);

@@ -175,7 +175,7 @@ public final class BackupDownloader {
         return offersByHost;
       }
       String message =
-          "hosts %s are still loading their copies, which may have newer writes; raise --timeout, or their heaps if a copy stays on disk only"
+          "hosts %s are still loading their copies, which may have newer writes; raise --timeout, or their heaps if a copy stays on disk only, and install any missing service jar"
               .formatted(loadingNames);
       if (!options.sourceNames().isEmpty()) {
         throw new IOException(message);

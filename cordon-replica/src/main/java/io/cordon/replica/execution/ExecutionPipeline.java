@@ -248,6 +248,11 @@ public final class ExecutionPipeline {
         && !batches.isMissing(next.entry.getBatchDigest());
   }
 
+  /** Returns whether only a missing or still loading jar blocked execution at the last tick. */
+  public boolean isWaitingForService() {
+    return blockedTicks > 0 && !isFaulted() && isConfigLoaded(executedHeight + 1);
+  }
+
   public boolean isCaughtUp() {
     return hasReachedCatchUpHeight() && getLagMs() <= MAX_LAG_MS;
   }
