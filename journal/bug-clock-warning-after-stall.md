@@ -6,6 +6,6 @@
 
 **Fix.** Log time must have advanced before both samples.
 
-**Test.** `ClockMonitorTest`. Twenty stalls in the simulator did not show it.
+**Test.** `ClockMonitorTest`. Twenty stalls in the simulator did not show it. One more run of the partition, at 8b419812, had no warning.
 
 **Cost.** A wrong clock is reported up to 1 s later after a stall.

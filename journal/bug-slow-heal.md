@@ -22,8 +22,9 @@ Every run, in seconds after the heal:
 | First fix | 36 | 1.1 | 2.6 |
 | First two | 36; 60 | 1.2; 0.9 | 3.2; 2.6 |
 | All four | 60; 36; 36 | 0.9; 1.1; 1.3 | 3.3; 2.7; 3.2 |
+| 8b419812 | 60 | 0.9 | 2.6 |
 
-Only the first fix has a gain above this noise, and the copy still misses 3 s in half of its runs. What remains is 0.7 to 0.9 s for connections, two to four rounds for a commit, 0.2 to 0.3 s for its
+Only the first fix has a gain above this noise, and the copy still misses 3 s in three of these seven runs. What remains is 0.7 to 0.9 s for connections, two to four rounds for a commit, 0.2 to 0.3 s for its
 certificate and the client's query, and 1.4 to 1.8 s for five seconds of waiting requests, most of which are hedged.
 
 **Not built.** A shorter interval between TCP attempts would double the sockets to dead hosts, and that phase is mostly limited by the processors. Earlier keepalives would close all idle connections in a
