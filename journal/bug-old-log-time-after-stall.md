@@ -7,6 +7,15 @@ The probes were reads. Expiries and refill intervals use the same time.
 **Cause,** by reading. The first commits after a stall have the median timestamp of blocks from before it, and can order votes of newer blocks. `FeedMonitor` measures a commit's age from its arrival,
 so a restarted host takes an old commit for a recent one, and admits requests. Clients stop sending once their state is older than `view_window_ms`, which bounds the difference. Downtimes of 14 and 30 s did not increase it.
 
-**Open.** No fix was built. Ordering no batch in such a commit changes the rules of the log. Comparing log time with the host's wall clock would let wrong clocks refuse requests.
+**Fix.** After its start or a stall, a host refuses requests until it has seen log time advance 8 times at a live rate, unless log time is within 2 s of its wall clock
+(`FeedMonitor.isResuming`). No rule of the log changes. A stall must last 8 rounds as well as 2 s, so a log that is merely slow does not restart the wait.
 
-**Test.** `LogResumptionTest.aRequestSentDuringAStallExecutesAtACurrentLogTime` is an expected failure.
+**Rejected,** by reading. Ordering no batch in such a commit changes the rules of the log. The wall clock alone would let wrong clocks refuse requests permanently.
+A count of commits is used up by the replay after a restart. The samples alone would add at least 0.8 s to every recovery.
+
+**Cost and limit.** By reading, service resumes up to four rounds later with correct clocks, and 8 samples later with wrong ones. A wall clock that is behind by about the stall's length agrees with the old commits,
+so that host admits requests early. Their log time is then still within 2 s of its wall clock at admission.
+
+**Test.** Without the fix, `LogResumptionTest.aRequestSentDuringAStallExecutesAtACurrentLogTime` failed with a difference of 6,278 ms, and `hostsWithWrongWallClocksServeAtACurrentLogTimeAfterAStall` with 6,201 ms.
+The second also fails if only the wall clock ends the wait. With the fix, the largest differences in the finder's five restarts were 1,752, 1,371, 1,342, 48 and 15 ms: hosts still admit requests in a stall's first 2 s.
+Simulator seeds 1 to 200 pass.

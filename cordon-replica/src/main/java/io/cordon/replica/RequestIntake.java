@@ -103,7 +103,9 @@ final class RequestIntake {
   }
 
   private @Nullable Rejection checkAvailability(ClientCall call) {
-    if (!context.clusterState.isInitialized() || context.feed.isStale()) {
+    if (!context.clusterState.isInitialized()
+        || context.feed.isStale()
+        || context.feed.isResuming()) {
       return new Rejection(RefusalReason.REFUSAL_REASON_UNAVAILABLE, "no recent commit");
     }
     if (context.clusterState.getStanding().getTimeUnconfirmed()) {

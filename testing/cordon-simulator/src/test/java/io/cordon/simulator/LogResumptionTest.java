@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.cordon.client.Outcome;
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.node.Node;
@@ -50,9 +49,6 @@ class LogResumptionTest {
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "The first commits after a stall order later requests at the time of its start.",
-      messagePattern = "largest lag of log time")
   void aRequestSentDuringAStallExecutesAtACurrentLogTime() {
     SimulatedClient client = new SimulatedClient(simulation.cluster, () -> 0);
     client.getCore().start();
@@ -66,6 +62,24 @@ class LogResumptionTest {
         });
     // Hosts admit requests during the first 2 s of a stall, and log time trails by up to 1 s.
     assertThat(Collections.max(lagsMs)).as("largest lag of log time").isLessThanOrEqualTo(3_000);
+  }
+
+  @Test
+  void hostsWithWrongWallClocksServeAtACurrentLogTimeAfterAStall() {
+    SimulatedClient client = new SimulatedClient(simulation.cluster, () -> 0);
+    client.getCore().start();
+    FailureCaseTest.runUnderLoad(
+        simulation,
+        _ -> {
+          simulation.cluster.getHosts().forEach(host -> host.setClockSkewMs(60_000));
+          crashedHosts.forEach(SimulatedHost::crash);
+          simulation.runForMs(3_000);
+          sendRequests(client, 3_000);
+          crashedHosts.forEach(SimulatedHost::restart);
+          sendRequests(client, 3_000);
+          assertThat(lagsMs).as("receipts within 3 s of the restart").isNotEmpty();
+        });
+    assertThat(Collections.max(lagsMs)).as("largest lag of log time").isLessThanOrEqualTo(1_000);
   }
 
   private void sendRequests(SimulatedClient client, long durationMs) {
