@@ -10,5 +10,6 @@
 
 **Cost.** A field in `HostStatus`. The size is not certified, but the log makes the check itself.
 
-**Test.** `ChangeInputsTest.theFileOfTheLargestChangeIsReadable` and `ChangeReaderTest.aHostNeedsTwoDifferentPorts` failed without their fixes. The tests of the first row,
-`HostRemovalTest.aGroupThatCannotGrowReportsItsTargetCount` and the other case of `ChangeInputsTest`, call new code and were not run without it. The finder's script for that row exits 0.
+**Test.** `ChangeInputsTest.theFileOfTheLargestChangeIsReadable` and `ChangeReaderTest.aHostNeedsTwoDifferentPorts` failed without their fixes. For the first row,
+`HostRemovalTest.aGroupThatCannotGrowReportsItsTargetCount` failed when validators did not report growing groups, and `ChangeInputsTest.aGroupTransitionCountsIfMoreThanFDomainsReportIt`
+when `GroupTransitions` returned the view's size (4, not 5). The finder's script for that row exits 0.
