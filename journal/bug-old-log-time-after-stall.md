@@ -13,6 +13,9 @@ so a restarted host takes an old commit for a recent one, and admits requests. C
 **Rejected,** by reading. Ordering no batch in such a commit changes the rules of the log. The wall clock alone would let wrong clocks refuse requests permanently.
 A count of commits is used up by the replay after a restart. The samples alone would add at least 0.8 s to every recovery.
 
+**Failed attempt.** With a fixed 2 s, `ParameterLimitsTest.anIdleHostStaysReadyWithLongIdleRounds` failed. With idle rounds of 2 s, log time always trails by more, so every start waited for 8 samples.
+The limit is now at least 8 idle rounds, like that of readiness. That run's assertion saw a commit age of 16,068 ms in the idle log, which refusals alone do not explain.
+
 **Cost and limit.** By reading, service resumes up to four rounds later with correct clocks, and 8 samples later with wrong ones. A wall clock that is behind by about the stall's length agrees with the old commits,
 so that host admits requests early. Their log time is then still within 2 s of its wall clock at admission.
 

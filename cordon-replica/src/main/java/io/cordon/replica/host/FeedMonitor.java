@@ -23,6 +23,10 @@ public final class FeedMonitor {
 
   private final Environment environment;
   private final LocalClusterState clusterState;
+
+  /** The time of a running log trails a correct wall clock by less than this. */
+  private final long maxClockOffsetMs;
+
   private long logTimeMs;
   private long advancedAtMs;
   private long commitIndex;
@@ -39,6 +43,7 @@ public final class FeedMonitor {
     this.clusterState = clusterState;
     advancedAtMs = environment.getMonotonicTimeMs();
     roundIntervalMs = initialRoundIntervalMs;
+    maxClockOffsetMs = Math.max(STALE_AFTER_MS, MIN_STALL_ROUNDS * initialRoundIntervalMs);
   }
 
   /** A round has one commit, and the feed skips commits that do not concern the host. */
@@ -78,7 +83,7 @@ public final class FeedMonitor {
    */
   public boolean isResuming() {
     return liveSampleCount < MIN_STALL_ROUNDS
-        && Math.abs(environment.getWallTimeMs() - logTimeMs) > STALE_AFTER_MS;
+        && Math.abs(environment.getWallTimeMs() - logTimeMs) > maxClockOffsetMs;
   }
 
   public boolean isStale() {
