@@ -81,6 +81,32 @@ def add_interruption(scenario: Scenario) -> Scenario:
     return replace(scenario, conditions=[*scenario.conditions, c.check_rebuild_was_interrupted])
 
 
+def create_overload(burst_rate: int, min_overload_factor: int) -> Scenario:
+    return Scenario(
+        domains=7,
+        hosts_per_domain=1,
+        objects=20,
+        replicas=7,
+        rate=50,
+        seconds=55,
+        options=ONE_CPU_OPTIONS,
+        burst=Burst(rate=burst_rate, start_ms=15_000, end_ms=40_000),
+        fault_file="overload.jsonl",
+        conditions=[
+            *UNHARMED,
+            partial(
+                c.check_shedding,
+                start_ms=15_000,
+                end_ms=40_000,
+                min_overload_factor=min_overload_factor,
+            ),
+            partial(c.check_overload_latency, start_ms=20_000, end_ms=40_000),
+            partial(c.check_resident_memory, limit_mib=512),
+            partial(c.check_service_from, start_ms=43_000),
+        ],
+    )
+
+
 SCENARIOS = {
     "pauses": PAUSES,
     "pauses-300-objects": replace(PAUSES, objects=300, fault_file="pauses.jsonl"),
@@ -248,23 +274,9 @@ SCENARIOS = {
             partial(c.check_resident_memory, limit_mib=512),
         ],
     ),
-    "overload": Scenario(
-        domains=7,
-        hosts_per_domain=1,
-        objects=20,
-        replicas=7,
-        rate=50,
-        seconds=55,
-        options=ONE_CPU_OPTIONS,
-        burst=Burst(rate=8_000, start_ms=15_000, end_ms=40_000),
-        conditions=[
-            *UNHARMED,
-            partial(c.check_shedding, start_ms=15_000, end_ms=40_000),
-            partial(c.check_overload_latency, start_ms=20_000, end_ms=40_000),
-            partial(c.check_resident_memory, limit_mib=512),
-            partial(c.check_service_from, start_ms=43_000),
-        ],
-    ),
+    "overload": create_overload(burst_rate=8_000, min_overload_factor=3),
+    # Fewer immediate refusals make the conditions on shares and medians of failures stricter.
+    "overload-half-burst": create_overload(burst_rate=4_000, min_overload_factor=2),
     "overload-four-managers": Scenario(
         domains=4,
         hosts_per_domain=1,

@@ -213,8 +213,10 @@ def check_resident_memory(result: RunResult, limit_mib: int) -> Verdict:
     return peak_mib <= limit_mib, f"largest resident memory: {peak_mib} MiB"
 
 
-def check_shedding(result: RunResult, start_ms: int, end_ms: int) -> Verdict:
-    """The burst must be at least three times what is certified.
+def check_shedding(
+    result: RunResult, start_ms: int, end_ms: int, min_overload_factor: int = 3
+) -> Verdict:
+    """The burst must be at least min_overload_factor times what is certified.
 
     In each of its seconds a receipt must arrive, and a request must be sent that gets one.
     """
@@ -227,7 +229,9 @@ def check_shedding(result: RunResult, start_ms: int, end_ms: int) -> Verdict:
     shed_count = sum("OVERLOADED" in request.reason.upper() for request in failed)
     latency_ms = median([request.end_ms - request.send_ms for request in certified] or [0])
     return (
-        3 * len(certified) <= len(requests) and idle_count == 0 and 2 * shed_count >= len(failed),
+        min_overload_factor * len(certified) <= len(requests)
+        and idle_count == 0
+        and 2 * shed_count >= len(failed),
         f"burst: {len(requests)} sent, {len(certified)} certified with p50 {latency_ms:.0f} ms,"
         f" {shed_count} refused as overloaded, {idle_count} seconds without a receipt",
     )

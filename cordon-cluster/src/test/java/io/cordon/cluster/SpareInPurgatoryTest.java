@@ -21,7 +21,7 @@ class SpareInPurgatoryTest {
   void theOnlySpareDomainReplacesAConvictedReplicaWithinThirtySeconds() {
     driver.runFor(25_000);
 
-    assertReplacementOfSilentDomain();
+    assertReplacementOfConvictedDomain();
   }
 
   @Test
@@ -41,11 +41,11 @@ class SpareInPurgatoryTest {
     driver.runFor(30_000);
     assertThat(driver.getPurgatoryHosts()).containsExactly(0);
 
-    assertReplacementOfSilentDomain();
+    assertReplacementOfConvictedDomain();
   }
 
-  private void assertReplacementOfSilentDomain() {
-    driver.silentDomains.add(1);
+  private void assertReplacementOfConvictedDomain() {
+    driver.addCorroborations(List.of(6, 7, 8, 9), /* accusedHost= */ 1);
     driver.runUntil(() -> listMembers(1).isEmpty(), 10_000);
     driver.runFor(30_000);
 

@@ -204,8 +204,10 @@ class HostResourceTest {
     harness.log.hostsWithoutFeed.add(4);
     harness.stateMemoryBytesAtStart = 2 * COPY_BYTES;
     harness.getHost(4).restart();
-    harness.cluster.runForMs(20_000);
-    assertThat(listLoadedObjects(4)).as("states in memory").hasSizeLessThanOrEqualTo(2);
+    harness.cluster.runForMs(10_000);
+    assertThat(listLoadedObjects(4)).as("states in memory").hasSize(2);
+    harness.cluster.runForMs(10_000);
+    assertThat(listLoadedObjects(4)).as("states in memory").hasSize(2);
   }
 
   @Test

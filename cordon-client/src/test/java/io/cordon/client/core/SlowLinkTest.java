@@ -11,11 +11,24 @@ class SlowLinkTest {
   @Test
   @ExpectedFailure(
       reason = "Late state replies cause further queries, whose replies delay the receipt.",
-      messagePattern = "no receipt before the timeout")
+      messagePattern = "after \\d{2,} state queries.*no receipt before the timeout")
   void stateQueriesLeaveASlowLinkFreeForReceipts() {
-    ScriptedHosts hosts = new ScriptedHosts(/* objectCount= */ 1, /* seed= */ 1);
-    hosts.stateTransferMs = 1_600;
+    assertRequestIsCertified(/* stateTransferMs= */ 1_600);
+  }
 
-    assertThat(hosts.runRequest().outcome()).isInstanceOf(Outcome.Certified.class);
+  @Test
+  void stateQueriesLeaveAFasterLinkFreeForReceipts() {
+    assertRequestIsCertified(/* stateTransferMs= */ 200);
+  }
+
+  private static void assertRequestIsCertified(long stateTransferMs) {
+    ScriptedHosts hosts = new ScriptedHosts(/* objectCount= */ 1, /* seed= */ 1);
+    hosts.stateTransferMs = stateTransferMs;
+
+    Outcome outcome = hosts.runRequest().outcome();
+
+    assertThat(outcome)
+        .as("outcome after %d state queries", hosts.stateQueryCount)
+        .isInstanceOf(Outcome.Certified.class);
   }
 }
