@@ -378,3 +378,36 @@ No test was deleted, and no seed, limit, timing or workload of an existing test 
 | `ProofMemoryTest`, `ActiveCodecTest` share their setup with new cases | As strict. The old cases keep their inputs and assertions. |
 | `SimulatedEnvironment` has a state memory, `ScriptedGroup` can ignore reports, `AttackScript` takes a seed | As strict. The defaults are the old behavior. |
 | All others | New cases |
+
+## From 460eb209 to cf637c3a
+
+A model that wrote none of these changes read the diffs of the existing tests, fixtures, vectors and scenarios. The last commit that it reviewed is cf637c3a. Its own changes, in bold, have had no review.
+
+| change | verdict |
+|---|---|
+| `overload`: a burst of 8,000 requests/s, not 4,000 | The [premise was wrong](bug-overload-premise.md), but two other conditions became easier: further immediate refusals raise the share of failures that are refusals, and dilute slow failures in the median. **The old burst is back as `overload-half-burst`,** with every condition, but a premise of twofold overload. |
+| `HostResourceTest.copiesOfUnknownRoleExceed…` replaced | The old test required the bug. Its replacement lost the check that the two copies that fit are loaded without a request. **Restored** in `aHostWithoutAFeedStays…`. |
+| `ReceiptHeightsTest`, `ServiceFaultTest`: cases with q at most f pass `UNCAPTURED` | As strict. The old default was the bug, and the assertions and timings are the same. The former expected failure now requires that more heights are kept. Only the unit test covers the default's refusal, and no test passes `--assume-uncaptured` to the command. |
+| `ClockFaultTest`, `LogResumptionTest` and `HostResourceTest` lost an `@ExpectedFailure` | Stricter. Their steps are unchanged. |
+| `CorrectHostSanctionTest.aColdStartAfterAPowerLoss…` | As strict. Its body moved to a helper. |
+| `StatusPageIT`, `MonitoringServerTest` | As strict. The new argument selects the old behavior. |
+| `ScriptedGroup` sets a view's start time; `ScriptedHosts` has a shared link | As strict. In the replica module only the new delay of resignations reads that time, and the link has no delay by default. |
+| `grown/epochs.json` | Stricter. It gained client names, and no record or verdict changed. |
+| All others | New cases and signatures, and setup that moved unchanged |
+
+Each overload scenario ran once, on the product code of fc439cd2 and a busy machine, and passed.
+
+| burst | certified | failed, not refused as overloaded | median to a receipt | median to a failure |
+|---|---|---|---|---|
+| 4,000/s | 41,733 of 100,018 | 3 | 2,258 ms | 110 ms |
+| 8,000/s | 30,957 of 199,362 | 68 | 2,448 ms | 124 ms |
+
+The README names all 30 expected failures, and no other test. Five of its rows have no test. Each new one failed at its stated assertion in two of two runs.
+
+| new expected failure | verdict |
+|---|---|
+| `SpareInPurgatoryTest` | It silenced a domain, but P4 concerns a conviction. **It now excludes the domain,** and fails in the same way. Its control passes. |
+| `SlowLinkTest` | Any timeout matched. **It now requires at least ten state queries, and has a control** with 200 ms a state. A control at the README's 512 kbit/s (800 ms) failed, as did 400 ms. So the model, which gives every reply the full size, is harsher than the measured link. |
+| `aColdStartSanctionsNobodyWithAnySeed` | Accepted. The first seed fails. |
+| `aForkByDomainsThatWereRemovedInTurn…` | Accepted |
+| `aReceiptThatACapturedGroupBackdates…` | It shows the gap, but can never pass together with the vector that requires accepting the same bytes as a genuine receipt. |
