@@ -402,7 +402,7 @@ Each overload scenario ran once, on the product code of fc439cd2 and a busy mach
 | 4,000/s | 41,733 of 100,018 | 3 | 2,258 ms | 110 ms |
 | 8,000/s | 30,957 of 199,362 | 68 | 2,448 ms | 124 ms |
 
-The README names all 30 expected failures, and no other test. Five of its rows have no test. Each new one failed at its stated assertion in two of two runs.
+The README names all 29 expected failures, and no other test. Five of its rows have no test. Each new one failed at its stated assertion in two of two runs.
 
 | new expected failure | verdict |
 |---|---|
