@@ -98,6 +98,11 @@ final class BackupCommand implements Callable<Integer> {
         throw new IOException(
             "the backup in " + outputDirectory + " lacks objects " + failedObjects);
       }
+      if (!downloader.listIncompleteObjects().isEmpty()) {
+        throw new IOException(
+            "the backup in %s is usable, but lacks heights of objects %s that hosts of --source store and cannot replay; keep their data"
+                .formatted(outputDirectory, downloader.listIncompleteObjects()));
+      }
       report.printSummary("Wrote " + outputDirectory);
       return CordonCommand.EXIT_SUCCESS;
     }

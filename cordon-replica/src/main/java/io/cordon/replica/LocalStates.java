@@ -54,6 +54,7 @@ final class LocalStates {
         .addAllOffers(offers.stream().distinct().limit(MAX_OFFERS).toList())
         .setLoading(
             replicas.getLoadRequests().isLoading(object) || hasNewerCopyOnDisk(object, offers))
+        .setBlockedCopyHeight(getBlockedCopyHeight(object))
         .build();
   }
 
@@ -85,6 +86,15 @@ final class LocalStates {
         .filter(copy -> copy.role.hasGroup() && !copy.loader.isStarted())
         .mapToLong(RetirementPolicy::getLastStoredHeight)
         .anyMatch(height -> offers.stream().allMatch(offer -> offer.getHeight() < height));
+  }
+
+  private long getBlockedCopyHeight(int object) {
+    return replicas.getCopies(object).stream()
+        .filter(copy -> copy.execution.isFaulted() || copy.execution.getBlockedMs() > 0)
+        .filter(copy -> !collectStates(copy).isEmpty())
+        .mapToLong(RetirementPolicy::getLastStoredHeight)
+        .max()
+        .orElse(0);
   }
 
   private @Nullable ObjectState findState(int client, BackupChunk chunk) {

@@ -90,6 +90,19 @@ class LocalStatesTest {
   }
 
   @Test
+  void aFaultedCopyReportsTheHeightThatItStores() {
+    long height = writeBeyondCheckpoint().getHeight();
+    assertThat(harness.getReplicas(0).listStateOffers(0).getBlockedCopyHeight()).isZero();
+
+    harness.sendRequest(0, harness.createRequest(0, 0, CounterService.HANG_PAYLOAD));
+    harness.cluster.runForMs(5_000);
+
+    assertThat(harness.getReplicas(0).listStateOffers(0).getBlockedCopyHeight())
+        .isGreaterThan(height)
+        .isEqualTo(harness.getStatus(0).getReplayableHeight());
+  }
+
+  @Test
   void theReplayableHeightEndsBeforeAMissingBatch() {
     long height = writeBeyondCheckpoint().getHeight();
     harness.removeMember(0);

@@ -51,6 +51,7 @@ public final class BackupDownloader {
   private final Options options;
   private final Consumer<String> progress;
   private final HedgedCalls calls;
+  private final Set<Integer> incompleteObjects = new TreeSet<>();
   private @Nullable CertifiedSnapshot newestSnapshot;
   private long newestSnapshotNs;
 
@@ -101,6 +102,11 @@ public final class BackupDownloader {
     }
   }
 
+  /** Returns the downloaded objects of which a named source stores later, unexecuted heights. */
+  public List<Integer> listIncompleteObjects() {
+    return List.copyOf(incompleteObjects);
+  }
+
   private CertifiedSnapshot fetchSnapshot(int object) throws IOException, InterruptedException {
     CertifiedSnapshot fetched =
         calls.callUntilSuccess(hosts.shuffleStandbys(), hosts::fetchSnapshot).getValue();
@@ -123,9 +129,10 @@ public final class BackupDownloader {
       throws IOException, InterruptedException {
     Roster roster = new Roster(snapshot.reader().getMembership());
     StateOffer settled = getSettledState(snapshot, object);
+    Map<Integer, StateOffers> offersByHost = awaitOffers(roster, object, settled);
     List<RankedOffer> offers =
         OfferRanking.rankOffers(
-            awaitOffers(roster, object, settled),
+            offersByHost,
             settled,
             /* trustsHosts= */ !options.sourceNames().isEmpty(),
             snapshot.reader().listGroupHosts(object),
@@ -152,8 +159,26 @@ public final class BackupDownloader {
               best.hosts().stream().map(host -> roster.getHost(host).getName()).toList(),
               hosts.getOrderedHeight(object));
     }
-    return new ObjectBackup(
-        object, snapshot, downloadFromAnyHost(best.hosts(), object, best.offer()), uncertified);
+    ObjectState state = downloadFromAnyHost(best.hosts(), object, best.offer());
+    reportBlockedCopies(roster, object, best.offer().getHeight(), offersByHost);
+    return new ObjectBackup(object, snapshot, state, uncertified);
+  }
+
+  /** A fault can be permanent on every host, so the state before it is still saved. */
+  private void reportBlockedCopies(
+      Roster roster, int object, long savedHeight, Map<Integer, StateOffers> offersByHost) {
+    offersByHost.forEach(
+        (host, offers) -> {
+          if (offers.getBlockedCopyHeight() > savedHeight) {
+            progress.accept(
+                "object %d: host %s stores heights up to %d, but cannot replay them; its log names the fault or the missing configuration"
+                    .formatted(
+                        object, roster.getHost(host).getName(), offers.getBlockedCopyHeight()));
+            if (!options.sourceNames().isEmpty()) {
+              incompleteObjects.add(object);
+            }
+          }
+        });
   }
 
   /**

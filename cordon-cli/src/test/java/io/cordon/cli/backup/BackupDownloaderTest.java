@@ -16,6 +16,7 @@ import io.cordon.protocol.proto.StateOffers;
 import io.cordon.protocol.proto.StateProof;
 import io.cordon.protocol.proto.View;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -45,6 +46,7 @@ class BackupDownloaderTest {
   private volatile int loadingAnswerCount;
 
   private long timeoutMs;
+  private volatile long blockedCopyHeight;
 
   @AfterEach
   void resumeHosts() {
@@ -152,6 +154,29 @@ class BackupDownloaderTest {
         .hasMessageContaining("hosts [d06-h00] are still loading");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {14, 15})
+  void aBlockedSourceMakesTheObjectIncompleteUnlessAnotherHasItsHeight(int otherHeight)
+      throws Exception {
+    storeStates(0, 12);
+    storeStates(1, otherHeight);
+    blockedCopyHeight = 15;
+    List<String> messages = new ArrayList<>();
+    BackupDownloader downloader =
+        new BackupDownloader(
+            new ScriptedHosts(),
+            new BackupDownloader.Options(0, true, List.of("d00-h00", "d01-h00")),
+            messages::add);
+
+    assertThat(downloader.downloadObject(0).getHeight()).isEqualTo(otherHeight);
+
+    int expectedCount = otherHeight < blockedCopyHeight ? 1 : 0;
+    assertThat(downloader.listIncompleteObjects()).hasSize(expectedCount);
+    assertThat(messages)
+        .filteredOn(message -> message.contains("d00-h00 stores heights up to 15"))
+        .hasSize(expectedCount);
+  }
+
   @Test
   void noFurtherHostIsAskedWhileAReplyArrives() throws Exception {
     AtomicLong receivedBytes = new AtomicLong();
@@ -245,7 +270,8 @@ class BackupDownloaderTest {
 
     @Override
     public StateOffers fetchStateOffers(int host, int object) throws IOException {
-      StateOffers.Builder offers = StateOffers.newBuilder();
+      StateOffers.Builder offers =
+          StateOffers.newBuilder().setBlockedCopyHeight(host == 0 ? blockedCopyHeight : 0);
       if (host == 6 && loadingAnswerCount-- > 0) {
         return offers.setLoading(true).build();
       }
