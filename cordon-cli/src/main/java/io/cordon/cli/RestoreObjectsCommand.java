@@ -9,9 +9,11 @@ import io.cordon.client.VerifiedState;
 import io.cordon.execution.StateChunk;
 import io.cordon.manager.HostDirectory;
 import io.cordon.manager.StateFile;
+import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.Views;
+import io.cordon.protocol.crypto.Ed25519;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.OperatorChange;
 import io.cordon.protocol.proto.RestoreObject;
@@ -47,6 +49,12 @@ final class RestoreObjectsCommand implements Callable<Integer> {
   boolean discardsMembers;
 
   @Option(
+      names = "--discarded-history",
+      description =
+          "Verify the backup from the genesis file alone. Only for one from trusted storage.")
+  boolean readsDiscardedHistory;
+
+  @Option(
       names = "--output",
       required = true,
       paramLabel = "FILE",
@@ -67,8 +75,7 @@ final class RestoreObjectsCommand implements Callable<Integer> {
       VerifiedState state = client.fetchStatus(TIMEOUT_MS);
       Map<Integer, HostStatus> statuses = client.queryHosts(TIMEOUT_MS);
       BackupDirectory backups =
-          uncertifiedOptions.openBackup(
-              client.getCluster().withKnownEpochs(state.getChain().getChanges()), backupDirectory);
+          openBackup(client.getCluster().withKnownEpochs(state.getChain().getChanges()));
       BackupReport report = new BackupReport(output, objects);
       OperatorChange.Builder change =
           OperatorChange.newBuilder().setSequence(state.getStanding().getOperatorSequence());
@@ -109,5 +116,14 @@ final class RestoreObjectsCommand implements Callable<Integer> {
       ChangeFiles.writeUnsignedChange(changeFile, change.build(), output);
       return CordonCommand.EXIT_SUCCESS;
     }
+  }
+
+  /** After an increase of f, the known epochs reject a discarded history's epochs as a forgery. */
+  BackupDirectory openBackup(ClusterIdentity cluster) {
+    return uncertifiedOptions.openBackup(
+        readsDiscardedHistory
+            ? new ClusterIdentity(cluster.getGenesis(), Ed25519.INSTANCE)
+            : cluster,
+        backupDirectory);
   }
 }

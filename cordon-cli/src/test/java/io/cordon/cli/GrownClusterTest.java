@@ -2,6 +2,7 @@ package io.cordon.cli;
 
 import static io.cordon.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.cordon.cluster.ClusterStateMachine;
@@ -9,6 +10,7 @@ import io.cordon.execution.ObjectState;
 import io.cordon.fixtures.ScriptedAuthority;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.manager.StateFile;
+import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.EpochChain;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
@@ -26,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
 
 /** In epoch 1, two of six domains sign a certificate. A seventh domain then raises f to 2. */
 class GrownClusterTest {
@@ -99,6 +102,24 @@ class GrownClusterTest {
   }
 
   @Test
+  void restoreObjectsReadsAForkedEpochOnlyAsADiscardedHistory() throws Exception {
+    forger.moveHost(0, 1_001, 2);
+    writeBackup(forger);
+    ClusterIdentity grown = cluster.getIdentity().withKnownEpochs(raiseMaxFaulty().getChanges());
+
+    assertThatThrownBy(
+            () -> parseRestoreCommand("--allow-old-certificates").openBackup(grown).readObject(0))
+        .hasMessageContaining("not in the known chain");
+    assertThat(
+            parseRestoreCommand("--discarded-history")
+                .openBackup(grown)
+                .readObject(0)
+                .state()
+                .getRoot())
+        .isEqualTo(ObjectState.EMPTY.getRoot());
+  }
+
+  @Test
   void verifyIgnoresNoUnusableEpochFileSilently() throws IOException {
     Path vectors = Path.of("../test-vectors/release-0.1.0");
     Path record = vectors.resolve("exclusion.record");
@@ -130,6 +151,15 @@ class GrownClusterTest {
             .build();
     EpochFile.mergeEpochs(chain.withClientNames(names), genesisFile);
     assertThat(readChain().findClientName(clientId)).hasValue("shop");
+  }
+
+  private RestoreObjectsCommand parseRestoreCommand(String option) {
+    return CommandLine.populateCommand(
+        new RestoreObjectsCommand(),
+        "--genesis=" + genesisFile,
+        "--backup=" + backupDirectory,
+        "--output=change.json",
+        option);
   }
 
   private ScriptedAuthority createAuthority() {
