@@ -8,6 +8,7 @@ import io.cordon.cli.backup.BackupDirectory;
 import io.cordon.execution.ObjectState;
 import io.cordon.manager.ClusterFiles;
 import io.cordon.protocol.ClusterIdentity;
+import io.cordon.protocol.proto.Client;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -68,6 +69,21 @@ class LostObjectTest {
         .containsExactlyInAnyOrderElementsOf(readEntries(writeOutput("export", BACKUP)));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void theExportOfAnIncompleteBackupListsItsClientsAndRevocations(int lostObject)
+      throws IOException {
+    List<String> clients =
+        readClients(
+            writeOutput("export --lost-object " + lostObject, copyOneObject(1 - lostObject)));
+
+    assertThat(ClusterFiles.readIdentity(GENESIS).getGenesis().getClientsList())
+        .noneMatch(Client::getRevoked);
+    assertThat(clients)
+        .isEqualTo(readClients(writeOutput("export", BACKUP)))
+        .anySatisfy(client -> assertThat(client).contains("\"id\":3,", "\"revoked\":true"));
+  }
+
   private Path copyOneObject(int object) throws IOException {
     ClusterIdentity cluster = ClusterFiles.readIdentity(GENESIS);
     Path backup = directory.resolve("backup-" + object);
@@ -86,6 +102,12 @@ class LostObjectTest {
   private static List<String> readEntries(Path export) throws IOException {
     return Files.readAllLines(export).stream()
         .filter(line -> line.contains("entry_value"))
+        .toList();
+  }
+
+  private static List<String> readClients(Path export) throws IOException {
+    return Files.readAllLines(export).stream()
+        .filter(line -> line.contains("\"kind\":\"client\""))
         .toList();
   }
 

@@ -182,13 +182,7 @@ class OperationsIT {
 
   @Test
   void anObjectWithAFailedServiceIsRecoveredWithItsCertifiedWrites() throws Exception {
-    firstStep =
-        "(name.length == 1 ? 1 : String.join(\"y\".repeat(50_000), new String[50_000]).length())";
-    startCluster(1, 1, 1, 1, 1, 1);
-    Path key = cluster.root.resolve("clients/client-0000.key");
-    assertThat(cluster.sendRequest(key, REQUEST).parseJson().at("/result/value").asInt())
-        .isEqualTo(1);
-    assertThat(cluster.sendRequest(key, "{\"counter\":\"oversized\"}").exitCode()).isNotZero();
+    startClusterAndFailService(/* replicaCount= */ 4, 1, 1, 1, 1, 1);
 
     Path change = directory.resolve("recover.json");
     runCommand("service recover --object 0 --genesis %s --output %s", cluster.genesis, change)
@@ -200,21 +194,26 @@ class OperationsIT {
     assertThat(logs)
         .containsPattern("is faulted.*OutOfMemoryError.*CounterService")
         .doesNotContain("oversized");
-    cluster
-        .submitChange(change, cluster.getOperatorKey(0), cluster.getOperatorKey(1))
-        .assertExitCode(0);
+    checkRecoveryKeepsCertifiedWrite(change);
+  }
 
-    String request = "request --json --idempotency-key second --genesis %s --key %s %s";
-    waitUntil(
-        "object 0 serves",
-        () -> runCommand(request, cluster.genesis, key, REQUEST).exitCode() == 0);
+  @Test
+  void aGroupThatCanBeCapturedIsRecoveredOnlyWithAnAssumption() throws Exception {
+    // q and f are both 2.
+    startClusterAndFailService(/* replicaCount= */ 2, 1, 1, 1, 1, 1, 1, 1);
+    Path change = directory.resolve("recover.json");
+    String command = "service recover --object 0 --genesis %s --output %s";
+
+    assertThat(runCommand(command, cluster.genesis, change).assertExitCode(1).error())
+        .contains("unless its group is captured", "--assume-uncaptured");
+    assertThat(change).doesNotExist();
+
     assertThat(
-            runCommand(request, cluster.genesis, key, REQUEST)
-                .parseJson()
-                .at("/result/value")
-                .asInt())
-        .isEqualTo(2);
-    cluster.assertNoSanction();
+            runCommand(command + " --assume-uncaptured", cluster.genesis, change)
+                .assertExitCode(0)
+                .error())
+        .contains("MAY HAVE RECEIPTS if the group is captured");
+    checkRecoveryKeepsCertifiedWrite(change);
   }
 
   @Test
@@ -414,7 +413,41 @@ class OperationsIT {
         .contains("(" + name + ")");
   }
 
+  private void startClusterAndFailService(int replicaCount, int... hostCounts) throws IOException {
+    firstStep =
+        "(name.length == 1 ? 1 : String.join(\"y\".repeat(50_000), new String[50_000]).length())";
+    startClusterWithReplicas(/* objectCount= */ 1, replicaCount, hostCounts);
+    Path key = cluster.root.resolve("clients/client-0000.key");
+    assertThat(cluster.sendRequest(key, REQUEST).parseJson().at("/result/value").asInt())
+        .isEqualTo(1);
+    assertThat(cluster.sendRequest(key, "{\"counter\":\"oversized\"}").exitCode()).isNotZero();
+  }
+
+  private void checkRecoveryKeepsCertifiedWrite(Path change) throws Exception {
+    Path key = cluster.root.resolve("clients/client-0000.key");
+    cluster
+        .submitChange(change, cluster.getOperatorKey(0), cluster.getOperatorKey(1))
+        .assertExitCode(0);
+
+    String request = "request --json --idempotency-key second --genesis %s --key %s %s";
+    waitUntil(
+        "object 0 serves",
+        () -> runCommand(request, cluster.genesis, key, REQUEST).exitCode() == 0);
+    assertThat(
+            runCommand(request, cluster.genesis, key, REQUEST)
+                .parseJson()
+                .at("/result/value")
+                .asInt())
+        .isEqualTo(2);
+    cluster.assertNoSanction();
+  }
+
   private void startCluster(int objectCount, int... hostCounts) throws IOException {
+    startClusterWithReplicas(objectCount, /* replicaCount= */ 4, hostCounts);
+  }
+
+  private void startClusterWithReplicas(int objectCount, int replicaCount, int... hostCounts)
+      throws IOException {
     cluster = new OperatedCluster(directory.resolve("cluster"));
     CounterJars.buildJar(directory.resolve("v1.jar"), firstStep, "");
     nextPort = ReservedPorts.reservePorts(20);
@@ -428,8 +461,8 @@ class OperationsIT {
     Path spec =
         Files.writeString(
             directory.resolve("cluster.yaml"),
-            "{objects: %d, replicas: 4, clients: 1, inventory: hosts.csv, service: {jar: v1.jar}}"
-                .formatted(objectCount));
+            "{objects: %d, replicas: %d, clients: 1, inventory: hosts.csv, service: {jar: v1.jar}}"
+                .formatted(objectCount, replicaCount));
     runCommand("init --spec %s --output %s", spec, cluster.root).assertExitCode(0);
     cluster.startManagers();
   }
