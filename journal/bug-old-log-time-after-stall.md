@@ -18,6 +18,7 @@ The limit is now at least 8 idle rounds, like that of readiness. That run's asse
 
 **Cost and limit.** By reading, service resumes up to four rounds later with correct clocks, and 8 samples later with wrong ones. A wall clock that is behind by about the stall's length agrees with the old commits,
 so that host admits requests early. Their log time is then still within 2 s of its wall clock at admission.
+That case is open: `twoHostsWithClocksBehindAdmitNoRequestAtAnOldLogTime` is an expected failure. One of three tried pairs of hosts shows it.
 
 **Test.** Without the fix, `LogResumptionTest.aRequestSentDuringAStallExecutesAtACurrentLogTime` failed with a difference of 6,278 ms, and `hostsWithWrongWallClocksServeAtACurrentLogTimeAfterAStall` with 6,201 ms.
 The second also fails if only the wall clock ends the wait. With the fix, the largest differences in the finder's five restarts were 1,752, 1,371, 1,342, 48 and 15 ms: hosts still admit requests in a stall's first 2 s.
