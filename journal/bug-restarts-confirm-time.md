@@ -23,3 +23,16 @@ its `LogClock`, unless operators have confirmed the time since. Committed log ti
 The real managers now refuse, and answer `EXPIRED` after `confirm_time`. With right clocks, the same restarts need no confirmation.
 
 **Cost.** A rolling restart with wrong clocks, that soon after a restart of the cluster or the activation of version 3, stops requests until they are corrected.
+
+## Corrections while more than f managers are stopped
+
+**Found by** a model, testing. After a restart with saved clocks, six of seven real managers were corrected, three at a time, and an expired prescription was approved.
+That took rounds of 400 ms and aligned starts. Three runs with uneven starts refused requests.
+
+**Cause.** Each batch is itself a restart of more than f domains, so `restart_view` moved past the starts of its processes.
+
+**Fix.** `Standby` also applies the rule to the restart time of its stored log. Dropping the rule's lower limit was tried first, and failed `MinorityClockTest`: the end of a refusal also renumbers the views.
+
+**Tests.** `ClockFaultTest.clocksThatAreCorrectedWhileOverFManagersAreStoppedHideNoDowntime` failed without the fix, with 6, 7 and 9 domains. The real managers now refuse.
+
+**Cost.** By reading, if the cluster restarts twice within 15 minutes, more than f clocks that are ahead of the resulting log time stop requests until they are corrected.

@@ -79,6 +79,9 @@ final class Standby implements LogApplication {
   private long lastCommitMs;
   private long nextReportMs = Long.MIN_VALUE;
 
+  /** The stored log's restart time. The log replaces it if over f domains start with this host. */
+  private long recoveredRestartTimeMs;
+
   Standby(
       HostContext context,
       LocalClusterState clusterState,
@@ -112,6 +115,7 @@ final class Standby implements LogApplication {
     history.appendRecords(stateMachine.getInitialRecords());
     log.start();
     downtime.finishRecovery();
+    recoveredRestartTimeMs = stateMachine.getRestartTimeMs();
     historyRepair.start();
     environment.scheduleRepeating(
         ARCHIVE_SWEEP_MS,
@@ -338,8 +342,11 @@ final class Standby implements LogApplication {
   }
 
   private void detectDowntime(long logTimeMs) {
-    if (stateMachine.getRestartTimeMs() > getConfirmedTimeMs()) {
-      downtime.compareClockAfterRestart(stateMachine.getRestartTimeMs(), log.getClockTimeMs());
+    for (long restartTimeMs :
+        new long[] {recoveredRestartTimeMs, stateMachine.getRestartTimeMs()}) {
+      if (restartTimeMs > getConfirmedTimeMs()) {
+        downtime.compareClockAfterRestart(restartTimeMs, log.getClockTimeMs());
+      }
     }
     downtime.compareClock(logTimeMs);
     downtime.observeReports(stateMachine.isDowntimeReported(), getConfirmedTimeMs());

@@ -24,16 +24,7 @@ class ClockFaultTest {
   private static final long HOUR_MS = 3_600_000;
   private static final long DECADE_MS = 87_600 * HOUR_MS;
 
-  private final TestCluster keys =
-      TestCluster.newBuilder()
-          .setDomains(4, 1)
-          .setObjects(1, 4)
-          .setParameters(Limits.DEFAULT_PARAMETERS.toBuilder().setRoundIntervalMs(100).build())
-          .build();
-  private final Simulation simulation =
-      new Simulation(
-          new Scenario(1, keys, 10, List.of(), 0, 0, List.of(), List.of(), /* outage= */ true),
-          TraceOptions.SILENT);
+  private Simulation simulation = createSimulation(4);
 
   static Stream<Arguments> listSkews() {
     return Stream.of(
@@ -259,6 +250,35 @@ class ClockFaultTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {6, 7, 9})
+  void clocksThatAreCorrectedWhileOverFManagersAreStoppedHideNoDowntime(int domainCount) {
+    simulation = createSimulation(domainCount);
+    int batchSize = (domainCount - 1) / 3 + 1;
+    runUnderLoad(
+        () -> {
+          simulation.workload.stopLoad();
+          List<SimulatedHost> hosts = simulation.cluster.getHosts();
+          hosts.forEach(SimulatedHost::crash);
+          setSkew(domainCount, -HOUR_MS / 6);
+          restartCluster(HOUR_MS / 6 + 10_000);
+          for (int index = 0; index < domainCount; index += batchSize) {
+            for (SimulatedHost host :
+                hosts.subList(index, Math.min(index + batchSize, domainCount))) {
+              host.crash();
+              host.setClockSkewMs(0);
+              host.restart();
+            }
+            simulation.runForMs(5_000);
+          }
+          simulation.workload.startLoad(10);
+          if (!isServing()) {
+            confirmTime();
+          }
+          assertThat(getLogTimeErrorMs()).as("log time error").isBetween(-1_000L, 0L);
+        });
+  }
+
   @Test
   void aStepLongAfterARestartFailsNoRequest() {
     runUnderLoad(
@@ -371,6 +391,18 @@ class ClockFaultTest {
           assertThat(isServing()).isTrue();
           assertThat(getLogTimeErrorMs()).isBetween(-1_000L, 0L);
         });
+  }
+
+  private static Simulation createSimulation(int domainCount) {
+    TestCluster keys =
+        TestCluster.newBuilder()
+            .setDomains(domainCount, 1)
+            .setObjects(1, 4)
+            .setParameters(Limits.DEFAULT_PARAMETERS.toBuilder().setRoundIntervalMs(100).build())
+            .build();
+    return new Simulation(
+        new Scenario(1, keys, 10, List.of(), 0, 0, List.of(), List.of(), /* outage= */ true),
+        TraceOptions.SILENT);
   }
 
   private void runUnderLoad(Runnable fault) {
