@@ -9,7 +9,8 @@
 
 Step 5 now passes `--discard-members`, because its check compares heights, which mean nothing across two histories.
 
-**Test.** No code changed, so the project has no new test. The finder's script failed in both cases with the former steps, and passed with the new ones at bf9c4b56.
+**Test.** No code changed. `LostObjectTest.theExportOfAnIncompleteBackupListsItsClientsAndRevocations` covers what step 7 relies on, with a backup of one history.
+It failed when the export took its clients from the genesis file. The finder's script failed in both cases with the former steps, and passed with the new ones at bf9c4b56.
 It does not cover step 7's comparison of operator and host keys.
 
 **Cost.** One more export.

@@ -51,5 +51,11 @@ A withheld batch still cannot be abandoned while a host is silent. The [threat m
 
 ## Open
 
-A forgery under a certificate from before the activation has the same form as a genuine receipt of that time, so no rule can reject only the forgery.
-`RecordVectorsTest.aReceiptThatACapturedGroupBackdatesToProtocolVersion2IsRejected` is an expected failure.
+A forgery under a certificate from before the activation has the same form as a genuine receipt of that time, so no fix is possible in an offline verifier:
+
+1. Such a verifier reads only the record, the genesis file and the known epochs. Under protocol version 2, only q members' signatures vouch for a record's result.
+2. Take two runs with the same certificate and epochs. In one, the group executes a request, and its client stores the receipt. In the other, the request never executes, and an attacker with those q keys later signs the same header.
+3. The verifier's inputs are the same bytes in both runs. So it accepts the forgery, or rejects a genuine receipt of 0.2.0, which must keep verifying.
+
+`RecordVectorsTest.aReceiptThatACapturedGroupBackdatesToProtocolVersion2IsRejected` is the second run, and the vector `unendorsed receipt of protocol version 2` is the first.
+They use the same bytes and require opposite verdicts, so the test stays an expected failure for as long as those receipts verify.

@@ -21,5 +21,6 @@ A captured group can get a receipt without any correct member, and deny it. The 
 **Tests.** `aHeightIsKeptIfACapturedGroupDeniesItsReceipt` was an expected failure. It required height 2 to be kept and height 3 to be discarded, although the group can still get a receipt for 3.
 It now requires that the default keeps both, and the option keeps 2. Other tests of groups with q at most f pass the option, with their assertions unchanged.
 On real processes, with seven domains and a group of 2, the command refused without the option. With it the object served again, and its last write read back.
+`OperationsIT.aGroupThatCanBeCapturedIsRecoveredOnlyWithAnAssumption` repeats that, and passed 15 of 15 runs. It failed when the command always made the assumption, and when it ignored the option.
 
 **Cost.** Every recovery of such a group needs an option: groups of 5 from 13 domains on, and of 7 from 16.

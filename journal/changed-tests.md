@@ -381,7 +381,7 @@ No test was deleted, and no seed, limit, timing or workload of an existing test 
 
 ## From 460eb209 to cf637c3a
 
-A model that wrote none of these changes read the diffs of the existing tests, fixtures, vectors and scenarios. The last commit that it reviewed is cf637c3a. Its own changes, in bold, have had no review.
+A model that wrote none of these changes read the diffs of the existing tests, fixtures, vectors and scenarios. The last commit that it reviewed is cf637c3a. Its own changes, in bold, are reviewed [below](#after-cf637c3a).
 
 | change | verdict |
 |---|---|
@@ -411,3 +411,19 @@ The README names all 29 expected failures, and no other test. Five of its rows h
 | `aColdStartSanctionsNobodyWithAnySeed` | Accepted. The first seed fails. |
 | `aForkByDomainsThatWereRemovedInTurn…` | Accepted |
 | `aReceiptThatACapturedGroupBackdates…` | It shows the gap, but can never pass together with the vector that requires accepting the same bytes as a genuine receipt. |
+
+## After cf637c3a
+
+A model that wrote none of these changes read their diffs, up to 0832c931. It ran the three classes that df27e419 changed, which passed, but not the overload scenarios. fcc5961b and 2844b146 change only this file.
+
+| change | verdict |
+|---|---|
+| `overload-half-burst`; `check_shedding` takes a factor | Stricter than cf637c3a: `overload` keeps every value, and the factor's default is 3. The new scenario is the `overload` of 460eb209, except for its premise of twofold overload. A core that certifies over half of the burst fails that premise, and 46% has been measured. |
+| `HostResourceTest.aHostWithoutAFeedStays…` | Stricter: exactly two copies after 10 s and 20 s, instead of at most two after 20 s |
+| `SpareInPurgatoryTest` convicts the domain | As strict, and now the case of P4. Limits and assertions are the same. |
+| `SlowLinkTest` | Stricter: the same workload, a narrower failure pattern and a control. The README no longer says that 512 kbit/s suffice, since a control at that speed failed. |
+| `BackupDownloaderTest`'s hosts can report a blocked copy | As strict. The default of 0 gives the old replies. |
+| All others | New cases |
+
+The reviewer added a case each to `OperationsIT` and `LostObjectTest`, and moved the setup and final checks of `anObjectWithAFailedServiceIsRecovered…` into shared methods, with the same values. Those changes have had no review.
+`aReceiptThatACapturedGroupBackdates…` stays as it is: that it cannot pass is the [proof that no fix is possible](bug-forged-stored-receipts.md#open).
