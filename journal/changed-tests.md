@@ -414,7 +414,7 @@ The README names all 29 expected failures, and no other test. Five of its rows h
 
 ## After cf637c3a
 
-A model that wrote none of these changes read their diffs, up to 0832c931. It ran the three classes that df27e419 changed, which passed, but not the overload scenarios. fcc5961b and 2844b146 change only this file.
+A model that wrote none of these changes read their diffs, up to 54a76c84. It ran the three classes that df27e419 changed, which passed, but not the overload scenarios. fcc5961b and 2844b146 change only this file.
 
 | change | verdict |
 |---|---|
@@ -423,6 +423,7 @@ A model that wrote none of these changes read their diffs, up to 0832c931. It ra
 | `SpareInPurgatoryTest` convicts the domain | As strict, and now the case of P4. Limits and assertions are the same. |
 | `SlowLinkTest` | Stricter: the same workload, a narrower failure pattern and a control. The README no longer says that 512 kbit/s suffice, since a control at that speed failed. |
 | `BackupDownloaderTest`'s hosts can report a blocked copy | As strict. The default of 0 gives the old replies. |
+| `ClockFaultTest` and `LogResumptionTest` share their setup with new cases | As strict. The old cases keep their cluster, seed and assertions. |
 | All others | New cases |
 
 The reviewer added a case each to `OperationsIT` and `LostObjectTest`, and moved the setup and final checks of `anObjectWithAFailedServiceIsRecovered…` into shared methods, with the same values. Those changes have had no review.
