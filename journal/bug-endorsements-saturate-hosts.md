@@ -27,3 +27,7 @@ from 9 s on, and still collapsed. At 12 s, correct hosts sent each other 2.4 tim
 
 **A checker's finding.** After about 20 s of the 16-domain run, `VoteChecker` reports a storage vote for a batch that is not stored. The batch had expired 34 ms earlier in the host's log time,
 so the log cannot count that vote. The patched runs printed this and continued. It was [fixed later](bug-expired-vote-on-validator-host.md).
+
+At 460eb209, this run also failed `REPLACEMENT_DEADLINE`. That it has the same cause was not confirmed.
+
+    bin/cordon-simulator attack --domains 16 --hostile-members 1,2,3 --copies 8 --cpu-slowdown 5 --behaviors withhold-replies --duration-ms 45000

@@ -27,6 +27,8 @@ Every run, in seconds after the heal:
 Only the first fix has a gain above this noise, and the copy still misses 3 s in three of these seven runs. What remains is 0.7 to 0.9 s for connections, two to four rounds for a commit, 0.2 to 0.3 s for its
 certificate and the client's query, and 1.4 to 1.8 s for five seconds of waiting requests, most of which are hedged.
 
+At 4e09295b, the full `partition` scenario passed its one run, with 2.6 s.
+
 **Not built.** A shorter interval between TCP attempts would double the sockets to dead hosts, and that phase is mostly limited by the processors. Earlier keepalives would close all idle connections in a
 partition, and so add handshakes.
 

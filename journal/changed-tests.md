@@ -426,5 +426,5 @@ A model that wrote none of these changes read their diffs, up to 54a76c84. It ra
 | `ClockFaultTest` and `LogResumptionTest` share their setup with new cases | As strict. The old cases keep their cluster, seed and assertions. |
 | All others | New cases |
 
-The reviewer added a case each to `OperationsIT` and `LostObjectTest`, and moved the setup and final checks of `anObjectWithAFailedServiceIsRecovered…` into shared methods, with the same values. Those changes have had no review.
+The reviewer added a case each to `OperationsIT` and `LostObjectTest`, and moved the setup and final checks of `anObjectWithAFailedServiceIsRecovered…` into shared methods, with the same values. Another model read the change to `OperationsIT`, and found the existing case as strict.
 `aReceiptThatACapturedGroupBackdates…` stays as it is: that it cannot pass is the [proof that no fix is possible](bug-forged-stored-receipts.md#open).

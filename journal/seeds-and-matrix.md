@@ -103,4 +103,6 @@ The last row is a weakness of the protocol, which the simulator shows too. The o
 
 In 10 domains with 70 ms rounds, 27 of 28 behaviors passed at f93d303e. `mixed` failed 45 requests while 120 other JVMs started beside it.
 
+In the simulator, 24 of 25 behaviors passed with groups of 7 (`feign-gap` failed), and 22 of 22 with groups of 20. One real read-back failed, under `feign-gap`.
+
 The next matrix should give each manager a machine of its own and a warm-up of 30 s.
