@@ -251,20 +251,20 @@ Its own additions pass, and have had no review.
 | `HostResourceTest`: the candidate has no state file | Accepted. The old tests loaded one object from the file, and so compared no two downloads. |
 | `MassReplacementTest`, `LogDriver`: only correct candidates report progress | **A weaker adversary. Restored.** The log now moves a silent candidate, so a hostile one would claim progress. `FALSE_PROGRESS` and `FALSE_PROGRESS_OR_JOIN` do, within the same limits. In one run in which every stalling candidate of `LogDriver` did so, the 205 cases of the module's other old classes passed; `GoldenReplayTest` was left out. |
 | `TestCluster` starts with protocol version 3 | Right for new clusters, but **no simulation ran version 2. Added** `PreviousProtocolTest`, with an activation under load. Run once with version 2, 207 of the 208 unchanged `cordon-cluster` cases of 0.2.0 pass; the other assumes a start with the latest version. `FailureCaseTest` and the 120 seeds of `SimulationTest` passed with it too. In CI those use only version 3. |
-| `ServiceFaultTest.anObjectThatRecovers…`: 13 domains, not 5 | Needed for the change to be applied, but **the old case was lost. Restored** as `aChangeFromBeforeARestart…`, which requires the [intended refusal](bug-rollback-evidence.md) and no lost write. |
+| `ServiceFaultTest.anObjectThatRecovers…`: 13 domains, not 5 | Needed for the change to be applied, but **the old case was lost. Restored** as `aChangeFromBeforeARestart…`, which requires the [intended refusal](bugs/rollback-evidence.md) and no lost write. |
 | `AttackTest`, `CovertForkBehavior`: eight seeds, and a withheld receipt counts as an action | The attack is the same, and four runs must still withhold headers. **One voided checkpoint in eight runs was looser than one in four. Now two.** |
 | `ServiceCheckTest`: a system property in place of the time zone | Outdated, since the zone is now constant. **Added** the old service again, which must now pass: only static fields were covered. |
 | `ServiceFaultTest.runWithRequest` | Accepted. It adds a request inside the fault's interval, with the same times, seed and assertions. |
-| `HostileAnswersTest.settlingWaits…`, `ExclusionTest.aRefutedCheckpoint…`: 20 s more | Accepted. The [delay is the new rule](bug-forged-state-survives.md), and the assertions are the same. |
+| `HostileAnswersTest.settlingWaits…`, `ExclusionTest.aRefutedCheckpoint…`: 20 s more | Accepted. The [delay is the new rule](bugs/forged-state-survives.md), and the assertions are the same. |
 | `ClockFaultTest`: one early host, not two | Accepted. Two hosts have their own test, which requires the right log time at the first receipt. |
 | `ClusterTarget` accepts a stop on the report of the own domain's standby | Accepted. One exception with one message, on a compromised host only. |
 | `BoundsChecker` scales three limits above 12 objects | Accepted. The generator's scenarios have at most 12 objects, and keep their limits. |
 | `InvariantMonitor` skips progress reports | Accepted. Only a join with nothing but a replica id is skipped, and it does not make the candidate ready. |
 | `EligibilityTest.aTransferOfFiveMinutes…` reports progress | Accepted. A correct host does; the duration and assertions are the same. |
 | `OrderingTest.aFullUpdateCarries…` | Stricter. It has exact lists, with and without a covering checkpoint. |
-| `ExpiryHorizonTest.shiftingMovesEveryFiniteExpiry` deleted | Accepted. The function was [the bug](bug-upgrade-expiries.md), and is gone. |
+| `ExpiryHorizonTest.shiftingMovesEveryFiniteExpiry` deleted | Accepted. The function was [the bug](bugs/upgrade-expiries.md), and is gone. |
 | `CapturedGroupTest` | Accepted. The old cases keep their seeds, one forgery and one revocation. The wider ranges apply to new cases. |
-| `OperationsIT`: a replaced key gives exit code 1, not 2 | Accepted. [Intended](bug-key-lookup-ignores-history.md), and it now checks the reason too. |
+| `OperationsIT`: a replaced key gives exit code 1, not 2 | Accepted. [Intended](bugs/key-lookup-ignores-history.md), and it now checks the reason too. |
 | `ReceiptSizeTest` | Stricter: a larger request within the same limits |
 | `GoldenReplayTest`, `SampleRecords` | Accepted. Version 2 keeps its digest and vectors. |
 | `Simulation`, `SimulationTest` | Stricter. Every fourth seed adds a run after its unchanged scenario. |
@@ -290,7 +290,7 @@ A model that wrote none of these changes read the diffs of the existing tests, c
 
 | change | verdict |
 |---|---|
-| `CapturedGroupTest` waits 5 s before a forgery whose exclusion is late | **An eased timing. Restored for protocol version 3,** which passes. Version 2 needs it, because it keeps a [bug](bug-lie-erased-by-stall.md) of 0.2.0. |
+| `CapturedGroupTest` waits 5 s before a forgery whose exclusion is late | **An eased timing. Restored for protocol version 3,** which passes. Version 2 needs it, because it keeps a [bug](bugs/lie-erased-by-stall.md) of 0.2.0. |
 | The same test keeps clients from the correct member until the forgery, and allows three forgeries under version 3 | Accepted. The first makes the attack certain; the late cases also passed with the lowest even seeds, not only the selected ones. A rejected receipt sends the client to the next liar. Version 2 keeps the exact counts. |
 | `HostileQuorumTest`: two expected failures about revocation became tests that no wrong receipt is returned, in 10 s and not 40 | Stricter, and the load has stopped by then. The simulation makes the assertion: with the same check under version 2, both failed. |
 | `writesReadBackAfterACapturedGroupWithholdsABatch` split in two | Accepted. The old case passes, and an adversary that also withholds from endorsers remains an expected failure. |
@@ -324,7 +324,7 @@ No seed, limit or timing of an existing test changed, and no adversary.
 | `ServiceContainmentTest`, `OperationsIT`: `String.replace` causes the `OutOfMemoryError` | A changed workload, accepted. The old statements are now metered, which has its own cases, and the assertions are the same. The new one depends on an open bug, so its fix will need a further statement. |
 | `OperationsIT` passes `--service-jar` to a request after `set_service` | The old test was wrong: it relied on the previous jar's codec. The assertions are the same. |
 | `ExecutionEstimate`, `GuidedStrategy` | As strict. They only choose the moves of a search, and a proof is still a complete execution of the model. |
-| `UnknownOutcomeTest` | The old cases are unchanged. The four new seeds guided the fix, so they are no sample. [Two of 40 others](bug-single-seed-tests.md) are undecided, and one of those is an expected failure. |
+| `UnknownOutcomeTest` | The old cases are unchanged. The four new seeds guided the fix, so they are no sample. [Two of 40 others](bugs/single-seed-tests.md) are undecided, and one of those is an expected failure. |
 | `Simulation` wraps its service in `LargeValueService` | As strict. It delegates every method, and does nothing else unless a test enables it. The two tests that do so disable it before the final read-back, because the reference replay has no batch budget. |
 | Tests take their ports from `ReservedPorts` | The assertions are the same, with slightly less coverage: `LocalClusterIT`, `BackupIT` and `InstalledCluster` no longer start managers on ports that `init` or `restore` chose. `bin/upgrade-trial` still does for `init`. |
 | All others | New cases, and setup that moved unchanged |
@@ -373,7 +373,7 @@ No test was deleted, and no seed, limit, timing or workload of an existing test 
 |---|---|
 | `EndorsementTest.aPauseInAGroupOfFPlusOneMembers…` | Restored: the old cluster, pause and assertions, without only the outdated first one. This group is endorsed before the pause too, so the checks of failures, latency and sanctions decide. |
 | `AttackTest.aCapturedGroupThatStarves…` requires withheld items | Stricter |
-| `HistoryAuditor` makes a restored object's time without members a warning, and restarts its limit at the restore | **Weaker after an applied restore,** and accepted: [the old rule was wrong](bug-audit-after-restore.md). The testkit still fails on the warning, but gets the restarted limit too. |
+| `HistoryAuditor` makes a restored object's time without members a warning, and restarts its limit at the restore | **Weaker after an applied restore,** and accepted: [the old rule was wrong](bugs/audit-after-restore.md). The testkit still fails on the warning, but gets the restarted limit too. |
 | `ExecutorHarness` implements `executeWithRetry` | As strict. `ServiceCall` still resets the discarded attempt, and the assertions are the same. |
 | `ProofMemoryTest`, `ActiveCodecTest` share their setup with new cases | As strict. The old cases keep their inputs and assertions. |
 | `SimulatedEnvironment` has a state memory, `ScriptedGroup` can ignore reports, `AttackScript` takes a seed | As strict. The defaults are the old behavior. |
@@ -385,7 +385,7 @@ A model that wrote none of these changes read the diffs of the existing tests, f
 
 | change | verdict |
 |---|---|
-| `overload`: a burst of 8,000 requests/s, not 4,000 | The [premise was wrong](bug-overload-premise.md), but two other conditions became easier: further immediate refusals raise the share of failures that are refusals, and dilute slow failures in the median. **The old burst is back as `overload-half-burst`,** with every condition, but a premise of twofold overload. |
+| `overload`: a burst of 8,000 requests/s, not 4,000 | The [premise was wrong](bugs/overload-premise.md), but two other conditions became easier: further immediate refusals raise the share of failures that are refusals, and dilute slow failures in the median. **The old burst is back as `overload-half-burst`,** with every condition, but a premise of twofold overload. |
 | `HostResourceTest.copiesOfUnknownRoleExceed…` replaced | The old test required the bug. Its replacement lost the check that the two copies that fit are loaded without a request. **Restored** in `aHostWithoutAFeedStays…`. |
 | `ReceiptHeightsTest`, `ServiceFaultTest`: cases with q at most f pass `UNCAPTURED` | As strict. The old default was the bug, and the assertions and timings are the same. The former expected failure now requires that more heights are kept. Only the unit test covers the default's refusal, and no test passes `--assume-uncaptured` to the command. |
 | `ClockFaultTest`, `LogResumptionTest` and `HostResourceTest` lost an `@ExpectedFailure` | Stricter. Their steps are unchanged. |
@@ -427,4 +427,4 @@ A model that wrote none of these changes read their diffs, up to 54a76c84. It ra
 | All others | New cases |
 
 The reviewer added a case each to `OperationsIT` and `LostObjectTest`, and moved the setup and final checks of `anObjectWithAFailedServiceIsRecovered…` into shared methods, with the same values. Another model read the change to `OperationsIT`, and found the existing case as strict.
-`aReceiptThatACapturedGroupBackdates…` stays as it is: that it cannot pass is the [proof that no fix is possible](bug-forged-stored-receipts.md#open).
+`aReceiptThatACapturedGroupBackdates…` stays as it is: that it cannot pass is the [proof that no fix is possible](bugs/forged-stored-receipts.md#open).

@@ -7,10 +7,10 @@ A domain that has lost state or has a wrong clock counts as faulty.
 
 | limit | decision |
 |---|---|
-| Wrong clocks step log time even if the managers restart one at a time | [Fixed](bug-rolling-restart-steps-log-time.md) |
-| Hostile domains and one wrong clock stop a running cluster | [Fixed](bug-hostile-clock-reports.md) |
-| A rollback of disks and clocks gets correct domains excluded | [Fixed](bug-lost-history-higher-views.md), unless the histories' view numbers meet |
-| A restart voids evidence about the order | [Fixed for failovers](bug-failover-voids-evidence.md), open for cold starts |
+| Wrong clocks step log time even if the managers restart one at a time | [Fixed](bugs/rolling-restart-steps-log-time.md) |
+| Hostile domains and one wrong clock stop a running cluster | [Fixed](bugs/hostile-clock-reports.md) |
+| A rollback of disks and clocks gets correct domains excluded | [Fixed](bugs/lost-history-higher-views.md), unless the histories' view numbers meet |
+| A restart voids evidence about the order | [Fixed for failovers](bugs/failover-voids-evidence.md), open for cold starts |
 | P1 does not hold for a captured group, and four hostile members of seven leave one correct holder | Bugs, since the brief's P1 has no such exception |
 | P4 depends on purgatory and transfer times that hostile domains control; pauses and floods get correct hosts sanctioned | Bugs, since the brief names these faults |
 | A service jar escapes its limits, or differs between hosts through a call that the manager can intercept | Bugs |

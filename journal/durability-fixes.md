@@ -20,7 +20,7 @@ Each ran once on one machine with 32 cores.
 | The upgrade from the real 0.1.0, and that from the real 0.2.0 host by host under load | d7e9df9e | Both pass |
 | 40 domains, 300 groups of 7, 2,000 requests/s for 60 s, a killed domain and a liar | 62d8e06c, beside other clusters | No violation, but 26,223 of 120,000 requests failed. Replacements took 12.3 and 8.3 s. |
 | The same | c90d0ad0, otherwise idle | No violation or failed request; all 25,190 prescriptions read back. Replacements took 4.4 and 0.9 s. |
-| The same, with [endorsements](bug-captured-groups.md) | ca8ceab2, otherwise idle | No violation, and all 25,190 prescriptions read back, but 4,330 of 120,000 requests failed. Replacements took 6.4 and 4.1 s. |
+| The same, with [endorsements](bugs/captured-groups.md) | ca8ceab2, otherwise idle | No violation, and all 25,190 prescriptions read back, but 4,330 of 120,000 requests failed. Replacements took 6.4 and 4.1 s. |
 | `demo`, `operator-trial`, `pauses-under-attack`, and the upgrade from the real 0.1.0 | ca8ceab2 | All pass |
 | The upgrade from the real 0.2.0 host by host under load | ca8ceab2 | `change prepare` now refuses the script's longer retention under protocol version 2. With `--force` for `set_service`, it passes. |
 

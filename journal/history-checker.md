@@ -40,7 +40,7 @@ Ten seeds each, on a machine with about three runnable threads a core, so the ti
 | 12 | none, 500 ms, 100 s | 50% | 30 of 30 | 9 s |
 | 1,000,000, expiring during the outage | none | 50% | 5 of 10; the rest undecided | 56 s |
 
-The last row was [mostly fixed later](bug-single-seed-tests.md). Generated traces do not produce it, because their hot prescriptions do not expire. No correct
+The last row was [mostly fixed later](bugs/single-seed-tests.md). Generated traces do not produce it, because their hot prescriptions do not expire. No correct
 history was reported as a violation, there or in 15,000 random 40-request histories with expiry, deletion and reused ids.
 
 ## Many short outages

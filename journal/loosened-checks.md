@@ -10,7 +10,7 @@ all six pass. On the code of 0.3.0, seeds 1 to 400 and 2301 to 2600 passed with 
 
 | loosened check | verdict |
 |---|---|
-| `DURABLE_BEFORE_VOTE` exempted a replica that had left its group | **Restored,** and [the host fixed](bug-vote-after-deletion.md) |
+| `DURABLE_BEFORE_VOTE` exempted a replica that had left its group | **Restored,** and [the host fixed](bugs/vote-after-deletion.md) |
 | `RecoveryChecker` required nothing of a member without a quorum, and accepted "is uncertified" | The strict check was wrong: such a group certifies no checkpoint, and must refuse requests. **Narrowed.** The member must be serving or uncertified, so it has caught up, and an unready host must name an object without a quorum. |
 
 ## Attacks
@@ -52,7 +52,7 @@ Each rule of 92e2b5cb, 8b634715 and 030e82a7 was removed in turn, and the relate
 |---|---|
 | Two transfers a host | `MassReplacementTest.noHostReceivesMore…` |
 | The oldest vacancy comes first | `VacancyScheduleTest`, new |
-| The limit on an attempt's width, which [was too low](bug-narrow-attempts.md) | `VacancyScheduleTest`, new |
+| The limit on an attempt's width, which [was too low](bugs/narrow-attempts.md) | `VacancyScheduleTest`, new |
 | A candidate for each vacancy downloads before any alternative | `HostResourceTest.theCandidateForASecondVacancy…`, new |
 | Only its own object's receipts overtake a request | `SlowObjectRetryTest`, new |
 | A missed attempt counts as a lost member | None. Among ordinary vacancies it only breaks ties of age. |

@@ -13,8 +13,8 @@ Each check ran once, on one machine with 32 cores, at 4e09295b unless stated. No
 | 99 cases of the scripts that first showed the bugs of 0.2.0 | 95 pass unchanged |
 
 Three of the other four cases cannot set up their fault, because the meter now rejects the allocation with which they made a copy fail. They are for
-[recovery after a shrink](bug-recovery-after-shrink.md), [a reused copy](bug-faulted-copy-reused.md) and [unexecuted batches](bug-unexecuted-batches-in-heap.md).
-With another allocation, they fail on 0.2.0 and pass here. The fourth follows the former steps for [conflicting histories](bug-conflict-procedure-deletes-objects.md), and fails; it passes with the runbook's current steps.
+[recovery after a shrink](bugs/recovery-after-shrink.md), [a reused copy](bugs/faulted-copy-reused.md) and [unexecuted batches](bugs/unexecuted-batches-in-heap.md).
+With another allocation, they fail on 0.2.0 and pass here. The fourth follows the former steps for [conflicting histories](bugs/conflict-procedure-deletes-objects.md), and fails; it passes with the runbook's current steps.
 
 ## Honest faults
 
@@ -72,7 +72,7 @@ and lacks two later fixes to backups and restores and one to clock corrections. 
 | `fork`, captured | Passed | 114 | 544 | 5,000 | 5,938 | 12 | 0 |
 | `covert-fork`, captured | Passed | 130 | 415 | 5,000 | 6,426 | 12 | 0 |
 
-`mixed` failed 104 requests in groups with one or two hostile members, with no violation and no sanction of a correct host. It includes a [flood](bug-flood-fails-requests.md), which is the likely cause.
+`mixed` failed 104 requests in groups with one or two hostile members, with no violation and no sanction of a correct host. It includes a [flood](bugs/flood-fails-requests.md), which is the likely cause.
 
 Captured `forge-receipt` excluded five domains, but not a sixth liar. No request failed, and no violation was reported. The cause was not investigated, and no test shows it.
 

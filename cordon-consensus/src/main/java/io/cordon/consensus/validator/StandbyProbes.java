@@ -9,7 +9,7 @@ import java.util.List;
  *
  * <p>The second purpose needs Q - 1 validators, so it ends while more than f + 1 domains are
  * silent. The standbys then take turns: each probe keeps a dial pending, and after a partition
- * those handshakes would delay the ones between validators. See journal/bug-slow-heal.md.
+ * those handshakes would delay the ones between validators. See journal/bugs/slow-heal.md.
  */
 final class StandbyProbes {
   /** Connections survive a shorter partition, and a new validator has probed every standby. */

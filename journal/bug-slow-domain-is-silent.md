@@ -1,38 +1,0 @@
-# Overload and cold starts put correct domains in purgatory
-
-**Found by** models, under overload and after a power loss on one-core machines. Another model reproduced both in the simulator.
-
-## Causes and fixes
-
-The fixes need protocol version 3.
-
-| cause | fix |
-|---|---|
-| An overloaded member answers late | [Slow complaints](bug-pause-purgatory.md) |
-| The blocks of a validator that is far behind are never committed, so the log took it for dead | Other validators report that they hear it. With f + 1 reports, its domain is *lagging*, not silent: its members are displaced at the same deadline, without a purgatory. |
-| Three equally slow standbys: the validator resigns, no successor is elected, and nothing is sent to other domains | Standbys announce themselves after 1 s without a validator, if a majority takes part in the elections |
-
-## What failed
-
-- Reporting only validators whose position advances. A cold one stood still for 11 s while it read its sockets, and 4 of 4 seeds failed. A validator now says that it hears a quorum.
-- That claim alone kept a host with a full disk out of purgatory. It also needs a writable disk.
-- A longer grace period was not built, because it delays the replacement of dead hosts. Nor were longer rounds, which slow every domain for two.
-
-## Results
-
-| runs with a correct host in purgatory | before | after |
-|---|---|---|
-| The setting of `CorrectHostSanctionTest.overloadAloneSanctionsNobody`, for 30 s | 7 of 8 | 0 of 12 |
-| That of `aColdStartAfterAPowerLossSanctionsNobody` | 12 of 12 | 1 of 12 |
-| That of `standbysThatAreTooSlowToElectAValidatorAreNotSanctioned`; "before" lacks only the third fix, and has six objects | 6 of 6 | 0 of 4 |
-| The cold start with three standbys, compared in the same way | 6 of 6 | 1 of 4 |
-| Ten real managers restart, and three share one core with four busy loops | 1 of 1 | 0 of 1 |
-
-`LaggingDomainTest` checks the log's rules. The real runs failed 48,143 and 46,778 of 101,250 requests, so service returns no sooner. No soak was run.
-
-## Cost, and what is open
-
-- A lagging domain keeps its spares and can get candidates, each of which can cost an attempt. One that then dies is silent after up to 6 s, not 4 s.
-- A host that sends nothing for 4 s is still silent. In the one such cold start that was traced, a single event, apparently a page of blocks, took over 5 s.
-  At afea884e, seeds 7 and 21 of the first 24 still ended in a purgatory for silence; `CorrectHostSanctionTest.aColdStartSanctionsNobodyWithAnySeed` is an expected failure. The log cannot tell such a host from a dead one.
-- Slow members on several hosts have [their own entry](bug-slow-domain-is-late.md).

@@ -1,0 +1,22 @@
+# Hostile domains and one correct failover voided order evidence
+
+**Found by** the model that made [boot ids the sign of a rollback](rollback-evidence.md). An attacker can cause the failover, by cutting off a validator for 1.5 s.
+
+**Cause.** Every election drew a new boot id, and the log took each for a possible rollback. But a successor that a recovered majority elects knows every block of its domain.
+
+**Fix.** The lower 32 bits of a boot id change only in a cold start. The proposal carries them to the successor, and `Restarts` compares only them.
+Reading them from the predecessor's last block would hide a cold start that had created no block yet.
+
+**Still open.** The attack works around a correct domain's cold start, which the network cannot cause. `CorroborationTest.hostileBootIdsAroundOneCorrectColdStartVoidNoEvidence` is an expected failure.
+No rule of the log can fix that, because these two runs have the same log and the same header:
+
+1. f hostile domains feign cold starts beside a correct one. One of them has signed a wrong order.
+2. The same f + 1 domains are correct, and their disks are rolled back. With f others, which are hostile and keep their boot ids, they had committed that order. The last f were cut off.
+
+A history id in each header does not help: the histories have the same id up to the fork, and a header precedes the discovery of its own loss. The header would have to carry a certificate of its order, so every receipt would wait for one.
+The log keeps the choice that excludes no correct domain.
+
+**Cost.** One field of `Proposal`, which 0.2.0 ignores, and a rule of protocol version 3. Two ballots between cold starts have one boot id with probability 2^-32, which is harmless while their rounds increase.
+Managers that are resumed from memory snapshots and then fail over no longer renumber the views.
+
+**Tests.** `FailoverClockTest.simultaneousFailoversDoNotRenumberTheViews` and `CorroborationTest.hostileBootIdsAroundOneCorrectFailoverVoidNoEvidence` fail without the fix. There is no reproduction script.
