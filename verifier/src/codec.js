@@ -125,8 +125,8 @@ export function parseGenesis(text) {
   const genesis = /** @type {Genesis} */ (
     convertMessage(schema.lookupType("cordon.Genesis"), json)
   );
-  if (![1, 2, 3].includes(genesis.format_version))
-    throw new Error(`format_version is ${genesis.format_version}, expected 1 to 3`);
+  if (![1, 2, 3, 4].includes(genesis.format_version))
+    throw new Error(`format_version is ${genesis.format_version}, expected 1 to 4`);
   return genesis;
 }
 

@@ -37,10 +37,10 @@ import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.Endorsements;
 import io.cordon.protocol.EnrolledClients;
 import io.cordon.protocol.InvalidMessageException;
-import io.cordon.protocol.Limits;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.PayloadSection;
+import io.cordon.protocol.ProtocolFeature;
 import io.cordon.protocol.Version3Fields;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.crypto.Digests;
@@ -406,7 +406,7 @@ public final class ClusterStateMachine {
         return Payload.getDefaultInstance();
       }
       ByteString bytes =
-          state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)
+          state.isEnabled(ProtocolFeature.LOST_BATCH_QUERIES)
               ? block.payload()
               : Version3Fields.removeFields(Payload.getDescriptor(), block.payload());
       return state.cluster.getPayloadLimits().parsePayload(bytes, state.roster);
@@ -425,7 +425,7 @@ public final class ClusterStateMachine {
     complaints.updateLevels();
     suspicion.sweepHosts();
     purgatory.releaseHosts();
-    if (state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)) {
+    if (state.isEnabled(ProtocolFeature.BOUNDED_CONFIGS)) {
       state.configs.discardExcessContent();
     }
     for (GroupState group : state.groups) {

@@ -99,7 +99,7 @@ public final class ClusterIdentity {
 
   /** Returns the protocol version at commit 0. The genesis file's format_version determines it. */
   public int getInitialProtocolVersion() {
-    return genesis.getFormatVersion() < 3 ? 2 : Limits.PROTOCOL_VERSION_3;
+    return Math.max(genesis.getFormatVersion(), Limits.MIN_PROTOCOL_VERSION);
   }
 
   /** Returns the configuration that is in force until an operator changes it. */

@@ -18,7 +18,8 @@ public final class Endorsements {
 
   /** Returns whether {@code quorum} members are too few domains. */
   public static boolean isRequired(int protocolVersion, Roster roster, int quorum) {
-    return protocolVersion >= Limits.PROTOCOL_VERSION_3 && quorum <= roster.getMaxFaulty();
+    return ProtocolFeature.ENDORSEMENTS.isEnabled(protocolVersion)
+        && quorum <= roster.getMaxFaulty();
   }
 
   public static boolean isRequired(LocalClusterState clusterState, View view) {

@@ -5,12 +5,12 @@ import io.cordon.protocol.proto.Parameters;
 /** Format versions, size limits and default parameters that several modules share. */
 public final class Limits {
   public static final int MIN_GENESIS_FORMAT_VERSION = 1;
-  public static final int GENESIS_FORMAT_VERSION = 3;
+  public static final int GENESIS_FORMAT_VERSION = 4;
   public static final int RECEIPT_FORMAT_VERSION = 3;
   public static final int EXCLUSION_FORMAT_VERSION = 2;
   public static final int STATE_PROOF_FORMAT_VERSION = 1;
   public static final int MIN_PROTOCOL_VERSION = 2;
-  public static final int MAX_PROTOCOL_VERSION = 3;
+  public static final int MAX_PROTOCOL_VERSION = 4;
 
   /** The first protocol version with the rules and messages that release 0.2.0 lacks. */
   public static final int PROTOCOL_VERSION_3 = 3;

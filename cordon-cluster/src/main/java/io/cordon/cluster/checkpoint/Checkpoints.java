@@ -13,7 +13,7 @@ import io.cordon.cluster.state.ComplaintLevel;
 import io.cordon.cluster.state.GroupState;
 import io.cordon.cluster.state.MemberState;
 import io.cordon.protocol.Endorsements;
-import io.cordon.protocol.Limits;
+import io.cordon.protocol.ProtocolFeature;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.proto.Cause;
 import io.cordon.protocol.proto.Checkpoint;
@@ -132,7 +132,7 @@ public final class Checkpoints {
             CertifiedCheckpoint.newBuilder()
                 .setCheckpoint(
                     pending.getCheckpoint().toBuilder().setStateRoot(report.getStateRoot())));
-        if (state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)
+        if (state.isEnabled(ProtocolFeature.CHECKPOINT_REFUTATION)
             && group.getQuorum() <= state.roster.getMaxFaulty()) {
           pending.setRefutationEndMs(state.getActiveMs() + state.timeouts.disputeMs);
         }
@@ -342,7 +342,7 @@ public final class Checkpoints {
 
   private void discardSettledState(GroupState group) {
     Checkpoint settled = group.checkpoints.getSettled();
-    if (state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)) {
+    if (state.isEnabled(ProtocolFeature.SETTLED_ORDER_RETENTION)) {
       group.chain.settleBatchesUpTo(settled.getHeight());
     } else {
       group.chain.discardBatchesUpTo(settled.getHeight());

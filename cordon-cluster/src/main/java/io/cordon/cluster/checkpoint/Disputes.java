@@ -8,8 +8,8 @@ import io.cordon.cluster.proto.RootReport;
 import io.cordon.cluster.state.ClusterState;
 import io.cordon.cluster.state.GroupState;
 import io.cordon.cluster.state.OrderedBatch;
-import io.cordon.protocol.Limits;
 import io.cordon.protocol.MessageDigests;
+import io.cordon.protocol.ProtocolFeature;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.proto.Cause;
 import io.cordon.protocol.proto.CheckpointReport;
@@ -72,7 +72,7 @@ final class Disputes {
    * member of a diverged object would lose at once, and the view would never stop changing.
    */
   void reopenForNewRoot(GroupState group, PendingCheckpoint.Builder pending, ByteString root) {
-    if (state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)
+    if (state.isEnabled(ProtocolFeature.CHECKPOINT_REFUTATION)
         && pending.getDisputeEndMs() != 0
         && isClosedToSteps(pending)
         && !group.checkpoints.certified.containsKey(pending.getCheckpoint().getHeight())

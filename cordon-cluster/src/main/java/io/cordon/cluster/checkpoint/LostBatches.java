@@ -10,7 +10,7 @@ import io.cordon.cluster.state.ClusterState;
 import io.cordon.cluster.state.GroupState;
 import io.cordon.cluster.state.MemberState;
 import io.cordon.cluster.state.OrderedBatch;
-import io.cordon.protocol.Limits;
+import io.cordon.protocol.ProtocolFeature;
 import io.cordon.protocol.proto.Cause;
 import io.cordon.protocol.proto.Domain;
 import io.cordon.protocol.proto.LostBatchQuery;
@@ -68,7 +68,7 @@ public final class LostBatches {
   private void countLackingHost(int host, GroupState group, MissingBatch missing) {
     long height = missing.getHeight();
     long expiryMs =
-        state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3) && missing.getExpiryMs() != 0
+        state.isEnabled(ProtocolFeature.LOST_BATCH_QUERIES) && missing.getExpiryMs() != 0
             ? missing.getExpiryMs()
             : Long.MAX_VALUE;
     OrderedBatch ordered = group.chain.findByHeight(height);
@@ -137,7 +137,7 @@ public final class LostBatches {
                         || claims.getLackingHostsList().contains(signer.getHost()))) {
       return;
     }
-    if (!state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3) || hasEveryAnswer(claims)) {
+    if (!state.isEnabled(ProtocolFeature.LOST_BATCH_QUERIES) || hasEveryAnswer(claims)) {
       state.changes.lostHeightsByObject.put(group.object, claims.getHeight());
     } else if (!claims.hasQuery()) {
       claims.setQuery(

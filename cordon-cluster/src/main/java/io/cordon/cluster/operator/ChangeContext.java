@@ -4,7 +4,7 @@ import io.cordon.cluster.state.ClusterState;
 import io.cordon.cluster.state.GroupState;
 import io.cordon.cluster.state.OrderedBatch;
 import io.cordon.protocol.InvalidMessageException;
-import io.cordon.protocol.Limits;
+import io.cordon.protocol.ProtocolFeature;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.GroupTransition;
@@ -85,7 +85,7 @@ public record ChangeContext(
   /** Returns the result of {@code change} under the active protocol version. */
   OperatorPlan createPlan(OperatorChange change) throws InvalidMessageException {
     OperatorPlan plan = OperatorPlan.createPlan(this, change);
-    if (standing.getProtocolVersion() >= Limits.PROTOCOL_VERSION_3) {
+    if (ProtocolFeature.REMOVAL_CHECKS.isEnabled(standing)) {
       RemovalChecks.validateRemovals(this, change, plan);
     }
     return plan;
@@ -107,7 +107,7 @@ public record ChangeContext(
   /** One member can have markers ordered without a quorum, and they hold no request. */
   private static long findMinRestoreHeight(ClusterState state, GroupState group) {
     long height = group.chain.getHeight();
-    while (state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)
+    while (state.isEnabled(ProtocolFeature.RESTORE_HEIGHTS)
         && group.chain.findByHeight(height) instanceof OrderedBatch batch
         && !batch.getEntry().getMarkedHeaderDigest().isEmpty()) {
       height--;

@@ -11,6 +11,7 @@ import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Messages;
+import io.cordon.protocol.ProtocolFeature;
 import io.cordon.protocol.Version3Fields;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.Cause;
@@ -126,7 +127,7 @@ public final class OperatorChanges {
   private SignedOperatorChange parseChange(ByteString encoding) throws InvalidMessageException {
     return Messages.parseMessage(
         SignedOperatorChange.parser(),
-        state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)
+        state.isEnabled(ProtocolFeature.SERVICE_CHANGE_FIELDS)
             ? encoding
             : Version3Fields.removeFields(SignedOperatorChange.getDescriptor(), encoding));
   }
@@ -175,7 +176,7 @@ public final class OperatorChanges {
   }
 
   private void applyPlan(OperatorPlan plan, OperatorChange change) {
-    if (state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)) {
+    if (state.isEnabled(ProtocolFeature.FORMER_OPERATOR_KEYS)) {
       recordFormerKeys(plan.policy);
     }
     state.operators.setPolicy(plan.policy).setProtocolVersion(plan.protocolVersion);

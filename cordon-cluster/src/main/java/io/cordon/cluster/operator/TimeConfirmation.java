@@ -2,7 +2,7 @@ package io.cordon.cluster.operator;
 
 import io.cordon.cluster.proto.DomainRecord;
 import io.cordon.cluster.state.ClusterState;
-import io.cordon.protocol.Limits;
+import io.cordon.protocol.ProtocolFeature;
 
 /**
  * Marks log time as unconfirmed while more than f domains report that it may lack a downtime. No
@@ -35,7 +35,7 @@ public final class TimeConfirmation {
     boolean unconfirmed = aheadCount > state.roster.getMaxFaulty();
     if (unconfirmed == state.progress.getTimeUnconfirmed()
         || (unconfirmed
-            && state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)
+            && state.isEnabled(ProtocolFeature.CLOCK_REPORT_EXPIRY)
             && aheadCount <= countAgreeingDomains())) {
       return false;
     }
@@ -53,7 +53,7 @@ public final class TimeConfirmation {
         state.progress.getTimeUnconfirmed()
             ? Math.min(state.getActiveMs(), state.progress.getInterruptionEndMs())
             : state.getActiveMs();
-    return state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)
+    return state.isEnabled(ProtocolFeature.CLOCK_REPORT_EXPIRY)
         && domain.getLastHeardMs() + state.timeouts.suspicionMs < referenceMs;
   }
 

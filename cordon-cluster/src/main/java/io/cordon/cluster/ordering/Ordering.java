@@ -12,6 +12,7 @@ import io.cordon.protocol.Batches;
 import io.cordon.protocol.Endorsements;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.MessageDigests;
+import io.cordon.protocol.ProtocolFeature;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.Checkpoint;
@@ -242,7 +243,7 @@ public final class Ordering {
    * the change.
    */
   private boolean isAuthenticated(GroupState group, int voterCount, long expiryMs) {
-    boolean trustsGroup = !state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3);
+    boolean trustsGroup = !state.isEnabled(ProtocolFeature.ENDORSEMENTS);
     return ((trustsGroup && voterCount >= getGroupSize(group))
             || voterCount > state.roster.getMaxFaulty())
         && expiryMs > state.progress.getLastConfigChangeLogTimeMs() + maxExpiryDistanceMs;
@@ -311,7 +312,7 @@ public final class Ordering {
 
   private boolean usesReserve(GroupState group) {
     return group.checkpoints.pending.size() >= MAX_PENDING_CHECKPOINTS - RESERVED_CHECKPOINTS
-        && state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3);
+        && state.isEnabled(ProtocolFeature.CHECKPOINT_RESERVE);
   }
 
   private boolean isCheckpointDistanceReached(GroupState group) {

@@ -8,7 +8,7 @@ import io.cordon.cluster.state.ClusterState;
 import io.cordon.cluster.state.ComplaintLevel;
 import io.cordon.cluster.state.GroupState;
 import io.cordon.cluster.state.MemberState;
-import io.cordon.protocol.Limits;
+import io.cordon.protocol.ProtocolFeature;
 
 /**
  * The replacements that one group needs.
@@ -105,7 +105,7 @@ record Demand(
 
   /** Returns whether the candidate is new, or has claimed progress within attemptMs. */
   static boolean isAdvancing(ClusterState state, CandidateRecord.Builder candidate) {
-    return state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)
+    return state.isEnabled(ProtocolFeature.CANDIDATE_PROGRESS)
         && Candidates.pinsCheckpoint(candidate)
         && !isUnresponsive(state, candidate.getMember().getDomain())
         && (Candidates.isWithinAttempt(candidate)

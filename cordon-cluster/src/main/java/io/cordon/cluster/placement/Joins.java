@@ -5,7 +5,7 @@ import io.cordon.cluster.state.Candidates;
 import io.cordon.cluster.state.ClusterState;
 import io.cordon.cluster.state.GroupState;
 import io.cordon.cluster.state.OrderedBatch;
-import io.cordon.protocol.Limits;
+import io.cordon.protocol.ProtocolFeature;
 import io.cordon.protocol.proto.Join;
 
 /**
@@ -34,7 +34,7 @@ public final class Joins {
             instanceof CandidateRecord.Builder candidate)) {
       return false;
     }
-    if (isProgressReport(join) && state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)) {
+    if (isProgressReport(join) && state.isEnabled(ProtocolFeature.CANDIDATE_PROGRESS)) {
       Candidates.recordProgress(state, candidate);
       return false;
     }

@@ -9,7 +9,7 @@ import io.cordon.cluster.state.Candidates;
 import io.cordon.cluster.state.ClusterState;
 import io.cordon.cluster.state.GroupState;
 import io.cordon.cluster.state.MemberState;
-import io.cordon.protocol.Limits;
+import io.cordon.protocol.ProtocolFeature;
 import io.cordon.protocol.proto.Cause;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -179,8 +179,7 @@ public final class PlacementReconciler {
     int missedCount = group.placement.getMissedAttemptCount();
     int maxFaulty = state.roster.getMaxFaulty();
     int alternativeCount = missedCount + (int) Math.max(0, maxFaulty - ineligibleCount);
-    return missedCount >= NARROW_ATTEMPT_COUNT
-            && state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)
+    return missedCount >= NARROW_ATTEMPT_COUNT && state.isEnabled(ProtocolFeature.WIDE_PLACEMENT)
         ? Math.max(maxFaulty, alternativeCount)
         : alternativeCount;
   }

@@ -6,7 +6,7 @@ import io.cordon.cluster.state.Candidates;
 import io.cordon.cluster.state.ClusterState;
 import io.cordon.cluster.state.GroupState;
 import io.cordon.cluster.state.MemberState;
-import io.cordon.protocol.Limits;
+import io.cordon.protocol.ProtocolFeature;
 import io.cordon.protocol.proto.Cause;
 import java.util.Collections;
 import java.util.Comparator;
@@ -113,7 +113,7 @@ final class Promotions {
    */
   private boolean areVacanciesReserved(
       GroupState group, CandidateRecord.Builder candidate, Demand demand, List<Integer> ranking) {
-    if (!state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)
+    if (!state.isEnabled(ProtocolFeature.CANDIDATE_PROGRESS)
         || candidate.getState() == State.ACTIVATED
         || demand.vacancyCount() <= 0
         || demand.lacksQuorum()
@@ -168,7 +168,7 @@ final class Promotions {
     }
     viewChanges.promoteCandidate(group, candidate);
     // Leaving ends a member's probes and complaints, so a drain waits until they can act.
-    if (state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)) {
+    if (state.isEnabled(ProtocolFeature.DRAIN_DELAY)) {
       group.members.getLast().earliestDrainMs = state.getActiveMs() + state.timeouts.observationMs;
     }
     if (Penalties.wasIneligible(group, candidate.getMember().getDomain())) {

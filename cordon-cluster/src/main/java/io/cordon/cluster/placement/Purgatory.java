@@ -7,7 +7,7 @@ import io.cordon.cluster.state.GroupState;
 import io.cordon.cluster.state.MemberState;
 import io.cordon.cluster.state.Placement;
 import io.cordon.cluster.state.Timeouts;
-import io.cordon.protocol.Limits;
+import io.cordon.protocol.ProtocolFeature;
 import io.cordon.protocol.proto.Cause;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.PurgatoryChange;
@@ -62,7 +62,7 @@ public final class Purgatory {
         state.roster.getActiveDomains().stream()
             .filter(other -> state.isSlowDomain(other) || isLate(other))
             .toList();
-    if (!state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)
+    if (!state.isEnabled(ProtocolFeature.DOMAIN_COMPLAINTS)
         || delayingDomains.contains(domain)
         || delayingDomains.size() >= state.roster.getMaxFaulty()) {
       return;

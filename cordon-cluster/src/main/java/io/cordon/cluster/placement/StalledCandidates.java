@@ -6,7 +6,7 @@ import io.cordon.cluster.state.Candidates;
 import io.cordon.cluster.state.ClusterState;
 import io.cordon.cluster.state.GroupState;
 import io.cordon.cluster.state.Timeouts;
-import io.cordon.protocol.Limits;
+import io.cordon.protocol.ProtocolFeature;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -31,7 +31,7 @@ final class StalledCandidates {
   }
 
   void moveCandidates(GroupState group) {
-    if (!state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)) {
+    if (!state.isEnabled(ProtocolFeature.CANDIDATE_PROGRESS)) {
       return;
     }
     for (CandidateRecord.Builder candidate : List.copyOf(group.candidates)) {

@@ -6,7 +6,7 @@ import io.cordon.cluster.proto.DomainRecord;
 import io.cordon.cluster.state.Candidates;
 import io.cordon.cluster.state.ClusterState;
 import io.cordon.cluster.state.GroupState;
-import io.cordon.protocol.Limits;
+import io.cordon.protocol.ProtocolFeature;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -103,7 +103,7 @@ final class TransferQueue {
       } else if (!tryPlaceCandidate(request, selectHost(request))
           && request.priority() == Priority.VACANCY
           && request.group().placement.getMissedAttemptCount() > 0
-          && state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)) {
+          && state.isEnabled(ProtocolFeature.WIDE_PLACEMENT)) {
         requests.add(request.createOverflow(List.of()));
       }
     }

@@ -10,6 +10,7 @@ import io.cordon.cluster.state.GroupState;
 import io.cordon.cluster.state.MemberState;
 import io.cordon.cluster.state.ReplicaIds;
 import io.cordon.protocol.Limits;
+import io.cordon.protocol.ProtocolFeature;
 import io.cordon.protocol.proto.CandidateChange;
 import io.cordon.protocol.proto.Cause;
 import io.cordon.protocol.proto.ManagementRecord;
@@ -83,9 +84,7 @@ public final class ViewChanges {
             .setMember(member.member)
             .setView(group.getView().getNumber())
             .setReportedHeight(
-                state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)
-                    ? member.reportedHeight
-                    : 0)
+                state.isEnabled(ProtocolFeature.VIEW_CHANGE_DETAILS) ? member.reportedHeight : 0)
             .build());
     state
         .changes
@@ -191,7 +190,7 @@ public final class ViewChanges {
         group.object,
         replicaCount);
     if (replicaCount < previous.getReplicaCount()
-        && state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)) {
+        && state.isEnabled(ProtocolFeature.VIEW_CHANGE_DETAILS)) {
       recordShrink(group);
     }
     View.Builder view =

@@ -2,7 +2,7 @@ package io.cordon.cluster.state;
 
 import io.cordon.cluster.proto.CandidateRecord;
 import io.cordon.cluster.proto.CandidateRecord.State;
-import io.cordon.protocol.Limits;
+import io.cordon.protocol.ProtocolFeature;
 
 /**
  * The transitions between the states of a candidate. A candidate in any state can be cancelled.
@@ -44,7 +44,7 @@ public final class Candidates {
 
   /** Restarts the timeout after which the candidate moves to another host. */
   public static void recordProgress(ClusterState state, CandidateRecord.Builder candidate) {
-    if (state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)) {
+    if (state.isEnabled(ProtocolFeature.CANDIDATE_PROGRESS)) {
       candidate.setLastProgressMs(state.getActiveMs()).setLastReportMs(state.getActiveMs());
     }
   }

@@ -12,6 +12,7 @@ import io.cordon.cluster.proto.StateRecord;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.MessageDigests;
+import io.cordon.protocol.ProtocolFeature;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.Genesis;
 import io.cordon.protocol.proto.ManagementRecord;
@@ -108,9 +109,9 @@ public final class ClusterState {
     }
   }
 
-  /** Returns whether the rules that {@code version} introduced apply. */
-  public boolean isProtocolVersionActive(int version) {
-    return operators.getProtocolVersion() >= version;
+  /** Returns whether the active protocol version has {@code feature}. */
+  public boolean isEnabled(ProtocolFeature feature) {
+    return feature.isEnabled(operators.getProtocolVersion());
   }
 
   public StateRecord toRecord() {

@@ -5,7 +5,7 @@ import io.cordon.cluster.state.ComplaintLevel;
 import io.cordon.cluster.state.GroupState;
 import io.cordon.cluster.state.MemberState;
 import io.cordon.protocol.Complaint;
-import io.cordon.protocol.Limits;
+import io.cordon.protocol.ProtocolFeature;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -30,7 +30,7 @@ public final class Complaints {
 
   public void applyComplaint(int domain, long encoding) {
     Complaint complaint = Complaint.decodeComplaint(encoding);
-    if (complaint.slow() && !state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)) {
+    if (complaint.slow() && !state.isEnabled(ProtocolFeature.DOMAIN_COMPLAINTS)) {
       return;
     }
     long replicaId = complaint.replicaId();
@@ -181,7 +181,7 @@ public final class Complaints {
     List<Integer> hosts = state.roster.getActiveHosts(domain);
     if (hosts.size() != 1
         || !isMajority(complainantsByHost[hosts.getFirst()].cardinality())
-        || !state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)) {
+        || !state.isEnabled(ProtocolFeature.DOMAIN_COMPLAINTS)) {
       return false;
     }
     int[] memberCounts = new int[state.domains.size()];

@@ -6,7 +6,7 @@ import io.cordon.cluster.placement.ViewChanges;
 import io.cordon.cluster.proto.Accusation;
 import io.cordon.cluster.proto.DomainRecord;
 import io.cordon.cluster.state.ClusterState;
-import io.cordon.protocol.Limits;
+import io.cordon.protocol.ProtocolFeature;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.Cause;
 import io.cordon.protocol.proto.ManagementRecord;
@@ -71,7 +71,7 @@ public final class Epochs {
               .toList();
       record.clearAccusations().addAllAccusations(accusations);
     }
-    if (state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)) {
+    if (state.isEnabled(ProtocolFeature.REMOVAL_CHECKS)) {
       state.operators.setRemovedExclusionCount(countRemovedExclusions(previous, roster));
     }
     suspicion.startEpoch();

@@ -3,7 +3,7 @@ package io.cordon.cluster.suspicion;
 import io.cordon.cluster.proto.Accusation;
 import io.cordon.cluster.proto.DomainRecord;
 import io.cordon.cluster.state.ClusterState;
-import io.cordon.protocol.Limits;
+import io.cordon.protocol.ProtocolFeature;
 import io.cordon.protocol.Quorums;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
@@ -33,9 +33,8 @@ public final class Exclusions {
         || corroboration.getEvidenceDigest().size() != Digests.DIGEST_BYTES) {
       return;
     }
-    boolean isVersion3 = state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3);
-    if (isVersion3
-        && (domain == state.roster.getDomainOf(host) || maySpanRollback(corroboration))) {
+    boolean isScoped = state.isEnabled(ProtocolFeature.SCOPED_CORROBORATIONS);
+    if (isScoped && (domain == state.roster.getDomainOf(host) || maySpanRollback(corroboration))) {
       return;
     }
     DomainRecord.Builder accused = state.domains.get(state.roster.getDomainOf(host));
@@ -53,7 +52,7 @@ public final class Exclusions {
       if (corroboration.hasSecondHost()) {
         accusation.setSecondHost(corroboration.getSecondHost());
       }
-      if (isVersion3) {
+      if (isScoped) {
         accusation.setEpoch(state.roster.getEpoch());
       }
       state.changes.accusationsChanged = true;
@@ -77,7 +76,7 @@ public final class Exclusions {
    * Correct domains repeat their corroborations in each epoch.
    */
   private void removeStaleAccusations(DomainRecord.Builder accused) {
-    if (state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)
+    if (state.isEnabled(ProtocolFeature.SCOPED_CORROBORATIONS)
         && accused.getAccusationsCount() > 0) {
       Accusation first = accused.getAccusations(0);
       if (!first.hasEpoch() || first.getEpoch() != state.roster.getEpoch()) {

@@ -5,7 +5,7 @@ import io.cordon.cluster.proto.ProgressRecord;
 import io.cordon.cluster.state.ClusterState;
 import io.cordon.cluster.state.DomainBlock;
 import io.cordon.protocol.BootIds;
-import io.cordon.protocol.Limits;
+import io.cordon.protocol.ProtocolFeature;
 import java.util.List;
 
 /**
@@ -45,7 +45,7 @@ public final class Restarts {
 
   /** Takes a commit whose log time is {@code gapMs} after that of the previous one. */
   public void recordCommit(long gapMs, boolean startsTimeline, List<DomainBlock> blocks) {
-    if (state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)) {
+    if (state.isEnabled(ProtocolFeature.ROLLBACK_DETECTION)) {
       if (state.progress.getCommitIndex() == state.progress.getRenumberingCommitIndex()) {
         state.progress.clearRenumberingCommitIndex();
         renumberViews();
@@ -100,7 +100,7 @@ public final class Restarts {
 
   /** Gives every object a new view with the same members in this commit. */
   public void renumberViews() {
-    long viewsPerMs = state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3) ? VIEWS_PER_MS : 1;
+    long viewsPerMs = state.isEnabled(ProtocolFeature.ROLLBACK_DETECTION) ? VIEWS_PER_MS : 1;
     state.progress.setRestartView(state.getLogTimeMs() * viewsPerMs);
     state.changes.markStandingChanged();
     state.groups.forEach(state.changes::markViewChanged);

@@ -11,7 +11,7 @@ import io.cordon.cluster.state.DomainBlock;
 import io.cordon.cluster.state.GroupState;
 import io.cordon.cluster.state.MemberState;
 import io.cordon.cluster.state.Timeouts;
-import io.cordon.protocol.Limits;
+import io.cordon.protocol.ProtocolFeature;
 import io.cordon.protocol.proto.Cause;
 import io.cordon.protocol.proto.DrainChange;
 import io.cordon.protocol.proto.DrainRequest;
@@ -117,7 +117,7 @@ public final class Suspicion {
    */
   public boolean needsCatchUpReport(int domain, int reporter) {
     DomainRecord.Builder record = state.domains.get(domain);
-    return state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)
+    return state.isEnabled(ProtocolFeature.CATCH_UP_REPORTS)
         && domain != reporter
         && !record.getSilent()
         && !record.getCatchUpReportersList().contains(reporter)
@@ -132,7 +132,7 @@ public final class Suspicion {
   private void applyCatchUpReport(int reporter, HostReport report) {
     if (report.getDown()
         || !state.roster.isActiveHost(report.getHost())
-        || !state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)) {
+        || !state.isEnabled(ProtocolFeature.CATCH_UP_REPORTS)) {
       return;
     }
     DomainRecord.Builder domain = state.domains.get(state.roster.getDomainOf(report.getHost()));
@@ -157,7 +157,7 @@ public final class Suspicion {
           .setDrainedByOperator(request.getByOperator())
           .setNextDrainChangeMs(state.getActiveMs() + timeouts.suspicionMs);
       state.changes.markStandingChanged();
-      if (state.isProtocolVersionActive(Limits.PROTOCOL_VERSION_3)) {
+      if (state.isEnabled(ProtocolFeature.DRAIN_RECORDS)) {
         state.addRecord(
             ManagementRecord.newBuilder()
                 .setDrainChange(

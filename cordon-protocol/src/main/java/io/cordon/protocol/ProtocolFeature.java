@@ -1,0 +1,66 @@
+package io.cordon.protocol;
+
+import io.cordon.protocol.proto.StandingOrBuilder;
+
+/**
+ * The rules that differ between protocol versions. A standby replays stored commits, and a verifier
+ * reads stored records, under the version that was active when they were written.
+ */
+public enum ProtocolFeature {
+  /** Results, checkpoints and authenticated batches need more than f domains. */
+  ENDORSEMENTS(3),
+  /** A certified checkpoint of a group with q at most f can be refuted, and a dispute reopens. */
+  CHECKPOINT_REFUTATION(3),
+  /** The order entries below a settled checkpoint are retained. */
+  SETTLED_ORDER_RETENTION(3),
+  /** Claims that a batch is missing expire, and further domains are queried before it is lost. */
+  LOST_BATCH_QUERIES(3),
+  /** The content of earlier execution configurations is bounded. */
+  BOUNDED_CONFIGS(3),
+  /** Operator changes state the previous retention and a jar's containment version. */
+  SERVICE_CHANGE_FIELDS(3),
+  /** A change that removes hosts is refused if it would lose an object, unless it allows that. */
+  REMOVAL_CHECKS(3),
+  /** A restore names its backup's height, and ignores trailing markers. */
+  RESTORE_HEIGHTS(3),
+  /** The state lists removed operator keys. */
+  FORMER_OPERATOR_KEYS(3),
+  /** The clock reports of silent domains expire, and agreeing domains outvote the others. */
+  CLOCK_REPORT_EXPIRY(3),
+  /** The last pending checkpoints of an object are spaced further apart. */
+  CHECKPOINT_RESERVE(3),
+  /** Candidates report progress, keep their vacancy while they advance, and move if they stall. */
+  CANDIDATE_PROGRESS(3),
+  /** After missed attempts, candidates are placed in more domains and beyond the transfer slots. */
+  WIDE_PLACEMENT(3),
+  /** A new member cannot drain until probes could have observed it. */
+  DRAIN_DELAY(3),
+  /** The management history records the start and the end of a drain. */
+  DRAIN_RECORDS(3),
+  /** A view change records what former members reported, and whether the group shrank. */
+  VIEW_CHANGE_DETAILS(3),
+  /** Complaints mark slow domains, and convict late domains of one host. */
+  DOMAIN_COMPLAINTS(3),
+  /** Corroborations count within one epoch and one timeline, and not from the accused domain. */
+  SCOPED_CORROBORATIONS(3),
+  /** Boot ids in blocks reveal a possible rollback, after which views are renumbered. */
+  ROLLBACK_DETECTION(3),
+  /** Peers report a validator that is catching up, which delays its conviction. */
+  CATCH_UP_REPORTS(3),
+  /** Domains outside a group hold complete copies of its object. */
+  LEARNERS(4);
+
+  private final int firstVersion;
+
+  ProtocolFeature(int firstVersion) {
+    this.firstVersion = firstVersion;
+  }
+
+  public boolean isEnabled(int protocolVersion) {
+    return protocolVersion >= firstVersion;
+  }
+
+  public boolean isEnabled(StandingOrBuilder standing) {
+    return isEnabled(standing.getProtocolVersion());
+  }
+}
