@@ -26,6 +26,8 @@
     <module>cordon-manager</module>
     <module>cordon-client</module>
     <module>cordon-gateway</module>
+    <module>cordon-setup</module>
+    <module>cordon-backup</module>
     <module>cordon-cli</module>
     <module>testing/cordon-adversary</module>
     <module>testing/cordon-testkit</module>
@@ -128,6 +130,16 @@
       <dependency>
         <groupId>io.cordon</groupId>
         <artifactId>cordon-gateway</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.cordon</groupId>
+        <artifactId>cordon-setup</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.cordon</groupId>
+        <artifactId>cordon-backup</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

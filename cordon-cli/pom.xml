@@ -16,33 +16,11 @@
   <dependencies>
     <dependency>
       <groupId>io.cordon</groupId>
-      <artifactId>cordon-manager</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.cordon</groupId>
-      <artifactId>cordon-client</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.cordon</groupId>
-      <artifactId>cordon-gateway</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.cordon</groupId>
-      <artifactId>cordon-prescriptions</artifactId>
+      <artifactId>cordon-backup</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.yaml</groupId>
-      <artifactId>snakeyaml</artifactId>
-      <version>2.5</version>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.commons</groupId>
-      <artifactId>commons-csv</artifactId>
-      <version>1.14.1</version>
     </dependency>
     <dependency>
       <groupId>io.cordon</groupId>

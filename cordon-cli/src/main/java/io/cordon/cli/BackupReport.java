@@ -2,7 +2,7 @@ package io.cordon.cli;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.cordon.cli.backup.ObjectBackup;
+import io.cordon.backup.ObjectBackup;
 import io.cordon.gateway.Json;
 import io.cordon.protocol.crypto.Digests;
 import java.time.Instant;

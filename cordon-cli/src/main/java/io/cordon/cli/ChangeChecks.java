@@ -1,7 +1,6 @@
 package io.cordon.cli;
 
 import com.google.protobuf.ByteString;
-import io.cordon.cli.setup.ChangeReader;
 import io.cordon.client.CordonClient;
 import io.cordon.client.History;
 import io.cordon.client.VerifiedState;
@@ -18,6 +17,7 @@ import io.cordon.protocol.proto.OperatorAction;
 import io.cordon.protocol.proto.OperatorChange;
 import io.cordon.protocol.proto.Standing;
 import io.cordon.protocol.proto.View;
+import io.cordon.setup.ChangeReader;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;

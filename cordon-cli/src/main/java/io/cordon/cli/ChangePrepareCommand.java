@@ -1,10 +1,10 @@
 package io.cordon.cli;
 
-import io.cordon.cli.setup.ChangeReader;
 import io.cordon.client.CordonClient;
 import io.cordon.client.History;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.proto.OperatorChange;
+import io.cordon.setup.ChangeReader;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;

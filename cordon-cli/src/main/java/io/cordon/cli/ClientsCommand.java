@@ -2,7 +2,7 @@ package io.cordon.cli;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.cordon.cli.backup.ExportFormat;
+import io.cordon.backup.ExportFormat;
 import io.cordon.gateway.Json;
 import io.cordon.protocol.proto.Client;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package io.cordon.cli;
 
-import io.cordon.cli.setup.ClusterDirectory;
-import io.cordon.cli.setup.LocalCluster;
 import io.cordon.gateway.Json;
+import io.cordon.setup.ClusterDirectory;
+import io.cordon.setup.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

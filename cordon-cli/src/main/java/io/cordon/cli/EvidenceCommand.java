@@ -1,12 +1,12 @@
 package io.cordon.cli;
 
 import com.google.protobuf.ByteString;
-import io.cordon.cli.setup.ClusterDirectory;
 import io.cordon.client.ClientKey;
 import io.cordon.client.CordonClient;
 import io.cordon.gateway.Json;
 import io.cordon.protocol.files.DurableFiles;
 import io.cordon.protocol.files.InvalidFileException;
+import io.cordon.setup.ClusterDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.cordon.cli;
 
-import io.cordon.cli.setup.ClusterInitializer;
+import io.cordon.setup.ClusterInitializer;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;

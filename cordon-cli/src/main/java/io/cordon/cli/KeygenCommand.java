@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.cordon.gateway.Json;
 import io.cordon.protocol.crypto.Ed25519;
 import io.cordon.protocol.files.KeyFile;
+import io.cordon.setup.UnusedKeyMarker;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Base64;

@@ -1,6 +1,6 @@
 package io.cordon.cli;
 
-import io.cordon.cli.backup.BackupDirectory;
+import io.cordon.backup.BackupDirectory;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Option;

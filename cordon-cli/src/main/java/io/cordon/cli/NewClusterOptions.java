@@ -1,7 +1,7 @@
 package io.cordon.cli;
 
-import io.cordon.cli.setup.ClusterSpec;
-import io.cordon.cli.setup.LoopbackPorts;
+import io.cordon.setup.ClusterSpec;
+import io.cordon.setup.LoopbackPorts;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;

@@ -1,8 +1,6 @@
 package io.cordon.cli;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.cordon.cli.setup.ClusterDirectory;
-import io.cordon.cli.setup.ClusterSpec;
 import io.cordon.gateway.Json;
 import io.cordon.manager.ClusterFiles;
 import io.cordon.protocol.ClusterIdentity;
@@ -10,6 +8,8 @@ import io.cordon.protocol.Roster;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.proto.Genesis;
 import io.cordon.protocol.proto.Role;
+import io.cordon.setup.ClusterDirectory;
+import io.cordon.setup.ClusterSpec;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.cordon.cli;
 
-import io.cordon.cli.backup.BackupDirectory;
+import io.cordon.backup.BackupDirectory;
 import io.cordon.protocol.ClusterIdentity;
 import java.nio.file.Path;
 import picocli.CommandLine.Option;

@@ -1,6 +1,6 @@
 package io.cordon.cli;
 
-import io.cordon.cli.setup.ClusterInitializer;
+import io.cordon.setup.ClusterInitializer;
 import java.io.IOException;
 import java.nio.file.Path;
 import picocli.CommandLine.Option;

@@ -1,12 +1,12 @@
 package io.cordon.cli;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.cordon.cli.setup.GenesisBuilder;
 import io.cordon.cluster.state.Placement;
 import io.cordon.manager.ClusterFiles;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.Genesis;
+import io.cordon.setup.GenesisBuilder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,23 +1,14 @@
 package io.cordon.cli;
 
-import io.cordon.cli.backup.BackupDirectory;
-import io.cordon.cli.backup.NewerCopies;
-import io.cordon.cli.backup.ObjectBackup;
-import io.cordon.cli.backup.RestoreMemory;
+import io.cordon.backup.BackupDirectory;
+import io.cordon.backup.ObjectRestorer;
 import io.cordon.client.CordonClient;
 import io.cordon.client.VerifiedState;
-import io.cordon.execution.StateChunk;
-import io.cordon.manager.HostDirectory;
-import io.cordon.manager.StateFile;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.InvalidMessageException;
-import io.cordon.protocol.Limits;
-import io.cordon.protocol.Views;
 import io.cordon.protocol.crypto.Ed25519;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.OperatorChange;
-import io.cordon.protocol.proto.RestoreObject;
-import io.cordon.protocol.proto.View;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -77,43 +68,10 @@ final class RestoreObjectsCommand implements Callable<Integer> {
       BackupDirectory backups =
           openBackup(client.getCluster().withKnownEpochs(state.getChain().getChanges()));
       BackupReport report = new BackupReport(output, objects);
-      OperatorChange.Builder change =
-          OperatorChange.newBuilder().setSequence(state.getStanding().getOperatorSequence());
-      for (int object : objects) {
-        View view = state.getView(object);
-        if (Views.hasQuorum(view)) {
-          throw new IOException("object " + object + " has a quorum, so it is not lost");
-        }
-        if (!discardsMembers) {
-          NewerCopies.checkNoMember(view);
-        }
-        ObjectBackup backup = backups.readObject(object);
-        report.addObject(backup);
-        if (!discardsMembers) {
-          NewerCopies.checkNoNewerCopy(state.getRoster(), statuses, object, backup.getHeight());
-        }
-        long stateBytes = (long) backup.state().getChunkCount() * StateChunk.SPAN_BYTES;
-        RestoreMemory.checkStateFits(state.getRoster(), statuses, view, stateBytes);
-        long height = state.getHead(object).getHeight();
-        output.printProgress(
-            "The restore discards %d later heights. Before submitting, copy %s into %s/ of every host directory."
-                .formatted(
-                    Math.max(0, height - backup.getHeight()),
-                    StateFile.getPath(backupDirectory, object),
-                    HostDirectory.INITIAL_STATE_DIRECTORY_NAME));
-        RestoreObject.Builder restore =
-            change
-                .addActionsBuilder()
-                .getRestoreObjectBuilder()
-                .setObject(object)
-                .setExpectedHeight(height)
-                .setStateRoot(backup.state().getRoot());
-        if (!discardsMembers
-            && state.getStanding().getProtocolVersion() >= Limits.PROTOCOL_VERSION_3) {
-          restore.setBackupHeight(backup.getHeight());
-        }
-      }
-      ChangeFiles.writeUnsignedChange(changeFile, change.build(), output);
+      OperatorChange change =
+          new ObjectRestorer(state, statuses, backups, discardsMembers, output::printProgress)
+              .buildChange(objects, report::addObject);
+      ChangeFiles.writeUnsignedChange(changeFile, change, output);
       return CordonCommand.EXIT_SUCCESS;
     }
   }

@@ -1,13 +1,9 @@
 package io.cordon.cli;
 
-import io.cordon.cli.backup.RecordImporter;
-import io.cordon.cli.backup.StagingDirectory;
-import io.cordon.cli.setup.ClusterDirectory;
-import io.cordon.cli.setup.ClusterSpec;
-import io.cordon.cli.setup.GenesisBuilder;
-import io.cordon.manager.StateFile;
+import io.cordon.backup.ClusterRestorer;
+import io.cordon.setup.ClusterDirectory;
+import io.cordon.setup.ClusterSpec;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine;
@@ -36,22 +32,9 @@ final class RestoreRecordsCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Path outputDirectory = destination.getEmptyDirectory();
     ClusterSpec spec = clusterOptions.readSpec(/* readsService= */ true);
-    // Refuses an invalid spec before the file is read.
-    GenesisBuilder.buildGenesis(spec);
-
-    try (StagingDirectory staging = new StagingDirectory(outputDirectory)) {
-      spec.setInitialStateRoots(
-          new RecordImporter(
-                  recordsFile,
-                  spec,
-                  operatorOptions.hasNewOperators,
-                  staging.getPath(),
-                  System.currentTimeMillis(),
-                  output::printProgress)
-              .importFile());
-      staging.writeCluster(
-          spec, (object, file) -> Files.move(StateFile.getPath(staging.getPath(), object), file));
-    }
+    new ClusterRestorer(
+            spec, operatorOptions.hasNewOperators, outputDirectory, output::printProgress)
+        .restoreRecords(recordsFile);
     NewClusterReport.printCluster(new ClusterDirectory(outputDirectory), output);
     return CordonCommand.EXIT_SUCCESS;
   }

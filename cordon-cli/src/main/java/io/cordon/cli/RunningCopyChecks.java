@@ -1,6 +1,6 @@
 package io.cordon.cli;
 
-import io.cordon.cli.backup.NewerCopies;
+import io.cordon.backup.NewerCopies;
 import io.cordon.cluster.operator.ChangeContext;
 import io.cordon.cluster.operator.ChangeContext.ObjectStatus;
 import io.cordon.protocol.InvalidMessageException;

@@ -1,7 +1,6 @@
 package io.cordon.cli;
 
 import com.google.protobuf.ByteString;
-import io.cordon.cli.setup.CertifiedSpec;
 import io.cordon.client.CordonClient;
 import io.cordon.client.History;
 import io.cordon.client.VerifiedState;
@@ -12,6 +11,7 @@ import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.files.DurableFiles;
 import io.cordon.protocol.proto.Genesis;
+import io.cordon.setup.CertifiedSpec;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;

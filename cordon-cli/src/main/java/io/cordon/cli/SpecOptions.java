@@ -1,8 +1,8 @@
 package io.cordon.cli;
 
-import io.cordon.cli.setup.ClusterSpec;
-import io.cordon.cli.setup.SpecReader;
 import io.cordon.protocol.files.InvalidFileException;
+import io.cordon.setup.ClusterSpec;
+import io.cordon.setup.SpecReader;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;

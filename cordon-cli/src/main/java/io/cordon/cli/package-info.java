@@ -7,8 +7,9 @@
  *   <li>{@code *Report}: the JSON of a command, from which its text is rendered.
  *   <li>{@code RecordChecker}, {@code DrainCheck}, {@code DeterminismCheck} and {@code Exposure}:
  *       the logic of verify, drain, service check and plan.
- *   <li>{@link io.cordon.cli.setup}: specs, change files and cluster directories.
- *   <li>{@link io.cordon.cli.backup}: backups and imports.
  * </ul>
+ *
+ * <p>The logic of set-up is in {@link io.cordon.setup}, and that of backups and restores in {@link
+ * io.cordon.backup}.
  */
 package io.cordon.cli;

@@ -5,7 +5,7 @@ import static io.cordon.cli.OperatedCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.cordon.cli.backup.JsonLines;
+import io.cordon.backup.JsonLines;
 import io.cordon.client.CordonClient;
 import io.cordon.fixtures.ReservedPorts;
 import io.cordon.gateway.Json;

@@ -8,7 +8,6 @@ import static io.cordon.protocol.proto.RefusalReason.REFUSAL_REASON_RATE_LIMITED
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.cordon.cli.setup.ManagerLauncher;
 import io.cordon.client.ClientKey;
 import io.cordon.client.CordonClient;
 import io.cordon.client.Outcome;
@@ -39,6 +38,7 @@ import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.ResultStatus;
 import io.cordon.protocol.proto.SignedOperatorChange;
 import io.cordon.protocol.proto.SignedRequest;
+import io.cordon.setup.ManagerLauncher;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetSocketAddress;

@@ -4,7 +4,7 @@ import static io.cordon.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.cordon.cli.backup.BackupDirectory;
+import io.cordon.backup.BackupDirectory;
 import io.cordon.execution.ObjectState;
 import io.cordon.manager.ClusterFiles;
 import io.cordon.protocol.ClusterIdentity;

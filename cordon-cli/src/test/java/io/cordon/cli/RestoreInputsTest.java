@@ -3,7 +3,7 @@ package io.cordon.cli;
 import static io.cordon.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cordon.cli.backup.BackupDirectory;
+import io.cordon.backup.BackupDirectory;
 import io.cordon.manager.ClusterFiles;
 import io.cordon.protocol.files.GenesisFile;
 import io.cordon.protocol.proto.Genesis;

@@ -2,11 +2,11 @@ package io.cordon.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cordon.cli.setup.ClusterSpec;
-import io.cordon.cli.setup.GenesisBuilder;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.View;
+import io.cordon.setup.ClusterSpec;
+import io.cordon.setup.GenesisBuilder;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -3,9 +3,9 @@ package io.cordon.cli;
 import static io.cordon.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cordon.cli.backup.BackupDirectory;
-import io.cordon.cli.backup.ObjectBackup;
-import io.cordon.cli.backup.UncertifiedState;
+import io.cordon.backup.BackupDirectory;
+import io.cordon.backup.ObjectBackup;
+import io.cordon.backup.UncertifiedState;
 import io.cordon.execution.ObjectState;
 import io.cordon.manager.ClusterFiles;
 import io.cordon.protocol.ClusterIdentity;

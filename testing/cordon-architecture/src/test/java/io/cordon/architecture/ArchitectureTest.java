@@ -45,7 +45,9 @@ class ArchitectureTest {
           entry("manager", List.of("node", "transport", "storage")),
           entry("client", List.of("transport")),
           entry("gateway", List.of("client", "api")),
-          entry("cli", List.of("manager", "client", "gateway", "prescriptions")));
+          entry("setup", List.of("manager", "client", "prescriptions")),
+          entry("backup", List.of("setup", "gateway")),
+          entry("cli", List.of("backup")));
 
   private static final List<String> DETERMINISTIC_MODULES =
       List.of("execution", "evidence", "consensus", "cluster", "replica", "node", "prescriptions");

@@ -2,9 +2,9 @@ package io.cordon.testkit;
 
 import static java.util.Objects.requireNonNull;
 
-import io.cordon.cli.setup.ClusterDirectory;
 import io.cordon.client.CordonClient;
 import io.cordon.protocol.proto.Genesis;
+import io.cordon.setup.ClusterDirectory;
 import io.cordon.testkit.check.CheckResult;
 import io.cordon.testkit.check.HistoryChecker;
 import io.cordon.testkit.check.HistoryEntry;

@@ -2,9 +2,9 @@ package io.cordon.testkit;
 
 import static java.util.Objects.requireNonNull;
 
-import io.cordon.cli.setup.ClusterDirectory;
 import io.cordon.protocol.files.GenesisFile;
 import io.cordon.protocol.proto.Genesis;
+import io.cordon.setup.ClusterDirectory;
 import io.cordon.testkit.files.InputException;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,11 +1,11 @@
 package io.cordon.testkit;
 
-import io.cordon.cli.setup.ClusterDirectory;
-import io.cordon.cli.setup.ClusterInitializer;
-import io.cordon.cli.setup.ClusterSpec;
-import io.cordon.cli.setup.Endpoint;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.files.TextFiles;
+import io.cordon.setup.ClusterDirectory;
+import io.cordon.setup.ClusterInitializer;
+import io.cordon.setup.ClusterSpec;
+import io.cordon.setup.Endpoint;
 import io.cordon.testkit.files.InputException;
 import io.cordon.testkit.preload.Preload;
 import io.cordon.testkit.scenario.Scenario;

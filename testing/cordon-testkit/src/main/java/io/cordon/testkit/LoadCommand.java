@@ -2,9 +2,9 @@ package io.cordon.testkit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.cordon.cli.setup.ClusterDirectory;
 import io.cordon.client.CordonClient;
 import io.cordon.protocol.proto.Genesis;
+import io.cordon.setup.ClusterDirectory;
 import io.cordon.testkit.check.HistoryEntry;
 import io.cordon.testkit.files.InputException;
 import io.cordon.testkit.files.Json;

@@ -1,9 +1,9 @@
 package io.cordon.testkit.demo;
 
 import io.cordon.cli.CordonCommand;
-import io.cordon.cli.setup.ClusterInitializer;
 import io.cordon.protocol.files.GenesisFile;
 import io.cordon.protocol.proto.Genesis;
+import io.cordon.setup.ClusterInitializer;
 import io.cordon.testkit.generate.TraceGenerator;
 import io.cordon.testkit.report.Report;
 import io.cordon.testkit.scenario.Scenario;

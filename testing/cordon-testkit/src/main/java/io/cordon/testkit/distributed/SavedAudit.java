@@ -1,10 +1,10 @@
 package io.cordon.testkit.distributed;
 
 import com.google.protobuf.TextFormat;
-import io.cordon.cli.setup.ClusterDirectory;
 import io.cordon.client.CordonClient;
 import io.cordon.protocol.proto.Genesis;
 import io.cordon.protocol.proto.ManagementRecord;
+import io.cordon.setup.ClusterDirectory;
 import io.cordon.testkit.check.CheckResult;
 import io.cordon.testkit.files.Json;
 import io.cordon.testkit.report.ClusterAudit;

@@ -2,10 +2,10 @@ package io.cordon.testkit.load;
 
 import static java.util.Objects.requireNonNull;
 
-import io.cordon.cli.setup.ClusterDirectory;
 import io.cordon.client.ClientKey;
 import io.cordon.client.CordonClient;
 import io.cordon.client.Outcome;
+import io.cordon.setup.ClusterDirectory;
 import io.cordon.testkit.files.InputException;
 import io.cordon.testkit.files.TraceRequest;
 import java.io.IOException;

@@ -2,7 +2,6 @@ package io.cordon.testkit.report;
 
 import com.google.protobuf.TextFormat;
 import io.cordon.cli.RecordChecker;
-import io.cordon.cli.setup.ClusterDirectory;
 import io.cordon.client.ClientKey;
 import io.cordon.client.CordonClient;
 import io.cordon.client.DomainExclusion;
@@ -12,6 +11,7 @@ import io.cordon.client.audit.HistoryAuditor;
 import io.cordon.manager.ServiceCatalog;
 import io.cordon.protocol.proto.Genesis;
 import io.cordon.protocol.proto.ManagementRecord;
+import io.cordon.setup.ClusterDirectory;
 import io.cordon.testkit.check.CheckResult;
 import io.cordon.testkit.check.Violation;
 import java.io.IOException;

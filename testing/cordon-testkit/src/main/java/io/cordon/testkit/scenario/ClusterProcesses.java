@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.cordon.cli.setup.ClusterDirectory;
-import io.cordon.cli.setup.ManagerLauncher;
 import io.cordon.protocol.proto.Genesis;
 import io.cordon.protocol.proto.Host;
+import io.cordon.setup.ClusterDirectory;
+import io.cordon.setup.ManagerLauncher;
 import io.cordon.testkit.files.Json;
 import io.cordon.testkit.load.HistoryClock;
 import java.io.IOException;

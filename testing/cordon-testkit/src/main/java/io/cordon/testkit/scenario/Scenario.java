@@ -2,14 +2,14 @@ package io.cordon.testkit.scenario;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.Descriptors.FieldDescriptor;
-import io.cordon.cli.setup.ClusterDirectory;
-import io.cordon.cli.setup.ClusterInitializer;
-import io.cordon.cli.setup.ClusterSpec;
-import io.cordon.cli.setup.Endpoint;
 import io.cordon.client.CordonClient;
 import io.cordon.protocol.proto.Genesis;
 import io.cordon.protocol.proto.Host;
 import io.cordon.protocol.proto.Parameters;
+import io.cordon.setup.ClusterDirectory;
+import io.cordon.setup.ClusterInitializer;
+import io.cordon.setup.ClusterSpec;
+import io.cordon.setup.Endpoint;
 import io.cordon.testkit.check.CheckResult;
 import io.cordon.testkit.check.HistoryChecker;
 import io.cordon.testkit.check.HistoryEntry;

@@ -1,0 +1,61 @@
+package io.cordon.backup;
+
+import io.cordon.protocol.Roster;
+import io.cordon.protocol.proto.HostStatus;
+import io.cordon.protocol.proto.ReplicaStatus;
+import io.cordon.protocol.proto.View;
+import java.io.IOException;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** Keeps a restore from discarding writes that a running host still has. */
+public final class NewerCopies {
+  private NewerCopies() {}
+
+  /** A member shows that the group can recover without a backup. */
+  public static void checkNoMember(View view) throws IOException {
+    if (view.getMembersCount() > 0) {
+      throw new IOException(
+          "object %d has %d members, from which it should recover by itself; see --discard-members"
+              .formatted(view.getObject(), view.getMembersCount()));
+    }
+  }
+
+  /** Throws if a host stores a copy of {@code object} above {@code backupHeight}, loaded or not. */
+  public static void checkNoNewerCopy(
+      Roster roster, Map<Integer, HostStatus> statuses, int object, long backupHeight)
+      throws IOException {
+    Map<String, Long> heightsByHost = new TreeMap<>();
+    Set<String> replayingHosts = new TreeSet<>();
+    statuses.forEach(
+        (host, status) -> {
+          for (ReplicaStatus copy : status.getReplicasList()) {
+            long loadedHeight = copy.getStateBytes() > 0 ? copy.getExecutedHeight() : 0;
+            long height = Math.max(loadedHeight, copy.getReplayableHeight());
+            if (copy.getObject() == object && height > backupHeight) {
+              String name = roster.getHost(host).getName();
+              heightsByHost.merge(name, height, Math::max);
+              if (height > loadedHeight) {
+                replayingHosts.add(name);
+              }
+            }
+          }
+        });
+    if (!heightsByHost.isEmpty()) {
+      throw new IOException(
+          "the backup has object %d at height %d, but hosts have newer copies: %s; save one with 'cordon backup --allow-stale --object %d --source %s', naming those that you trust, or see --discard-members%s"
+              .formatted(
+                  object,
+                  backupHeight,
+                  heightsByHost,
+                  object,
+                  String.join(",", heightsByHost.keySet()),
+                  replayingHosts.isEmpty()
+                      ? ""
+                      : "; %s must first finish a replay, which needs the service jar and enough heap"
+                          .formatted(replayingHosts)));
+    }
+  }
+}

@@ -1,0 +1,36 @@
+package io.cordon.backup;
+
+import io.cordon.protocol.Roster;
+import io.cordon.protocol.Views;
+import io.cordon.protocol.proto.HostStatus;
+import io.cordon.protocol.proto.View;
+import java.io.IOException;
+import java.util.Map;
+
+/** Refuses a restore after which the candidates would resign for lack of memory. */
+public final class RestoreMemory {
+  private RestoreMemory() {}
+
+  /**
+   * Throws unless a quorum of domains each have a host whose state memory is unknown or at least
+   * {@code stateBytes}. The host's other states do not count, because they can move.
+   */
+  public static void checkStateFits(
+      Roster roster, Map<Integer, HostStatus> statuses, View view, long stateBytes)
+      throws IOException {
+    long domainCount =
+        roster.getActiveDomains().stream()
+            .filter(
+                domain ->
+                    roster.getActiveHosts(domain).stream()
+                        .map(host -> statuses.getOrDefault(host, HostStatus.getDefaultInstance()))
+                        .mapToLong(HostStatus::getStateMemoryBytes)
+                        .anyMatch(limitBytes -> limitBytes == 0 || limitBytes >= stateBytes))
+            .count();
+    if (domainCount < Views.getQuorum(view)) {
+      throw new IOException(
+          "the state of object %d needs %d bytes, which hosts of only %d domains have, and its quorum is %d; raise the managers' maximum heap first"
+              .formatted(view.getObject(), stateBytes, domainCount, Views.getQuorum(view)));
+    }
+  }
+}

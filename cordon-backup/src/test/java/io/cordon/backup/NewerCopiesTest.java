@@ -1,0 +1,41 @@
+package io.cordon.backup;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cordon.fixtures.TestCluster;
+import io.cordon.protocol.Roster;
+import io.cordon.protocol.proto.HostStatus;
+import java.io.IOException;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class NewerCopiesTest {
+  private final Roster roster = TestCluster.newBuilder().setDomains(4, 1).build().getRoster();
+
+  @Test
+  void onlyALoadedCopyOfTheObjectAboveTheBackupPreventsARestore() throws IOException {
+    HostStatus.Builder status = HostStatus.newBuilder();
+    status.addReplicasBuilder().setPhase("retired").setExecutedHeight(23).setStateBytes(100);
+    status.addReplicasBuilder().setPhase("transferring").setExecutedHeight(24);
+    status.addReplicasBuilder().setObject(1).setExecutedHeight(99).setStateBytes(100);
+    Map<Integer, HostStatus> statuses = Map.of(2, status.build());
+    NewerCopies.checkNoNewerCopy(roster, statuses, 0, 23);
+    assertThatThrownBy(() -> NewerCopies.checkNoNewerCopy(roster, statuses, 0, 22))
+        .hasMessageContaining("{d02-h00=23}")
+        .hasMessageContaining("--object 0 --source d02-h00'");
+  }
+
+  @Test
+  void anUnfinishedReplayAboveTheBackupPreventsARestore() throws IOException {
+    HostStatus.Builder unloaded = HostStatus.newBuilder();
+    unloaded.addReplicasBuilder().setReplayableHeight(23);
+    HostStatus.Builder replaying = HostStatus.newBuilder();
+    replaying.addReplicasBuilder().setExecutedHeight(5).setStateBytes(100).setReplayableHeight(24);
+    Map<Integer, HostStatus> statuses = Map.of(1, unloaded.build(), 2, replaying.build());
+
+    NewerCopies.checkNoNewerCopy(roster, statuses, 0, 24);
+    assertThatThrownBy(() -> NewerCopies.checkNoNewerCopy(roster, statuses, 0, 22))
+        .hasMessageContaining("{d01-h00=23, d02-h00=24}")
+        .hasMessageContaining("[d01-h00, d02-h00] must first finish");
+  }
+}

@@ -1,2 +1,0 @@
-/** Backups of certified checkpoints, and imports of existing records. */
-package io.cordon.cli.backup;

@@ -1,4 +1,0 @@
-package io.cordon.cli.setup;
-
-/** Where a host listens for peers and clients ({@code port}) and for health checks. */
-public record Endpoint(String address, int port, int httpPort) {}

@@ -1,2 +1,0 @@
-/** Describing, creating and launching clusters. */
-package io.cordon.cli.setup;

@@ -1,0 +1,85 @@
+package io.cordon.setup;
+
+import com.google.protobuf.ByteString;
+import io.cordon.manager.HostDirectory;
+import io.cordon.protocol.files.GenesisFile;
+import io.cordon.protocol.files.InvalidFileException;
+import io.cordon.protocol.files.KeyFile;
+import io.cordon.protocol.proto.Client;
+import io.cordon.protocol.proto.Genesis;
+import io.cordon.protocol.proto.Host;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.stream.Stream;
+
+/** Writes a new cluster's genesis file, host directories and keys. */
+public final class ClusterInitializer {
+  private ClusterInitializer() {}
+
+  /**
+   * Creates the cluster in {@code outputDirectory}, which must be absent or empty. Hosts, clients
+   * and operators that supplied a public key get no key file.
+   *
+   * @throws IllegalArgumentException if the spec does not describe a valid cluster
+   */
+  public static ClusterDirectory initializeCluster(ClusterSpec spec, Path outputDirectory)
+      throws IOException {
+    checkEmptyDirectory(outputDirectory);
+
+    GenesisBuilder.GeneratedGenesis generated = GenesisBuilder.buildGenesis(spec);
+    Genesis genesis = generated.genesis();
+    Map<ByteString, ByteString> privateKeys = generated.privateKeys();
+    ClusterDirectory directory = new ClusterDirectory(outputDirectory);
+    GenesisFile.writeGenesis(directory.getGenesisFile(), genesis);
+    spec.service.installJar(directory.getRoot());
+    for (Host host : genesis.getMembership().getHostsList()) {
+      ByteString key = privateKeys.get(host.getPublicKey());
+      Path hostDirectory = directory.getHostDirectory(host.getName());
+      if (key != null) {
+        HostDirectory.createDirectory(
+            hostDirectory, host.getName(), key, directory.getGenesisFile());
+      } else {
+        HostDirectory.createWithoutKey(hostDirectory, host.getName(), directory.getGenesisFile());
+      }
+      spec.service.installJar(hostDirectory);
+    }
+    for (Client client : genesis.getClientsList()) {
+      ByteString key = privateKeys.get(client.getPublicKey());
+      if (key != null) {
+        new KeyFile(key, OptionalInt.of(client.getId()))
+            .writeKey(
+                switch (client.getName()) {
+                  case GenesisBuilder.AUDITOR_NAME -> directory.getAuditorKeyFile();
+                  case GenesisBuilder.BACKUP_NAME ->
+                      directory.getRoot().resolve(ClusterDirectory.BACKUP_KEY_FILE_NAME);
+                  default -> directory.getClientKeyFile(client.getId());
+                });
+      }
+    }
+    for (int i = 0; i < genesis.getOperators().getPublicKeysCount(); i++) {
+      ByteString key = privateKeys.get(genesis.getOperators().getPublicKeys(i));
+      if (key != null) {
+        new KeyFile(key).writeKey(directory.getOperatorKeyFile(i));
+      }
+    }
+    return directory;
+  }
+
+  /** Refuses a path that holds anything, so that no key or data is ever overwritten. */
+  public static void checkEmptyDirectory(Path directory) throws IOException {
+    if (!Files.exists(directory)) {
+      return;
+    }
+    if (!Files.isDirectory(directory)) {
+      throw new InvalidFileException(directory, "is not a directory");
+    }
+    try (Stream<Path> entries = Files.list(directory)) {
+      if (entries.findAny().isPresent()) {
+        throw new InvalidFileException(directory, "is not empty; choose a new output directory");
+      }
+    }
+  }
+}

@@ -1,0 +1,222 @@
+package io.cordon.setup;
+
+import com.google.protobuf.ByteString;
+import io.cordon.cluster.operator.GenesisValidator;
+import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.Limits;
+import io.cordon.protocol.crypto.Digests;
+import io.cordon.protocol.crypto.Ed25519;
+import io.cordon.protocol.crypto.Purpose;
+import io.cordon.protocol.proto.Client;
+import io.cordon.protocol.proto.Domain;
+import io.cordon.protocol.proto.Genesis;
+import io.cordon.protocol.proto.Host;
+import io.cordon.protocol.proto.Membership;
+import io.cordon.protocol.proto.ObjectSpec;
+import io.cordon.protocol.proto.OperatorPolicy;
+import io.cordon.protocol.proto.Role;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Turns a spec into a valid genesis, and generates the keys that the spec does not supply. */
+public final class GenesisBuilder {
+  static final String BACKUP_NAME = "backup";
+  static final int MAX_CLIENTS = 200_000;
+  static final String AUDITOR_NAME = "auditor";
+
+  /** Leaves room for the loss of a third of the domains and for candidates. */
+  private static final int CAPACITY_FACTOR = 3;
+
+  private static final int MIN_CAPACITY = 8;
+  private static final int DEFAULT_STANDBY_COUNT = 3;
+
+  /** A genesis, and the generated private keys by their public keys. */
+  public record GeneratedGenesis(Genesis genesis, Map<ByteString, ByteString> privateKeys) {}
+
+  private final ClusterSpec spec;
+  private final List<String> domainNames;
+  private final Map<ByteString, ByteString> privateKeys = new HashMap<>();
+
+  private GenesisBuilder(ClusterSpec spec) {
+    this.spec = spec;
+    domainNames = spec.getDomainNames();
+  }
+
+  /**
+   * Builds the genesis. Its seed depends only on the spec's name and seed, so {@code plan} shows
+   * the placement that {@code init} creates. Its last client is the auditor.
+   *
+   * @throws IllegalArgumentException if the spec does not describe a valid cluster
+   */
+  public static GeneratedGenesis buildGenesis(ClusterSpec spec) {
+    GenesisBuilder builder = new GenesisBuilder(spec);
+    ByteString seedText = ByteString.copyFromUtf8(spec.name + "\n" + spec.seed);
+    List<ObjectSpec> objects = builder.buildObjects();
+    Genesis genesis =
+        Genesis.newBuilder()
+            .setFormatVersion(Limits.GENESIS_FORMAT_VERSION)
+            .setName(spec.name)
+            .setMinLogTimeMs(spec.minLogTimeMs)
+            .setConfirmedTimeMs(spec.confirmedTimeMs)
+            .addAllRetiredKeys(spec.retiredKeys)
+            .setSeed(Digests.computeDigest(Purpose.PLACEMENT, seedText))
+            .setParameters(spec.parameters)
+            .setMembership(builder.buildMembership(objects))
+            .addAllObjects(objects)
+            .addAllClients(builder.buildClients())
+            .setOperators(builder.buildOperators())
+            .setService(spec.service.version())
+            .setNonce(spec.restoredClients.isEmpty() ? ByteString.EMPTY : generateNonce())
+            .build();
+    try {
+      GenesisValidator.validateGenesis(genesis);
+    } catch (InvalidMessageException e) {
+      throw new IllegalArgumentException(e.getMessage(), e);
+    }
+    spec.service.validateSettings();
+    return new GeneratedGenesis(genesis, builder.privateKeys);
+  }
+
+  private static ByteString generateNonce() {
+    byte[] nonce = new byte[Digests.DIGEST_BYTES];
+    new SecureRandom().nextBytes(nonce);
+    return ByteString.copyFrom(nonce);
+  }
+
+  private List<ObjectSpec> buildObjects() {
+    ClusterSpec.checkCount("object count", spec.objectCount, Limits.MAX_OBJECTS);
+    ClusterSpec.checkCount("number of group sizes", spec.replicaCounts.size(), Limits.MAX_OBJECTS);
+    for (int replicaCount : spec.replicaCounts) {
+      ClusterSpec.checkCount(
+          "with " + domainNames.size() + " domains, the replica count",
+          replicaCount,
+          Math.min(domainNames.size(), Limits.MAX_REPLICA_COUNT));
+    }
+    List<Integer> pinnedDomains = spec.pinnedDomains.stream().map(this::findDomain).toList();
+    return IntStream.range(0, spec.objectCount)
+        .mapToObj(
+            object ->
+                ObjectSpec.newBuilder()
+                    .setReplicaCount(spec.replicaCounts.get(object % spec.replicaCounts.size()))
+                    .addAllPinnedDomains(pinnedDomains)
+                    .setInitialStateRoot(
+                        spec.initialStateRoots.isEmpty()
+                            ? ByteString.EMPTY
+                            : spec.initialStateRoots.get(object))
+                    .build())
+        .toList();
+  }
+
+  private Membership buildMembership(List<ObjectSpec> objects) {
+    int replicaCount = objects.stream().mapToInt(ObjectSpec::getReplicaCount).sum();
+    Membership.Builder membership = Membership.newBuilder();
+    for (int domain = 0; domain < domainNames.size(); domain++) {
+      String name = domainNames.get(domain);
+      List<ClusterSpec.HostSpec> hosts =
+          spec.hosts.stream().filter(host -> host.domain().equals(name)).toList();
+      int firstHost = membership.getHostsCount();
+      int standbyCount = getStandbyCount(name, hosts.size());
+      membership.addDomains(
+          Domain.newBuilder()
+              .setName(name)
+              .addAllStandbys(
+                  IntStream.range(firstHost, firstHost + standbyCount).boxed().toList()));
+      int domainShare =
+          objects.getFirst().getPinnedDomainsList().contains(domain)
+              ? objects.size()
+              : Math.ceilDiv(replicaCount, domainNames.size());
+      int defaultCapacity =
+          Math.max(MIN_CAPACITY, Math.ceilDiv(CAPACITY_FACTOR * domainShare, hosts.size()));
+      for (ClusterSpec.HostSpec host : hosts) {
+        membership.addHosts(
+            Host.newBuilder()
+                .setName(host.name())
+                .setDomain(domain)
+                .setPublicKey(getOrGenerateKey(host.publicKey()))
+                .setAddress(host.endpoint().address())
+                .setPort(host.endpoint().port())
+                .setHttpPort(host.endpoint().httpPort())
+                .setCapacity(host.capacity() > 0 ? host.capacity() : defaultCapacity));
+      }
+    }
+    return membership.build();
+  }
+
+  static int getDefaultStandbyCount(int hostCount) {
+    return hostCount < DEFAULT_STANDBY_COUNT ? 1 : DEFAULT_STANDBY_COUNT;
+  }
+
+  private int getStandbyCount(String domainName, int hostCount) {
+    int count = spec.standbyCountsByDomain.getOrDefault(domainName, spec.standbyCount);
+    if (count == 0) {
+      return getDefaultStandbyCount(hostCount);
+    }
+    if (count < 0 || count > hostCount) {
+      throw new IllegalArgumentException(
+          "domain %s has %d hosts, so it cannot have %d standbys"
+              .formatted(domainName, hostCount, count));
+    }
+    return count;
+  }
+
+  private List<Client> buildClients() {
+    if (!spec.restoredClients.isEmpty()) {
+      return spec.restoredClients;
+    }
+    List<ClusterSpec.ClientSpec> specs = new ArrayList<>(spec.clients);
+    specs.add(new ClusterSpec.ClientSpec(AUDITOR_NAME, List.of(Role.ROLE_AUDIT), 0, null));
+    Set<String> names = new HashSet<>();
+    List<Client> clients = new ArrayList<>();
+    for (ClusterSpec.ClientSpec client : specs) {
+      if (!names.add(client.name())) {
+        throw new IllegalArgumentException("client name " + client.name() + " is already in use");
+      }
+      clients.add(
+          Client.newBuilder()
+              .setId(clients.size())
+              .setName(client.name())
+              .setPublicKey(getOrGenerateKey(client.publicKey()))
+              .addAllRoles(client.roles())
+              .setRateLimit(client.rateLimit())
+              .build());
+    }
+    return clients;
+  }
+
+  private OperatorPolicy buildOperators() {
+    OperatorPolicy.Builder policy =
+        OperatorPolicy.newBuilder()
+            .setThreshold(spec.operatorThreshold)
+            .addAllPublicKeys(spec.operatorPublicKeys);
+    while (policy.getPublicKeysCount() < spec.operatorCount) {
+      policy.addPublicKeys(getOrGenerateKey(null));
+    }
+    return policy.build();
+  }
+
+  private int findDomain(String name) {
+    int domain = domainNames.indexOf(name.toLowerCase(Locale.ROOT));
+    if (domain < 0) {
+      throw new IllegalArgumentException("pinned domain " + name + " does not exist");
+    }
+    return domain;
+  }
+
+  private ByteString getOrGenerateKey(@Nullable ByteString suppliedPublicKey) {
+    if (suppliedPublicKey != null) {
+      return suppliedPublicKey;
+    }
+    ByteString privateKey = Ed25519.generatePrivateKey();
+    ByteString publicKey = Ed25519.INSTANCE.derivePublicKey(privateKey);
+    privateKeys.put(publicKey, privateKey);
+    return publicKey;
+  }
+}

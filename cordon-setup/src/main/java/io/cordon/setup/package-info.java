@@ -1,0 +1,2 @@
+/** Describing, creating and launching clusters. */
+package io.cordon.setup;
