@@ -13,11 +13,14 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import io.netty.handler.codec.http.TooLongHttpLineException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -25,7 +28,6 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
@@ -45,7 +47,6 @@ import org.slf4j.LoggerFactory;
 public final class Gateway implements AutoCloseable {
   static final int MAX_BODY_BYTES = HttpServer.MAX_BODY_BYTES;
   static final int MAX_CONNECTIONS = 16_384;
-  static final int MAX_IDEMPOTENCY_KEY_LENGTH = 255;
 
   public static final String UNKNOWN_VERSION_REASON =
       "not sent: no recent certified state names the active service version, or services/ lacks its jar with a ServiceCodec";
@@ -68,10 +69,6 @@ public final class Gateway implements AutoCloseable {
   private static final Pattern OFFSET_QUERY = Pattern.compile("offset=(\\d{1,9})");
 
   private static final String JSON_TYPE = "application/json";
-
-  /** One element of the comma-separated list in a Prefer header (RFC 7240). */
-  private static final Pattern MINIMAL_PREFERENCE =
-      Pattern.compile("(?i)(^|,)\\s*return\\s*=\\s*\"?minimal\"?\\s*($|[,;])");
 
   /**
    * Timing of forwarded requests.
@@ -168,10 +165,7 @@ public final class Gateway implements AutoCloseable {
 
   private CompletableFuture<FullHttpResponse> routeRequest(
       HttpServer.Exchange exchange, @Nullable URI target, String path, @Nullable ClientKey key) {
-    if (target == null) {
-      return completeWithProblem(Problem.INVALID_REQUEST, "the request target is not a URI");
-    }
-    if (findRefusal(exchange.request(), path, key) instanceof FullHttpResponse refusal) {
+    if (findRefusal(exchange.request(), target, path, key) instanceof FullHttpResponse refusal) {
       return CompletableFuture.completedFuture(refusal);
     }
     if (path.equals("/livez")) {
@@ -190,18 +184,32 @@ public final class Gateway implements AutoCloseable {
                 path.equals(REQUESTS_PATH)
                     ? forwardRequest(Objects.requireNonNull(key), exchange)
                     : CompletableFuture.supplyAsync(
-                        () -> answerQuery(target, key), Thread::startVirtualThread))
+                        () -> answerQuery(Objects.requireNonNull(target), key),
+                        Thread::startVirtualThread))
         .whenComplete((_, _) -> release.run());
   }
 
   private @Nullable FullHttpResponse findRefusal(
-      HttpRequest request, String path, @Nullable ClientKey key) {
+      HttpRequest request, @Nullable URI target, String path, @Nullable ClientKey key) {
     List<String> allowedMethods =
         path.equals(REQUESTS_PATH) ? List.of("POST") : List.of("GET", "HEAD");
-    if (request.decoderResult().isFailure()) {
+    List<String> hosts = request.headers().getAll("Host");
+    Throwable failure = request.decoderResult().cause();
+    // The decoder substitutes a complete request for one whose request line it cannot read.
+    if (failure instanceof TooLongHttpLineException && request instanceof FullHttpRequest) {
+      return createProblem(Problem.TARGET_TOO_LONG, "the request line exceeds 4 KiB");
+    } else if (failure instanceof TooLongHttpHeaderException) {
+      return createProblem(Problem.INVALID_REQUEST, "the headers exceed 8 KiB");
+    } else if (failure != null) {
+      return createProblem(Problem.INVALID_REQUEST, "the request is not valid HTTP");
+    } else if (target == null) {
+      return createProblem(Problem.INVALID_REQUEST, "the request target is not a URI");
+    } else if (hosts.size() > 1
+        || (hosts.isEmpty() && !request.protocolVersion().equals(HttpVersion.HTTP_1_0))) {
       return createProblem(
-          Problem.INVALID_REQUEST, "the request is not valid HTTP, or its headers exceed 8 KiB");
-    } else if (!request.headers().getAll("Host").stream().allMatch(access::isAllowedHost)) {
+          Problem.INVALID_REQUEST, "the request has " + hosts.size() + " Host headers, expected 1");
+    } else if (!(target.isAbsolute() ? List.of(String.valueOf(target.getRawAuthority())) : hosts)
+        .stream().allMatch(access::isAllowedHost)) {
       return createProblem(Problem.UNKNOWN_HOST, "see the gateway's --allowed-host");
     } else if (path.equals(OTHER_PATH)) {
       return createProblem(Problem.NOT_FOUND, "requests go to POST /v1/requests");
@@ -297,11 +305,15 @@ public final class Gateway implements AutoCloseable {
     }
     RequestOptions options;
     try {
-      options = readOptions(headers.getAll("Idempotency-Key"));
+      options =
+          RequestHeaders.findIdempotencyKey(headers) instanceof String idempotencyKey
+              ? RequestOptions.createIdempotent(
+                  settings.timeoutMs(), idempotencyKey, settings.retentionMs())
+              : new RequestOptions(settings.timeoutMs());
     } catch (IllegalArgumentException e) {
       return completeWithProblem(Problem.INVALID_REQUEST, String.valueOf(e.getMessage()));
     }
-    boolean minimal = headers.getAll("Prefer").stream().anyMatch(MINIMAL_PREFERENCE.asPredicate());
+    boolean minimal = RequestHeaders.prefersMinimalResponse(headers);
     return submitBody(key, exchange, options, minimal);
   }
 
@@ -345,35 +357,6 @@ public final class Gateway implements AutoCloseable {
       case Outcome.Unknown unknown ->
           createProblem(Problem.classifyUnknown(unknown), unknown.reason());
     };
-  }
-
-  private RequestOptions readOptions(List<String> idempotencyKeys) {
-    if (idempotencyKeys.isEmpty()) {
-      return new RequestOptions(settings.timeoutMs());
-    }
-    // The header is specified as a quoted string, and most callers omit the quotes.
-    String key =
-        decodeHeader(idempotencyKeys.getFirst().strip().replaceFirst("(?s)^\"(.*)\"\\z", "$1"));
-    if (idempotencyKeys.size() > 1
-        || key.isEmpty()
-        || key.codePointCount(0, key.length()) > MAX_IDEMPOTENCY_KEY_LENGTH) {
-      throw new IllegalArgumentException(
-          "Idempotency-Key must occur once and have 1 to %d characters"
-              .formatted(MAX_IDEMPOTENCY_KEY_LENGTH));
-    }
-    return RequestOptions.createIdempotent(settings.timeoutMs(), key, settings.retentionMs());
-  }
-
-  /** Netty reads a header as ISO 8859-1, which some HTTP libraries send. Others send UTF-8. */
-  private static String decodeHeader(String value) {
-    try {
-      return StandardCharsets.UTF_8
-          .newDecoder()
-          .decode(StandardCharsets.ISO_8859_1.encode(value))
-          .toString();
-    } catch (CharacterCodingException e) {
-      return value;
-    }
   }
 
   private static CompletableFuture<FullHttpResponse> completeWithProblem(

@@ -1,6 +1,7 @@
 package io.cordon.gateway;
 
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -14,7 +15,9 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.DateFormatter;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
@@ -24,7 +27,6 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerExpectContinueHandler;
-import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
@@ -35,6 +37,8 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Date;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -190,7 +194,6 @@ final class HttpServer implements AutoCloseable {
             new HttpResponseEncoder(),
             new PipeliningDetector(reader),
             new FlowControlHandler(),
-            new HttpServerKeepAliveHandler(),
             new HttpServerExpectContinueHandler(),
             reader);
     channel.closeFuture().addListener(_ -> connections.removeConnection(connection));
@@ -239,6 +242,7 @@ final class HttpServer implements AutoCloseable {
     private boolean requestInProgress;
     private boolean pipelining;
     private boolean inputClosed;
+    private boolean outputClosed;
 
     RequestReader(ConnectionTable.Connection connection, MeteredRequestDecoder decoder) {
       this.decoder = decoder;
@@ -247,7 +251,7 @@ final class HttpServer implements AutoCloseable {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
-      if (message instanceof HttpRequest head) {
+      if (message instanceof HttpRequest head && !outputClosed) {
         request = head;
       }
       if (message instanceof LastHttpContent) {
@@ -286,6 +290,25 @@ final class HttpServer implements AutoCloseable {
       }
     }
 
+    /**
+     * Ends the output, and discards input until the caller closes or the idle timeout passes (RFC
+     * 9112, section 9.6). Closing a socket with unread input sends a reset, which can destroy the
+     * response.
+     */
+    private void closeOutput(Channel channel) {
+      outputClosed = true;
+      channel
+          .pipeline()
+          .addFirst(
+              new SimpleChannelInboundHandler<ByteBuf>() {
+                @Override
+                protected void channelRead0(ChannelHandlerContext context, ByteBuf input) {}
+              });
+      SslHandler tls = channel.pipeline().get(SslHandler.class);
+      (tls == null ? channel.newSucceededFuture() : tls.closeOutbound())
+          .addListener(_ -> ((SocketChannel) channel).shutdownOutput());
+    }
+
     private void dispatchRequest(Channel channel, HttpRequest head, byte[] content) {
       if (closing || !connection.markBusy() || activeRequests.register() < 0) {
         channel.close();
@@ -315,10 +338,13 @@ final class HttpServer implements AutoCloseable {
         Channel channel, HttpRequest head, boolean keepAlive, FullHttpResponse response) {
       connection.markIdle();
       HttpUtil.setContentLength(response, response.content().readableBytes());
-      HttpUtil.setKeepAlive(response.headers(), head.protocolVersion(), keepAlive);
-      if (closing || head.decoderResult().isFailure()) {
+      boolean keepsOpen = keepAlive && !closing && head.decoderResult().isSuccess();
+      if (keepsOpen) {
+        HttpUtil.setKeepAlive(response.headers(), head.protocolVersion(), true);
+      } else {
         HttpUtil.setKeepAlive(response, false);
       }
+      response.headers().set("Date", DateFormatter.format(Date.from(Instant.now())));
       if (head.method().equals(HttpMethod.HEAD)) {
         response.content().skipBytes(response.content().readableBytes());
       }
@@ -326,6 +352,9 @@ final class HttpServer implements AutoCloseable {
           () -> {
             activeRequests.arriveAndDeregister();
             requestInProgress = false;
+            if (!keepsOpen) {
+              closeOutput(channel);
+            }
             channel.config().setAutoRead(true); // This dispatches a pipelined request.
             closeIfFinished(channel);
           };

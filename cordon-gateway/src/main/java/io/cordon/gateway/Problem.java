@@ -15,6 +15,7 @@ public enum Problem {
   NOT_FOUND(404, "There is no such resource"),
   METHOD_NOT_ALLOWED(405, "The resource does not support the method"),
   REQUEST_TOO_LARGE(413, "The request is too large"),
+  TARGET_TOO_LONG(414, "The request target is too long"),
   IDEMPOTENCY_KEY_REUSED(422, "The Idempotency-Key was used for another request"),
   SERVICE_FAILED(500, "The service failed and changed nothing"),
   INTERNAL_ERROR(500, "The gateway failed"),

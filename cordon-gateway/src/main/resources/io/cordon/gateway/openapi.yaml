@@ -35,6 +35,7 @@ paths:
         "401": {$ref: "#/components/responses/Problem", description: The bearer token is missing or wrong.}
         "403": {$ref: "#/components/responses/Problem", description: "An Origin header, an unknown Host or a revoked key."}
         "413": {$ref: "#/components/responses/Problem", description: The body exceeds 64 KiB.}
+        "414": {$ref: "#/components/responses/Problem", description: The request line exceeds 4 KiB.}
         "422": {$ref: "#/components/responses/Problem", description: The key was used with another body.}
         "500": {$ref: "#/components/responses/Problem", description: The service or the gateway failed.}
         "503": {$ref: "#/components/responses/Problem", description: The request was not sent.}

@@ -43,7 +43,9 @@ class GatewayMemoryTest extends GatewayFixture {
   void headersThatFollowACompleteRequestCountTowardTheLimit() throws IOException {
     for (int index = 0; index < 200; index++) {
       Socket socket =
-          sendText("GET /livez HTTP/1.1\r\n\r\nGET /livez HTTP/1.1\r\n" + "a:b\r\n".repeat(390));
+          sendText(
+              "GET /livez HTTP/1.1\r\nHost: [::1]\r\n\r\nGET /livez HTTP/1.1\r\nHost: [::1]\r\n"
+                  + "a:b\r\n".repeat(390));
       assertThat(socket.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 200");
     }
     assertThat(sockets.getFirst().getInputStream().readAllBytes()).asString().contains("\"ok\"");
@@ -51,7 +53,7 @@ class GatewayMemoryTest extends GatewayFixture {
 
   @Test
   void completeRequestsLeaveNoCharge() throws IOException {
-    String request = "GET /livez HTTP/1.1\r\n" + "a:b\r\n".repeat(390) + "\r\n";
+    String request = "GET /livez HTTP/1.1\r\nHost: [::1]\r\n" + "a:b\r\n".repeat(390) + "\r\n";
     for (int index = 0; index < 200; index++) {
       assertThat(sendText(request.repeat(1 + index % 2)).getInputStream().read()).isEqualTo('H');
     }
@@ -135,7 +137,7 @@ class GatewayMemoryTest extends GatewayFixture {
     assertThat(
             sendRaw(
                 gateway.getAddress(),
-                "GET /livez HTTP/1.1\r\nContent-Length: 1\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n"))
+                "GET /livez HTTP/1.1\r\nHost: [::1]\r\nContent-Length: 1\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n"))
         .startsWith("HTTP/1.1 400");
   }
 

@@ -146,14 +146,14 @@ class GatewayTest extends GatewayFixture {
     assertThat(
             sendRaw(
                 gateway.getAddress(),
-                "GET /a HTTP/1.1\r\n\r\nPUT /livez HTTP/1.1\r\n\r\nGET /livez HTTP/1.0\r\n\r\n"))
+                "GET /a HTTP/1.1\r\nHost: localhost\r\n\r\nPUT /livez HTTP/1.1\r\nHost: localhost\r\n\r\nGET /livez HTTP/1.0\r\n\r\n"))
         .containsSubsequence("HTTP/1.1 404", "HTTP/1.1 405", "HTTP/1.1 200");
   }
 
   @Test
   void aHalfClosedConnectionGetsEveryResponseAndOneRequestRunsAtATime() throws Exception {
     String request =
-        "POST /v1/requests HTTP/1.1\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s"
+        "POST /v1/requests HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s"
             .formatted(TOKEN, BODY.length(), BODY);
     for (int requestCount : List.of(0, 1, 40)) {
       submissions.clear();

@@ -104,7 +104,7 @@ class RequestEncodingTest extends GatewayFixture {
 
   @Test
   void aNonAsciiIdempotencyKeyHasTheRequestIdOfTheJavaClient() throws Exception {
-    String key = "\u00c5".repeat(Gateway.MAX_IDEMPOTENCY_KEY_LENGTH);
+    String key = "\u00c5".repeat(RequestHeaders.MAX_IDEMPOTENCY_KEY_LENGTH);
     String utf8Bytes =
         new String(key.getBytes(StandardCharsets.UTF_8), StandardCharsets.ISO_8859_1);
     for (String header : List.of(utf8Bytes, '"' + utf8Bytes + '"', key)) {
