@@ -117,6 +117,7 @@ public final class JsonLines {
 
   private static void appendBytes(ByteArrayOutputStream line, byte[] buffer, int start, int end) {
     if (line.size() + end - start > MAX_LINE_BYTES) {
+      checkLineFormat(decodeLine(line));
       throw new IllegalArgumentException("the line is longer than " + MAX_LINE_BYTES + " bytes");
     }
     line.write(buffer, start, end - start);
@@ -124,9 +125,31 @@ public final class JsonLines {
 
   private static void finishLine(ByteArrayOutputStream line, int lineNumber, LineHandler handler)
       throws IOException {
-    if (!line.toString(UTF_8).replace("\uFEFF", "").isBlank()) {
+    String text = decodeLine(line);
+    if (!text.isEmpty()) {
+      checkLineFormat(text);
       handler.handleLine(line.toByteArray(), lineNumber);
     }
     line.reset();
+  }
+
+  private static String decodeLine(ByteArrayOutputStream line) {
+    return line.toString(UTF_8).replace("\uFEFF", "").strip();
+  }
+
+  /**
+   * Names the formats that are mistaken for JSON Lines, for which a parser's error does not help.
+   */
+  private static void checkLineFormat(String text) {
+    if (text.startsWith("[")) {
+      throw new IllegalArgumentException(
+          "a JSON array starts here, expected one object a line; convert the file with jq -c '.[]'");
+    } else if (text.equals("{")) {
+      throw new IllegalArgumentException(
+          "the object continues on the next line, expected one object a line; convert the file with jq -c .");
+    } else if (!text.startsWith("{") && !text.isEmpty()) {
+      throw new IllegalArgumentException(
+          "the line does not start with '{', expected one JSON object a line");
+    }
   }
 }

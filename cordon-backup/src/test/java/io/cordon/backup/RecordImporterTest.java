@@ -103,6 +103,23 @@ class RecordImporterTest {
         .hasMessageContaining("line 2001: time is before");
   }
 
+  @Test
+  void aFileOfAnotherFormatIsRefusedByName() {
+    Map.of(
+            "[" + REGISTER + "]",
+            "a JSON array",
+            "[\n" + REGISTER + ",\n" + AUTHORIZE + "\n]",
+            "a JSON array",
+            REGISTER.replace("{", "{\n"),
+            "continues on the next line",
+            "client,time,op\n",
+            "does not start with '{'")
+        .forEach(
+            (text, cause) ->
+                assertThatThrownBy(() -> importText(text))
+                    .hasMessageContainingAll("line 1: ", cause));
+  }
+
   private List<ByteString> importText(String text) throws IOException {
     ClusterSpec spec = ClusterSpec.createLoopback(4, 1, 2, List.of(4), 1);
     return new RecordImporter(

@@ -4,6 +4,7 @@ import io.cordon.gateway.Json;
 import io.cordon.manager.BackgroundPriority;
 import io.cordon.protocol.crypto.NativeProvider;
 import io.cordon.protocol.files.InvalidFileException;
+import io.cordon.protocol.files.StandardOutput;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
@@ -72,7 +73,7 @@ public final class CordonCommand {
       BackgroundPriority.lowerPriority();
     }
     try {
-      System.exit(createCommandLine().execute(arguments));
+      StandardOutput.exitProcess(createCommandLine().execute(arguments));
     } catch (NativeProvider.LoadingError e) {
       System.err.println("error: " + e.getMessage());
       // The temporary directory may only be full, and a manager is not restarted after EXIT_USAGE.

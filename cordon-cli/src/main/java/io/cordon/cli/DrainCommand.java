@@ -106,8 +106,9 @@ final class DrainCommand implements Callable<Integer> {
     long endNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMs);
     List<String> previous = List.of();
     while (true) {
-      List<String> blockers = listBlockers(client, hosts, startTimeMs);
-      if (blockers.isEmpty() || System.nanoTime() - endNs >= 0) {
+      Blockers current = fetchBlockers(client, hosts, startTimeMs);
+      List<String> blockers = current.reasons();
+      if (blockers.isEmpty() || current.isPermanent() || System.nanoTime() - endNs >= 0) {
         return blockers;
       }
       if (!blockers.equals(previous)) {
@@ -118,23 +119,36 @@ final class DrainCommand implements Callable<Integer> {
     }
   }
 
-  private List<String> listBlockers(CordonClient client, List<Integer> hosts, long startTimeMs)
+  private record Blockers(List<String> reasons, boolean isPermanent) {
+    Blockers(String... reasons) {
+      this(List.of(reasons), /* isPermanent= */ false);
+    }
+  }
+
+  private Blockers fetchBlockers(CordonClient client, List<Integer> hosts, long startTimeMs)
       throws IOException {
     VerifiedState state = client.fetchStatus(QUERY_TIMEOUT_MS);
+    if (!state.isRecent(client.getCluster().getParameters(), client.getLogTimeMs())) {
+      return new Blockers("the log has certified no new state");
+    }
     // An older state can show the previous drain of the same host.
-    if (state.getLogTimeMs() < startTimeMs
-        || !state.isRecent(client.getCluster().getParameters(), client.getLogTimeMs())) {
-      return List.of("the log has certified no new state");
+    if (state.getLogTimeMs() < startTimeMs) {
+      return new Blockers("the log is recording the instruction");
     }
     if (cancel) {
       return Collections.disjoint(hosts, state.getStanding().getDrainingHostsList())
-          ? List.of()
-          : List.of("the log still lists the drain");
+          ? new Blockers()
+          : new Blockers("the log still lists the drain");
     }
     List<View> views = IntStream.range(0, state.getObjectCount()).mapToObj(state::getView).toList();
     DrainCheck check =
         new DrainCheck(
             state.getRoster(), state.getStanding(), views, client.queryHosts(QUERY_TIMEOUT_MS));
-    return hosts.stream().flatMap(host -> check.listBlockers(host).stream()).distinct().toList();
+    List<String> permanent = check.listPermanentBlockers(hosts);
+    return permanent.isEmpty()
+        ? new Blockers(
+            hosts.stream().flatMap(host -> check.listBlockers(host).stream()).distinct().toList(),
+            /* isPermanent= */ false)
+        : new Blockers(permanent, /* isPermanent= */ true);
   }
 }

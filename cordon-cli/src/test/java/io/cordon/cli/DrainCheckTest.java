@@ -56,6 +56,28 @@ class DrainCheckTest {
         .contains("2 domains would keep running, and the log needs 3");
   }
 
+  @Test
+  void onlyBlockersThatNoReadyHostRemovesArePermanent() {
+    statuses.clear();
+    assertThat(listPermanentBlockers(0)).isEmpty();
+    assertThat(listPermanentBlockers(0, 1)).contains("set_standbys", "too: d00-h02 d00-h03");
+    assertThat(listPermanentBlockers(0, 1, 2, 3)).isEmpty();
+    assertThat(listPermanentBlockers(0, 1, 2, 3, 4, 5, 6, 7)).contains("the log needs 3");
+
+    List.of(0, 4, 8).forEach(host -> view.addMembersBuilder().setHost(host));
+    assertThat(listPermanentBlockers(0, 1, 2, 3)).isEmpty();
+    view.addMembersBuilder().setHost(12);
+    assertThat(listPermanentBlockers(0)).isEmpty();
+    assertThat(listPermanentBlockers(0, 1, 2, 3)).contains("1 replicas on d00-h00 have no spare");
+  }
+
+  private String listPermanentBlockers(Integer... hosts) {
+    return String.join(
+        "; ",
+        new DrainCheck(roster, Standing.getDefaultInstance(), List.of(view.build()), statuses)
+            .listPermanentBlockers(List.of(hosts)));
+  }
+
   /** Returns the blockers of the first of {@code drainingHosts}. */
   private String listBlockers(Integer... drainingHosts) {
     Standing standing = Standing.newBuilder().addAllDrainingHosts(List.of(drainingHosts)).build();

@@ -207,7 +207,8 @@ public record ManagerConfig(
 
     private static MappingNode parseMapping(Path file) throws InvalidFileException {
       try {
-        if (new Yaml().compose(new StringReader(TextFiles.readText(file, MAX_FILE_BYTES)))
+        if (new Yaml()
+                .compose(new StringReader(TextFiles.readTextWithPlainSpaces(file, MAX_FILE_BYTES)))
             instanceof MappingNode mapping) {
           return mapping;
         }

@@ -110,7 +110,8 @@ public final class ChangeReader {
       if (object.getText().equalsIgnoreCase("all")) {
         IntStream.range(0, current.objectCount()).forEach(objects::add);
       } else {
-        objects.add(object.getInteger(0, current.objectCount() - 1));
+        objects.add(
+            object.getInteger(0, current.objectCount() - 1, ", a list such as [0, 1], or 'all'"));
       }
     }
     objects.forEach(

@@ -42,7 +42,7 @@ final class SpecFiles {
     options.setCodePointLimit(MAX_FILE_BYTES);
     options.setMaxAliasesForCollections(0);
     options.setNestingDepthLimit(MAX_DEPTH);
-    String text = TextFiles.readText(file, MAX_FILE_BYTES);
+    String text = TextFiles.readTextWithPlainSpaces(file, MAX_FILE_BYTES);
     try {
       Node root = new Yaml(options).compose(new StringReader(text));
       if (root == null) {
@@ -59,7 +59,7 @@ final class SpecFiles {
 
   /** Returns one mapping per row that is not blank. The header's first delimiter applies. */
   static List<SpecValue> readCsv(Path file, String requiredColumn) throws InvalidFileException {
-    String text = TextFiles.readText(file, MAX_FILE_BYTES);
+    String text = TextFiles.readTextWithPlainSpaces(file, MAX_FILE_BYTES);
     Matcher delimiter = DELIMITER.matcher(text.strip());
     // Excel names the delimiter on a line of its own.
     text = text.replaceFirst("^sep=[,;\t]", "");

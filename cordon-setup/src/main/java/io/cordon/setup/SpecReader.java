@@ -82,7 +82,8 @@ public final class SpecReader {
     spec.objectCount = root.getField("objects").getInteger(1, Limits.MAX_OBJECTS);
     spec.replicaCounts = new ArrayList<>();
     for (SpecValue count : root.getField("replicas").getItems()) {
-      spec.replicaCounts.add(count.getInteger(1, Limits.MAX_REPLICA_COUNT));
+      spec.replicaCounts.add(
+          count.getInteger(1, Limits.MAX_REPLICA_COUNT, ", or a list such as [5, 6, 7]"));
     }
     spec.pinnedDomains = new ArrayList<>();
     for (SpecValue domain : root.getItems("pinned_domains")) {
@@ -96,7 +97,7 @@ public final class SpecReader {
     SpecValue domains = inventory == null ? root.getField("domains") : root.findField("domains");
     if (inventory == null && domains != null && domains.isScalar()) {
       spec.addLoopbackHosts(
-          domains.getInteger(1, Limits.MAX_DOMAINS),
+          domains.getInteger(1, Limits.MAX_DOMAINS, ", or a list of mappings with name and hosts"),
           root.getInteger("hosts_per_domain", 1, Limits.MAX_HOSTS, 1),
           getDefaultPort());
       int capacity = getDefaultCapacity();
@@ -179,7 +180,10 @@ public final class SpecReader {
     for (SpecValue client : root.getItems("clients")) {
       if (client.isScalar()) {
         spec.addClients(
-            "client", client.getInteger(1, GenesisBuilder.MAX_CLIENTS), defaultRoles, 0);
+            "client",
+            client.getInteger(1, GenesisBuilder.MAX_CLIENTS, ", or a mapping such as {name: shop}"),
+            defaultRoles,
+            0);
         continue;
       }
       client.checkKeys(List.of("name", "count", "roles", "rate_limit", "public_key"));

@@ -59,6 +59,11 @@ record SpecValue(
   }
 
   int getInteger(int min, int max) throws InvalidFileException {
+    return getInteger(min, max, "");
+  }
+
+  /** An error message ends with {@code alternatives}, the other forms that the value may have. */
+  int getInteger(int min, int max, String alternatives) throws InvalidFileException {
     // Data frames export whole numbers as 7400.0. More zeros could be a thousands group.
     if (getText().matches("\\d{1,10}(\\.0)?")) {
       long value = Long.parseLong(getText().replace(".0", ""));
@@ -67,7 +72,8 @@ record SpecValue(
       }
     }
     throw createError(
-        "%s is '%s', expected an integer from %d to %d".formatted(name, text, min, max));
+        "%s is '%s', expected an integer from %d to %d%s"
+            .formatted(name, text, min, max, alternatives));
   }
 
   ByteString getPublicKey() throws InvalidFileException {

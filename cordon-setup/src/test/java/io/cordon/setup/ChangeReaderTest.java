@@ -95,6 +95,13 @@ class ChangeReaderTest {
   }
 
   @Test
+  void anInvalidObjectListNamesEveryValidForm() {
+    assertThatThrownBy(() -> readChange("set_replicas: {objects: all., replicas: 5}"))
+        .hasMessageEndingWith(
+            "objects is 'all.', expected an integer from 0 to 1, a list such as [0, 1], or 'all'");
+  }
+
+  @Test
   void aHostNeedsTwoDifferentPorts() {
     assertThatThrownBy(
             () -> readChange("move_host: {host: d00-h01, address: a, port: 9, http_port: 9}"))

@@ -96,6 +96,25 @@ class SpecReaderTest {
     assertThat(GenesisBuilder.buildGenesis(spec).genesis().getSeed()).isEqualTo(genesis.getSeed());
   }
 
+  @Test
+  void noBreakSpacesSeparateLikeSpacesButStayInsideValues() throws IOException {
+    ClusterSpec spec =
+        readSpec(
+            (SPEC + "parameters :\n  purgatory_ms: 7000 \n").replace(' ', '\u00A0'),
+            INVENTORY.replace(",", "\u202F,"));
+    assertThat(spec.getParameters().getPurgatoryMs()).isEqualTo(7000);
+    assertThat(spec.replicaCounts).containsExactly(1, 2);
+    assertThat(spec.hosts).isEqualTo(readSpec(SPEC, INVENTORY).hosts);
+    assertError(SPEC + "standbys: '1,\u00A03'\n", INVENTORY, "standbys is '1,<U+00A0>3'");
+  }
+
+  @Test
+  void errorsShowInvisibleCharactersAndEveryValidForm() {
+    assertError(SPEC + "standbys\u200B: 3\n", INVENTORY, "unknown key 'standbys<U+200B>'");
+    assertError(SPEC.replace("[1, 2]", "1, 2"), INVENTORY, "or a list such as [5, 6, 7]");
+    assertError(SPEC.replace("clients: 2", "clients: [shop]"), INVENTORY, "{name: shop}");
+  }
+
   private ClusterSpec readSpec(String spec, String inventory) throws IOException {
     Files.writeString(directory.resolve("hosts.csv"), inventory);
     return SpecReader.readSpec(Files.writeString(directory.resolve("cluster.yaml"), spec));

@@ -1,5 +1,6 @@
 package io.cordon.fuzz;
 
+import io.cordon.protocol.files.StandardOutput;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -54,7 +55,7 @@ public final class FuzzCommand implements Callable<Integer> {
   private @Nullable Path vectorDirectory;
 
   public static void main(String[] arguments) {
-    System.exit(
+    StandardOutput.exitProcess(
         new CommandLine(new FuzzCommand())
             .setCaseInsensitiveEnumValuesAllowed(true)
             .execute(arguments));

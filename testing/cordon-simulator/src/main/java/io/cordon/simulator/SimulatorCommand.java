@@ -1,5 +1,6 @@
 package io.cordon.simulator;
 
+import io.cordon.protocol.files.StandardOutput;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -22,6 +23,6 @@ public final class SimulatorCommand {
   }
 
   public static void main(String[] arguments) {
-    System.exit(createCommandLine().execute(arguments));
+    StandardOutput.exitProcess(createCommandLine().execute(arguments));
   }
 }

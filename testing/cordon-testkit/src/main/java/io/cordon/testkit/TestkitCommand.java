@@ -1,6 +1,7 @@
 package io.cordon.testkit;
 
 import io.cordon.protocol.files.InvalidFileException;
+import io.cordon.protocol.files.StandardOutput;
 import io.cordon.testkit.demo.DemoCommand;
 import io.cordon.testkit.files.InputException;
 import java.io.IOException;
@@ -44,7 +45,7 @@ public final class TestkitCommand {
   public static void main(String[] arguments) {
     // Names and numbers in files must not depend on the user's locale.
     Locale.setDefault(Locale.ROOT);
-    System.exit(createCommandLine().execute(arguments));
+    StandardOutput.exitProcess(createCommandLine().execute(arguments));
   }
 
   static CommandLine createCommandLine() {

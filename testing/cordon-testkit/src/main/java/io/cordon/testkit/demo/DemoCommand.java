@@ -6,6 +6,7 @@ import io.cordon.protocol.proto.Genesis;
 import io.cordon.setup.ClusterInitializer;
 import io.cordon.testkit.generate.TraceGenerator;
 import io.cordon.testkit.report.Report;
+import io.cordon.testkit.scenario.PortOptions;
 import io.cordon.testkit.scenario.Scenario;
 import io.cordon.testkit.scenario.ScenarioOptions;
 import java.io.IOException;
@@ -18,6 +19,7 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -44,6 +46,7 @@ public final class DemoCommand implements Callable<Integer> {
       description = "Where to keep the results. Default: a new temporary directory.")
   @Nullable Path outputDirectory;
 
+  @Mixin PortOptions ports;
   @Spec CommandSpec command;
 
   @Override
@@ -89,8 +92,9 @@ public final class DemoCommand implements Callable<Integer> {
     return passed ? CommandLine.ExitCode.OK : CommandLine.ExitCode.SOFTWARE;
   }
 
-  private static ScenarioOptions prepareScenario(Path directory) throws IOException {
+  private ScenarioOptions prepareScenario(Path directory) throws IOException {
     ScenarioOptions options = new ScenarioOptions();
+    options.ports = ports;
     options.domainCount = DOMAIN_COUNT;
     options.objectCount = OBJECT_COUNT;
     options.replicaCounts = List.of(REPLICA_COUNT);

@@ -11,11 +11,6 @@ import java.net.ServerSocket;
 final class LoopbackSubnet implements AutoCloseable {
   static final int MAX_INDEX_COUNT = 250;
 
-  // Below the ephemeral range, so that outgoing connections never take them.
-  static final int PEER_PORT = 17400;
-  static final int HTTP_PORT = 17401;
-  private static final int LOCK_PORT = 17399;
-
   private final int secondOctet;
   private final ServerSocket lock;
 
@@ -24,18 +19,20 @@ final class LoopbackSubnet implements AutoCloseable {
     this.lock = lock;
   }
 
-  static LoopbackSubnet reserveSubnet() throws IOException {
+  static LoopbackSubnet reserveSubnet(int lockPort) throws IOException {
     IOException failure = null;
     for (int octet = 100; octet < 200; octet++) {
       try {
         InetAddress address = InetAddress.ofLiteral("127." + octet + ".0.1");
-        return new LoopbackSubnet(octet, new ServerSocket(LOCK_PORT, 1, address));
+        return new LoopbackSubnet(octet, new ServerSocket(lockPort, 1, address));
       } catch (IOException e) {
         failure = e;
       }
     }
     throw new IOException(
-        "no free subnet from 127.100 to 127.199; scenarios need Linux: " + failure, failure);
+        "port %d is free in no subnet from 127.100 to 127.199; use --base-port, on Linux: %s"
+            .formatted(lockPort, failure),
+        failure);
   }
 
   String getAddress(int domain, int hostInDomain) {

@@ -15,17 +15,20 @@ final class PacketFilter {
   record Partition(SortedSet<String> addresses, boolean oneWay) {}
 
   private final List<Partition> partitions = new ArrayList<>();
+  private final int httpPort;
 
-  private PacketFilter() {}
+  private PacketFilter(int httpPort) {
+    this.httpPort = httpPort;
+  }
 
   /** Refuses to run anywhere but in the scenario's own namespace. */
-  static PacketFilter createFilter() throws IOException, InterruptedException {
+  static PacketFilter createFilter(int httpPort) throws IOException, InterruptedException {
     if (!NetworkNamespace.isPrivate()) {
       throw new IOException(
           "partition faults need the private network namespace that the scenario command creates");
     }
     NetworkNamespace.enableLoopback();
-    PacketFilter filter = new PacketFilter();
+    PacketFilter filter = new PacketFilter(httpPort);
     filter.applyRules();
     return filter;
   }
@@ -49,17 +52,18 @@ final class PacketFilter {
 
   private void applyRules() throws IOException, InterruptedException {
     SystemCommands.runCommand(
-        List.of(SystemCommands.findProgram("nft", "nftables"), "-f", "-"), formatRules(partitions));
+        List.of(SystemCommands.findProgram("nft", "nftables"), "-f", "-"),
+        formatRules(partitions, httpPort));
   }
 
   /**
    * Returns a script that replaces the rules atomically. They drop on input, so that a sender sees
    * silence and not an error.
    */
-  static String formatRules(List<Partition> partitions) {
+  static String formatRules(List<Partition> partitions, int httpPort) {
     List<String> rules = new ArrayList<>();
-    rules.add("tcp sport " + LoopbackSubnet.HTTP_PORT + " accept");
-    rules.add("tcp dport " + LoopbackSubnet.HTTP_PORT + " accept");
+    rules.add("tcp sport " + httpPort + " accept");
+    rules.add("tcp dport " + httpPort + " accept");
     for (Partition partition : partitions) {
       String set = "{ " + String.join(", ", partition.addresses()) + " }";
       String outbound = "ip saddr " + set + " ip daddr != " + set;

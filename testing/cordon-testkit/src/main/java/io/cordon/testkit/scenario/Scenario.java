@@ -61,9 +61,12 @@ public final class Scenario {
   public Report runScenario() throws IOException, InterruptedException {
     List<Fault> faults = options.readFaults();
     List<TraceRequest> trace = TraceRequest.readTrace(options.traceFile);
-    PacketFilter filter = NetworkNamespace.isNeeded(faults) ? PacketFilter.createFilter() : null;
+    PacketFilter filter =
+        NetworkNamespace.isNeeded(faults)
+            ? PacketFilter.createFilter(options.ports.getHttpPort())
+            : null;
     clearOutputDirectory();
-    try (LoopbackSubnet subnet = LoopbackSubnet.reserveSubnet()) {
+    try (LoopbackSubnet subnet = LoopbackSubnet.reserveSubnet(options.ports.getLockPort())) {
       ClusterDirectory directory = initializeCluster(subnet, trace);
       Files.copy(directory.getGenesisFile(), output.resolve("genesis.json"));
       Genesis genesis = directory.readGenesis();
@@ -229,8 +232,8 @@ public final class Scenario {
           (domain, host) ->
               new Endpoint(
                   subnet.getAddress(domain, host),
-                  LoopbackSubnet.PEER_PORT,
-                  LoopbackSubnet.HTTP_PORT));
+                  options.ports.getPeerPort(),
+                  options.ports.getHttpPort()));
       return ClusterInitializer.initializeCluster(spec, output.resolve("cluster"));
     } catch (IllegalArgumentException e) {
       throw new InputException("the cluster is not valid: " + e.getMessage());

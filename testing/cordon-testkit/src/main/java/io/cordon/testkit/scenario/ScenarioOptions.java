@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The inputs of a {@link Scenario}, and the options of the {@code scenario} command. */
@@ -99,7 +100,10 @@ public final class ScenarioOptions {
   @Option(names = "--keep-data", description = "Keep the managers' data after a run that passes.")
   public boolean keepData;
 
+  @Mixin public PortOptions ports = new PortOptions();
+
   void validateOptions() {
+    ports.validatePorts();
     InputException.requireAtLeast("--domains", domainCount, 1);
     InputException.requireAtLeast("--hosts-per-domain", hostsPerDomain, 1);
     InputException.requireAtLeast("--objects", objectCount, 1);

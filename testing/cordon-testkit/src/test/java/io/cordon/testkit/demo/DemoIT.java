@@ -19,11 +19,12 @@ class DemoIT {
     int exitCode =
         new CommandLine(new DemoCommand())
             .setOut(new PrintWriter(output))
-            .execute("--output", directory.toString());
+            .execute("--output", directory.toString(), "--base-port", "17500");
     assertThat(output.toString())
         .containsSubsequence(
             "domain d03 is excluded", "is convicted", "joins", "Valid exclusion record", "INVALID");
     assertThat(exitCode).as(output.toString()).isZero();
+    assertThat(directory.resolve("genesis.json")).content().contains("\"http_port\": 17502");
     // The managers have handled evidence, which holds prescription ids.
     assertThat(Files.readString(directory.resolve("history.jsonl"))).contains("RX-");
     for (String host : List.of("d00-h00", "d01-h00", "d02-h00", "d04-h00", "d05-h00", "d06-h00")) {
