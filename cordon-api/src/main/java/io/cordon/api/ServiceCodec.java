@@ -35,6 +35,14 @@ public interface ServiceCodec {
   }
 
   /**
+   * Returns the name of a request's operation, for logs and traces. It must be one of a fixed set,
+   * and never text from the request, which may be confidential.
+   */
+  default Optional<String> findOperationName(Map<String, ?> request) {
+    return Optional.empty();
+  }
+
+  /**
    * Decodes a result payload into a JSON object.
    *
    * @throws IllegalArgumentException if {@code result} is not a result of this service

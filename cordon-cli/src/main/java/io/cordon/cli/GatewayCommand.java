@@ -1,13 +1,16 @@
 package io.cordon.cli;
 
-import io.cordon.client.ClientKey;
 import io.cordon.client.ClientOptions;
 import io.cordon.client.CordonClient;
 import io.cordon.gateway.Access;
+import io.cordon.gateway.CallerFiles;
+import io.cordon.gateway.CallerLoader;
 import io.cordon.gateway.Callers;
+import io.cordon.gateway.CredentialReloader;
 import io.cordon.gateway.Gateway;
 import io.cordon.gateway.GatewayBackend;
-import io.cordon.gateway.SecretFiles;
+import io.cordon.gateway.ServerCertificate;
+import io.cordon.gateway.TraceExporter;
 import io.cordon.protocol.files.InvalidFileException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -15,17 +18,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
+import sun.misc.Signal;
 
 @Command(
     name = "gateway",
@@ -43,7 +45,7 @@ final class GatewayCommand implements Callable<Integer> {
       required = true,
       paramLabel = "PATH",
       description =
-          "A client key file, or a directory in which each NAME.key has a NAME.token or a client certificate NAME.crt. Absent tokens are created.")
+          "A client key file, or a directory in which each NAME.key has a NAME.token or a client certificate NAME.crt. Absent tokens are created. Changed files are reloaded within 2 s, and all on SIGHUP.")
   Path keyPath;
 
   @Option(
@@ -51,6 +53,13 @@ final class GatewayCommand implements Callable<Integer> {
       paramLabel = "FILE",
       description = "Append a JSON line, without request data, for each request.")
   @Nullable Path accessLogFile;
+
+  @Option(
+      names = "--otlp-endpoint",
+      paramLabel = "URL",
+      description =
+          "Export traces to this OpenTelemetry collector, such as http://localhost:4318. Default: OTEL_EXPORTER_OTLP_ENDPOINT.")
+  @Nullable String otlpEndpoint;
 
   @Option(
       names = "--revocation-file",
@@ -93,6 +102,8 @@ final class GatewayCommand implements Callable<Integer> {
 
   @Spec CommandSpec command;
 
+  private boolean hasKeyDirectory;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     InetSocketAddress address = parseAddress();
@@ -101,16 +112,27 @@ final class GatewayCommand implements Callable<Integer> {
     try (CordonClient client = genesis.connectClient(ClientOptions.DEFAULTS)) {
       ActiveCodec codec = new ActiveCodec(client, services.createCatalog(genesis.file));
       GatewayBackend backend = GatewayBackend.createForClient(client);
-      Callers callers = readCallers(client);
-      Access access = new Access(callers, readTlsContext(callers), hostNames);
+      CallerLoader loader = loadCallers(client);
+      Access access =
+          new Access(loader.getCallers(), readCertificate(loader.getCallers()), hostNames);
+      CredentialReloader reloader =
+          new CredentialReloader(
+              this::listCallerFiles, loader, access.tls(), command.commandLine().getErr()::println);
+      Signal.handle(new Signal("HUP"), _ -> reloader.reloadCredentials(/* forced= */ true));
       Gateway.OutputFiles files = new Gateway.OutputFiles(getRevocationFile(), accessLogFile);
       client.startTracking();
-      callers.listKeys().stream()
-          .findFirst()
-          .ifPresent(client::isRevoked); // Loads the revocations.
+      client.refreshClients();
       Gateway gateway;
       try {
-        gateway = new Gateway(address, backend, codec::getCodecs, settings, access, files);
+        gateway =
+            new Gateway(
+                address,
+                backend,
+                codec::getCodecs,
+                settings,
+                access,
+                files,
+                TraceExporter.createExporter(otlpEndpoint));
       } catch (InvalidFileException e) {
         throw e;
       } catch (IOException e) {
@@ -131,19 +153,28 @@ final class GatewayCommand implements Callable<Integer> {
               access.getScheme(),
               address.getHostString(),
               gateway.getAddress().getPort(),
-              Files.isDirectory(keyPath) ? keyPath.resolve("NAME.token") : getTokenFile());
-      EpochFileUpdater epochFile =
-          new EpochFileUpdater(client, genesis.file, command.commandLine().getErr()::println);
-      // A download of the history can outlast the codec's expiry.
-      BackgroundTask revocations = new BackgroundTask(() -> refreshRevocations(client));
-      BackgroundTask epochUpdates =
-          new BackgroundTask(() -> client.findTrackedState().ifPresent(epochFile::updateFile));
-      while (true) {
-        Thread.sleep(ActiveCodec.REFRESH_INTERVAL_MS);
-        revocations.startIfIdle();
-        epochUpdates.startIfIdle();
-        codec.refreshTrackedCodec();
-      }
+              hasKeyDirectory ? keyPath.resolve("NAME.token") : getTokenFile());
+      refreshForever(client, codec, reloader);
+      return CordonCommand.EXIT_SUCCESS;
+    }
+  }
+
+  private void refreshForever(CordonClient client, ActiveCodec codec, CredentialReloader reloader)
+      throws InterruptedException {
+    BackgroundTask reloads =
+        new BackgroundTask(() -> reloader.reloadCredentials(/* forced= */ false));
+    EpochFileUpdater epochFile =
+        new EpochFileUpdater(client, genesis.file, command.commandLine().getErr()::println);
+    // A download of the history can outlast the codec's expiry.
+    BackgroundTask revocations = new BackgroundTask(() -> refreshRevocations(client));
+    BackgroundTask epochUpdates =
+        new BackgroundTask(() -> client.findTrackedState().ifPresent(epochFile::updateFile));
+    while (true) {
+      reloads.startIfIdle();
+      Thread.sleep(ActiveCodec.REFRESH_INTERVAL_MS);
+      revocations.startIfIdle();
+      epochUpdates.startIfIdle();
+      codec.refreshTrackedCodec();
     }
   }
 
@@ -158,36 +189,49 @@ final class GatewayCommand implements Callable<Integer> {
     }
   }
 
-  private Callers readCallers(CordonClient client) throws IOException {
-    if (!Files.isDirectory(keyPath)) {
-      ClientKey key = client.loadKey(keyPath);
-      return new Callers(Map.of(SecretFiles.readOrCreateToken(getTokenFile()), key), Map.of());
-    } else if (tokenFile != null) {
+  /** One usable key suffices, so that one caller's file cannot stop the others after a restart. */
+  private CallerLoader loadCallers(CordonClient client) throws IOException {
+    hasKeyDirectory = Files.isDirectory(keyPath);
+    if (hasKeyDirectory && tokenFile != null) {
       throw new IllegalArgumentException("--token-file is for one key, but --key is a directory");
     }
-    return Callers.readDirectory(keyPath, client);
+    CallerLoader loader = new CallerLoader(client.getCluster());
+    loader.loadCallers(listCallerFiles(), /* readsUnchangedFiles= */ true);
+    if (loader.getCallers().countKeys() == 0) {
+      throw new IllegalArgumentException(
+          loader.getCallers().listErrors().stream()
+              .findFirst()
+              .orElse(keyPath + ": has no .key file"));
+    }
+    return loader;
+  }
+
+  private List<CallerFiles> listCallerFiles() throws IOException {
+    return hasKeyDirectory
+        ? CallerFiles.listDirectory(keyPath)
+        : List.of(new CallerFiles(keyPath, getTokenFile(), null));
   }
 
   private Path getRevocationFile() {
     if (revocationFile != null) {
       return revocationFile;
     }
-    return Files.isDirectory(keyPath)
+    return hasKeyDirectory
         ? keyPath.resolve("gateway.revoked")
         : Path.of(getTokenFile().toString().replaceFirst("\\.token$", "") + ".revoked");
   }
 
   private Path getTokenFile() {
-    return tokenFile != null ? tokenFile : Callers.replaceKeySuffix(keyPath, ".token");
+    return tokenFile != null ? tokenFile : CallerFiles.replaceKeySuffix(keyPath, ".token");
   }
 
-  private @Nullable SSLContext readTlsContext(Callers callers) throws IOException {
+  private @Nullable ServerCertificate readCertificate(Callers callers) throws IOException {
     if ((keyStoreFile == null) != (passwordFile == null)) {
       throw new IllegalArgumentException("--tls-keystore and --tls-password-file go together");
     }
     return keyStoreFile == null || passwordFile == null
         ? null
-        : Access.readTlsContext(keyStoreFile, passwordFile, callers);
+        : new ServerCertificate(keyStoreFile, passwordFile, callers);
   }
 
   private InetSocketAddress parseAddress() {

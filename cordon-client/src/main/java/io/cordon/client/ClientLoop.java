@@ -273,7 +273,8 @@ final class ClientLoop implements ClientEnvironment, ClientTransport.Listener {
     } else {
       ensureStarted();
       long timeoutMs = TimeUnit.NANOSECONDS.toMillis(submission.expiryNs() - System.nanoTime());
-      core.submitRequest(request, timeoutMs, submission.callback());
+      submission.observer().onSigned();
+      core.submitRequest(request, timeoutMs, submission.observer(), submission.callback());
     }
   }
 

@@ -12,7 +12,6 @@ import io.cordon.protocol.files.EpochFile;
 import io.cordon.protocol.files.GenesisFile;
 import io.cordon.protocol.files.InvalidFileException;
 import io.cordon.protocol.files.KeyFile;
-import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.Genesis;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.OperatorChangeOutcome;
@@ -24,11 +23,11 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -178,54 +177,58 @@ public final class CordonClient implements AutoCloseable {
     return new ClientKey(clientId, cluster.createSigner(privateKey));
   }
 
-  /**
-   * Reads a key file. Without a client id, the genesis file or the history must have its public
-   * key.
-   */
+  /** Reads a key file, whose public key must be in the genesis file or the history. */
   public ClientKey loadKey(Path file) throws IOException {
     return loadKeys(List.of(file)).values().iterator().next();
   }
 
   /** As {@link #loadKey} for each file, in order, with at most one download of the history. */
   public Map<Path, ClientKey> loadKeys(List<Path> files) throws IOException {
-    Map<ByteString, Integer> idsByPublicKey = new HashMap<>();
-    Consumer<Client> indexClient =
-        client -> idsByPublicKey.putIfAbsent(client.getPublicKey(), client.getId());
-    cluster.getGenesis().getClientsList().forEach(indexClient);
-    boolean historyFetched = false;
-    boolean revocationsRefreshed = false;
     Map<Path, ClientKey> keys = new LinkedHashMap<>();
+    boolean refreshed = false;
+    IOException refreshFailure = null;
     for (Path file : files) {
       KeyFile key = KeyFile.readKey(file);
-      if (key.clientId().isPresent()) {
-        keys.put(file, createKey(key.clientId().getAsInt(), key.privateKey()));
-        continue;
-      }
       ByteString publicKey = Ed25519.INSTANCE.derivePublicKey(key.privateKey());
-      boolean validSinceGenesis = false;
-      if (!historyFetched && idsByPublicKey.get(publicKey) instanceof Integer genesisId) {
-        ClientKey genesisKey = createKey(genesisId, key.privateKey());
-        validSinceGenesis =
-            !(revocationsRefreshed
-                ? revocations.isKnownAsRevoked(genesisKey)
-                : revocations.isRevoked(genesisKey));
-        revocationsRefreshed = true;
+      // The file's client id may be from another cluster, so it can only save a query.
+      boolean confirmed =
+          findClientId(publicKey)
+              .filter(id -> key.clientId().equals(OptionalInt.of(id)))
+              .isPresent();
+      if (!confirmed && !refreshed) {
+        refreshed = true;
+        try {
+          queries.fetchState(new Deadline(KEY_LOOKUP_TIMEOUT_MS));
+          revocations.downloadChanges();
+        } catch (IOException e) {
+          refreshFailure = e;
+        }
       }
-      if (!historyFetched && !validSinceGenesis) {
-        History history = queries.fetchOperatorChanges(new Deadline(KEY_LOOKUP_TIMEOUT_MS));
-        revocations.adoptHistory(history);
-        idsByPublicKey.clear();
-        history.listKeyHolders(cluster.getGenesis()).forEach(indexClient);
-        cluster.getGenesis().getClientsList().forEach(indexClient);
-        historyFetched = true;
+      Optional<Integer> clientId = findClientId(publicKey);
+      if (clientId.isEmpty()) {
+        throw refreshFailure != null
+            ? refreshFailure
+            : new InvalidFileException(file, "is not the key of an enrolled client");
       }
-      Integer clientId = idsByPublicKey.get(publicKey);
-      if (clientId == null) {
-        throw new InvalidFileException(file, "is not the key of an enrolled client");
-      }
-      keys.put(file, createKey(clientId, key.privateKey()));
+      keys.put(file, createKey(clientId.get(), key.privateKey()));
     }
     return keys;
+  }
+
+  /**
+   * Returns the client that has {@code publicKey}, or else the last one that had it, without any
+   * call to the cluster. {@link #refreshClients} and {@link #refreshRevocations} update the answer.
+   */
+  public Optional<Integer> findClientId(ByteString publicKey) {
+    return revocations.findClientId(publicKey);
+  }
+
+  /**
+   * Learns the clients of a state that is fetched after this call, and returns whether that
+   * succeeded. Concurrent calls share a query.
+   */
+  public boolean refreshClients() {
+    return revocations.tryRefresh(System.nanoTime());
   }
 
   /** Sends a request under a new random id. */
@@ -241,6 +244,12 @@ public final class CordonClient implements AutoCloseable {
    */
   public CompletableFuture<Outcome> submitRequest(
       ClientKey key, int object, byte[] payload, RequestOptions options) {
+    return submitRequest(key, object, payload, options, RequestObserver.NONE);
+  }
+
+  /** Also tells {@code observer} of the request's progress. */
+  public CompletableFuture<Outcome> submitRequest(
+      ClientKey key, int object, byte[] payload, RequestOptions options, RequestObserver observer) {
     if (!pendingPermits.tryAcquire()) {
       return CompletableFuture.completedFuture(
           new Outcome.Refused(
@@ -264,7 +273,8 @@ public final class CordonClient implements AutoCloseable {
             .setSessionId(session.getId().concat(options.annotation()))
             .setPayload(ByteString.copyFrom(payload))
             .setRetentionMs(options.retentionMs());
-    keyFilter.submitRequest(new SigningQueue.Submission(key, request, expiryNs, callback));
+    keyFilter.submitRequest(
+        new SigningQueue.Submission(key, request, expiryNs, observer, callback));
     return future;
   }
 

@@ -21,11 +21,13 @@ public record History(VerifiedState state, List<ManagementRecord> records) {
     return clients;
   }
 
-  /** Returns the current entries, and then every entry that a change wrote, newest first. */
+  /** Returns the current entries, and then all earlier ones, newest first. */
   List<Client> listKeyHolders(Genesis genesis) {
-    return Stream.concat(
+    return Stream.of(
             listClients(genesis).values().stream(),
-            records.reversed().stream().flatMap(record -> listChangedClients(record).stream()))
+            records.reversed().stream().flatMap(record -> listChangedClients(record).stream()),
+            genesis.getClientsList().stream())
+        .flatMap(clients -> clients)
         .toList();
   }
 

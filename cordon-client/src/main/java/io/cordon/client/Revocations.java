@@ -1,12 +1,15 @@
 package io.cordon.client;
 
+import com.google.protobuf.ByteString;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.ManagementRecord;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -39,12 +42,19 @@ final class Revocations {
   private final ClusterQueries queries;
   private final Map<Integer, KeyCheck> checksByClient = new ConcurrentHashMap<>();
   private volatile @Nullable Changes changes;
+  private volatile Map<ByteString, Integer> idsByPublicKey;
   private boolean lastRefreshSucceeded;
   private long lastRefreshStartNs = System.nanoTime() - MAX_AGE_NS;
 
   Revocations(ClusterIdentity cluster, ClusterQueries queries) {
     this.cluster = cluster;
     this.queries = queries;
+    idsByPublicKey = indexKeys(cluster.getGenesis().getClientsList());
+  }
+
+  /** It does not block. */
+  Optional<Integer> findClientId(ByteString publicKey) {
+    return Optional.ofNullable(idsByPublicKey.get(publicKey));
   }
 
   boolean isRevoked(ClientKey key) {
@@ -120,7 +130,7 @@ final class Revocations {
     }
   }
 
-  synchronized void adoptHistory(History history) {
+  private void adoptHistory(History history) {
     Map<Integer, KeyChange> clients = new HashMap<>();
     for (ManagementRecord record : history.records()) {
       History.listChangedClients(record)
@@ -128,10 +138,17 @@ final class Revocations {
               client -> clients.put(client.getId(), new KeyChange(client, record.getSequence())));
     }
     changes = new Changes(clients, history.state().getStanding().getOperatorSequence());
+    idsByPublicKey = indexKeys(history.listKeyHolders(cluster.getGenesis()));
+  }
+
+  private static Map<ByteString, Integer> indexKeys(List<Client> holders) {
+    Map<ByteString, Integer> ids = new HashMap<>();
+    holders.forEach(client -> ids.putIfAbsent(client.getPublicKey(), client.getId()));
+    return ids;
   }
 
   /** Concurrent callers share any refresh that started after their {@code minRefreshStartNs}. */
-  private synchronized boolean tryRefresh(long minRefreshStartNs) {
+  synchronized boolean tryRefresh(long minRefreshStartNs) {
     if (lastRefreshStartNs - minRefreshStartNs <= 0) {
       lastRefreshStartNs = System.nanoTime();
       lastRefreshSucceeded = false;

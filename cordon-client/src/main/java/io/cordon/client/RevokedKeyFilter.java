@@ -41,12 +41,7 @@ final class RevokedKeyFilter {
   }
 
   private void sendRequest(Submission submission) {
-    sender.accept(
-        new Submission(
-            submission.key(),
-            submission.request(),
-            submission.expiryNs(),
-            outcome -> explainOutcome(submission, outcome)));
+    sender.accept(submission.withCallback(outcome -> explainOutcome(submission, outcome)));
   }
 
   private void explainOutcome(Submission submission, Outcome outcome) {

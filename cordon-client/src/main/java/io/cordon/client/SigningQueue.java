@@ -50,7 +50,19 @@ final class SigningQueue {
 
   /** {@code expiryNs} is on the scale of {@link System#nanoTime}. */
   record Submission(
-      ClientKey key, Request.Builder request, long expiryNs, Consumer<Outcome> callback) {}
+      ClientKey key,
+      Request.Builder request,
+      long expiryNs,
+      RequestObserver observer,
+      Consumer<Outcome> callback) {
+    Submission(ClientKey key, Request.Builder request, long expiryNs, Consumer<Outcome> callback) {
+      this(key, request, expiryNs, RequestObserver.NONE, callback);
+    }
+
+    Submission withCallback(Consumer<Outcome> newCallback) {
+      return new Submission(key, request, expiryNs, observer, newCallback);
+    }
+  }
 
   private final ScheduledExecutorService loop;
   private final LongSupplier clockNs;
@@ -170,10 +182,7 @@ final class SigningQueue {
   /** The returned submission ignores every outcome after the first. */
   private Submission trackOutcome(Submission submission) {
     AtomicBoolean completed = new AtomicBoolean();
-    return new Submission(
-        submission.key(),
-        submission.request(),
-        submission.expiryNs(),
+    return submission.withCallback(
         outcome -> {
           if (completed.getAndSet(true)) {
             return;

@@ -1,6 +1,7 @@
 package io.cordon.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.crypto.Ed25519;
@@ -89,6 +90,20 @@ class CordonClientTest {
 
     assertThat(key.clientId()).isEqualTo(2);
     assertKeyRevoked(sendRequest(0));
+  }
+
+  @Test
+  void aClientIdFromAnotherClusterIsIgnored(@TempDir Path directory) throws IOException {
+    Path file = directory.resolve("foreign.key");
+    new KeyFile(TestCluster.getClientKey(7), OptionalInt.of(0)).writeKey(file);
+    assertThatThrownBy(() -> client.loadKey(file))
+        .hasMessageContaining("not the key of an enrolled client");
+
+    putClientKey(/* clientId= */ 2, /* keyIndex= */ 7);
+    key = client.loadKey(file);
+
+    assertThat(key.clientId()).isEqualTo(2);
+    assertThat(client.isRevoked(key)).isFalse();
   }
 
   @Test

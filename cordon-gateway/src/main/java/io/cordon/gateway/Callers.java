@@ -1,17 +1,9 @@
 package io.cordon.gateway;
 
 import com.google.protobuf.ByteString;
-import io.cordon.client.ClientKey;
-import io.cordon.client.CordonClient;
 import io.cordon.protocol.crypto.Digests;
-import io.cordon.protocol.files.InvalidFileException;
-import io.cordon.protocol.files.TextFiles;
-import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.HashMap;
 import java.util.List;
@@ -22,78 +14,72 @@ import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Maps each bearer token or client certificate to the key that signs its requests. It is immutable.
+ * Maps each bearer token or client certificate to the key that signs its requests. It is
+ * thread-safe.
  */
 public final class Callers {
   private static final String SCHEME = "Bearer ";
-  private static final int MAX_CERTIFICATE_BYTES = 64 << 10;
 
-  /** By the token's hash, so the duration of a lookup reveals nothing about a token. */
-  private final Map<ByteString, ClientKey> keysByTokenHash = new HashMap<>();
+  /** Tokens are indexed by their hash, so the duration of a lookup reveals nothing about them. */
+  private record Snapshot(
+      Map<ByteString, Caller> byTokenHash,
+      Map<X509Certificate, Caller> byCertificate,
+      List<Caller> callers,
+      List<String> errors) {}
 
-  private final Map<X509Certificate, ClientKey> keysByCertificate;
-  private final List<ClientKey> keys;
+  private volatile Snapshot snapshot = new Snapshot(Map.of(), Map.of(), List.of(), List.of());
 
-  public Callers(
-      Map<String, ClientKey> keysByToken, Map<X509Certificate, ClientKey> keysByCertificate) {
-    keysByToken.forEach((token, key) -> keysByTokenHash.put(hashToken(token), key));
-    this.keysByCertificate = Map.copyOf(keysByCertificate);
-    keys =
-        Stream.concat(keysByToken.values().stream(), keysByCertificate.values().stream())
-            .distinct()
-            .toList();
-  }
+  Callers() {}
 
-  /**
-   * Reads each NAME.key with its NAME.crt, its NAME.token or both. A key with neither gets a new
-   * token.
-   */
-  public static Callers readDirectory(Path directory, CordonClient client) throws IOException {
-    Map<String, ClientKey> keysByToken = new HashMap<>();
-    Map<X509Certificate, ClientKey> keysByCertificate = new HashMap<>();
-    for (Map.Entry<Path, ClientKey> entry : client.loadKeys(listKeyFiles(directory)).entrySet()) {
-      Path certificateFile = replaceKeySuffix(entry.getKey(), ".crt");
-      Path tokenFile = replaceKeySuffix(entry.getKey(), ".token");
-      boolean hasCertificate = Files.exists(certificateFile);
-      if (hasCertificate) {
-        checkUnique(
-            certificateFile,
-            keysByCertificate.put(readCertificate(certificateFile), entry.getValue()));
-      }
-      if (!hasCertificate || Files.exists(tokenFile)) {
-        checkUnique(
-            tokenFile, keysByToken.put(SecretFiles.readOrCreateToken(tokenFile), entry.getValue()));
-      }
-    }
-    return new Callers(keysByToken, keysByCertificate);
-  }
-
-  public static Path replaceKeySuffix(Path keyFile, String suffix) {
-    return Path.of(keyFile.toString().replaceFirst("\\.key$", "") + suffix);
+  void replaceCallers(
+      Map<String, Caller> byToken,
+      Map<X509Certificate, Caller> byCertificate,
+      List<String> errors) {
+    Map<ByteString, Caller> byTokenHash = new HashMap<>();
+    byToken.forEach((token, caller) -> byTokenHash.put(hashToken(token), caller));
+    snapshot =
+        new Snapshot(
+            byTokenHash,
+            Map.copyOf(byCertificate),
+            Stream.concat(byToken.values().stream(), byCertificate.values().stream())
+                .distinct()
+                .toList(),
+            List.copyOf(errors));
   }
 
   /** A caller that presents both credentials must present those of one key. */
-  Optional<ClientKey> findKey(
+  Optional<Caller> findCaller(
       @Nullable String authorization, @Nullable X509Certificate certificate) {
     if (authorization == null) {
       return Optional.ofNullable(certificate).flatMap(this::findByCertificate);
     }
-    Optional<ClientKey> key =
+    Optional<Caller> caller =
         authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length())
             ? Optional.ofNullable(
-                keysByTokenHash.get(hashToken(authorization.substring(SCHEME.length()).strip())))
+                snapshot
+                    .byTokenHash()
+                    .get(hashToken(authorization.substring(SCHEME.length()).strip())))
             : Optional.empty();
-    return certificate == null || key.equals(findByCertificate(certificate))
-        ? key
+    return certificate == null || caller.equals(findByCertificate(certificate))
+        ? caller
         : Optional.empty();
   }
 
-  public List<ClientKey> listKeys() {
-    return keys;
+  List<Caller> listCallers() {
+    return snapshot.callers();
+  }
+
+  public int countKeys() {
+    return snapshot.callers().size();
+  }
+
+  /** Returns why files are unusable. */
+  public List<String> listErrors() {
+    return snapshot.errors();
   }
 
   boolean hasCertificates() {
-    return !keysByCertificate.isEmpty();
+    return !snapshot.byCertificate().isEmpty();
   }
 
   /** Trusts exactly the listed certificates, so no issuer can create a caller. */
@@ -120,45 +106,12 @@ public final class Callers {
     };
   }
 
-  private Optional<ClientKey> findByCertificate(X509Certificate certificate) {
+  private Optional<Caller> findByCertificate(X509Certificate certificate) {
     try {
       certificate.checkValidity();
-      return Optional.ofNullable(keysByCertificate.get(certificate));
+      return Optional.ofNullable(snapshot.byCertificate().get(certificate));
     } catch (CertificateException e) {
       return Optional.empty();
-    }
-  }
-
-  public static List<Path> listKeyFiles(Path directory) throws IOException {
-    if (!Files.isDirectory(directory)) {
-      throw new InvalidFileException(directory, "is not a directory");
-    }
-    try (Stream<Path> files = Files.list(directory)) {
-      List<Path> keyFiles =
-          files.filter(file -> file.toString().endsWith(".key")).sorted().toList();
-      if (keyFiles.isEmpty()) {
-        throw new InvalidFileException(directory, "has no .key file");
-      }
-      return keyFiles;
-    }
-  }
-
-  private static X509Certificate readCertificate(Path file) throws IOException {
-    String text = TextFiles.readText(file, MAX_CERTIFICATE_BYTES);
-    try {
-      return (X509Certificate)
-          CertificateFactory.getInstance("X.509")
-              .generateCertificate(ByteString.copyFromUtf8(text).newInput());
-    } catch (CertificateException e) {
-      throw new InvalidFileException(file, "is not an X.509 certificate in PEM format");
-    }
-  }
-
-  private static void checkUnique(Path file, @Nullable ClientKey otherKey)
-      throws InvalidFileException {
-    if (otherKey != null) {
-      throw new InvalidFileException(
-          file, "is also the credential of client " + otherKey.clientId());
     }
   }
 

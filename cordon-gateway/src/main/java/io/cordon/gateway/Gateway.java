@@ -30,12 +30,14 @@ import java.net.URISyntaxException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -101,7 +103,8 @@ public final class Gateway implements AutoCloseable {
       Supplier<List<VersionedCodec>> codecs,
       Settings settings,
       Access access,
-      OutputFiles files)
+      OutputFiles files,
+      TraceExporter traces)
       throws IOException {
     this.access = access;
     this.backend = backend;
@@ -109,11 +112,11 @@ public final class Gateway implements AutoCloseable {
     this.settings = settings;
     Access.checkAddress(address, access.tls());
     revokedReceipts = new RevokedReceipts(files.revocationFile());
-    monitor = new RequestMonitor(files.accessLogFile(), access.callers(), revokedReceipts);
+    monitor = new RequestMonitor(files.accessLogFile(), traces, access.callers(), revokedReceipts);
     server =
         new HttpServer(
             address,
-            access.tls() == null ? null : access::createEngine,
+            access.tls() == null ? null : access.tls()::createEngine,
             MAX_CONNECTIONS,
             this::handleRequest);
     backend.setRevocationListener(revokedReceipts::addReceipt);
@@ -134,25 +137,31 @@ public final class Gateway implements AutoCloseable {
 
   private CompletableFuture<FullHttpResponse> handleRequest(HttpServer.Exchange exchange) {
     HttpRequest request = exchange.request();
-    ClientKey key =
+    Caller caller =
         access
             .callers()
-            .findKey(request.headers().get("Authorization"), exchange.certificate())
+            .findCaller(request.headers().get("Authorization"), exchange.certificate())
             .orElse(null);
     URI target = parseTarget(request.uri());
     String path =
         target != null && PATHS.contains(String.valueOf(target.getPath()))
             ? target.getPath()
             : OTHER_PATH;
+    RequestTrace trace = new RequestTrace(exchange, path);
+    trace.key = caller == null ? null : caller.findKey(backend).orElse(null);
     return CompletableFuture.completedFuture(exchange)
-        .thenCompose(_ -> routeRequest(exchange, target, path, key))
+        .thenCompose(_ -> routeRequest(exchange, target, caller, trace))
         .exceptionally(
             failure -> {
               LOGGER.error("request failed", failure);
               return createProblem(Problem.INTERNAL_ERROR, "see the gateway's log");
             })
         .whenComplete(
-            (response, _) -> monitor.recordRequest(exchange, path, key, response.status().code()));
+            (response, _) -> {
+              response.headers().set("X-Request-Id", trace.requestId);
+              monitor.recordRequest(
+                  trace, exchange.remoteAddress().getAddress(), response.status().code());
+            });
   }
 
   private static @Nullable URI parseTarget(String target) {
@@ -164,15 +173,19 @@ public final class Gateway implements AutoCloseable {
   }
 
   private CompletableFuture<FullHttpResponse> routeRequest(
-      HttpServer.Exchange exchange, @Nullable URI target, String path, @Nullable ClientKey key) {
-    if (findRefusal(exchange.request(), target, path, key) instanceof FullHttpResponse refusal) {
+      HttpServer.Exchange exchange,
+      @Nullable URI target,
+      @Nullable Caller caller,
+      RequestTrace trace) {
+    String path = trace.path;
+    if (findRefusal(exchange.request(), target, path, caller) instanceof FullHttpResponse refusal) {
       return CompletableFuture.completedFuture(refusal);
     }
     if (path.equals("/livez")) {
       return CompletableFuture.completedFuture(createHealthResponse());
     }
     Runnable release =
-        budget.tryReserve(key, exchange.request().uri().length() + exchange.body().length);
+        budget.tryReserve(caller, exchange.request().uri().length() + exchange.body().length);
     if (release == null) {
       return completeWithProblem(
           Problem.UNAVAILABLE,
@@ -182,15 +195,52 @@ public final class Gateway implements AutoCloseable {
         .thenCompose(
             _ ->
                 path.equals(REQUESTS_PATH)
-                    ? forwardRequest(Objects.requireNonNull(key), exchange)
-                    : CompletableFuture.supplyAsync(
-                        () -> answerQuery(Objects.requireNonNull(target), key),
-                        Thread::startVirtualThread))
+                    ? forwardRequest(Objects.requireNonNull(caller), exchange, trace)
+                    : startQuery(Objects.requireNonNull(target), caller, trace))
         .whenComplete((_, _) -> release.run());
   }
 
+  private CompletableFuture<FullHttpResponse> startQuery(
+      URI target, @Nullable Caller caller, RequestTrace trace) {
+    Supplier<CompletableFuture<FullHttpResponse>> query =
+        () ->
+            CompletableFuture.supplyAsync(
+                () -> answerQuery(target, trace.key), Thread::startVirtualThread);
+    return trace.path.startsWith("/v1/")
+        ? runIfEnrolled(Objects.requireNonNull(caller), trace, _ -> query.get())
+        : query.get();
+  }
+
+  /**
+   * Asks the cluster about an unknown key, so that it works as soon as its enrolment is certified.
+   */
+  private CompletableFuture<FullHttpResponse> runIfEnrolled(
+      Caller caller,
+      RequestTrace trace,
+      Function<ClientKey, CompletableFuture<FullHttpResponse>> action) {
+    if (trace.key != null) {
+      return action.apply(trace.key);
+    }
+    return CompletableFuture.supplyAsync(backend::refreshClients, Thread::startVirtualThread)
+        .thenCompose(
+            refreshed -> {
+              trace.key = caller.findKey(backend).orElse(null);
+              if (trace.key != null) {
+                return action.apply(trace.key);
+              }
+              return refreshed
+                  ? completeWithProblem(
+                      Problem.KEY_NOT_ENROLLED,
+                      "no client has the public key "
+                          + Base64.getEncoder().encodeToString(caller.publicKey().toByteArray()))
+                  : completeWithProblem(
+                      Problem.UNAVAILABLE,
+                      "the cluster did not answer the query for the key's client id");
+            });
+  }
+
   private @Nullable FullHttpResponse findRefusal(
-      HttpRequest request, @Nullable URI target, String path, @Nullable ClientKey key) {
+      HttpRequest request, @Nullable URI target, String path, @Nullable Caller caller) {
     List<String> allowedMethods =
         path.equals(REQUESTS_PATH) ? List.of("POST") : List.of("GET", "HEAD");
     List<String> hosts = request.headers().getAll("Host");
@@ -220,7 +270,7 @@ public final class Gateway implements AutoCloseable {
       return response;
     } else if (!path.startsWith("/v1/")) {
       return null;
-    } else if (key == null) {
+    } else if (caller == null) {
       return createProblem(
           Problem.UNAUTHORIZED, "the bearer token or client certificate is missing or wrong");
     }
@@ -257,7 +307,10 @@ public final class Gateway implements AutoCloseable {
       }
       case "/readyz" ->
           backend
-              .findNotReadyReason(access.callers().listKeys())
+              .findNotReadyReason(
+                  access.callers().listCallers().stream()
+                      .flatMap(caller -> caller.findKey(backend).stream())
+                      .toList())
               .or(() -> Optional.of(UNKNOWN_VERSION_REASON).filter(_ -> codecs.get().isEmpty()))
               .map(reason -> createProblem(Problem.UNAVAILABLE, reason))
               .orElseGet(Gateway::createHealthResponse);
@@ -296,7 +349,7 @@ public final class Gateway implements AutoCloseable {
   }
 
   private CompletableFuture<FullHttpResponse> forwardRequest(
-      ClientKey key, HttpServer.Exchange exchange) {
+      Caller caller, HttpServer.Exchange exchange, RequestTrace trace) {
     HttpHeaders headers = exchange.request().headers();
     byte[] body = exchange.body();
     if (body.length > MAX_BODY_BYTES) {
@@ -314,12 +367,16 @@ public final class Gateway implements AutoCloseable {
       return completeWithProblem(Problem.INVALID_REQUEST, String.valueOf(e.getMessage()));
     }
     boolean minimal = RequestHeaders.prefersMinimalResponse(headers);
-    return submitBody(key, exchange, options, minimal);
+    return runIfEnrolled(caller, trace, key -> submitBody(key, exchange, trace, options, minimal));
   }
 
   /** Waits within the request's timeout until the active version is known. */
   private CompletableFuture<FullHttpResponse> submitBody(
-      ClientKey key, HttpServer.Exchange exchange, RequestOptions options, boolean minimal) {
+      ClientKey key,
+      HttpServer.Exchange exchange,
+      RequestTrace trace,
+      RequestOptions options,
+      boolean minimal) {
     List<VersionedCodec> versions = codecs.get();
     if (versions.isEmpty()) {
       RequestOptions remaining = options.subtractTimeout(VERSION_POLL_INTERVAL_MS);
@@ -327,7 +384,7 @@ public final class Gateway implements AutoCloseable {
           ? completeWithProblem(Problem.UNAVAILABLE, UNKNOWN_VERSION_REASON)
           : CompletableFuture.completedFuture(exchange)
               .thenComposeAsync(
-                  _ -> submitBody(key, exchange, remaining, minimal),
+                  _ -> submitBody(key, exchange, trace, remaining, minimal),
                   CompletableFuture.delayedExecutor(
                       VERSION_POLL_INTERVAL_MS, TimeUnit.MILLISECONDS, exchange.loop()));
     }
@@ -337,8 +394,12 @@ public final class Gateway implements AutoCloseable {
     } catch (IllegalArgumentException e) {
       return completeWithProblem(Problem.INVALID_REQUEST, String.valueOf(e.getMessage()));
     }
+    trace.operation = request.getOperationName();
+    trace.object = request.getObjectIndex(backend.getObjectCount());
+    trace.startStage(RequestTrace.Stage.SIGN);
     return request
-        .submitRequest(backend, key)
+        .submitRequest(backend, key, trace)
+        .whenComplete((_, _) -> trace.startStage(RequestTrace.Stage.RESPOND))
         .thenApplyAsync(reply -> formatOutcome(request.getEcho(), reply, minimal), exchange.loop());
   }
 

@@ -1,9 +1,11 @@
 package io.cordon.gateway;
 
+import com.google.protobuf.ByteString;
 import io.cordon.api.EncodedRequest;
 import io.cordon.client.ClientKey;
 import io.cordon.client.CordonClient;
 import io.cordon.client.Outcome;
+import io.cordon.client.RequestObserver;
 import io.cordon.client.RequestOptions;
 import io.cordon.client.RevokedReceipt;
 import io.cordon.protocol.EpochChain;
@@ -17,7 +19,19 @@ import java.util.function.Consumer;
 public interface GatewayBackend {
   /** Does not block. */
   CompletableFuture<Outcome> submitRequest(
-      ClientKey key, EncodedRequest request, RequestOptions options);
+      ClientKey key, EncodedRequest request, RequestOptions options, RequestObserver observer);
+
+  int getObjectCount();
+
+  /**
+   * Returns the client that is known to have, or to have had, {@code publicKey}. Does not block.
+   */
+  Optional<Integer> findClientId(ByteString publicKey);
+
+  /**
+   * Blocks until {@link #findClientId} is current, and returns false if the cluster did not answer.
+   */
+  boolean refreshClients();
 
   /** Returns why an object cannot serve or none of {@code keys} is accepted, or else nothing. */
   Optional<String> findNotReadyReason(Collection<ClientKey> keys);
@@ -33,6 +47,21 @@ public interface GatewayBackend {
 
   static GatewayBackend createForClient(CordonClient client) {
     return new GatewayBackend() {
+      @Override
+      public int getObjectCount() {
+        return client.getCluster().getObjectCount();
+      }
+
+      @Override
+      public Optional<Integer> findClientId(ByteString publicKey) {
+        return client.findClientId(publicKey);
+      }
+
+      @Override
+      public boolean refreshClients() {
+        return client.refreshClients();
+      }
+
       @Override
       public void awaitAudits() {
         client.awaitAudits();
@@ -54,9 +83,9 @@ public interface GatewayBackend {
 
       @Override
       public CompletableFuture<Outcome> submitRequest(
-          ClientKey key, EncodedRequest request, RequestOptions options) {
-        int object = request.getObjectIndex(client.getCluster().getObjectCount());
-        return client.submitRequest(key, object, request.payload(), options);
+          ClientKey key, EncodedRequest request, RequestOptions options, RequestObserver observer) {
+        int object = request.getObjectIndex(getObjectCount());
+        return client.submitRequest(key, object, request.payload(), options, observer);
       }
 
       @Override
@@ -66,7 +95,10 @@ public interface GatewayBackend {
             .or(
                 () ->
                     keys.stream().allMatch(client::isRevoked)
-                        ? Optional.of("every client key of the gateway is revoked")
+                        ? Optional.of(
+                            keys.isEmpty()
+                                ? "no client key of the gateway is enrolled"
+                                : "every client key of the gateway is revoked")
                         : Optional.empty());
       }
     };

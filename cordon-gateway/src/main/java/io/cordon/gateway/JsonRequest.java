@@ -7,9 +7,11 @@ import io.cordon.api.EncodedRequest;
 import io.cordon.api.ServiceCodec;
 import io.cordon.client.ClientKey;
 import io.cordon.client.Outcome;
+import io.cordon.client.RequestObserver;
 import io.cordon.client.RequestOptions;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,7 @@ public final class JsonRequest {
   private final List<VersionedCodec> codecs;
   private final RequestOptions options;
   private final JsonNode echo;
+  private final @Nullable String operationName;
   private final ByteString jsonDigest;
   private final EncodedRequest firstEncoding;
 
@@ -40,13 +43,29 @@ public final class JsonRequest {
   public JsonRequest(ObjectNode request, List<VersionedCodec> codecs, RequestOptions options) {
     this.codecs = codecs;
     this.options = options;
-    firstEncoding = codecs.getFirst().codec().encodeRequest(Json.convertToMap(request));
+    Map<String, Object> fields = Json.convertToMap(request);
+    firstEncoding = codecs.getFirst().codec().encodeRequest(fields);
+    operationName = codecs.getFirst().codec().findOperationName(fields).orElse(null);
     echo = Json.compactTree(request);
     jsonDigest = RequestAnnotation.hashJson(request);
   }
 
   public CompletableFuture<Reply> submitRequest(GatewayBackend backend, ClientKey key) {
-    return new Attempts(backend, key).submitEncoding(0, firstEncoding, options.timeoutMs());
+    return submitRequest(backend, key, RequestObserver.NONE);
+  }
+
+  CompletableFuture<Reply> submitRequest(
+      GatewayBackend backend, ClientKey key, RequestObserver observer) {
+    return new Attempts(backend, key, observer)
+        .submitEncoding(0, firstEncoding, options.timeoutMs());
+  }
+
+  @Nullable String getOperationName() {
+    return operationName;
+  }
+
+  int getObjectIndex(int objectCount) {
+    return firstEncoding.getObjectIndex(objectCount);
   }
 
   /** Returns the request as a node that can only be written. */
@@ -77,9 +96,11 @@ public final class JsonRequest {
   private final class Attempts {
     private final GatewayBackend backend;
     private final ClientKey key;
+    private final RequestObserver observer;
     private final long startNs = System.nanoTime();
 
-    Attempts(GatewayBackend backend, ClientKey key) {
+    Attempts(GatewayBackend backend, ClientKey key, RequestObserver observer) {
+      this.observer = observer;
       this.backend = backend;
       this.key = key;
     }
@@ -93,7 +114,8 @@ public final class JsonRequest {
           .submitRequest(
               key,
               encoded,
-              new RequestOptions(timeoutMs, options.requestId(), options.retentionMs(), annotation))
+              new RequestOptions(timeoutMs, options.requestId(), options.retentionMs(), annotation),
+              observer)
           .thenCompose(
               outcome -> retryIfReused(codecIndex + 1, new Reply(outcome, version.codec())));
     }

@@ -10,6 +10,7 @@ public enum Problem {
   UNAUTHORIZED(401, "The caller is not authenticated"),
   BROWSER_REQUEST(403, "Requests from web pages are not accepted"),
   UNKNOWN_HOST(403, "The Host header does not name this gateway"),
+  KEY_NOT_ENROLLED(403, "The client key is not enrolled"),
   KEY_REVOKED(403, "The client key is revoked"),
   KEY_REVOKED_CONCURRENTLY(403, "The request was sent with a revoked client key"),
   NOT_FOUND(404, "There is no such resource"),

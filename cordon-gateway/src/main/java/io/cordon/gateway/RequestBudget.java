@@ -1,6 +1,6 @@
 package io.cordon.gateway;
 
-import io.cordon.client.ClientKey;
+import com.google.protobuf.ByteString;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -26,17 +26,16 @@ final class RequestBudget {
   private static final int COPIES_PER_REQUEST = 5;
 
   private static final int MAX_USED_BYTES_PER_FREE_BYTE = 3;
-  private static final int ANONYMOUS_CLIENT_ID = -1;
 
   private final AtomicLong freeBytes = new AtomicLong(MAX_BYTES);
-  private final Map<Integer, AtomicLong> usedBytesByClient = new ConcurrentHashMap<>();
+  private final Map<ByteString, AtomicLong> usedBytesByPublicKey = new ConcurrentHashMap<>();
 
   /** Returns the task that releases the reservation, or null if there is no room for it. */
-  @Nullable Runnable tryReserve(@Nullable ClientKey key, int requestBytes) {
+  @Nullable Runnable tryReserve(@Nullable Caller caller, int requestBytes) {
     int cost = Math.max(MIN_COST_BYTES, REQUEST_OVERHEAD_BYTES + COPIES_PER_REQUEST * requestBytes);
     AtomicLong usedBytes =
-        usedBytesByClient.computeIfAbsent(
-            key == null ? ANONYMOUS_CLIENT_ID : key.clientId(), _ -> new AtomicLong());
+        usedBytesByPublicKey.computeIfAbsent(
+            caller == null ? ByteString.EMPTY : caller.publicKey(), _ -> new AtomicLong());
     Runnable release =
         () -> {
           usedBytes.addAndGet(-cost);

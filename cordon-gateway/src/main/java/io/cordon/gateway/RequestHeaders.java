@@ -3,7 +3,9 @@ package io.cordon.gateway;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +22,20 @@ final class RequestHeaders {
   private static final Pattern STRING_WITH_PARAMETERS =
       Pattern.compile("(?s)\"((?:[^\"\\\\]|\\\\.)*+)\" *; *[a-z*].*");
 
+  private static final Pattern REQUEST_ID = Pattern.compile("\\p{Graph}{1,200}");
+
   private RequestHeaders() {}
+
+  /** Replaces an absent X-Request-Id, or one that is not 1 to 200 visible ASCII characters. */
+  static String readOrCreateRequestId(HttpHeaders headers) {
+    String value = headers.get("X-Request-Id");
+    if (value != null && REQUEST_ID.matcher(value).matches()) {
+      return value;
+    }
+    ThreadLocalRandom random = ThreadLocalRandom.current();
+    return HexFormat.of().toHexDigits(random.nextLong())
+        + HexFormat.of().toHexDigits(random.nextLong());
+  }
 
   static boolean prefersMinimalResponse(HttpHeaders headers) {
     return headers.getAll("Prefer").stream().anyMatch(MINIMAL_PREFERENCE.asPredicate());

@@ -1,30 +1,29 @@
 package io.cordon.gateway;
 
-import io.cordon.client.ClientKey;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import io.netty.util.NetUtil;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
+import java.net.InetAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps the metrics and the access log. Neither contains any text that a caller chose. */
+/**
+ * Keeps the metrics, the access log and the traces. None has data of a request's body or target.
+ */
 final class RequestMonitor implements AutoCloseable {
   static final String METRICS_TYPE = "text/plain; version=0.0.4; charset=utf-8";
 
   private static final int MAX_QUEUED_LINES = 1 << 17;
-  private static final Set<String> LOGGED_METHODS = Set.of("GET", "HEAD", "POST");
+
   private static final List<Integer> BUCKET_BOUNDS_MS =
       List.of(10, 25, 50, 100, 200, 500, 1_000, 2_000, 5_000, 10_000);
 
@@ -34,9 +33,15 @@ final class RequestMonitor implements AutoCloseable {
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final Map<Series, Timer> timers = new ConcurrentHashMap<>();
   private final @Nullable JsonLineWriter accessLog;
+  private final TraceExporter traces;
 
-  RequestMonitor(@Nullable Path accessLogFile, Callers callers, RevokedReceipts revokedReceipts)
+  RequestMonitor(
+      @Nullable Path accessLogFile,
+      TraceExporter traces,
+      Callers callers,
+      RevokedReceipts revokedReceipts)
       throws IOException {
+    this.traces = traces;
     accessLog =
         accessLogFile == null
             ? null
@@ -51,7 +56,10 @@ final class RequestMonitor implements AutoCloseable {
             "cordon_gateway_revoked_receipts", revokedReceipts, RevokedReceipts::countReceipts)
         .description("Receipts in the revocation file.")
         .register(registry);
-    Gauge.builder("cordon_gateway_client_keys", () -> callers.listKeys().size())
+    Gauge.builder("cordon_gateway_credential_errors", () -> callers.listErrors().size())
+        .description("Unusable key, token and client certificate files.")
+        .register(registry);
+    Gauge.builder("cordon_gateway_client_keys", callers::countKeys)
         .description("Client keys that the gateway signs with.")
         .register(registry);
     Gauge.builder(
@@ -61,35 +69,16 @@ final class RequestMonitor implements AutoCloseable {
         .register(registry);
   }
 
-  /**
-   * {@code path} is that of an endpoint, or "other". {@code key} is null without valid credentials.
-   */
-  void recordRequest(
-      HttpServer.Exchange exchange, String path, @Nullable ClientKey key, int status) {
-    long durationNs = System.nanoTime() - exchange.receivedNs();
+  void recordRequest(RequestTrace trace, InetAddress address, int status) {
+    long durationNs = trace.getElapsedNs();
+    Instant endTime = Instant.now();
     timers
-        .computeIfAbsent(new Series(path, status), this::registerTimer)
+        .computeIfAbsent(new Series(trace.path, status), this::registerTimer)
         .record(durationNs, TimeUnit.NANOSECONDS);
+    String traceId = traces.exportRequest(trace, status, endTime, durationNs);
     if (accessLog != null) {
-      String method = exchange.request().method().name();
-      // No value needs escaping. A JSON tree for each line was 11% of the gateway's allocation.
-      String line =
-          "{\"time\":\""
-              + Instant.now()
-              + "\",\"address\":\""
-              + NetUtil.toAddressString(exchange.remoteAddress().getAddress())
-              + "\",\"client\":"
-              + (key == null ? "null" : String.valueOf(key.clientId()))
-              + ",\"method\":\""
-              + (LOGGED_METHODS.contains(method) ? method : "other")
-              + "\",\"path\":\""
-              + path
-              + "\",\"status\":"
-              + status
-              + ",\"duration_ms\":"
-              + TimeUnit.NANOSECONDS.toMillis(durationNs)
-              + "}\n";
-      accessLog.appendLine(line.getBytes(StandardCharsets.UTF_8));
+      accessLog.appendLine(
+          AccessLogFormat.formatLine(trace, traceId, address, status, endTime, durationNs));
     }
   }
 
@@ -99,6 +88,7 @@ final class RequestMonitor implements AutoCloseable {
 
   @Override
   public void close() {
+    traces.close();
     if (accessLog != null) {
       accessLog.close();
     }

@@ -11,19 +11,22 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.security.SecureRandom;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 
 /** Files with a token or a password, to which other users must have no access. */
-public final class SecretFiles {
+final class SecretFiles {
   private static final Pattern TOKEN = Pattern.compile("[A-Za-z0-9._~+/=-]{32,512}");
   private static final int TOKEN_BYTES = 32;
   private static final int MAX_FILE_BYTES = 4096;
 
   private SecretFiles() {}
 
-  /** Returns the token in {@code file}. An absent file is created with a random one. */
-  public static String readOrCreateToken(Path file) throws IOException {
+  /**
+   * Returns the tokens in {@code file}, one a line. An absent file is created with a random one.
+   */
+  static List<String> readOrCreateTokens(Path file) throws IOException {
     if (Files.notExists(file)) {
       byte[] token = new byte[TOKEN_BYTES];
       new SecureRandom().nextBytes(token);
@@ -34,12 +37,18 @@ public final class SecretFiles {
         throw new InvalidFileException(file, "cannot be created (" + e + ")");
       }
     }
-    String text = readSecret(file).strip();
-    if (!TOKEN.matcher(text).matches()) {
+    List<String> tokens =
+        readSecret(file)
+            .lines()
+            .map(String::strip)
+            .filter(line -> !line.isEmpty())
+            .distinct()
+            .toList();
+    if (tokens.isEmpty() || !tokens.stream().allMatch(TOKEN.asMatchPredicate())) {
       throw new InvalidFileException(
           file, "is not a token of 32 to 512 base64 or hex characters; use 'openssl rand -hex 32'");
     }
-    return text;
+    return tokens;
   }
 
   static String readSecret(Path file) throws IOException {

@@ -16,6 +16,14 @@ paths:
           in: header
           description: A repeat with the same key and body returns the first result.
           schema: {type: string, minLength: 1, maxLength: 255}
+        - name: X-Request-Id
+          in: header
+          description: Echoed in the response, logged and traced, so it must have no patient data.
+          schema: {type: string, pattern: "^[!-~]{1,200}$"}
+        - name: traceparent
+          in: header
+          description: The W3C trace context.
+          schema: {type: string}
         - name: Prefer
           in: header
           description: Omits receipt.record.
@@ -33,7 +41,7 @@ paths:
               schema: {$ref: "#/components/schemas/Response"}
         "400": {$ref: "#/components/responses/Problem", description: Malformed JSON or header.}
         "401": {$ref: "#/components/responses/Problem", description: The bearer token is missing or wrong.}
-        "403": {$ref: "#/components/responses/Problem", description: "An Origin header, an unknown Host or a revoked key."}
+        "403": {$ref: "#/components/responses/Problem", description: "An Origin header, an unknown Host, or a key that is revoked or not enrolled."}
         "413": {$ref: "#/components/responses/Problem", description: The body exceeds 64 KiB.}
         "414": {$ref: "#/components/responses/Problem", description: The request line exceeds 4 KiB.}
         "422": {$ref: "#/components/responses/Problem", description: The key was used with another body.}

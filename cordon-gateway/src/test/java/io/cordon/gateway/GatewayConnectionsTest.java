@@ -2,7 +2,6 @@ package io.cordon.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cordon.client.ClientKey;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
@@ -66,9 +65,9 @@ class GatewayConnectionsTest extends GatewayFixture {
   }
 
   private int reserveAllRequests(RequestBudget budget, int clientId) {
-    ClientKey key = createKey(clientId);
+    Caller caller = createCaller(clientId);
     int requestCount = 0;
-    while (budget.tryReserve(key, BODY.length()) != null) {
+    while (budget.tryReserve(caller, BODY.length()) != null) {
       requestCount++;
     }
     return requestCount;

@@ -9,6 +9,7 @@ import io.cordon.api.ServiceCodec;
 import io.cordon.client.ClientKey;
 import io.cordon.client.Outcome;
 import io.cordon.client.ReceiptRecords;
+import io.cordon.client.RequestObserver;
 import io.cordon.client.RequestOptions;
 import io.cordon.client.RevokedReceipt;
 import io.cordon.client.VerifiedState;
@@ -18,6 +19,7 @@ import io.cordon.prescriptions.Status;
 import io.cordon.protocol.EpochChain;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Messages;
+import io.cordon.protocol.crypto.Ed25519;
 import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.VerifiableRecord;
 import java.io.IOException;
@@ -35,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -58,8 +61,11 @@ abstract class GatewayFixture implements GatewayBackend {
   final List<RequestOptions> submissions = new CopyOnWriteArrayList<>();
   volatile @Nullable Outcome scriptedOutcome;
   volatile Optional<String> notReadyReason = Optional.empty();
-  final Callers callers =
-      new Callers(Map.of(TOKEN, createKey(0), OTHER_TOKEN, createKey(1)), Map.of());
+  final Callers callers = new Callers();
+  TraceExporter traces = TraceExporter.DISABLED;
+  final Map<ByteString, Integer> knownClientIds = new ConcurrentHashMap<>();
+  final Map<ByteString, Integer> certifiedClientIds = new ConcurrentHashMap<>();
+  volatile boolean clusterReachable = true;
   final List<Integer> submittingClientIds = new CopyOnWriteArrayList<>();
   Consumer<RevokedReceipt> revocationListener;
   List<RevokedReceipt> pendingRevocations = List.of();
@@ -70,6 +76,11 @@ abstract class GatewayFixture implements GatewayBackend {
 
   @BeforeEach
   void startGateway() throws IOException {
+    for (int clientId = 0; clientId < 3; clientId++) {
+      knownClientIds.put(createCaller(clientId).publicKey(), clientId);
+    }
+    callers.replaceCallers(
+        Map.of(TOKEN, createCaller(0), OTHER_TOKEN, createCaller(1)), Map.of(), List.of());
     startGateway(new Access(callers, null, List.of("proxy.test")));
   }
 
@@ -82,7 +93,8 @@ abstract class GatewayFixture implements GatewayBackend {
             new Gateway.Settings(1_000, 60_000),
             access,
             new Gateway.OutputFiles(
-                outputDirectory.resolve("revoked"), outputDirectory.resolve("access.log")));
+                outputDirectory.resolve("revoked"), outputDirectory.resolve("access.log")),
+            traces);
   }
 
   @AfterEach
@@ -93,9 +105,25 @@ abstract class GatewayFixture implements GatewayBackend {
 
   @Override
   public CompletableFuture<Outcome> submitRequest(
-      ClientKey key, EncodedRequest encoded, RequestOptions options) {
+      ClientKey key, EncodedRequest encoded, RequestOptions options, RequestObserver observer) {
     Outcome outcome = createOutcome(key, encoded, options);
     return completionGate.thenApply(_ -> outcome);
+  }
+
+  @Override
+  public int getObjectCount() {
+    return cluster.getIdentity().getObjectCount();
+  }
+
+  @Override
+  public Optional<Integer> findClientId(ByteString publicKey) {
+    return Optional.ofNullable(knownClientIds.get(publicKey));
+  }
+
+  @Override
+  public boolean refreshClients() {
+    knownClientIds.putAll(certifiedClientIds);
+    return clusterReachable;
   }
 
   Outcome createOutcome(ClientKey key, EncodedRequest encoded, RequestOptions options) {
@@ -201,9 +229,11 @@ abstract class GatewayFixture implements GatewayBackend {
     assertThat(response.headers().firstValue("Content-Type")).contains("application/problem+json");
   }
 
-  ClientKey createKey(int clientId) {
-    return new ClientKey(
-        clientId, cluster.getIdentity().createSigner(ByteString.copyFrom(new byte[32])));
+  Caller createCaller(int keyIndex) {
+    ByteString privateKey = TestCluster.getClientKey(keyIndex);
+    return new Caller(
+        Ed25519.INSTANCE.derivePublicKey(privateKey),
+        cluster.getIdentity().createSigner(privateKey));
   }
 
   String sendRawPost(String host, String token, String body) throws IOException {

@@ -69,7 +69,7 @@ class GatewayTest extends GatewayFixture {
         Files.writeString(Files.createTempFile(directory, "secret", ""), "a".repeat(32) + "\r\n");
     Path keyStore = createKeyStore(directory.resolve("gateway.p12"), secret, "+0d");
     Access access =
-        new Access(callers, Access.readTlsContext(keyStore, secret, callers), List.of());
+        new Access(callers, new ServerCertificate(keyStore, secret, callers), List.of());
     InetSocketAddress wildcard = new InetSocketAddress(0);
     Access.checkAddress(wildcard, access.tls());
     assertThatThrownBy(() -> Access.checkAddress(wildcard, null))
@@ -102,18 +102,18 @@ class GatewayTest extends GatewayFixture {
     KeyStore store = KeyStore.getInstance("PKCS12");
     store.load(null, null);
     try (OutputStream output = Files.newOutputStream(file)) {
-      store.store(output, SecretFiles.readOrCreateToken(password).toCharArray());
+      store.store(output, SecretFiles.readOrCreateTokens(password).getFirst().toCharArray());
     }
-    assertThatThrownBy(() -> Access.readTlsContext(file, password, callers))
+    assertThatThrownBy(() -> new ServerCertificate(file, password, callers))
         .hasMessageContaining("no private key");
   }
 
   @Test
   void aGeneratedTokenIsOwnerOnlyAndSurvivesARestart(@TempDir Path directory) throws IOException {
     Path file = directory.resolve("token");
-    assertThat(SecretFiles.readOrCreateToken(file))
-        .isEqualTo(SecretFiles.readOrCreateToken(file))
-        .isNotEqualTo(SecretFiles.readOrCreateToken(directory.resolve("other")));
+    assertThat(SecretFiles.readOrCreateTokens(file))
+        .isEqualTo(SecretFiles.readOrCreateTokens(file))
+        .isNotEqualTo(SecretFiles.readOrCreateTokens(directory.resolve("other")));
     assertThat(Files.getPosixFilePermissions(file))
         .isEqualTo(PosixFilePermissions.fromString("rw-------"));
   }

@@ -43,11 +43,11 @@ class HttpConformanceTest extends GatewayFixture {
   @Test
   void anOversizedBodyGetsItsResponseOverTls() throws Exception {
     Path password = outputDirectory.resolve("password");
-    char[] secret = SecretFiles.readOrCreateToken(password).toCharArray();
+    char[] secret = SecretFiles.readOrCreateTokens(password).getFirst().toCharArray();
     Path keyStore = createKeyStore(outputDirectory.resolve("gateway.p12"), password, "+0d");
     gateway.close();
     startGateway(
-        new Access(callers, Access.readTlsContext(keyStore, password, callers), List.of()));
+        new Access(callers, new ServerCertificate(keyStore, password, callers), List.of()));
     TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
     trust.init(KeyStore.getInstance(keyStore.toFile(), secret));
     SSLContext tls = SSLContext.getInstance("TLS");

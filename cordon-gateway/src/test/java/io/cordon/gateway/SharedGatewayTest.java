@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
 import io.cordon.client.ClientKey;
-import io.cordon.client.CordonClient;
 import io.cordon.client.RevokedReceipt;
+import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.files.KeyFile;
 import java.io.IOException;
 import java.net.URI;
@@ -18,8 +18,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.KeyStore;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
@@ -29,20 +31,118 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class SharedGatewayTest extends GatewayFixture {
+  private static final int STALE_CLIENT_ID = 2;
+
   @TempDir Path keyDirectory;
+  private final CallerLoader loader = new CallerLoader(cluster.getIdentity());
+  private final List<String> messages = new ArrayList<>();
 
   @Test
   void eachKeyOfADirectoryGetsItsOwnTokenAndASharedTokenIsRefused() throws Exception {
-    assertThatThrownBy(this::readCallers).hasMessageContaining("has no .key file");
+    assertThat(readCallers().countKeys()).isZero();
     writeKeys(3);
     Callers loaded = readCallers();
     for (int id = 0; id < 3; id++) {
-      assertThat(loaded.findKey(readAuthorization(id), null).map(ClientKey::clientId)).contains(id);
+      assertThat(findAuthenticatedId(readAuthorization(id))).contains(id);
     }
     Files.writeString(
         keyDirectory.resolve("2.token"), Files.readString(keyDirectory.resolve("1.token")));
-    assertThatThrownBy(this::readCallers)
-        .hasMessageContainingAll("2.token", "credential of client 1");
+    readCallers();
+    assertThat(loaded.listErrors())
+        .singleElement()
+        .asString()
+        .contains("1.key", "2.key", "share a token");
+    assertThat(findAuthenticatedId(readAuthorization(1))).isEmpty();
+    assertThat(findAuthenticatedId(readAuthorization(0))).contains(0);
+  }
+
+  @Test
+  void tokensOverlapUntilOneIsRemovedAndADeletedKeyEndsAccess() throws Exception {
+    writeKeys(2);
+    readCallers();
+    String oldAuthorization = readAuthorization(1);
+    Path tokenFile = keyDirectory.resolve("1.token");
+    Files.writeString(tokenFile, "\r\n" + TOKEN + "\r\n", StandardOpenOption.APPEND);
+    readCallers();
+    assertThat(findAuthenticatedId(oldAuthorization)).contains(1);
+    assertThat(findAuthenticatedId("Bearer " + TOKEN)).contains(1);
+
+    Files.writeString(tokenFile, TOKEN);
+    readCallers();
+    assertThat(findAuthenticatedId(oldAuthorization)).isEmpty();
+    assertThat(findAuthenticatedId("Bearer " + TOKEN)).contains(1);
+
+    Files.delete(keyDirectory.resolve("1.key"));
+    readCallers();
+    assertThat(findAuthenticatedId("Bearer " + TOKEN)).isEmpty();
+  }
+
+  @Test
+  void anUnusableFileDisablesOnlyItsCallerAtTheSecondReadAndIsReportedOnce() throws Exception {
+    writeKeys(2);
+    readCallers();
+    CredentialReloader reloader = createReloader(keyDirectory, null);
+    Path keyFile = keyDirectory.resolve("1.key");
+    String content = Files.readString(keyFile);
+    Files.writeString(keyFile, content.substring(0, 10));
+
+    reloader.reloadCredentials(false);
+    assertThat(findAuthenticatedId(readAuthorization(1))).contains(1);
+    reloader.reloadCredentials(false);
+    assertThat(findAuthenticatedId(readAuthorization(1))).isEmpty();
+    assertThat(findAuthenticatedId(readAuthorization(0))).contains(0);
+    assertThat(messages).filteredOn(message -> message.contains("1.key")).hasSize(1);
+
+    Files.writeString(keyFile, content);
+    reloader.reloadCredentials(false);
+    createReloader(keyDirectory.resolve("absent"), null).reloadCredentials(false);
+    assertThat(messages.getLast()).contains("cannot be listed");
+    assertThat(findAuthenticatedId(readAuthorization(1))).contains(1);
+  }
+
+  @Test
+  void aKeyIsRefusedUntilItsEnrolmentAndWorksWithTheNextRequest() throws Exception {
+    ByteString publicKey = createCaller(0).publicKey();
+    knownClientIds.remove(publicKey);
+    assertThat(parseBody(sendPost(BODY), 403).path("type").asText()).endsWith("key-not-enrolled");
+    assertProblem(sendGet("/v1/revoked-receipts", TOKEN), 403, false);
+    clusterReachable = false;
+    assertProblem(sendPost(BODY), 503, false);
+
+    clusterReachable = true;
+    certifiedClientIds.put(publicKey, 7);
+    parseBody(sendPost(BODY), 200);
+    assertThat(submittingClientIds).containsExactly(7);
+  }
+
+  @Test
+  void clientAndServerCertificatesAreReplacedWhileTheGatewayServes() throws Exception {
+    writeKeys(2);
+    KeyStore oldServer = createCertificate("server", "+0d");
+    Path serverFile = keyDirectory.resolve("server.p12");
+    ServerCertificate tls =
+        new ServerCertificate(serverFile, keyDirectory.resolve("password"), readCallers());
+    CredentialReloader reloader = createReloader(keyDirectory, tls);
+    gateway.close();
+    startGateway(new Access(loader.getCallers(), tls, List.of()));
+
+    KeyStore oldCaller = createCertificate("1", "+0d");
+    KeyStore newCaller = createCertificate("renewed", "+0d");
+    String renewed = Files.readString(keyDirectory.resolve("renewed.crt")).substring(1);
+    Files.writeString(keyDirectory.resolve("1.crt"), renewed, StandardOpenOption.APPEND);
+    Files.delete(serverFile);
+    reloader.reloadCredentials(false);
+    assertThat(messages).singleElement().asString().contains("server.p12", "stays in use");
+    parseBody(sendWithTls(oldServer, oldCaller, null), 200);
+    parseBody(sendWithTls(oldServer, newCaller, null), 200);
+
+    KeyStore newServer = createCertificate("server", "+0d");
+    Files.writeString(keyDirectory.resolve("1.crt"), renewed);
+    reloader.reloadCredentials(false);
+    parseBody(sendWithTls(newServer, newCaller, null), 200);
+    assertThatThrownBy(() -> sendWithTls(newServer, oldCaller, null))
+        .isInstanceOf(IOException.class);
+    assertThat(submittingClientIds).containsExactly(1, 1, 1);
   }
 
   @Test
@@ -56,8 +156,8 @@ class SharedGatewayTest extends GatewayFixture {
     assertThatThrownBy(() -> new Access(loaded, null, List.of()))
         .hasMessageContaining("--tls-keystore");
     gateway.close();
-    SSLContext tls =
-        Access.readTlsContext(
+    ServerCertificate tls =
+        new ServerCertificate(
             keyDirectory.resolve("server.p12"), keyDirectory.resolve("password"), loaded);
     startGateway(new Access(loaded, tls, List.of()));
 
@@ -131,15 +231,27 @@ class SharedGatewayTest extends GatewayFixture {
 
   private void writeKeys(int keyCount) throws IOException {
     for (int id = 0; id < keyCount; id++) {
-      new KeyFile(ByteString.copyFrom(new byte[32]), OptionalInt.of(id))
+      new KeyFile(TestCluster.getClientKey(id), OptionalInt.of(STALE_CLIENT_ID))
           .writeKey(keyDirectory.resolve(id + ".key"));
     }
   }
 
   private Callers readCallers() throws IOException {
-    try (CordonClient client = CordonClient.connect(cluster.getGenesis())) {
-      return Callers.readDirectory(keyDirectory, client);
-    }
+    loader.loadCallers(CallerFiles.listDirectory(keyDirectory), /* readsUnchangedFiles= */ false);
+    return loader.getCallers();
+  }
+
+  private CredentialReloader createReloader(Path directory, @Nullable ServerCertificate tls) {
+    return new CredentialReloader(
+        () -> CallerFiles.listDirectory(directory), loader, tls, messages::add);
+  }
+
+  private Optional<Integer> findAuthenticatedId(String authorization) {
+    return loader
+        .getCallers()
+        .findCaller(authorization, null)
+        .flatMap(caller -> caller.findKey(this))
+        .map(ClientKey::clientId);
   }
 
   private String readAuthorization(int clientId) throws IOException {
@@ -147,7 +259,9 @@ class SharedGatewayTest extends GatewayFixture {
   }
 
   private char[] readPassword() throws IOException {
-    return SecretFiles.readOrCreateToken(keyDirectory.resolve("password")).toCharArray();
+    return SecretFiles.readOrCreateTokens(keyDirectory.resolve("password"))
+        .getFirst()
+        .toCharArray();
   }
 
   /** Writes NAME.p12, and NAME.crt with a byte-order mark and CRLF. */

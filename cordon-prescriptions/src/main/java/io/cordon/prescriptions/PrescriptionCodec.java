@@ -28,14 +28,26 @@ public final class PrescriptionCodec implements ServiceCodec {
 
   @Override
   public EncodedRequest encodeRequest(Map<String, ?> request) {
+    return findOperation(request) instanceof Operation operation
+        ? encodeOperation(operation, request)
+        : RequestFormat.encodeInvalidRequest(
+            Field.OP, request.get(Field.PRESCRIPTION_ID.getJsonName()));
+  }
+
+  @Override
+  public Optional<String> findOperationName(Map<String, ?> request) {
+    return Optional.ofNullable(findOperation(request))
+        .map(operation -> operation.name().toLowerCase(Locale.ROOT));
+  }
+
+  private static @Nullable Operation findOperation(Map<String, ?> request) {
     Object operationName = request.get(Field.OP.getJsonName());
     for (Operation operation : Operation.values()) {
       if (operationName instanceof String name && operation.name().equalsIgnoreCase(name)) {
-        return encodeOperation(operation, request);
+        return operation;
       }
     }
-    return RequestFormat.encodeInvalidRequest(
-        Field.OP, request.get(Field.PRESCRIPTION_ID.getJsonName()));
+    return null;
   }
 
   private static EncodedRequest encodeOperation(Operation operation, Map<String, ?> request) {

@@ -6,18 +6,17 @@ import io.cordon.client.Outcome;
 import io.cordon.client.Outcome.RefusalCause;
 import io.cordon.client.ReceiptVerifier;
 import io.cordon.client.Refusals;
+import io.cordon.client.RequestObserver;
 import io.cordon.client.VerifiedState;
 import io.cordon.client.core.PendingRequest.Attempt;
 import io.cordon.client.core.PendingRequest.Progress;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.InvalidMessageException;
-import io.cordon.protocol.Limits;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.ClientMessage;
 import io.cordon.protocol.proto.ManagerMessage;
 import io.cordon.protocol.proto.Receipt;
-import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.ResultStatus;
 import io.cordon.protocol.proto.SignedRequest;
 import io.cordon.protocol.proto.View;
@@ -123,7 +122,12 @@ public final class ClientCore {
 
   /** Calls {@code callback} exactly once, possibly before returning. */
   public void submitRequest(SignedRequest request, long timeoutMs, Consumer<Outcome> callback) {
-    String error = findRequestError(request.getRequest());
+    submitRequest(request, timeoutMs, RequestObserver.NONE, callback);
+  }
+
+  public void submitRequest(
+      SignedRequest request, long timeoutMs, RequestObserver observer, Consumer<Outcome> callback) {
+    String error = RequestLimits.findError(cluster, request.getRequest());
     if (error != null) {
       callback.accept(new Outcome.Refused(RefusalCause.INVALID_REQUEST, error));
       return;
@@ -138,6 +142,7 @@ public final class ClientCore {
     long nowMs = environment.getMonotonicTimeMs();
     lastCallId += 2;
     PendingRequest pending = new PendingRequest(lastCallId, request, nowMs + timeoutMs, callback);
+    pending.observer = observer;
     pendingRequests.put(pending.callId, pending);
     hedging.recordRequest(nowMs);
     advanceRequest(pending, nowMs);
@@ -166,6 +171,7 @@ public final class ClientCore {
       return;
     }
     attempt.expectedReplyCount--;
+    pending.observer.onReply(getHostName(host));
     health.recordReply(host, environment.getMonotonicTimeMs());
     int receiptBytes = message.getReceipt().getSerializedSize();
     if (receiptBytes > MAX_RECEIPT_BYTES) {
@@ -202,27 +208,6 @@ public final class ClientCore {
     for (PendingRequest pending : new ArrayList<>(pendingRequests.values())) {
       completeRequest(pending, pending.createFailure(RefusalCause.CLIENT_UNAVAILABLE, reason));
     }
-  }
-
-  private @Nullable String findRequestError(Request request) {
-    if (!cluster.isKnownObject(request.getObject())) {
-      return "object %d is outside 0 to %d"
-          .formatted(request.getObject(), cluster.getObjectCount() - 1);
-    }
-    if (request.getPayload().size() > Limits.MAX_REQUEST_PAYLOAD_BYTES) {
-      return "payload has %d bytes, limit %d"
-          .formatted(request.getPayload().size(), Limits.MAX_REQUEST_PAYLOAD_BYTES);
-    }
-    int idSize = request.getRequestId().size();
-    if (idSize == 0 || idSize > Limits.MAX_REQUEST_ID_BYTES) {
-      return "request_id has %d bytes, expected 1 to %d"
-          .formatted(idSize, Limits.MAX_REQUEST_ID_BYTES);
-    }
-    if (request.getRetentionMs() < 0 || request.getRetentionMs() > Limits.MAX_RETENTION_MS) {
-      return "retention_ms is %d, expected 0 to %d"
-          .formatted(request.getRetentionMs(), Limits.MAX_RETENTION_MS);
-    }
-    return null;
   }
 
   private void scheduleSweep() {
@@ -377,6 +362,7 @@ public final class ClientCore {
   private void sendRequest(PendingRequest pending, int host, long nowMs) {
     pending.recordSend(host, nowMs, health.getDisconnectCount(host));
     health.recordRequest(host, nowMs);
+    pending.observer.onSent(getHostName(host));
     ClientMessage message =
         ClientMessage.newBuilder()
             .setCallId(pending.callId)
@@ -466,6 +452,7 @@ public final class ClientCore {
     proposers.recordReceipt(pending.getObject(), attempt.firstSendMs);
     proposers.recordBatchSize(pending.getObject(), receipt.getPath().getLeafCount(), nowMs);
     auditor.addReceipt(state, pending, receipt);
+    pending.observer.onReceiptVerified(getHostName(attempt.host));
     completeRequest(pending, outcome);
   }
 

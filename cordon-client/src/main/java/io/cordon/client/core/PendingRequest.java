@@ -1,6 +1,7 @@
 package io.cordon.client.core;
 
 import io.cordon.client.Outcome;
+import io.cordon.client.RequestObserver;
 import io.cordon.protocol.proto.Receipt;
 import io.cordon.protocol.proto.SignedRequest;
 import java.util.ArrayList;
@@ -49,6 +50,7 @@ final class PendingRequest {
   /** One entry per host, in the order of their first sends. */
   final List<Attempt> attempts = new ArrayList<>(2);
 
+  RequestObserver observer = RequestObserver.NONE;
   @Nullable Attempt lastAttempt;
   long firstSendLogTimeMs;
   long firstSendHistoryLength;

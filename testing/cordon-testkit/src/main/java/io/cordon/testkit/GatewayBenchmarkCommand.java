@@ -7,7 +7,7 @@ import io.cordon.client.ClientKey;
 import io.cordon.client.ClientOptions;
 import io.cordon.client.CordonClient;
 import io.cordon.client.Outcome;
-import io.cordon.gateway.Callers;
+import io.cordon.gateway.CallerFiles;
 import io.cordon.prescriptions.PrescriptionRequest;
 import io.cordon.prescriptions.PrescriptionResult;
 import io.cordon.prescriptions.Status;
@@ -92,10 +92,11 @@ final class GatewayBenchmarkCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
-    List<Path> keyFiles = Callers.listKeyFiles(keyDirectory);
+    List<Path> keyFiles =
+        CallerFiles.listDirectory(keyDirectory).stream().map(CallerFiles::keyFile).toList();
     List<String> tokens = new ArrayList<>();
     for (Path file : keyFiles) {
-      tokens.add(Files.readString(Callers.replaceKeySuffix(file, ".token")).strip());
+      tokens.add(Files.readString(CallerFiles.replaceKeySuffix(file, ".token")).strip());
     }
     try (CordonClient client = CordonClient.connect(genesisFile, ClientOptions.DEFAULTS)) {
       List<ClientKey> keys = List.copyOf(client.loadKeys(keyFiles).values());

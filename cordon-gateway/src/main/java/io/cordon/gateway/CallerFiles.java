@@ -1,0 +1,96 @@
+package io.cordon.gateway;
+
+import com.google.protobuf.ByteString;
+import io.cordon.protocol.ClusterIdentity;
+import io.cordon.protocol.crypto.Ed25519;
+import io.cordon.protocol.files.InvalidFileException;
+import io.cordon.protocol.files.KeyFile;
+import io.cordon.protocol.files.TextFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The files of one caller. An absent {@code tokenFile} is created when it is read. */
+public record CallerFiles(Path keyFile, @Nullable Path tokenFile, @Nullable Path certificateFile) {
+  private static final int MAX_CERTIFICATE_BYTES = 64 << 10;
+  private static final String KEY_SUFFIX = ".key";
+
+  /** A caller, and the credentials of which any one authenticates it. */
+  record Content(Caller caller, List<String> tokens, List<X509Certificate> certificates) {}
+
+  /**
+   * Lists each NAME.key with its NAME.crt, its NAME.token or both. A key with neither gets a token.
+   */
+  public static List<CallerFiles> listDirectory(Path directory) throws IOException {
+    try (Stream<Path> listing = Files.list(directory)) {
+      Set<Path> files = listing.collect(Collectors.toSet());
+      return files.stream()
+          .filter(file -> file.toString().endsWith(KEY_SUFFIX))
+          .sorted()
+          .map(keyFile -> selectFiles(keyFile, files))
+          .toList();
+    } catch (IOException | UncheckedIOException e) {
+      throw new InvalidFileException(directory, "cannot be listed (" + e + ")");
+    }
+  }
+
+  public static Path replaceKeySuffix(Path keyFile, String suffix) {
+    String path = keyFile.toString();
+    return Path.of(
+        path.substring(0, path.length() - (path.endsWith(KEY_SUFFIX) ? KEY_SUFFIX.length() : 0))
+            + suffix);
+  }
+
+  List<FileVersion> readVersions() {
+    return Stream.of(keyFile, tokenFile, certificateFile)
+        .filter(Objects::nonNull)
+        .map(FileVersion::readVersion)
+        .toList();
+  }
+
+  Content readContent(ClusterIdentity cluster) throws IOException {
+    ByteString privateKey = KeyFile.readKey(keyFile).privateKey();
+    return new Content(
+        new Caller(Ed25519.INSTANCE.derivePublicKey(privateKey), cluster.createSigner(privateKey)),
+        tokenFile == null ? List.of() : SecretFiles.readOrCreateTokens(tokenFile),
+        certificateFile == null ? List.of() : readCertificates(certificateFile));
+  }
+
+  private static CallerFiles selectFiles(Path keyFile, Set<Path> existingFiles) {
+    Path tokenFile = replaceKeySuffix(keyFile, ".token");
+    Path certificateFile = replaceKeySuffix(keyFile, ".crt");
+    return existingFiles.contains(certificateFile)
+        ? new CallerFiles(
+            keyFile, existingFiles.contains(tokenFile) ? tokenFile : null, certificateFile)
+        : new CallerFiles(keyFile, tokenFile, null);
+  }
+
+  private static List<X509Certificate> readCertificates(Path file) throws IOException {
+    String text = TextFiles.readText(file, MAX_CERTIFICATE_BYTES);
+    try {
+      List<X509Certificate> certificates =
+          CertificateFactory.getInstance("X.509")
+              .generateCertificates(ByteString.copyFromUtf8(text).newInput())
+              .stream()
+              .map(X509Certificate.class::cast)
+              .distinct()
+              .toList();
+      if (certificates.isEmpty()) {
+        throw new InvalidFileException(file, "has no certificate");
+      }
+      return certificates;
+    } catch (CertificateException e) {
+      throw new InvalidFileException(file, "is not an X.509 certificate in PEM format");
+    }
+  }
+}

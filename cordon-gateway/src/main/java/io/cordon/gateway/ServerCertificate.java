@@ -1,0 +1,81 @@
+package io.cordon.gateway;
+
+import io.cordon.protocol.files.InvalidFileException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.KeyStoreException;
+import java.util.Collections;
+import java.util.List;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.TrustManager;
+
+/** The gateway's own TLS key and certificate, from a PKCS #12 file. It is thread-safe. */
+public final class ServerCertificate {
+  private final Path keyStoreFile;
+  private final Path passwordFile;
+  private final Callers callers;
+  private List<FileVersion> loadedVersions;
+  private volatile SSLContext context;
+
+  public ServerCertificate(Path keyStoreFile, Path passwordFile, Callers callers)
+      throws IOException {
+    this.keyStoreFile = keyStoreFile;
+    this.passwordFile = passwordFile;
+    this.callers = callers;
+    loadedVersions = readVersions();
+    context = readContext();
+  }
+
+  /** Affects only new connections. After a failure, the previous certificate stays in use. */
+  public synchronized void reloadCertificate(boolean readsUnchangedFiles) throws IOException {
+    List<FileVersion> versions = readVersions();
+    if (readsUnchangedFiles || !versions.equals(loadedVersions)) {
+      context = readContext();
+      loadedVersions = versions;
+    }
+  }
+
+  SSLEngine createEngine() {
+    SSLEngine engine = context.createSSLEngine();
+    engine.setUseClientMode(false);
+    engine.setWantClientAuth(callers.hasCertificates());
+    return engine;
+  }
+
+  private List<FileVersion> readVersions() {
+    return List.of(FileVersion.readVersion(keyStoreFile), FileVersion.readVersion(passwordFile));
+  }
+
+  private SSLContext readContext() throws IOException {
+    char[] password =
+        SecretFiles.readSecret(passwordFile).lines().findFirst().orElse("").toCharArray();
+    try {
+      KeyStore store = KeyStore.getInstance(keyStoreFile.toFile(), password);
+      checkPrivateKey(store);
+      KeyManagerFactory keys =
+          KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
+      keys.init(store, password);
+      SSLContext newContext = SSLContext.getInstance("TLS");
+      newContext.init(
+          keys.getKeyManagers(), new TrustManager[] {callers.createTrustManager()}, null);
+      return newContext;
+    } catch (GeneralSecurityException | IOException | IllegalArgumentException e) {
+      // KeyStore throws the last of these for an absent file.
+      throw new InvalidFileException(
+          keyStoreFile, "is not a usable PKCS #12 file: " + e.getMessage());
+    }
+  }
+
+  private static void checkPrivateKey(KeyStore store) throws KeyStoreException {
+    for (String alias : Collections.list(store.aliases())) {
+      if (store.getCertificateChain(alias) != null) {
+        return;
+      }
+    }
+    throw new KeyStoreException("it has no private key with a certificate");
+  }
+}
