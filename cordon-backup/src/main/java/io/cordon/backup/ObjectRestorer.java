@@ -4,7 +4,6 @@ import io.cordon.client.VerifiedState;
 import io.cordon.execution.StateChunk;
 import io.cordon.manager.HostDirectory;
 import io.cordon.manager.StateFile;
-import io.cordon.protocol.Limits;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.OperatorChange;
@@ -66,7 +65,7 @@ public record ObjectRestorer(
             .setObject(object)
             .setExpectedHeight(height)
             .setStateRoot(backup.state().getRoot());
-    if (!discardsMembers && state.getStanding().getProtocolVersion() >= Limits.PROTOCOL_VERSION_3) {
+    if (!discardsMembers) {
       restore.setBackupHeight(backup.getHeight());
     }
     return restore.build();

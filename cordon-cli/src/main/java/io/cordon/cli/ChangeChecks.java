@@ -8,14 +8,12 @@ import io.cordon.cluster.operator.ChangeContext;
 import io.cordon.cluster.operator.ChangeContext.ObjectStatus;
 import io.cordon.cluster.operator.RetiredKeys;
 import io.cordon.protocol.InvalidMessageException;
-import io.cordon.protocol.Limits;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.proto.Genesis;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.OperatorAction;
 import io.cordon.protocol.proto.OperatorChange;
-import io.cordon.protocol.proto.Standing;
 import io.cordon.protocol.proto.View;
 import io.cordon.setup.ChangeReader;
 import java.io.IOException;
@@ -35,42 +33,27 @@ final class ChangeChecks {
   @Option(
       names = "--force",
       description =
-          "Activate a service or protocol version although some hosts do not report that they have it.")
+          "Activate a service version although some hosts do not report that they have it.")
   boolean force;
 
   @Option(
       names = "--allow-loss",
       split = ",",
       paramLabel = "OBJECT",
-      description =
-          "Remove hosts although they may have the last copies of these objects. Under protocol version 2, submit needs it too.")
+      description = "Remove hosts although they may have the last copies of these objects.")
   List<Integer> allowedLossObjects = new ArrayList<>();
 
-  /**
-   * Adds {@code --allow-loss} to the signed fields, unless the active protocol version lacks it.
-   */
-  OperatorChange addAllowedLoss(OperatorChange change, Standing standing) {
-    return isAllowedLossSigned(standing) ? addAllowedLoss(change) : change;
-  }
-
-  private OperatorChange addAllowedLoss(OperatorChange change) {
+  /** Adds {@code --allow-loss} to the signed fields. */
+  OperatorChange addAllowedLoss(OperatorChange change) {
     return change.toBuilder().addAllAllowLossOfObjects(allowedLossObjects).build();
   }
 
-  private static boolean isAllowedLossSigned(Standing standing) {
-    return standing.getProtocolVersion() >= Limits.PROTOCOL_VERSION_3;
-  }
-
   void checkChange(CordonClient client, History history, OperatorChange change) throws IOException {
-    checkSeparateActivation(change);
     Map<Integer, HostStatus> statuses = client.queryHosts(HOST_TIMEOUT_MS);
     try {
       RetiredKeys.checkChange(client.getCluster().getGenesis(), change);
       ChangeContext context = createContext(history, statuses);
-      RunningCopyChecks.validateChange(
-          context,
-          isAllowedLossSigned(context.standing()) ? change : addAllowedLoss(change),
-          statuses);
+      RunningCopyChecks.validateChange(context, change, statuses);
     } catch (InvalidMessageException e) {
       throw new IOException("the change would be rejected: " + e.getMessage(), e);
     }
@@ -87,25 +70,6 @@ final class ChangeChecks {
       if (action.hasConfirmTimeMs()) {
         checkConfirmedTime(action.getConfirmTimeMs(), roster, statuses);
       }
-      if (action.hasSetProtocolVersion()) {
-        int version = action.getSetProtocolVersion();
-        if (version > Limits.MAX_PROTOCOL_VERSION) {
-          throw new IOException(Limits.describeUnsupportedVersion(version));
-        }
-        checkHosts(
-            roster,
-            statuses,
-            status -> status.getMaxProtocolVersion() >= version,
-            "a release with protocol version " + version);
-      }
-    }
-  }
-
-  static void checkSeparateActivation(OperatorChange change) {
-    if (change.getActionsCount() > 1
-        && change.getActionsList().stream().anyMatch(OperatorAction::hasSetProtocolVersion)) {
-      throw new IllegalArgumentException(
-          "set_protocol_version must be the only action, because the others would follow the previous version's rules; apply it first");
     }
   }
 
@@ -188,13 +152,11 @@ final class ChangeChecks {
       View view = state.getView(object);
       long height = state.getHead(object).getHeight();
       // Only the log knows which entries are markers.
-      long minRestoreHeight =
-          state.getStanding().getProtocolVersion() >= Limits.PROTOCOL_VERSION_3 ? 0 : height;
       objects.add(
           new ObjectStatus(
               view,
               height,
-              minRestoreHeight,
+              /* minRestoreHeight= */ 0,
               /* certifiedHeight= */ 0,
               transitions.getTargetCount(view),
               transitions.listFormerHosts(object)));

@@ -58,7 +58,7 @@ final class ChangePrepareCommand implements Callable<Integer> {
           ChangeReader.readChange(actionsFile, current).toBuilder()
               .setAllowStall(allowsStall)
               .build();
-      change = checks.addAllowedLoss(change, current.standing());
+      change = checks.addAllowedLoss(change);
       change =
           PreviousRetention.addToChange(
               change, current.standing(), services.createCatalog(genesis.file), checks.force);

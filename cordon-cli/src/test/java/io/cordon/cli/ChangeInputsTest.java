@@ -9,7 +9,6 @@ import io.cordon.protocol.Roster;
 import io.cordon.protocol.files.JsonFiles;
 import io.cordon.protocol.proto.GroupTransition;
 import io.cordon.protocol.proto.HostStatus;
-import io.cordon.protocol.proto.OperatorChange;
 import io.cordon.protocol.proto.SignedOperatorChange;
 import io.cordon.protocol.proto.View;
 import java.io.IOException;
@@ -39,16 +38,6 @@ class ChangeInputsTest {
     assertThat(transitions.getTargetCount(view.build())).isEqualTo(5);
     assertThat(transitions.getTargetCount(view.setObject(1).build())).isEqualTo(4);
     assertThat(transitions.listFormerHosts(0)).containsExactly(1);
-  }
-
-  @Test
-  void aProtocolVersionIsActivatedByAChangeOfItsOwn() {
-    OperatorChange.Builder change = OperatorChange.newBuilder();
-    change.addActionsBuilder().setSetProtocolVersion(3);
-    ChangeChecks.checkSeparateActivation(change.build());
-    change.addActionsBuilder().getSetServiceBuilder().setName("prescriptions");
-    assertThatThrownBy(() -> ChangeChecks.checkSeparateActivation(change.build()))
-        .hasMessageContaining("set_protocol_version must be the only action");
   }
 
   @Test

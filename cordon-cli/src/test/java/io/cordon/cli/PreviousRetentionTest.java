@@ -24,7 +24,6 @@ class PreviousRetentionTest {
 
   private final Standing.Builder standing =
       Standing.newBuilder()
-          .setProtocolVersion(3)
           .setService(ServiceVersion.newBuilder().setName(PrescriptionService.NAME));
 
   @Test
@@ -34,24 +33,10 @@ class PreviousRetentionTest {
   }
 
   @Test
-  void theActiveRetentionIsAddedFromProtocolVersion3() {
+  void theActiveRetentionIsAdded() {
     standing.getServiceBuilder().setRevision(1);
     assertThat(prepareChange(false).getPreviousRetentionMs())
         .isEqualTo(Duration.ofDays(365).toMillis());
-    standing.setProtocolVersion(2);
-    assertThat(prepareChange(false)).isEqualTo(CHANGE);
-  }
-
-  @Test
-  void aLongerRetentionUnderProtocolVersion2NeedsForce() {
-    Standing active = standing.setProtocolVersion(2).build();
-    OperatorChange.Builder change = CHANGE.toBuilder();
-    change.getActionsBuilder(0).getSetServiceBuilder().setRevision(1);
-    ServiceCatalog services = new ServiceCatalog(null);
-    assertThatThrownBy(() -> PreviousRetention.addToChange(change.build(), active, services, false))
-        .hasMessageContaining("set_protocol_version: 3");
-    assertThat(PreviousRetention.addToChange(change.build(), active, services, true))
-        .isEqualTo(change.build());
   }
 
   @Test

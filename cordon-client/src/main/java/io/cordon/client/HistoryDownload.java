@@ -93,7 +93,7 @@ final class HistoryDownload {
             // An abandoned page would share the link with that of the next source.
             throw new InvalidMessageException("timeout before record %d", endSequence);
           }
-          long byteCount = downloadRange(host, sourceDeadline);
+          long byteCount = downloadPage(host, sourceDeadline);
           rangeDurationMs = remainingMs - sourceDeadline.getRemainingMs();
           deadline = deadline.extendBy(byteCount / MaintenanceCalls.MIN_BYTES_PER_MS);
           sourceDeadline = sourceDeadline.extendBy(byteCount / EXPECTED_BYTES_PER_MS);
@@ -113,29 +113,25 @@ final class HistoryDownload {
     throw new IOException("no standby returned the certified history; last error: " + lastError);
   }
 
-  /**
-   * Verifies a range that ends at {@link #endSequence}, and returns its bytes. It is one page,
-   * unless the host is of 0.2.0 and sends all pages from the prefix on.
-   */
-  private long downloadRange(int host, Deadline deadline)
+  /** Verifies the page that ends at {@link #endSequence}, and returns its bytes. */
+  private long downloadPage(int host, Deadline deadline)
       throws InvalidMessageException, InterruptedIOException {
-    long startSequence = prefix.getHistoryLength();
-    ByteString startDigest = prefix.getHistoryDigest();
-    HistoryPage page = fetchPage(host, startSequence, deadline);
-    if (page.getPreviousDigest().size() == Digests.DIGEST_BYTES) {
-      startSequence = Math.max(startSequence, endSequence - page.getRecordsCount());
-      startDigest = page.getPreviousDigest();
+    HistoryPage page = fetchPage(host, prefix.getHistoryLength(), deadline);
+    long startSequence = endSequence - page.getRecordsCount();
+    if (startSequence < prefix.getHistoryLength()
+        || page.getPreviousDigest().size() != Digests.DIGEST_BYTES) {
+      throw new InvalidMessageException(
+          "history page starts at %d with a previous_digest of %d bytes, expected at least %d and %d bytes",
+          startSequence,
+          page.getPreviousDigest().size(),
+          prefix.getHistoryLength(),
+          Digests.DIGEST_BYTES);
     }
     List<ManagementRecord> range = new ArrayList<>();
-    ByteString digest = startDigest;
+    ByteString digest = page.getPreviousDigest();
     long byteCount = 0;
-    int index = 0;
-    for (long sequence = startSequence; sequence < endSequence; sequence++) {
-      if (index == page.getRecordsCount()) {
-        page = fetchPage(host, sequence, deadline);
-        index = 0;
-      }
-      ManagementRecord record = expandRecord(page.getRecords(index++));
+    for (ManagementRecord reduced : page.getRecordsList()) {
+      ManagementRecord record = expandRecord(reduced);
       byteCount += record.getSerializedSize();
       if (byteCount > MAX_UNVERIFIED_BYTES) {
         throw new InvalidMessageException(
@@ -152,7 +148,7 @@ final class HistoryDownload {
     }
     range.reversed().forEach(records::addFirst);
     endSequence = startSequence;
-    endDigest = startDigest;
+    endDigest = page.getPreviousDigest();
     return byteCount;
   }
 

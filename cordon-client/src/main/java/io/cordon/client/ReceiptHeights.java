@@ -213,7 +213,7 @@ public final class ReceiptHeights {
             .map(entry -> roster.getDomainOf(entry.getKey()))
             .distinct()
             .count();
-    return !Endorsements.isRequired(Limits.PROTOCOL_VERSION_3, roster, Views.getQuorum(view))
+    return !Endorsements.isRequired(Limits.MAX_PROTOCOL_VERSION, roster, Views.getQuorum(view))
         || roster.getActiveDomains().size() - dissentingDomainCount
             >= Endorsements.getRequiredDomainCount(roster);
   }

@@ -242,9 +242,7 @@ class ClusterQueriesTest {
     if (call.hasStateQuery()) {
       reply.setState(authority.certifyState(System.currentTimeMillis()));
     } else if (call.hasHistoryQuery()) {
-      reply
-          .getHistoryBuilder()
-          .addRecords(authority.getHistory().get((int) call.getHistoryQuery().getFirstSequence()));
+      reply.setHistory(authority.createHistoryPage(call.getHistoryQuery(), 1));
     } else {
       reply.setEvidence(evidence);
     }

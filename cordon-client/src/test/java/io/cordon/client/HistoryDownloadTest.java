@@ -2,14 +2,12 @@ package io.cordon.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import io.cordon.client.core.LogTimeEstimator;
 import io.cordon.fixtures.ScriptedAuthority;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.EpochChain;
 import io.cordon.protocol.InvalidMessageException;
-import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.proto.CertifiedState;
 import io.cordon.protocol.proto.ClientMessage;
 import io.cordon.protocol.proto.Host;
@@ -135,15 +133,7 @@ class HistoryDownloadTest {
       return CompletableFuture.completedFuture(
           reply.setState(authority.certifyState(System.currentTimeMillis())).build());
     }
-    int sequence = (int) call.getHistoryQuery().getEndSequence() - 1;
-    ByteString digest = cluster.getIdentity().getClusterId();
-    for (ManagementRecord record : authority.getHistory().subList(0, sequence)) {
-      digest = MessageDigests.extendHistory(digest, record);
-    }
-    reply
-        .getHistoryBuilder()
-        .setPreviousDigest(digest)
-        .addRecords(authority.getHistory().get(sequence));
+    reply.setHistory(authority.createHistoryPage(call.getHistoryQuery(), 1));
     pageCount.incrementAndGet();
     pageEditor.accept(reply);
     return CompletableFuture.supplyAsync(

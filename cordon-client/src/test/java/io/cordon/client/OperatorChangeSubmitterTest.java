@@ -45,7 +45,7 @@ class OperatorChangeSubmitterTest {
 
     HistoryPage.Builder page = HistoryPage.newBuilder();
     if (++historyQueryCount > STANDBY_COUNT) {
-      page.addAllRecords(authority.getHistory());
+      page.mergeFrom(authority.createHistoryPage(call.getHistoryQuery(), Integer.MAX_VALUE));
     }
     return reply.setHistory(page).build();
   }

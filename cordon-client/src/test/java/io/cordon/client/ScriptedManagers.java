@@ -88,12 +88,7 @@ final class ScriptedManagers implements HostTransport.Receiver, AutoCloseable {
     if (call.hasStateQuery()) {
       reply.setState(authority.certifyState(System.currentTimeMillis()));
     } else if (call.hasHistoryQuery()) {
-      reply
-          .getHistoryBuilder()
-          .addAllRecords(
-              authority.getHistory().stream()
-                  .skip(call.getHistoryQuery().getFirstSequence())
-                  .toList());
+      reply.setHistory(authority.createHistoryPage(call.getHistoryQuery(), Integer.MAX_VALUE));
     } else if (call.hasRequest()) {
       Request request = call.getRequest().getRequest();
       receivedRequests.add(request);

@@ -122,7 +122,7 @@ class SilentStandbysTest {
     } else if (call.hasEvidenceQuery()) {
       reply.setEvidence(Evidence.getDefaultInstance());
     } else {
-      reply.getHistoryBuilder().addAllRecords(authority.getHistory());
+      reply.setHistory(authority.createHistoryPage(call.getHistoryQuery(), Integer.MAX_VALUE));
     }
     return reply.build();
   }

@@ -33,6 +33,7 @@ import io.cordon.cluster.suspicion.Epochs;
 import io.cordon.cluster.suspicion.Exclusions;
 import io.cordon.cluster.suspicion.Restarts;
 import io.cordon.cluster.suspicion.Suspicion;
+import io.cordon.cluster.upgrade.VersionActivation;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.Endorsements;
 import io.cordon.protocol.EnrolledClients;
@@ -41,7 +42,6 @@ import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.PayloadSection;
 import io.cordon.protocol.ProtocolFeature;
-import io.cordon.protocol.Version3Fields;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Purpose;
@@ -100,6 +100,7 @@ public final class ClusterStateMachine {
   private final OperatorChanges operatorChanges;
   private final TimeConfirmation timeConfirmation;
   private final Restarts restarts;
+  private final VersionActivation activation;
 
   /** Creates the state at commit 0. The genesis must satisfy {@link GenesisValidator}. */
   public ClusterStateMachine(ClusterIdentity cluster) {
@@ -135,6 +136,7 @@ public final class ClusterStateMachine {
     operatorChanges = new OperatorChanges(state, epochs, viewChanges, lostBatches);
     timeConfirmation = new TimeConfirmation(state);
     restarts = new Restarts(state);
+    activation = new VersionActivation(state);
   }
 
   /** Continues from the {@link ClusterSnapshot#state} of this host or of a certified commit. */
@@ -179,6 +181,9 @@ public final class ClusterStateMachine {
     CommitChanges changes = new CommitChanges();
     state.changes = changes;
     progress.setCommitIndex(index);
+    if (activation.tryActivateVersion(blocks)) {
+      restarts.scheduleRenumbering();
+    }
     long gapMs = logTimeMs - progress.getLogTimeMs();
     suspicion.advanceTime(logTimeMs, blocks);
     restarts.recordCommit(gapMs, startsTimeline, blocks);
@@ -304,6 +309,11 @@ public final class ClusterStateMachine {
     return state.progress.getRestartView() / Restarts.VIEWS_PER_MS;
   }
 
+  /** Returns whether the log has yet to activate this build's protocol version. */
+  public boolean isUpgradePending() {
+    return activation.isPending();
+  }
+
   public int getProtocolVersion() {
     return state.operators.getProtocolVersion();
   }
@@ -351,7 +361,7 @@ public final class ClusterStateMachine {
   private void applyBlock(int blockIndex, DomainBlock block) {
     int domain = block.domain();
     suspicion.applyBlock(block);
-    Payload payload = parsePayload(block);
+    Payload payload = activation.parsePayload(block);
     ordering.collectVotes(block, payload);
     applyStatements(blockIndex, domain, payload);
     payload.getHeaderMarkersList().forEach(marker -> ordering.applyMarker(domain, marker));
@@ -397,21 +407,6 @@ public final class ClusterStateMachine {
         accepted.add(
             new AcceptedRecord(blockIndex, BlockRecord.newBuilder().setJoin(join).build()));
       }
-    }
-  }
-
-  private Payload parsePayload(DomainBlock block) {
-    try {
-      if (block.twin() || block.payload().isEmpty()) {
-        return Payload.getDefaultInstance();
-      }
-      ByteString bytes =
-          state.isEnabled(ProtocolFeature.LOST_BATCH_QUERIES)
-              ? block.payload()
-              : Version3Fields.removeFields(Payload.getDescriptor(), block.payload());
-      return state.cluster.getPayloadLimits().parsePayload(bytes, state.roster);
-    } catch (InvalidMessageException e) {
-      return Payload.getDefaultInstance();
     }
   }
 

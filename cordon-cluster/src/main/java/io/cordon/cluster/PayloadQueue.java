@@ -3,6 +3,7 @@ package io.cordon.cluster;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import io.cordon.cluster.ordering.PackedVotes;
+import io.cordon.cluster.upgrade.VersionActivation;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.PayloadSection;
 import io.cordon.protocol.proto.ChangeFragment;
@@ -83,7 +84,10 @@ public final class PayloadQueue {
               .forEach(record -> payload.addRepeatedField(field, record));
         });
     backlogged = !isEmpty();
-    return PackedVotes.packVotes(payload.build()).toByteString();
+    ByteString encoding = PackedVotes.packVotes(payload.build()).toByteString();
+    return stateMachine.isUpgradePending()
+        ? encoding.concat(VersionActivation.ANNOUNCEMENT)
+        : encoding;
   }
 
   public void clearItems() {

@@ -3,7 +3,7 @@
  * io.cordon.cluster.ClusterStateMachine#applyCommit} calls the rules in order; see
  * docs/management.md. {@code PayloadQueue} is the validator's, and is not replicated.
  *
- * <p>Each subpackage uses only those before it: {@code state}, {@code placement}, {@code
- * suspicion}, {@code ordering}, {@code checkpoint}, {@code operator}.
+ * <p>Each subpackage uses only those before it: {@code state}, {@code upgrade}, {@code placement},
+ * {@code suspicion}, {@code ordering}, {@code checkpoint}, {@code operator}.
  */
 package io.cordon.cluster;

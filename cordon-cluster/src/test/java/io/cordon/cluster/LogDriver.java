@@ -14,6 +14,7 @@ import io.cordon.protocol.Limits;
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.PayloadSection;
+import io.cordon.protocol.ProtocolFeature;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Purpose;
@@ -466,7 +467,7 @@ public final class LogDriver {
       if (sendsJoin && logTimeMs >= placedMs + transferMs) {
         payload.addJoins(createJoin(object, candidate));
       } else if ((sendsJoin || progressFilter.test(candidate))
-          && clusterState.getStanding().getProtocolVersion() >= Limits.PROTOCOL_VERSION_3
+          && ProtocolFeature.CANDIDATE_PROGRESS.isEnabled(clusterState.getStanding())
           && (logTimeMs - placedMs) % PROGRESS_INTERVAL_MS < commitIntervalMs) {
         payload.addJoinsBuilder().setReplicaId(candidate.getReplicaId());
       }

@@ -1,7 +1,6 @@
 package io.cordon.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cordon.cluster.state.Placement;
 import io.cordon.fixtures.TestCluster;
@@ -181,19 +180,19 @@ class OperatorChangesTest {
   }
 
   @Test
-  void onlyTheNextProtocolVersionIsActivatedAndABuildWithoutItStops() {
-    driver.checksRestore = false; // Restoring a snapshot has a check of its own.
-    int version = Limits.MAX_PROTOCOL_VERSION + 1;
-    for (int other : List.of(version - 1, version + 1)) {
+  void onlyStoredCommitsLetOperatorsActivateTheNextProtocolVersion() {
+    assertThat(
+            applyChange(
+                OperatorAction.newBuilder().setSetProtocolVersion(Limits.MAX_PROTOCOL_VERSION + 1)))
+        .contains("set_protocol_version is obsolete");
+
+    driver = new LogDriver(TestCluster.newBuilder().setProtocolVersion(2));
+    for (int other : List.of(2, 4)) {
       assertThat(applyChange(OperatorAction.newBuilder().setSetProtocolVersion(other)))
-          .endsWith("expected the next one, " + version);
+          .endsWith("expected the next one, 3");
     }
-
-    assertThatThrownBy(
-            () -> applyChange(OperatorAction.newBuilder().setSetProtocolVersion(version)))
-        .hasMessageStartingWith("protocol version " + version + " is outside this build's range");
-
-    assertThat(driver.clusterState.getStanding().getProtocolVersion()).isEqualTo(version);
+    assertThat(applyChange(OperatorAction.newBuilder().setSetProtocolVersion(3))).isEmpty();
+    assertThat(driver.clusterState.getStanding().getProtocolVersion()).isEqualTo(3);
   }
 
   @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.cordon.cluster.ordering.PackedVotes;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.Messages;
 import io.cordon.protocol.PayloadLimits;
 import io.cordon.protocol.PayloadSection;
 import io.cordon.protocol.Roster;
@@ -134,17 +135,18 @@ class PayloadQueueTest {
   }
 
   private Payload takePayload() throws InvalidMessageException {
-    return limits.parsePayload(queue.takePayload(driver.machine), roster);
+    Payload payload = Messages.parseMessage(Payload.parser(), queue.takePayload(driver.machine));
+    limits.checkPayload(payload, roster);
+    return payload;
   }
 
   @Test
   void aPayloadIsRejectedOneItemAboveAQuota() throws InvalidMessageException {
     Payload.Builder payload =
         Payload.newBuilder().addAllComplaintReplicaIds(Collections.nCopies(128, 1L));
-    assertThat(limits.parsePayload(payload.build().toByteString(), roster))
-        .isEqualTo(payload.build());
+    limits.checkPayload(payload.build(), roster);
     payload.addComplaintReplicaIds(1);
-    assertThatThrownBy(() -> limits.parsePayload(payload.build().toByteString(), roster))
+    assertThatThrownBy(() -> limits.checkPayload(payload.build(), roster))
         .hasMessageContaining("COMPLAINTS exceeds its quota");
   }
 

@@ -77,9 +77,7 @@ final class Accuser {
 
   void submitAccusation(Evidence evidence) {
     Roster roster = context.getRoster();
-    Corroboration.Builder claim =
-        ClaimCheck.clearInactiveFields(
-            EvidenceVerifier.createClaim(evidence, roster), context.clusterState().getStanding());
+    Corroboration.Builder claim = EvidenceVerifier.createClaim(evidence, roster);
     int host = claim.getAccusedHost();
     if (!roster.isKnownHost(host)
         || evidence.getSerializedSize() > EvidenceLimits.MAX_EVIDENCE_BYTES) {

@@ -5,7 +5,6 @@ import io.cordon.evidence.proto.ClaimedEvidence;
 import io.cordon.evidence.proto.OfferStatus;
 import io.cordon.protocol.EpochChain;
 import io.cordon.protocol.InvalidMessageException;
-import io.cordon.protocol.Limits;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Corroboration;
@@ -52,11 +51,7 @@ record ClaimCheck(OfferStatus status, boolean isHostile, ByteString evidence, lo
       }
       Verdict verdict = verifier.verifyEvidence(evidence, chain, meter);
       // A correct accuser can be in another epoch, or dispute a header whose state root is right.
-      if (!claim.toBuilder()
-              .clearEvidenceDigest()
-              .clearWrongRoot()
-              .build()
-              .equals(clearInactiveFields(expected, standing).build())
+      if (!claim.toBuilder().clearEvidenceDigest().clearWrongRoot().build().equals(expected.build())
           || (claim.hasWrongRoot() && !claim.getWrongRoot().equals(verdict.wrongRoot()))) {
         return createFailure(OfferStatus.OFFER_STATUS_REJECTED, false, meter);
       }
@@ -83,13 +78,6 @@ record ClaimCheck(OfferStatus status, boolean isHostile, ByteString evidence, lo
     return Integer.compareUnsigned(object, groups.size()) < 0
         && EvidenceVerifier.listOrderViews(evidence).stream()
             .anyMatch(view -> Views.isFutureView(groups.get(object), view));
-  }
-
-  /** A host of protocol version 2 drops the view, so its replies would name another claim. */
-  static Corroboration.Builder clearInactiveFields(Corroboration.Builder claim, Standing standing) {
-    return standing.getProtocolVersion() < Limits.PROTOCOL_VERSION_3
-        ? claim.clearOrderView()
-        : claim;
   }
 
   private static ClaimCheck createFailure(OfferStatus status, boolean isHostile, WorkMeter meter) {

@@ -10,7 +10,6 @@ import io.cordon.execution.ServiceResolver;
 import io.cordon.node.proto.HistoryMessage;
 import io.cordon.protocol.EpochChain;
 import io.cordon.protocol.InvalidMessageException;
-import io.cordon.protocol.Limits;
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.SourceLimiter;
@@ -119,7 +118,7 @@ final class EvidenceRepair {
     if (findEvidence(digest) instanceof Evidence evidence) {
       byteLimiter.chargeTokens(domain, evidence.getSerializedSize(), nowMs);
       sendMessage(host, HistoryMessage.newBuilder().setEvidence(evidence.toByteString()));
-    } else if (reportsMissingCopies()) {
+    } else {
       sendMessage(host, HistoryMessage.newBuilder().setMissingEvidenceDigest(digest));
     }
   }
@@ -133,7 +132,7 @@ final class EvidenceRepair {
   /** Counts the exclusions whose evidence this host lacks and another host may have. */
   long countIncompleteExclusions() {
     indexExclusions();
-    return incompleteExclusions.isEmpty() || !reportsMissingCopies() || !storesCopies()
+    return incompleteExclusions.isEmpty() || !storesCopies()
         ? 0
         : incompleteExclusions.stream()
             .filter(exclusion -> exclusion.digests().stream().anyMatch(this::isRecoverable))
@@ -143,11 +142,6 @@ final class EvidenceRepair {
   private boolean isRecoverable(ByteString digest) {
     return sourcesByDigest.get(digest) instanceof CopySources sources
         && !sources.isLost(standby.getChain());
-  }
-
-  /** Without those reports, evidence that is already lost would be awaited for ever. */
-  private boolean reportsMissingCopies() {
-    return clusterState.getStanding().getProtocolVersion() >= Limits.PROTOCOL_VERSION_3;
   }
 
   private boolean storesCopies() {

@@ -6,7 +6,6 @@ import io.cordon.consensus.TimelinePosition;
 import io.cordon.node.proto.FeedMessage;
 import io.cordon.node.proto.FeedPage;
 import io.cordon.node.proto.Heartbeat;
-import io.cordon.protocol.Limits;
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
@@ -60,7 +59,6 @@ final class FeedSubscriber {
   private final Deque<Consumer<CertifiedState>> stateCallbacks = new ArrayDeque<>();
   private OptionalInt validatorHost = OptionalInt.empty();
   private long validatorTerm;
-  private int protocolVersion;
   private TimelinePosition highestPosition = TimelinePosition.START;
   private boolean historyConfirmed;
   private long lastUpdateMs;
@@ -90,11 +88,6 @@ final class FeedSubscriber {
     sendHeartbeat(true);
     environment.scheduleRepeating(
         HEARTBEAT_INTERVAL_MS, () -> sendHeartbeat(!clusterState.isInitialized()));
-  }
-
-  /** Returns the highest version that an update has named. An unsupported one ends the feed. */
-  int getProtocolVersion() {
-    return protocolVersion;
   }
 
   /**
@@ -200,11 +193,6 @@ final class FeedSubscriber {
       return;
     }
     for (ClusterUpdate update : page.getUpdatesList()) {
-      protocolVersion = Math.max(protocolVersion, update.getStanding().getProtocolVersion());
-      // Results that follow older rules could be evidence against this host.
-      if (protocolVersion > Limits.MAX_PROTOCOL_VERSION) {
-        return;
-      }
       if (update.getCommitIndex() > clusterState.getCommitIndex()) {
         lastUpdateMs = environment.getMonotonicTimeMs();
         clusterState.applyUpdate(update);
@@ -222,9 +210,6 @@ final class FeedSubscriber {
   }
 
   private void sendHeartbeat(boolean resend) {
-    if (protocolVersion > Limits.MAX_PROTOCOL_VERSION) {
-      return;
-    }
     Heartbeat.Builder heartbeat =
         Heartbeat.newBuilder()
             .setCommitIndex(clusterState.getCommitIndex())

@@ -117,10 +117,6 @@ final class HistoryStore {
   /** Answers a client. All values of {@code query} are untrusted. */
   HistoryPage answerQuery(HistoryQuery query, EpochChain chain) {
     HistoryPage.Builder page = HistoryPage.newBuilder();
-    if (query.getEndSequence() == 0) {
-      readPage(query.getFirstSequence(), 1).forEach(linked -> page.addRecords(linked.getRecord()));
-      return page.build();
-    }
     List<ManagementRecord> records = new ArrayList<>();
     int pageBytes = 0;
     int readBytes = 0;

@@ -226,7 +226,6 @@ public final class Node implements EventHandler {
             .setClockOffsetMs(clockMonitor.getOffsetMs())
             .setDrainNonce(drain.getNonce())
             .setStateMemoryBytes(context.environment().getStateMemoryBytes())
-            .setMaxProtocolVersion(Limits.MAX_PROTOCOL_VERSION)
             .addAllServiceJarDigests(services.listJarDigests())
             .addAllReplicas(replicaStatuses);
     standby.addStatus(status);
@@ -287,8 +286,11 @@ public final class Node implements EventHandler {
     if (appliedRoster.isKnownHost(context.host()) && !appliedRoster.isActiveHost(context.host())) {
       return "the last commit removes this host or excludes its domain; keep it running until cordon status shows that";
     }
-    if (feed.getProtocolVersion() > Limits.MAX_PROTOCOL_VERSION) {
-      return Limits.describeUnsupportedVersion(feed.getProtocolVersion());
+    if (standby.isUpgradePending()) {
+      return "the log has not activated protocol version %d yet, which needs this release in %d domains"
+          .formatted(
+              Limits.MAX_PROTOCOL_VERSION,
+              standby.getRoster().getActiveDomains().size() - standby.getRoster().getMaxFaulty());
     }
     if (!context.environment().getLogStorage().isWritable()) {
       return "the log storage is not writable";

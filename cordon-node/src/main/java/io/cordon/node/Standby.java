@@ -174,7 +174,10 @@ final class Standby implements LogApplication {
 
   void onHeartbeat(int host, Heartbeat heartbeat) {
     monitor.onHeartbeat(host, heartbeat.getSilentHostsList());
-    feed.onHeartbeat(host, heartbeat);
+    // Hosts implement only this build's rules, so their feed starts after the activation.
+    if (!stateMachine.isUpgradePending()) {
+      feed.onHeartbeat(host, heartbeat);
+    }
   }
 
   OrderStatus answerQuery(OrderQuery query) {
@@ -209,6 +212,10 @@ final class Standby implements LogApplication {
   /** Returns whether the latest known epoch lists this host as a standby. */
   boolean isListed() {
     return getRoster().isStandby(context.host());
+  }
+
+  boolean isUpgradePending() {
+    return isListed() && stateMachine.isUpgradePending();
   }
 
   boolean isFormerStandby() {
@@ -247,7 +254,7 @@ final class Standby implements LogApplication {
 
   @Override
   public boolean hasPayload() {
-    return !payloads.isEmpty() || isClockReportDue();
+    return !payloads.isEmpty() || isClockReportDue() || stateMachine.isUpgradePending();
   }
 
   @Override

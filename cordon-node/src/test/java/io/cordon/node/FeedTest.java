@@ -8,7 +8,6 @@ import io.cordon.fixtures.SimulatedCluster;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.node.proto.FeedMessage;
 import io.cordon.node.proto.FeedPage;
-import io.cordon.protocol.Limits;
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.proto.ClusterUpdate;
@@ -73,19 +72,6 @@ class FeedTest {
     cluster.runForMs(1_000);
     assertThat(subscriber.fullUpdateCount).isEqualTo(2);
     assertThat(subscriber.clusterState.getCommitIndex()).isEqualTo(1_100);
-  }
-
-  @Test
-  void hostAppliesNoUpdateFromTheActivationOfAnUnsupportedProtocolVersionOn() {
-    publishCommits(4);
-    ClusterUpdate.Builder activation = ClusterUpdate.newBuilder().setCommitIndex(++commitIndex);
-    activation.getStandingBuilder().setProtocolVersion(Limits.MAX_PROTOCOL_VERSION + 1);
-
-    standbys.forEach(standby -> standby.publisher.publishUpdate(activation.build()));
-    publishCommits(20);
-
-    assertThat(subscriber.clusterState.getCommitIndex()).isBetween(3L, 4L);
-    assertThat(subscriber.feed.getProtocolVersion()).isEqualTo(Limits.MAX_PROTOCOL_VERSION + 1);
   }
 
   @ParameterizedTest

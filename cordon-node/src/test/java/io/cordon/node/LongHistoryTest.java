@@ -106,12 +106,6 @@ class LongHistoryTest {
     query.setEndSequence(records.size()).setKnownEpoch(EPOCH_COUNT - 1);
     assertThat(store.answerQuery(query.build(), chain).getRecordsList().getLast())
         .isEqualTo(records.getLast());
-    assertThat(
-            store
-                .answerQuery(
-                    HistoryQuery.newBuilder().setFirstSequence(records.size() - 1).build(), chain)
-                .getRecordsList())
-        .containsExactly(records.getLast());
   }
 
   private static ManagerMessage answerQuery(StateQuery.Builder query)

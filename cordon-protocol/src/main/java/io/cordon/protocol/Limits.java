@@ -9,7 +9,11 @@ public final class Limits {
   public static final int RECEIPT_FORMAT_VERSION = 3;
   public static final int EXCLUSION_FORMAT_VERSION = 2;
   public static final int STATE_PROOF_FORMAT_VERSION = 1;
+
+  /** The earliest protocol version whose stored state and commits this build opens. */
   public static final int MIN_PROTOCOL_VERSION = 2;
+
+  /** The only protocol version under which this build connects and serves. */
   public static final int MAX_PROTOCOL_VERSION = 4;
 
   /** The first protocol version with the rules and messages that release 0.2.0 lacks. */

@@ -1,6 +1,5 @@
 package io.cordon.protocol;
 
-import com.google.protobuf.ByteString;
 import io.cordon.protocol.proto.Genesis;
 import io.cordon.protocol.proto.ObjectSpec;
 import io.cordon.protocol.proto.Payload;
@@ -77,9 +76,8 @@ public final class PayloadLimits {
     return byteCount;
   }
 
-  /** Decodes the untrusted payload of a block, and checks the count and size of its records. */
-  public Payload parsePayload(ByteString bytes, Roster roster) throws InvalidMessageException {
-    Payload payload = Messages.parseMessage(Payload.parser(), bytes);
+  /** Checks the count and size of the records of a block's untrusted payload. */
+  public void checkPayload(Payload payload, Roster roster) throws InvalidMessageException {
     for (PayloadSection section : PayloadSection.values()) {
       List<?> records = (List<?>) payload.getField(section.getField());
       int recordCount =
@@ -98,6 +96,5 @@ public final class PayloadLimits {
         }
       }
     }
-    return payload;
   }
 }

@@ -47,6 +47,10 @@ public enum ProtocolFeature {
   ROLLBACK_DETECTION(3),
   /** Peers report a validator that is catching up, which delays its conviction. */
   CATCH_UP_REPORTS(3),
+  /** An epoch ends only with attestations of domains that keep a majority of their standbys. */
+  SURVIVING_ATTESTERS(3),
+  /** Blocks activate a protocol version, and operators cannot. */
+  AUTOMATIC_ACTIVATION(4),
   /** Domains outside a group hold complete copies of its object. */
   LEARNERS(4);
 

@@ -72,7 +72,6 @@ public final class ChangeReader {
     readersByName.put("set_operators", this::setOperators);
     readersByName.put("rotate_operator_key", this::rotateOperatorKey);
     readersByName.put("set_service", this::setService);
-    readersByName.put("set_protocol_version", this::setProtocolVersion);
   }
 
   /** Reads a list of actions, each a mapping from the action's name to its arguments. */
@@ -93,10 +92,6 @@ public final class ChangeReader {
     }
     reader.membership.checkStandbys(root);
     return reader.change.setSequence(current.standing().getOperatorSequence()).build();
-  }
-
-  private void setProtocolVersion(SpecValue entry) throws InvalidFileException {
-    change.addActionsBuilder().setSetProtocolVersion(entry.getInteger(1, Integer.MAX_VALUE));
   }
 
   private void setReplicas(SpecValue entry) throws InvalidFileException {
@@ -239,9 +234,6 @@ public final class ChangeReader {
       throw entry.createError(
           "the service is '%s', but the stored data is that of '%s'"
               .formatted(version.getName(), active.getName()));
-    }
-    if (current.standing().getProtocolVersion() < Limits.PROTOCOL_VERSION_3) {
-      version = version.toBuilder().clearContainmentVersion().build();
     }
     change.addActionsBuilder().setSetService(version);
   }

@@ -138,15 +138,20 @@ final class Acceptor {
 
     @Override
     void onHello(SocketChannel socket, Hello hello) throws InvalidMessageException {
+      if (!hello.hasSupportedVersion()) {
+        // The dialer refuses this reply, and reports both versions.
+        sendHello(socket, hello.createReply());
+      }
+      hello.checkVersion();
       if (hello.kind() == ConnectionKind.CLIENT) {
-        sendHello(socket, hello.kind());
+        sendHello(socket, hello.createReply());
         callback.onClientAccepted(socket);
       } else if (peerHost == null) {
         throw new InvalidMessageException("a %s connection needs a host certificate", hello.kind());
       } else {
         // The membership can have changed since the TLS handshake.
         callback.getActivePeer(peerHost);
-        sendHello(socket, hello.kind());
+        sendHello(socket, hello.createReply());
         callback.onPeerAccepted(peerHost, hello.kind(), socket);
       }
       pendingSockets.remove(socket);

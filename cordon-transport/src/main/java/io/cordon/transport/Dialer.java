@@ -119,11 +119,12 @@ final class Dialer {
         throw new InvalidMessageException("host %s presented no certificate", endpoint.getName());
       }
       binding.verifySignature(cluster, endpoint);
-      sendHello(socket, kind);
+      sendHello(socket, Hello.createRequest(kind, cluster.getClusterId()));
     }
 
     @Override
     void onHello(SocketChannel socket, Hello hello) throws InvalidMessageException {
+      hello.checkVersion();
       if (hello.kind() != kind) {
         throw new InvalidMessageException("connection kind is %s, expected %s", hello.kind(), kind);
       }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a socket through TLS, authentication of the peer, and the exchange of hellos. The dialer
- * sends its hello first; the acceptor's hello means that the connection was accepted.
+ * sends its hello first; an answer with the same version means that the connection was accepted.
  */
 abstract class Handshake extends ByteToMessageDecoder {
   /** Long, because a peer that is starting or paused accepts TCP long before it answers. */
@@ -55,8 +55,8 @@ abstract class Handshake extends ByteToMessageDecoder {
             TimeUnit.MILLISECONDS);
   }
 
-  final void sendHello(SocketChannel socket, ConnectionKind kind) {
-    socket.writeAndFlush(new Hello(kind, clusterId).encodeHello());
+  static void sendHello(SocketChannel socket, Hello hello) {
+    socket.writeAndFlush(hello.encodeHello());
   }
 
   final void reportFailure(String reason) {

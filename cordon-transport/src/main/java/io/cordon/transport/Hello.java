@@ -8,42 +8,59 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 
-/** The first message in each direction of a TLS connection. */
-record Hello(int minVersion, int maxVersion, ConnectionKind kind, ByteString clusterId) {
+/**
+ * The first message in each direction of a TLS connection. Both sides must have one protocol
+ * version.
+ *
+ * @param minVersion an acceptor of a release before 0.4.0 closes the connection without an answer
+ *     if its version is lower
+ */
+record Hello(int minVersion, int version, ConnectionKind kind, ByteString clusterId) {
   static final int ENCODED_BYTES = 9 + Digests.DIGEST_BYTES;
 
   private static final int MAGIC = 0x4352444e; // "CRDN"
 
-  Hello(ConnectionKind kind, ByteString clusterId) {
-    this(Limits.MIN_PROTOCOL_VERSION, Limits.MAX_PROTOCOL_VERSION, kind, clusterId);
+  /** Every release answers this hello, so the dialer can report the acceptor's version. */
+  static Hello createRequest(ConnectionKind kind, ByteString clusterId) {
+    return new Hello(1, Limits.MAX_PROTOCOL_VERSION, kind, clusterId);
+  }
+
+  Hello createReply() {
+    return new Hello(Limits.MAX_PROTOCOL_VERSION, Limits.MAX_PROTOCOL_VERSION, kind, clusterId);
+  }
+
+  boolean hasSupportedVersion() {
+    return version == Limits.MAX_PROTOCOL_VERSION;
+  }
+
+  void checkVersion() throws InvalidMessageException {
+    if (!hasSupportedVersion()) {
+      throw new InvalidMessageException(
+          "the peer's release has protocol version %d, and this one has %d; all managers, gateways and clients need the same release",
+          version, Limits.MAX_PROTOCOL_VERSION);
+    }
   }
 
   ByteBuf encodeHello() {
     return Unpooled.buffer(ENCODED_BYTES)
         .writeInt(MAGIC)
         .writeShort(minVersion)
-        .writeShort(maxVersion)
+        .writeShort(version)
         .writeByte(kind.getWireId())
         .writeBytes(clusterId.toByteArray());
   }
 
-  /** Consumes a hello, and checks that its sender has the same cluster and a common version. */
+  /** Consumes a hello, and checks that its sender has the same cluster. */
   static Hello decodeHello(ByteBuf input, ByteString expectedClusterId)
       throws InvalidMessageException {
     int magic = input.readInt();
     int minVersion = input.readUnsignedShort();
-    int maxVersion = input.readUnsignedShort();
+    int version = input.readUnsignedShort();
     int kindId = input.readUnsignedByte();
     ByteString clusterId =
         ByteString.copyFrom(ByteBufUtil.getBytes(input.readSlice(Digests.DIGEST_BYTES)));
     if (magic != MAGIC) {
       throw new InvalidMessageException("hello magic is %08x, expected %08x", magic, MAGIC);
-    }
-    if (Math.max(minVersion, Limits.MIN_PROTOCOL_VERSION)
-        > Math.min(maxVersion, Limits.MAX_PROTOCOL_VERSION)) {
-      throw new InvalidMessageException(
-          "the peer supports wire versions %d to %d, expected %d to %d",
-          minVersion, maxVersion, Limits.MIN_PROTOCOL_VERSION, Limits.MAX_PROTOCOL_VERSION);
     }
     if (!clusterId.equals(expectedClusterId)) {
       throw new InvalidMessageException(
@@ -52,7 +69,7 @@ record Hello(int minVersion, int maxVersion, ConnectionKind kind, ByteString clu
     }
     for (ConnectionKind kind : ConnectionKind.values()) {
       if (kind.getWireId() == kindId) {
-        return new Hello(minVersion, maxVersion, kind, clusterId);
+        return new Hello(minVersion, version, kind, clusterId);
       }
     }
     throw new InvalidMessageException("connection kind %d is unknown", kindId);

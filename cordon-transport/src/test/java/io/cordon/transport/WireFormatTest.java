@@ -92,11 +92,9 @@ class WireFormatTest {
 
   @ParameterizedTest(name = "{0}")
   @CsvSource({
-    "anonymous control connection, -1, 1, 2, 2",
-    "anonymous bulk connection, -1, 2, 2, 2",
-    "unknown kind, 2, 9, 2, 2",
-    "only newer versions, 2, 1, 4, 5",
-    "only older versions, 2, 1, 1, 1"
+    "anonymous control connection, -1, 1, 1, 4",
+    "anonymous bulk connection, -1, 2, 1, 4",
+    "unknown kind, 2, 9, 1, 4"
   })
   void invalidHelloClosesTheConnection(
       String description, int sender, int kind, int minVersion, int maxVersion) throws Exception {
@@ -105,10 +103,19 @@ class WireFormatTest {
     assertClosed(socket);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 1", "2, 2", "2, 3", "1, 5"})
+  void helloOfAnotherVersionIsAnsweredAndRefused(int minVersion, int version) throws Exception {
+    Socket socket = openTls(createCertificate(2), "TLSv1.3");
+    socket.getOutputStream().write(encodeHello(minVersion, version, 1, clusterId));
+    assertThat(socket.getInputStream().readNBytes(41)).isEqualTo(encodeHello(4, 4, 1, clusterId));
+    assertClosed(socket);
+  }
+
   @Test
   void helloOfAnotherClusterClosesTheConnection() throws Exception {
     Socket socket = openTls(null, "TLSv1.3");
-    socket.getOutputStream().write(encodeHello(2, 2, CLIENT, createMessage(32)));
+    socket.getOutputStream().write(encodeHello(1, 4, CLIENT, createMessage(32)));
     assertClosed(socket);
   }
 
@@ -210,9 +217,9 @@ class WireFormatTest {
 
   private Socket connect(int sender, int kind) throws Exception {
     Socket socket = openTls(createCertificate(sender), "TLSv1.3");
-    socket.getOutputStream().write(encodeHello(1, 9, kind, clusterId));
+    socket.getOutputStream().write(encodeHello(1, 4, kind, clusterId));
     assertThat(socket.getInputStream().readNBytes(41))
-        .isEqualTo(encodeHello(2, 3, kind, clusterId));
+        .isEqualTo(encodeHello(4, 4, kind, clusterId));
     return socket;
   }
 

@@ -53,11 +53,6 @@ final class ReceiptChecker {
     int object = pending.getObject();
     Request request = pending.request.getRequest();
     long sendTimeMs = pending.firstSendLogTimeMs;
-    // The tracker's version is that of the last detailed state, which can be older than state.
-    int protocolVersion =
-        state.getStatement().getSummary().getRequiresEndorsements()
-            ? Limits.PROTOCOL_VERSION_3
-            : tracker.getProtocolVersion();
     long floorHeight =
         tracker.floors.getFloorHeight(
             object, pending.attempts.getFirst().firstSendMs, environment.getMonotonicTimeMs());
@@ -80,7 +75,7 @@ final class ReceiptChecker {
                     verified,
                     receipt.getEndorsementsList(),
                     state.getRoster(),
-                    protocolVersion,
+                    Limits.MAX_PROTOCOL_VERSION,
                     Endorsements.getRequiredDomainCount(state.getRoster()));
             return endorsed == null
                 ? new Verification(

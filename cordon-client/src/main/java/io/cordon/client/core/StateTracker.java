@@ -12,7 +12,6 @@ import io.cordon.protocol.proto.ClientMessage;
 import io.cordon.protocol.proto.ManagerMessage;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -97,11 +96,6 @@ final class StateTracker {
     return getLogTimeMs() - state.getLogTimeMs() > cluster.getParameters().getViewWindowMs()
         ? "the certified state is older than view_window_ms; the log is stalled or unreachable"
         : null;
-  }
-
-  /** Returns the newest certified protocol version. The first state is always a detailed one. */
-  int getProtocolVersion() {
-    return Objects.requireNonNull(detailedState).getStanding().getProtocolVersion();
   }
 
   boolean hasExclusionAlarm() {

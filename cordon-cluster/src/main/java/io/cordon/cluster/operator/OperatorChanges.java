@@ -7,12 +7,11 @@ import io.cordon.cluster.proto.DomainRecord;
 import io.cordon.cluster.state.ClusterState;
 import io.cordon.cluster.state.GroupState;
 import io.cordon.cluster.suspicion.Epochs;
+import io.cordon.cluster.upgrade.ReleasedSchemas;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.MessageDigests;
-import io.cordon.protocol.Messages;
 import io.cordon.protocol.ProtocolFeature;
-import io.cordon.protocol.Version3Fields;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.Cause;
 import io.cordon.protocol.proto.ChangeFragment;
@@ -113,7 +112,9 @@ public final class OperatorChanges {
       return;
     }
     try {
-      SignedOperatorChange change = parseChange(encoding);
+      SignedOperatorChange change =
+          ReleasedSchemas.parseMessage(
+              SignedOperatorChange.parser(), encoding, state.operators.getProtocolVersion());
       if (change.getChange().getSequence() == state.operators.getSequence()) {
         verifyChange(change);
         state.operators.setPendingChange(change);
@@ -121,15 +122,6 @@ public final class OperatorChanges {
     } catch (InvalidMessageException e) {
       record.setNextOperatorCheckMs(state.getActiveMs() + state.timeouts.maxLagMs);
     }
-  }
-
-  /** A build with only protocol version 2 discards the fields of later versions. */
-  private SignedOperatorChange parseChange(ByteString encoding) throws InvalidMessageException {
-    return Messages.parseMessage(
-        SignedOperatorChange.parser(),
-        state.isEnabled(ProtocolFeature.SERVICE_CHANGE_FIELDS)
-            ? encoding
-            : Version3Fields.removeFields(SignedOperatorChange.getDescriptor(), encoding));
   }
 
   /** A refused change uses up its sequence number too, so it cannot take effect later. */

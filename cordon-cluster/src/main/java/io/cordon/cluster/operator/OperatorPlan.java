@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.cordon.cluster.operator.ChangeContext.ObjectStatus;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
+import io.cordon.protocol.ProtocolFeature;
 import io.cordon.protocol.Quorums;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
@@ -139,6 +140,10 @@ final class OperatorPlan {
 
   /** The outcome must not depend on the versions that this build supports. */
   private void setProtocolVersion(int version) throws InvalidMessageException {
+    if (ProtocolFeature.AUTOMATIC_ACTIVATION.isEnabled(context.standing())) {
+      throw new InvalidMessageException(
+          "set_protocol_version is obsolete, because each release activates its own version");
+    }
     int expectedVersion = context.standing().getProtocolVersion() + 1;
     if (version != expectedVersion) {
       throw new InvalidMessageException(

@@ -92,10 +92,16 @@ public final class Restarts {
             .filter(other -> commitIndex <= other.getRestartExpiryCommitIndex())
             .count()
         > state.roster.getMaxFaulty()) {
-      // Each renumbering needs its own restart of a correct domain.
-      state.domains.forEach(DomainRecord.Builder::clearRestartExpiryCommitIndex);
-      state.progress.setRenumberingCommitIndex(commitIndex + LOG_TIME_LAG_COMMITS);
+      scheduleRenumbering();
     }
+  }
+
+  /** Records a restart of more than f domains, such as that of an upgrade. */
+  public void scheduleRenumbering() {
+    // Each renumbering needs its own restart of a correct domain.
+    state.domains.forEach(DomainRecord.Builder::clearRestartExpiryCommitIndex);
+    state.progress.setRenumberingCommitIndex(
+        state.progress.getCommitIndex() + LOG_TIME_LAG_COMMITS);
   }
 
   /** Gives every object a new view with the same members in this commit. */

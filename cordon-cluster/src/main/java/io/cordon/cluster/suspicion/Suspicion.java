@@ -266,7 +266,12 @@ public final class Suspicion {
 
   /** Rounds start again, and each domain gets at least half a timeout to reach the new epoch. */
   void startEpoch() {
-    state.progress.clearRoundSamples().clearHighestRound().clearFirstResumedRound();
+    state
+        .progress
+        .clearRoundSamples()
+        .clearHighestRound()
+        .clearFirstResumedRound()
+        .clearFirstUpgradedRound();
     long graceEndMs = state.getActiveMs() + timeouts.suspicionMs / 2;
     state.domains.forEach(
         domain -> domain.setGraceEndMs(Math.max(domain.getGraceEndMs(), graceEndMs)));

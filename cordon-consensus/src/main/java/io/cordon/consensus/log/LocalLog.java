@@ -15,7 +15,7 @@ import io.cordon.consensus.proto.Progress;
 import io.cordon.consensus.proto.Snapshot;
 import io.cordon.protocol.EpochChain;
 import io.cordon.protocol.InvalidMessageException;
-import io.cordon.protocol.Limits;
+import io.cordon.protocol.ProtocolFeature;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.CommitCertificate;
 import io.cordon.protocol.proto.EpochChange;
@@ -190,9 +190,8 @@ public final class LocalLog implements BlockIntake.Listener {
             changes,
             senderDomain == context.domain() ? null : context.cluster().createSanctionIdentity());
     if (longer.getChanges().size() > chain.getChanges().size()) {
-      // Before version 3, a correct host can end an epoch with any f + 1 attestations.
       if (senderDomain != context.domain()
-          && application.getProtocolVersion() >= Limits.PROTOCOL_VERSION_3) {
+          && ProtocolFeature.SURVIVING_ATTESTERS.isEnabled(application.getProtocolVersion())) {
         EpochChanges.checkAttesters(longer, chain.getRoster().getEpoch());
       }
       replaceChain(longer);

@@ -24,7 +24,7 @@ public final class FramingTarget implements FuzzTarget {
 
   @Override
   public void runCase(RandomGenerator random, Consumer<String> counters) {
-    ByteBuf hello = new Hello(ConnectionKind.CLIENT, CLUSTER_ID).encodeHello();
+    ByteBuf hello = Hello.createRequest(ConnectionKind.CLIENT, CLUSTER_ID).encodeHello();
     byte[] helloMutant =
         ByteMutator.mutateBytes(random, ByteString.copyFrom(hello.nioBuffer())).toByteArray();
     try {

@@ -108,10 +108,6 @@ public record Attack(
   }
 
   Scenario createScenario() {
-    return createScenario(Limits.MAX_PROTOCOL_VERSION);
-  }
-
-  Scenario createScenario(int protocolVersion) {
     RandomGenerator random = new SplittableRandom(seed).split();
     List<Integer> domains = IntStream.range(0, domainCount).boxed().toList();
     List<Integer> hostile =
@@ -120,7 +116,6 @@ public record Attack(
     int objectCount = hostileMemberCounts.size();
     TestCluster cluster =
         TestCluster.newBuilder()
-            .setProtocolVersion(protocolVersion)
             .setDomains(domainCount, hostsPerDomain)
             .setObjects(objectCount, groupSize)
             .setCapacity(2 * objectCount)

@@ -3,7 +3,6 @@ package io.cordon.simulator;
 import io.cordon.adversary.Behaviors;
 import io.cordon.fixtures.Scheduler;
 import io.cordon.fixtures.SimulatedHost;
-import io.cordon.protocol.Limits;
 import io.cordon.protocol.Quorums;
 import io.cordon.protocol.proto.Cause;
 import io.cordon.protocol.proto.ManagementRecord;
@@ -30,26 +29,15 @@ public final class AttackSimulation {
   private static final int HOSTS_PER_PAUSED_HOST = 20;
   private static final Set<String> PROVABLE_BEHAVIORS = Set.of("wrong-reply", "equivocate", "fork");
 
-  /** In a captured group they leave correct members too far behind to sign any receipt. */
-  private static final Set<String> STARVING_BEHAVIORS =
-      Set.of("starve-members", "starve-and-probe", "outrun-members");
-
   private final Attack attack;
   private final Scenario scenario;
   private final Simulation simulation;
   private long attackStartMs;
 
   public AttackSimulation(Attack attack, TraceOptions traceOptions) {
-    this(attack, Limits.MAX_PROTOCOL_VERSION, traceOptions);
-  }
-
-  AttackSimulation(Attack attack, int protocolVersion, TraceOptions traceOptions) {
     this.attack = attack;
-    scenario = attack.createScenario(protocolVersion);
+    scenario = attack.createScenario();
     simulation = new Simulation(scenario, traceOptions);
-    if (STARVING_BEHAVIORS.contains(attack.behavior())) {
-      simulation.workload.assumeTruthfulCoalition();
-    }
     simulation.floodIntervalMs = attack.conditions().floodIntervalMs();
   }
 

@@ -93,9 +93,6 @@ public final class Simulation {
             cluster, scenario.compromisedDomains(), this::getClusterState, trace::printLine);
     monitor = new InvariantMonitor(cluster, services, faults::hasLostState, this::observeRecord);
     workload = new Workload(cluster, monitor.getOutcomeChecker(), trace);
-    if (scenario.behaviors().contains("forge-receipt")) {
-      workload.assumeForgedOrder();
-    }
     coalition = new Coalition(scenario.cluster().getIdentity());
   }
 

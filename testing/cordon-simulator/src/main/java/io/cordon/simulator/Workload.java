@@ -10,7 +10,6 @@ import io.cordon.fixtures.TestCluster;
 import io.cordon.prescriptions.PrescriptionRequest;
 import io.cordon.prescriptions.PrescriptionResult;
 import io.cordon.prescriptions.Status;
-import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.SignedRequest;
 import io.cordon.simulator.checks.Invariant;
@@ -49,8 +48,6 @@ final class Workload {
   private final List<SimulatedClient> clients;
   private final Set<String> registeredIds = new TreeSet<>();
   private boolean running;
-  private boolean truthfulCoalition;
-  private boolean orderForged;
   private long nextRequestId;
   private int certifiedCount;
   private int failedCount;
@@ -63,8 +60,6 @@ final class Workload {
     this.generator = new RequestGenerator(random);
     this.checker = checker;
     this.trace = trace;
-    // From protocol version 3, a receipt must be right whoever signed it.
-    truthfulCoalition = keys.getGenesis().getFormatVersion() >= Limits.PROTOCOL_VERSION_3;
     // The second client shares the wall clock of host 0, so clock faults reach it.
     clients =
         List.of(
@@ -77,16 +72,6 @@ final class Workload {
   void startLoad(int requestsPerSecond) {
     running = true;
     scheduleRequest(1_000_000.0 / requestsPerSecond);
-  }
-
-  /** Checks and counts receipts without a correct signer too, because no behavior lies. */
-  void assumeTruthfulCoalition() {
-    truthfulCoalition = true;
-  }
-
-  /** Accepts any order hash and height in a receipt without a correct signer. */
-  void assumeForgedOrder() {
-    orderForged = true;
   }
 
   void stopLoad() {
@@ -204,12 +189,6 @@ final class Workload {
             TIMEOUT_MS,
             outcome -> {
               trace.printOutcome(request.getRequest(), outcome);
-              if (outcome instanceof Outcome.Certified certified
-                  && !truthfulCoalition
-                  && checker.isSignedByCoalitionAlone(certified.receipt(), orderForged)) {
-                callback.accept(new Outcome.Unknown("the receipt has no correct signer"));
-                return;
-              }
               if (outcome instanceof Outcome.Certified certified) {
                 checker.checkReceipt(request.getRequest(), certified.receipt());
               }

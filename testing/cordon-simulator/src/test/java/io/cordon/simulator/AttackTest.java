@@ -3,13 +3,10 @@ package io.cordon.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.adversary.Behaviors;
-import io.cordon.protocol.Limits;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Each run also checks the promises under attack, and that the behavior's counters are positive.
@@ -97,21 +94,17 @@ class AttackTest {
                     .containsEntry("excluded_domains", 3L));
   }
 
-  /** Only protocol version 2 certifies the wrong roots, and then voids them. */
-  @ParameterizedTest
-  @CsvSource({"2, 2, 8", "3, 0, 0"})
-  void aCapturedGroupThatStopsSigningCorrectRootsBeforeItLiesIsExcluded(
-      int protocolVersion, int minVoidingCount, int maxVoidingCount) {
+  @Test
+  void aCapturedGroupThatStopsSigningCorrectRootsBeforeItLiesIsExcluded() {
     List<RunResult> results =
         runAttacks(
-            protocolVersion,
             Stream.of(1, 2, 3, 4, 5, 6, 7, 8)
                 .map(seed -> new Attack("covert-fork", 10, 1, 4, List.of(3, 3), false, seed)));
     assertThat(results)
         .allSatisfy(result -> assertThat(result.counts()).containsEntry("excluded_domains", 3L));
     assertThat(results)
         .filteredOn(result -> result.counts().containsKey("checkpoint_voided"))
-        .hasSizeBetween(minVoidingCount, maxVoidingCount);
+        .isEmpty();
     // Headers go only to a proposer, and a correct one need not have a batch before the exclusion.
     assertThat(results)
         .filteredOn(result -> result.counts().containsKey("covert-fork.headers_withheld"))
@@ -134,15 +127,10 @@ class AttackTest {
   }
 
   private static List<RunResult> runAttacks(Stream<Attack> attacks) {
-    return runAttacks(Limits.MAX_PROTOCOL_VERSION, attacks);
-  }
-
-  private static List<RunResult> runAttacks(int protocolVersion, Stream<Attack> attacks) {
     return attacks.toList().parallelStream()
         .map(
             attack -> {
-              RunResult result =
-                  new AttackSimulation(attack, protocolVersion, TraceOptions.SILENT).runAttack();
+              RunResult result = new AttackSimulation(attack, TraceOptions.SILENT).runAttack();
               assertThat(result.failure()).as("%s", attack).isNull();
               return result;
             })

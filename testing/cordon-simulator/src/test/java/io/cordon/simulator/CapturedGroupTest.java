@@ -12,7 +12,6 @@ import io.cordon.node.proto.HistoryMessage;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Group;
-import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.StorageKey;
 import io.cordon.protocol.runtime.Table;
@@ -27,13 +26,13 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Three of an object's four members are hostile. Under protocol version 2 the client returns their
- * wrong receipt and revokes it. Under version 3 it rejects the receipt, which still excludes them.
+ * Three of an object's four members are hostile. The client rejects their wrong receipt, which
+ * still excludes them.
  */
 class CapturedGroupTest {
   @ParameterizedTest
   @EnumSource
-  void oneWrongReceiptExcludesItsSignersAndItsClientIsTold(Forgery forgery) {
+  void oneWrongReceiptExcludesItsSigners(Forgery forgery) {
     assertDetected(forgery, (_, _) -> {});
   }
 
@@ -64,38 +63,33 @@ class CapturedGroupTest {
   @ParameterizedTest
   @EnumSource(names = {"RESULT_ONLY", "PREVIOUS_ROOT", "ORDER_HASH"})
   void theSpareProvesAReceiptWhoseCorrectMemberNeverAnswers(Forgery forgery) {
-    List<RevokedReceipt> revoked =
-        runForgery(
-            forgery,
-            /* isExclusionLate= */ true,
-            (simulation, correctHost) -> {
-              correctHost.crash();
-              correctHost.eraseDisk();
-              simulation.runForMs(20_000);
-              correctHost.restart();
-            });
-    // The liars' right receipts that the member never confirmed are revoked too.
-    assertThat(revoked).isNotEmpty();
+    runForgery(
+        forgery,
+        /* isExclusionLate= */ true,
+        (simulation, correctHost) -> {
+          correctHost.crash();
+          correctHost.eraseDisk();
+          simulation.runForMs(20_000);
+          correctHost.restart();
+        });
   }
 
   /** No certified head covers the height until the log resumes, and the audit has ended by then. */
   @Test
   void aWrongOrderIsProvenAfterALongStallOfTheLog() {
-    List<RevokedReceipt> revoked =
-        runForgery(
-            Forgery.ORDER_HASH,
-            /* isExclusionLate= */ true,
-            (simulation, _) -> {
-              Group group = simulation.getClusterState().getGroup(0);
-              List<SimulatedHost> outsiders =
-                  simulation.cluster.getHosts().stream()
-                      .filter(host -> !Views.isPlacedOn(group, host.getIndex()))
-                      .toList();
-              outsiders.forEach(SimulatedHost::pause);
-              simulation.runForMs(45_000);
-              outsiders.forEach(SimulatedHost::resume);
-            });
-    assertThat(revoked).isNotEmpty();
+    runForgery(
+        Forgery.ORDER_HASH,
+        /* isExclusionLate= */ true,
+        (simulation, _) -> {
+          Group group = simulation.getClusterState().getGroup(0);
+          List<SimulatedHost> outsiders =
+              simulation.cluster.getHosts().stream()
+                  .filter(host -> !Views.isPlacedOn(group, host.getIndex()))
+                  .toList();
+          outsiders.forEach(SimulatedHost::pause);
+          simulation.runForMs(45_000);
+          outsiders.forEach(SimulatedHost::resume);
+        });
   }
 
   /** An even seed has a spare, which pauses too. */
@@ -186,24 +180,11 @@ class CapturedGroupTest {
   }
 
   private static void assertDetected(Forgery forgery, BiConsumer<Simulation, SimulatedHost> fault) {
-    assertThat(runForgery(forgery, /* isExclusionLate= */ false, fault)).hasSize(1);
+    assertThat(runForgery(forgery, /* isExclusionLate= */ false, fault)).isEmpty();
   }
 
-  /** Runs the forgery under both protocol versions, and returns what version 2 revoked. */
   private static List<RevokedReceipt> runForgery(
       Forgery forgery, boolean isExclusionLate, BiConsumer<Simulation, SimulatedHost> fault) {
-    List<RevokedReceipt> revoked = runForgery(3, forgery, isExclusionLate, fault);
-    if (!isExclusionLate) {
-      assertThat(revoked).isEmpty();
-    }
-    return runForgery(2, forgery, isExclusionLate, fault);
-  }
-
-  private static List<RevokedReceipt> runForgery(
-      int protocolVersion,
-      Forgery forgery,
-      boolean isExclusionLate,
-      BiConsumer<Simulation, SimulatedHost> fault) {
     CoreLogging.disableLogging();
     // An even seed has a spare.
     Scenario scenario =
@@ -211,8 +192,7 @@ class CapturedGroupTest {
             .map(index -> isExclusionLate ? 12 * index : index)
             .mapToObj(
                 seed ->
-                    new Attack("forge-receipt", 10, 1, 4, List.of(3), false, seed)
-                        .createScenario(protocolVersion))
+                    new Attack("forge-receipt", 10, 1, 4, List.of(3), false, seed).createScenario())
             .filter(
                 drawn ->
                     ForgeReceiptBehavior.selectForgery(drawn.cluster().getGenesis(), 0) == forgery)
@@ -227,15 +207,12 @@ class CapturedGroupTest {
         scenario,
         () -> {
           int correctHost = scenario.cluster().getGenesis().getObjects(0).getPinnedDomains(3);
-          if (isExclusionLate && protocolVersion == 2) {
-            delayForgery(simulation, correctHost);
-          }
           // Clients that prefer the correct member would give no liar a request to answer.
           simulation.cluster.getNetwork().setClientsBlocked(correctHost, true);
           assertThat(simulation.cluster.runUntil(() -> forgedCount.getAsLong() > 0, 10_000))
               .isTrue();
           simulation.cluster.getNetwork().setClientsBlocked(correctHost, false);
-          if (!isExclusionLate && protocolVersion > 2) {
+          if (!isExclusionLate) {
             // The client would take its rejected request to the next liar, which forges too.
             scenario
                 .cluster()
@@ -250,18 +227,6 @@ class CapturedGroupTest {
     // Each liar forges once, so another can follow before a late exclusion.
     assertThat(forgedCount.getAsLong()).isBetween(1L, isExclusionLate ? 3L : 1L);
     return simulation.workload.revokedReceipts;
-  }
-
-  /** Version 2 takes a stall within T of the liars' restart for a rollback, and drops the proof. */
-  private static void delayForgery(Simulation simulation, int correctHost) {
-    List<Integer> hostileHosts =
-        StagedAttack.listMembers(simulation, 0).stream()
-            .map(Member::getHost)
-            .filter(host -> host != correctHost)
-            .toList();
-    hostileHosts.forEach(host -> simulation.cluster.getNetwork().setClientsBlocked(host, true));
-    simulation.runForMs(5_000);
-    hostileHosts.forEach(host -> simulation.cluster.getNetwork().setClientsBlocked(host, false));
   }
 
   /** Checks that the liars are excluded, and that the final state is that of the order. */

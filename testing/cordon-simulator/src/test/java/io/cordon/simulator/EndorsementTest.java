@@ -136,13 +136,6 @@ class EndorsementTest {
   }
 
   @Test
-  void endorsementsStartWithProtocolVersion3() {
-    assertChangeStartsEndorsements(
-        createCluster(10, 3).setProtocolVersion(2),
-        OperatorAction.newBuilder().setSetProtocolVersion(3));
-  }
-
-  @Test
   void endorsementsStartWhenAGroupShrinksToAQuorumOfF() {
     assertChangeStartsEndorsements(
         createCluster(10, 5),

@@ -4,34 +4,33 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.fixtures.TestCluster;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.Member;
-import io.cordon.protocol.proto.OperatorAction;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** An upgraded cluster runs protocol version 2 until operators activate version 3. */
+/** Starts from the genesis of an earlier release. {@code bin/upgrade-trial} uses its real data. */
 class PreviousProtocolTest {
-  private final Simulation simulation =
-      FailureCaseTest.createSimulation(
-          TestCluster.newBuilder()
-              .setProtocolVersion(2)
-              .setDomains(7, 1)
-              .setObjects(2, 4)
-              .setParameters(FailureCaseTest.PARAMETERS)
-              .build());
+  private Simulation simulation;
 
-  @Test
-  void replacementsAndRestartsLoseNoWriteBeforeOrAfterTheActivation() {
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void replacementsAndRestartsLoseNoWriteAfterTheActivation(int initialVersion) {
+    simulation =
+        FailureCaseTest.createSimulation(
+            TestCluster.newBuilder()
+                .setProtocolVersion(initialVersion)
+                .setDomains(7, 1)
+                .setObjects(2, 4)
+                .setParameters(FailureCaseTest.PARAMETERS)
+                .build());
     FailureCaseTest.runUnderLoad(
         simulation,
         _ -> {
+          assertThat(simulation.getClusterState().getStanding().getProtocolVersion())
+              .isEqualTo(Limits.MAX_PROTOCOL_VERSION);
           replaceMemberAndRestartCluster();
-          assertThat(simulation.getClusterState().getStanding().getProtocolVersion()).isEqualTo(2);
-
-          simulation.faults.sendOperatorChange(
-              OperatorAction.newBuilder().setSetProtocolVersion(3).build());
-          simulation.runForMs(2_000);
-          assertThat(simulation.getClusterState().getStanding().getProtocolVersion()).isEqualTo(3);
           replaceMemberAndRestartCluster();
         });
   }

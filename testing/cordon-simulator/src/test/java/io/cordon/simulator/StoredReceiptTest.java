@@ -33,17 +33,10 @@ class StoredReceiptTest {
   }
 
   @Test
-  void aViewOfProtocolVersion2NeedsEndorsementsAfterTheActivation() throws InvalidMessageException {
-    List<VerifiableRecord> records =
-        collectRecords(2, 3, OperatorAction.newBuilder().setSetProtocolVersion(3));
-    List<Boolean> forgeableFlags = new ArrayList<>();
-    for (VerifiableRecord record : records) {
-      forgeableFlags.add(isForgeable(record));
-      assertThat(record.getReceipt().getViews())
-          .isEqualTo(records.getFirst().getReceipt().getViews());
+  void aGenesisOfProtocolVersion2GivesNoRecordWithoutEndorsements() throws InvalidMessageException {
+    for (VerifiableRecord record : collectRecords(2, 3)) {
+      assertEndorsementsRequired(record);
     }
-    assertThat(forgeableFlags.reversed()).isSorted().endsWith(true);
-    assertEndorsementsRequired(records.getLast());
   }
 
   @Test

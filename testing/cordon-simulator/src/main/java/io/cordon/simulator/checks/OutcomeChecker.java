@@ -60,26 +60,6 @@ public final class OutcomeChecker {
         result.getHeight());
   }
 
-  /**
-   * Returns whether a quorum of compromised members signed; nothing is promised about its result.
-   * Its order hash is checked unless {@code orderForged}.
-   */
-  public boolean isSignedByCoalitionAlone(Receipt receipt, boolean orderForged) {
-    if (receipt.getSignaturesList().stream()
-        .anyMatch(signature -> correctHost.test(signature.getHost()))) {
-      return false;
-    }
-    if (!orderForged) {
-      checkSigners(receipt);
-      return true;
-    }
-    ResultHeader header = receipt.getHeader();
-    checkQuorum(
-        receipt,
-        OrderEntry.newBuilder().setObject(header.getObject()).setView(header.getView()).build());
-    return true;
-  }
-
   void checkRefusals() {
     for (Request request : refusedRequests) {
       Result result = histories.findResult(request);

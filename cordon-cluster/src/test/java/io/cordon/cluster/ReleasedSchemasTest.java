@@ -12,8 +12,8 @@ import java.util.function.Consumer;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Under protocol version 2, a block counts exactly if it does for a build without version 3. */
-class MixedVersionPayloadTest {
+/** A stored block counts exactly if it did for the release that first applied it. */
+class ReleasedSchemasTest {
   @ParameterizedTest
   @ValueSource(ints = {2, 3})
   void laterFieldsCountTowardARecordsSizeOnlyFromVersion3(int version) {

@@ -1,0 +1,109 @@
+package io.cordon.cluster.upgrade;
+
+import com.google.protobuf.ByteString;
+import io.cordon.cluster.state.ClusterState;
+import io.cordon.cluster.state.DomainBlock;
+import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.Limits;
+import io.cordon.protocol.Messages;
+import io.cordon.protocol.proto.Payload;
+import io.cordon.protocol.proto.VersionAnnouncement;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Finds the commit from which a newly installed release's rules apply.
+ *
+ * <p>Standbys stop at different commits, so a new build must apply the old rules to every commit
+ * that any old build can have applied. Its blocks announce its version, and the first commit with
+ * announcements of more than f domains activates it. One of those blocks is a correct domain's.
+ * Hosts of different versions never connect, and all old ones stop before a new one starts, so no
+ * old build has applied that commit.
+ *
+ * <p>Announcements are not counted across commits: the count would be a change of the old state,
+ * which a hostile domain could cause at any time.
+ */
+public final class VersionActivation {
+  /** Appended to an encoded {@link Payload}, which skips it. */
+  public static final ByteString ANNOUNCEMENT =
+      VersionAnnouncement.newBuilder()
+          .setProtocolVersion(Limits.MAX_PROTOCOL_VERSION)
+          .build()
+          .toByteString();
+
+  /** Q blocks of the next round follow a committed anchor, so all blocks of the second do. */
+  private static final int DESCENT_ROUNDS = 2;
+
+  private final ClusterState state;
+
+  public VersionActivation(ClusterState state) {
+    this.state = state;
+  }
+
+  /** Returns whether the log still follows the rules of an earlier release. */
+  public boolean isPending() {
+    return state.operators.getProtocolVersion() < Limits.MAX_PROTOCOL_VERSION;
+  }
+
+  /** Precedes all other rules of a commit. Returns whether it activates a version. */
+  public boolean tryActivateVersion(List<DomainBlock> blocks) {
+    if (!isPending()) {
+      return false;
+    }
+    int[] versions = new int[state.roster.getDomainCount()];
+    long highestRound = 0;
+    for (DomainBlock block : blocks) {
+      highestRound = Math.max(highestRound, block.round());
+      if (state.roster.isActiveDomain(block.domain())) {
+        versions[block.domain()] = Math.max(versions[block.domain()], readAnnouncement(block));
+      }
+    }
+    Arrays.sort(versions);
+    int version = versions[versions.length - 1 - state.roster.getMaxFaulty()];
+    if (version <= state.operators.getProtocolVersion()) {
+      return false;
+    }
+    ClusterState.checkProtocolVersion(version);
+    state.operators.setProtocolVersion(version);
+    state.progress.setFirstUpgradedRound(highestRound + DESCENT_ROUNDS);
+    state.groups.forEach(group -> group.tallies.removeExpired(Long.MAX_VALUE));
+    state.changes.markStandingChanged();
+    state.changes.placementRequired = true;
+    return true;
+  }
+
+  /**
+   * Returns the records of {@code block} that count: none if it is malformed or over a quota.
+   *
+   * <p>An old build's records can mean less than the new rules assume, so after the activation its
+   * blocks count as lost submissions. Only their clock reports remain, which must precede all votes
+   * after a downtime.
+   */
+  public Payload parsePayload(DomainBlock block) {
+    if (block.twin() || block.payload().isEmpty()) {
+      return Payload.getDefaultInstance();
+    }
+    try {
+      Payload payload =
+          ReleasedSchemas.parseMessage(
+              Payload.parser(), block.payload(), state.operators.getProtocolVersion());
+      state.cluster.getPayloadLimits().checkPayload(payload, state.roster);
+      return block.round() >= state.progress.getFirstUpgradedRound()
+          ? payload
+          : Payload.newBuilder()
+              .addAllClockAheadReports(payload.getClockAheadReportsList())
+              .build();
+    } catch (InvalidMessageException _) {
+      return Payload.getDefaultInstance();
+    }
+  }
+
+  private static int readAnnouncement(DomainBlock block) {
+    try {
+      return Messages.parseMessage(VersionAnnouncement.parser(), block.payload())
+          .getProtocolVersion();
+    } catch (InvalidMessageException _) {
+      return 0;
+    }
+  }
+}
