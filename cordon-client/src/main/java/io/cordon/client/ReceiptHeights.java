@@ -3,6 +3,7 @@ package io.cordon.client;
 import com.google.protobuf.ByteString;
 import io.cordon.protocol.Endorsements;
 import io.cordon.protocol.Limits;
+import io.cordon.protocol.ReplicaPhase;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.AbandonHeights;
@@ -297,7 +298,7 @@ public final class ReceiptHeights {
     if (index >= 0 && index < copy.getResultDigestsCount()) {
       return Optional.of(List.of(copy.getResultDigests((int) index)));
     }
-    return height > copy.getExecutedHeight() && copy.getPhase().equals("faulted")
+    return height > copy.getExecutedHeight() && ReplicaPhase.FAULTED.isPhaseOf(copy)
         ? Optional.of(List.of())
         : Optional.empty();
   }

@@ -57,9 +57,7 @@ final class CandidateReports {
     reports.values().removeIf(Map::isEmpty);
     reports.keySet().forEach(this::sendOffers);
     LocalClusterState state = context.clusterState;
-    if (state.getStanding().getProtocolVersion() >= Limits.PROTOCOL_VERSION_3
-        && state.getRoster().isActiveHost(context.localHost)
-        && !context.feed.isStale()) {
+    if (state.getRoster().isActiveHost(context.localHost) && !context.feed.isStale()) {
       for (int object = 0; object < context.cluster.getObjectCount(); object++) {
         recordSpares(object, state.getGroup(object));
         sendReport(object, state.getGroup(object));

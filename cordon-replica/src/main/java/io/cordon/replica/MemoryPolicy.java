@@ -46,7 +46,7 @@ final class MemoryPolicy {
         .filter(copy -> copy.role.isSpare() || (activeBytes > limitBytes && isUnfinished(copy)))
         .max(
             Comparator.<Replica, Boolean>comparing(copy -> copy.role.isSpare())
-                .thenComparingLong(copy -> copy.role.getRecord().getCommitIndex()))
+                .thenComparingLong(copy -> copy.store.getRecord().getCommitIndex()))
         .orElse(null);
   }
 
@@ -187,9 +187,7 @@ final class MemoryPolicy {
 
   /** Until the feed shows a copy's role, it may be a member, so only a request unloads it. */
   private static boolean isEvictable(Replica copy) {
-    return (copy.role.isRetired()
-            || copy.role.isResigned()
-            || (!copy.role.hasGroup() && !copy.loader.isStarted()))
+    return (copy.role.hasEnded() || (!copy.role.hasGroup() && !copy.loader.isStarted()))
         && canUnload(copy);
   }
 

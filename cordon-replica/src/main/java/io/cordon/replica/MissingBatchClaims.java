@@ -1,6 +1,5 @@
 package io.cordon.replica;
 
-import io.cordon.protocol.Limits;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Domain;
@@ -36,29 +35,24 @@ final class MissingBatchClaims {
     }
     MissingBatch.Builder claim =
         MissingBatch.newBuilder().setReplicaId(copy.role.getReplicaId()).setHeight(height);
-    if (context.clusterState.getStanding().getProtocolVersion() < Limits.PROTOCOL_VERSION_3) {
-      context.outbox.getPayload().addMissingBatches(claim);
-    } else if (hasExcludedQuorum(copy, entry)) {
+    if (hasExcludedQuorum(copy, entry)) {
       claim.setExpiryMs(
           context.clusterState.getActiveTimeMs()
               + context.cluster.getParameters().getSuspicionTimeoutMs());
-      List<MissingBatch> claims = new ArrayList<>(copy.role.getRecord().getMissingBatchesList());
+      List<MissingBatch> claims = new ArrayList<>(copy.store.getRecord().getMissingBatchesList());
       claims.removeIf(
           other ->
               isExpired(other)
                   || (other.getHeight() == height && other.getExpiryMs() <= claim.getExpiryMs()));
       claims.add(claim.build());
-      copy.role.setMissingBatches(claims);
-      context
-          .environment
-          .getLogStorage()
-          .sync(() -> context.outbox.getPayload().addMissingBatches(claim));
+      copy.store.setMissingBatches(
+          claims, () -> context.outbox.getPayload().addMissingBatches(claim));
     }
   }
 
   boolean allowsSigning(Replica copy, long height) {
     for (Replica other : copiesByObject.apply(copy.role.getObject())) {
-      for (MissingBatch claim : other.role.getRecord().getMissingBatchesList()) {
+      for (MissingBatch claim : other.store.getRecord().getMissingBatchesList()) {
         if (!isExpired(claim)
             && claim.getHeight() <= height
             && !isAbandoned(copy.order, claim.getHeight(), height)) {

@@ -78,7 +78,7 @@ record ProbeAdapter(ReplicaContext context, Replica copy, Voter voter) implement
   @Override
   public boolean canVote() {
     return copy.role.isMember()
-        && context.environment.getLogStorage().isWritable()
+        && copy.store.isWritable()
         && copy.execution.hasReachedCatchUpHeight()
         && copy.execution.getExecutedHeight() >= copy.role.getJoinHeight();
   }

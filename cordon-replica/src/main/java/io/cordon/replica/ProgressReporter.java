@@ -1,6 +1,5 @@
 package io.cordon.replica;
 
-import io.cordon.protocol.Limits;
 import io.cordon.protocol.runtime.Storage;
 import io.cordon.replica.host.ReplicaContext;
 import io.cordon.replica.transfer.JoinRequester;
@@ -52,10 +51,8 @@ final class ProgressReporter {
             .toList();
     Storage logStorage = context.environment.getLogStorage();
     Storage snapshotStorage = context.environment.getSnapshotStorage();
-    if (!replicaIds.isEmpty()
-        && !syncing
-        && context.clusterState.getStanding().getProtocolVersion() >= Limits.PROTOCOL_VERSION_3
-        && logStorage.isWritable()) {
+    if (!replicaIds.isEmpty() && !syncing && logStorage.isWritable()) {
+
       // No candidate becomes ready on a host whose syncs do not complete.
       syncing = true;
       logStorage.sync(() -> snapshotStorage.sync(() -> submitReports(replicaIds)));

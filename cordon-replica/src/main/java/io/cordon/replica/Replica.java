@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.cordon.execution.ExecutedBatch;
 import io.cordon.execution.ObjectState;
 import io.cordon.protocol.MessageDigests;
+import io.cordon.protocol.ReplicaPhase;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Purpose;
@@ -17,7 +18,6 @@ import io.cordon.protocol.proto.Parameters;
 import io.cordon.protocol.proto.ReplicaStatus;
 import io.cordon.protocol.proto.ResultHeader;
 import io.cordon.protocol.proto.SignedHeader;
-import io.cordon.protocol.runtime.StorageKey;
 import io.cordon.replica.dispute.CheckpointDispute;
 import io.cordon.replica.dispute.CheckpointReporter;
 import io.cordon.replica.dispute.ExecutionProver;
@@ -33,19 +33,18 @@ import io.cordon.replica.ordering.SignatureCollector;
 import io.cordon.replica.ordering.Voter;
 import io.cordon.replica.probe.Asker;
 import io.cordon.replica.probe.Responder;
-import io.cordon.replica.proto.SnapshotManifest;
 import io.cordon.replica.store.BatchStore;
 import io.cordon.replica.store.BatchStore.StoredBatch;
 import io.cordon.replica.store.CheckpointTracker;
 import io.cordon.replica.store.OrderLog;
 import io.cordon.replica.store.RecoveryFence;
 import io.cordon.replica.store.ReplicaRole;
+import io.cordon.replica.store.ReplicaStore;
 import io.cordon.replica.store.SignedResults;
 import io.cordon.replica.transfer.BaseStateLoader;
 import io.cordon.replica.transfer.Compactor;
 import io.cordon.replica.transfer.HistoryFetcher;
 import io.cordon.replica.transfer.JoinRequester;
-import io.cordon.replica.transfer.SnapshotStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -60,11 +59,11 @@ final class Replica implements ExecutionPipeline.Listener {
   private static final long MAX_REPLY_AGE_MS = 10_000;
 
   final ReplicaRole role;
+  final ReplicaStore store;
   final BatchStore batches;
   final OrderLog order;
   final ExecutionPipeline execution;
   final CheckpointTracker checkpoints;
-  final SnapshotStore snapshots;
   final BaseStateLoader loader;
   final Proposer proposer;
   final HeaderInbox headers;
@@ -88,41 +87,27 @@ final class Replica implements ExecutionPipeline.Listener {
   private final ExecutionProver prover;
   private final CheckpointDispute checkpointDispute;
   private final Compactor compactor;
-  private final Checkpoint base;
   private int tickCount;
 
   /** Opens the copy from its snapshot, or from its origin if it has none. */
   Replica(
       ReplicaContext context,
-      ReplicaRole role,
-      List<StorageKey> batchKeys,
+      ReplicaStore store,
       MissingBatchClaims missingBatchClaims,
       StoredResultLimit storedResults) {
     this.storedResults = storedResults;
     this.missingBatchClaims = missingBatchClaims;
     this.context = context;
-    this.role = role;
-    snapshots = new SnapshotStore(context, role);
-    SnapshotManifest manifest = snapshots.getManifest();
-    base = manifest == null ? role.getRecord().getOrigin() : manifest.getCheckpoint();
-    batches =
-        new BatchStore(
-            context.environment.getLogStorage(),
-            context.batchCache,
-            role.getPartition(),
-            role.getObject(),
-            batchKeys);
-    order = new OrderLog(context.environment, role.getPartition(), batches, base);
-    if (manifest != null
-        && manifest.hasHeader()
-        && order.findPosition(base.getHeight()) instanceof OrderLog.Position position) {
-      position.header = manifest.getHeader();
-    }
+    this.store = store;
+    role = new ReplicaRole(store);
+    batches = store.batches;
+    order = store.order;
+    Checkpoint base = store.getBase();
     execution = new ExecutionPipeline(context, order, batches, base.getHeight(), this);
-    fence = new RecoveryFence(role, batches);
-    signedResults = new SignedResults(role, order);
+    fence = new RecoveryFence(role, store);
+    signedResults = new SignedResults(role, store);
     checkpoints = new CheckpointTracker(role, order);
-    loader = new BaseStateLoader(context, role, snapshots, base, this::startExecution);
+    loader = new BaseStateLoader(context, role, store, this::startExecution);
     voter = new Voter(context, role, batches, execution);
     storageRequester = new StorageRequester(context, role);
     proposer =
@@ -137,19 +122,18 @@ final class Replica implements ExecutionPipeline.Listener {
     responder = new Responder(context.probes, adapter);
     asker = new Asker(context.probes, adapter, context.metrics.probeRequests);
     overdueReports = new OverdueReports(context.cluster.getParameters());
-    joiner = new JoinRequester(context, role, execution, checkpoints, loader);
+    joiner = new JoinRequester(context, role, store, execution, checkpoints, loader);
     prover = new ExecutionProver(context, execution, checkpoints);
 
     headerDisputes = new HeaderDisputes(context, role, order, prover);
     checkpointDispute = new CheckpointDispute(context, role, checkpoints, reporter, prover);
     headers = new HeaderInbox(context, order, execution, proposer, headerDisputes);
-    compactor =
-        new Compactor(context, role, order, batches, checkpoints, snapshots, base.getHeight());
+    compactor = new Compactor(context, role, store, checkpoints);
   }
 
   void applyUpdate(Group group, GroupUpdate update) {
     role.updateGroup(group);
-    signedResults.startRecording(context.clusterState.getStanding(), update.getHead().getHeight());
+    signedResults.startRecording(update.getHead().getHeight());
     fence.clearObsoleteFence();
     fence.recordOrdered(update.getEntriesList());
     order.acceptTrusted(update.getHead(), update.getEntriesList());
@@ -164,8 +148,7 @@ final class Replica implements ExecutionPipeline.Listener {
     if (batches.isMissing(digest)) {
       storeBatch(digest, batch);
       execution.advanceExecution();
-    } else if (context.environment.getLogStorage().isWritable()
-        && !storedResults.refusesBatch(this, digest, batch)) {
+    } else if (store.isWritable() && !storedResults.refusesBatch(this, digest, batch)) {
       voter.acceptProposal(host, digest, batch, tags);
     }
   }
@@ -276,7 +259,7 @@ final class Replica implements ExecutionPipeline.Listener {
     proposer.abortCalls();
     loader.stopLoading();
     execution.stopExecution();
-    snapshots.stopWork();
+    store.snapshots.stopWork();
     prover.stopProofs();
     endorsements.stopRequests();
   }
@@ -300,7 +283,8 @@ final class Replica implements ExecutionPipeline.Listener {
   /** Returns whether only a replay from the snapshot yields the state at {@code checkpoint}. */
   private boolean hasDroppedState(Checkpoint checkpoint) {
     return execution.hasState()
-        && checkpoint.getHeight() >= Math.max(base.getHeight(), snapshots.getCommittedHeight())
+        && checkpoint.getHeight()
+            >= Math.max(store.getBase().getHeight(), store.snapshots.getCommittedHeight())
         && checkpoints.findState(checkpoint.getHeight()) == null
         && checkpoints.isAgreed(checkpoint);
   }
@@ -314,7 +298,7 @@ final class Replica implements ExecutionPipeline.Listener {
     return ReplicaStatus.newBuilder()
         .setObject(role.getObject())
         .setReplicaId(role.getReplicaId())
-        .setPhase(getPhase())
+        .setPhase(getPhase().getLabel())
         .setServing(
             role.isMember() && execution.isCaughtUp() && !execution.isFaulted() && !isUncertified())
         .setExecutedHeight(execution.getExecutedHeight())
@@ -342,7 +326,7 @@ final class Replica implements ExecutionPipeline.Listener {
   /** Fences the copy if its object has failed, and returns its status with its results. */
   ReplicaStatus prepareRecovery() {
     if ((execution.isFaulted() || findOverdueEntry(/* baseHeight= */ 0) != null)
-        && context.environment.getLogStorage().isWritable()) {
+        && store.isWritable()) {
       fence.setFence(order.getOrderedHeight());
     }
     ReplicaStatus.Builder status =
@@ -388,34 +372,34 @@ final class Replica implements ExecutionPipeline.Listener {
         : null;
   }
 
-  private String getPhase() {
+  private ReplicaPhase getPhase() {
     if (execution.isFaulted()) {
-      return "faulted";
+      return ReplicaPhase.FAULTED;
     } else if (checkpoints.getFirstDisputed() != null) {
-      return "disputing";
-    } else if (role.isRetired() || role.isResigned()) {
-      return "retired";
+      return ReplicaPhase.DISPUTING;
+    } else if (role.hasEnded()) {
+      return ReplicaPhase.RETIRED;
     } else if (!execution.hasState()) {
-      return loader.isDownloading() ? "transferring" : "loading";
+      return loader.isDownloading() ? ReplicaPhase.TRANSFERRING : ReplicaPhase.LOADING;
     } else if (!execution.isCaughtUp()) {
-      return "catching-up";
+      return ReplicaPhase.CATCHING_UP;
     } else if (role.isSpare()) {
-      return "spare";
+      return ReplicaPhase.SPARE;
     } else if (role.isMember() && isUncertified()) {
-      return "uncertified";
+      return ReplicaPhase.UNCERTIFIED;
     }
-    return role.isMember() ? "serving" : "joining";
+    return role.isMember() ? ReplicaPhase.SERVING : ReplicaPhase.JOINING;
   }
 
   private void startExecution(ObjectState state) {
     fetcher.resetStall();
-    checkpoints.addBaseState(base.getHeight(), state);
+    checkpoints.addBaseState(store.getBase().getHeight(), state);
     execution.startExecution(state);
     handleProgress();
   }
 
   private void storeBatch(ByteString digest, Batch batch) {
-    if (context.environment.getLogStorage().isWritable()) {
+    if (store.isWritable()) {
       batches.addBatch(digest, batch);
     }
   }

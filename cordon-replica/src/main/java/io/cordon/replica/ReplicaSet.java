@@ -9,11 +9,12 @@ import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.GroupUpdate;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.MemoryReport;
-import io.cordon.protocol.runtime.StorageKey;
 import io.cordon.replica.host.ReplicaContext;
 import io.cordon.replica.proto.ReplicaRecord;
 import io.cordon.replica.store.ReplicaRole;
-import io.cordon.replica.transfer.ReplicaStorage;
+import io.cordon.replica.store.ReplicaStore;
+import io.cordon.replica.store.ReplicaStores;
+import io.cordon.replica.store.RoleState;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -33,7 +34,7 @@ final class ReplicaSet {
   private static final long RESIGNATION_REPEAT_MS = 300;
 
   private final ReplicaContext context;
-  private final ReplicaStorage storage;
+  private final ReplicaStores stores;
   private final MissingBatchClaims missingBatchClaims;
   private final StoredResultLimit storedResults;
   private final LoadRequests loadRequests;
@@ -57,18 +58,14 @@ final class ReplicaSet {
 
   ReplicaSet(ReplicaContext context) {
     this.context = context;
-    storage = new ReplicaStorage(context.environment);
+    stores = new ReplicaStores(context.environment, context.batchCache, context.metrics.snapshots);
     missingBatchClaims = new MissingBatchClaims(context, this::getCopies);
     loadRequests = new LoadRequests(context, this::getCopies);
     storedResults = new StoredResultLimit(context, this);
   }
 
   void recoverCopies() {
-    Map<Long, ReplicaRecord> records = storage.recoverRecords();
-    Map<Long, List<StorageKey>> batchKeys = storage.listBatchKeys();
-    records.forEach(
-        (partition, record) ->
-            openCopy(createRole(partition, record), batchKeys.getOrDefault(partition, List.of())));
+    stores.recoverStores().forEach(this::openCopy);
     balanceMemory();
   }
 
@@ -222,7 +219,7 @@ final class ReplicaSet {
 
   /** After a restart the feed can begin before the commit at which the copy took its id. */
   private boolean isCurrent(Replica copy) {
-    return context.clusterState.getCommitIndex() >= copy.role.getRecord().getCommitIndex();
+    return context.clusterState.getCommitIndex() >= copy.store.getRecord().getCommitIndex();
   }
 
   private void reconcileObjects() {
@@ -291,7 +288,7 @@ final class ReplicaSet {
    */
   private void startMember(GroupUpdate update, Member member) {
     int object = update.getHead().getObject();
-    if (member.getJoinHeight() > 0 || storage.isLost() || !getCopies(object).isEmpty()) {
+    if (member.getJoinHeight() > 0 || stores.isLost() || !getCopies(object).isEmpty()) {
       resignId(object, member.getReplicaId(), "its data is gone");
       return;
     }
@@ -327,27 +324,23 @@ final class ReplicaSet {
 
   private void createCopy(GroupUpdate update, long replicaId, Checkpoint origin, boolean maySign) {
     int object = update.getHead().getObject();
-    ReplicaRecord record =
+    ReplicaRecord.Builder record =
         ReplicaRecord.newBuilder()
-            .setFormatVersion(ReplicaRole.FORMAT_VERSION)
             .setObject(object)
             .setReplicaId(replicaId)
             .setCommitIndex(context.clusterState.getCommitIndex())
             .setMaySign(maySign)
-            .setOrigin(origin)
-            .build();
-    ReplicaRole role = createRole(context.environment.getRandom().nextLong(), record);
-    role.createRecord();
-    Replica copy = openCopy(role, List.of());
+            .setOrigin(origin);
+    Replica copy = openCopy(stores.createStore(record));
     loadState(copy);
     copy.applyUpdate(context.clusterState.getGroup(object), update);
   }
 
-  private Replica openCopy(ReplicaRole role, List<StorageKey> batchKeys) {
-    Replica copy = new Replica(context, role, batchKeys, missingBatchClaims, storedResults);
-    List<Replica> copies = new ArrayList<>(getCopies(role.getObject()));
+  private Replica openCopy(ReplicaStore store) {
+    Replica copy = new Replica(context, store, missingBatchClaims, storedResults);
+    List<Replica> copies = new ArrayList<>(getCopies(copy.role.getObject()));
     copies.add(copy);
-    copiesByObject.put(role.getObject(), List.copyOf(copies));
+    copiesByObject.put(copy.role.getObject(), List.copyOf(copies));
     return copy;
   }
 
@@ -381,10 +374,11 @@ final class ReplicaSet {
     ReplicaRole role = copy.role;
     int object = role.getObject();
     long replicaId = role.getReplicaId();
-    boolean canRestart = role.isCandidate() && !role.getRecord().getMaySign();
+    boolean canRestart = role.isCandidate() && !copy.store.maySign();
     if (canRestart) {
       LOG.info("Replica {} of object {} starts a transfer: {}", replicaId, object, failure);
-      if (role.isUnused() && RetirementPolicy.isStuck(copy, RetirementPolicy.CANDIDATE_STALL_MS)) {
+      if (copy.store.isUnused()
+          && RetirementPolicy.isStuck(copy, RetirementPolicy.CANDIDATE_STALL_MS)) {
         repeatingIds.put(object, replicaId);
       }
       role.rebindId(/* replicaId= */ 0, context.clusterState.getCommitIndex());
@@ -399,13 +393,12 @@ final class ReplicaSet {
 
   private void reopenCopy(Replica copy) {
     int object = copy.role.getObject();
-    ReplicaRole role = createRole(copy.role.getPartition(), copy.role.getRecord());
-    if (copy.role.isResigned()) {
-      role.resignId();
-    }
+    boolean resigned = copy.role.getState() == RoleState.RESIGNED;
     removeCopy(copy);
-    Replica reopened =
-        openCopy(role, storage.listBatchKeys().getOrDefault(role.getPartition(), List.of()));
+    Replica reopened = openCopy(stores.reopenStore(copy.store));
+    if (resigned) {
+      reopened.role.resignId();
+    }
     if (copy.role.hasGroup()) {
       reopened.applyUpdate(context.clusterState.getGroup(object), createHeadUpdate(object));
     }
@@ -418,8 +411,7 @@ final class ReplicaSet {
         copy.role.getObject());
     LOG.info("Deleting a copy of object {}: {}", copy.role.getObject(), reason);
     removeCopy(copy);
-    storage.deleteLogData(copy.role.getPartition());
-    copy.snapshots.deleteSnapshot();
+    stores.deleteStore(copy.store);
   }
 
   private void removeCopy(Replica copy) {
@@ -446,9 +438,5 @@ final class ReplicaSet {
 
   private GroupUpdate createHeadUpdate(int object) {
     return GroupUpdate.newBuilder().setHead(context.clusterState.getHead(object)).build();
-  }
-
-  private ReplicaRole createRole(long partition, ReplicaRecord record) {
-    return new ReplicaRole(context.environment.getLogStorage(), partition, record);
   }
 }

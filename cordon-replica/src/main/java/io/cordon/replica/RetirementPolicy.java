@@ -43,7 +43,7 @@ final class RetirementPolicy {
     }
     // A new copy can lack the same jar or configuration, so any but a reused one is replaced only
     // to bound its history.
-    boolean reused = !copy.role.isUnused() && !copy.role.getRecord().getMaySign();
+    boolean reused = !copy.store.isUnused() && !copy.store.maySign();
     if (cannotExecute(copy, reused || copy.execution.isFaulted() ? stallMs : ABANDON_AFTER_MS)) {
       return "it cannot execute a height that a certified checkpoint covers";
     }
@@ -71,7 +71,7 @@ final class RetirementPolicy {
   static boolean supersedesDownload(Replica retired, Replica candidate) {
     return candidate.loader.isDownloading()
         && candidate.role.isCandidate()
-        && !candidate.role.getRecord().getMaySign()
+        && !candidate.store.maySign()
         && retired.role.isRetired()
         && mayBeOnlySource(retired)
         && isReusable(retired)
@@ -129,7 +129,7 @@ final class RetirementPolicy {
     if (copy.role.hasVoidOrigin()) {
       return "the checkpoint that it started from is void";
     }
-    if (copy.role.isUnused() && !isReusable(copy)) {
+    if (copy.store.isUnused() && !isReusable(copy)) {
       return "it has never served, and cannot catch up";
     }
     if (hasReproducedSuccessor(copy)) {
@@ -138,7 +138,7 @@ final class RetirementPolicy {
     for (Replica other : copiesOfObject) {
       if ((other.role.isMember() || other.role.isSpare())
           && other.checkpoints.getLastAgreed() instanceof Checkpoint agreed
-          && agreed.getHeight() > other.role.getRecord().getOrigin().getHeight()
+          && agreed.getHeight() > other.store.getRecord().getOrigin().getHeight()
           && agreed.getHeight() >= copy.execution.getExecutedHeight()) {
         return "the host's replica has reproduced a later checkpoint";
       }
@@ -173,7 +173,7 @@ final class RetirementPolicy {
     }
     return retired.stream()
         .filter(copy -> isAbandoned(copy) && isDeletable(copy))
-        .min(Comparator.comparingLong(copy -> copy.role.getRecord().getCommitIndex()))
+        .min(Comparator.comparingLong(copy -> copy.store.getRecord().getCommitIndex()))
         .orElse(null);
   }
 
@@ -190,12 +190,12 @@ final class RetirementPolicy {
     return !copy.loader.isDownloading()
         && !copy.loader.isReadingFile()
         && copy.fetcher.getStalledMs() >= stallMs
-        && copy.fetcher.getFirstMissingHeight() <= getReplaceableHeight(copy.role);
+        && copy.fetcher.getFirstMissingHeight() <= getReplaceableHeight(copy);
   }
 
   private static boolean cannotExecute(Replica copy, long stallMs) {
     return copy.execution.getBlockedMs() >= stallMs
-        && copy.execution.getExecutedHeight() < getReplaceableHeight(copy.role);
+        && copy.execution.getExecutedHeight() < getReplaceableHeight(copy);
   }
 
   /**
@@ -203,11 +203,12 @@ final class RetirementPolicy {
    * resign for a transfer, so it waits for unsettled batches, or voters could make it resign by
    * withholding them.
    */
-  private static long getReplaceableHeight(ReplicaRole role) {
+  private static long getReplaceableHeight(Replica copy) {
+    ReplicaRole role = copy.role;
     if (!role.hasGroup()) {
       return 0;
     }
-    return !role.isRetired() && role.getRecord().getMaySign()
+    return !role.isRetired() && copy.store.maySign()
         ? role.getGroup().getSettledHeight()
         : Views.getLastUndisputed(role.getGroup()).getHeight();
   }
@@ -218,7 +219,7 @@ final class RetirementPolicy {
 
   /** A copy that has lost its state still has the batches that it voted for. */
   private static boolean isEmpty(Replica copy) {
-    return copy.role.isUnused() && (lacksState(copy) || copy.loader.hasUnreadFile());
+    return copy.store.isUnused() && (lacksState(copy) || copy.loader.hasUnreadFile());
   }
 
   private static boolean hasReproducedSuccessor(Replica copy) {

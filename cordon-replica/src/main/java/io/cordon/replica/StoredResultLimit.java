@@ -5,7 +5,6 @@ import static io.cordon.replica.probe.StoredResultExcuses.RESERVE_DIVISOR;
 import com.google.protobuf.ByteString;
 import io.cordon.execution.ObjectState;
 import io.cordon.execution.StateSizes;
-import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.SignedRequest;
@@ -62,7 +61,6 @@ final class StoredResultLimit {
     measureCopies();
     long limitBytes = context.environment.getStateMemoryBytes();
     if (hasHalfReserve()
-        || context.clusterState.getStanding().getProtocolVersion() < Limits.PROTOCOL_VERSION_3
         || member.batches.findBatch(digest) != null
         || !(member.execution.findState() instanceof ObjectState state)
         || !exceedsShare(state)) {

@@ -120,7 +120,7 @@ final class UnlistedSources {
   private static boolean isLoadingFile(Replica copy) {
     return copy.role.isRetired()
         && copy.loader.isStarted()
-        && copy.snapshots.getManifest() == null
+        && copy.store.snapshots.getManifest() == null
         && !copy.execution.hasState()
         && !RetirementPolicy.lacksState(copy);
   }

@@ -73,7 +73,6 @@ public final class ReplicaContext {
   /** Encoding of chunks, by requesting host. */
   public final ComputeQueue exportQueue;
 
-  public final SnapshotQueue snapshotQueue = new SnapshotQueue();
   public final BatchCache batchCache = new BatchCache();
   public final SlowSigners slowSigners = new SlowSigners();
   public final TaskBatcher endorsementTasks = new TaskBatcher(this);

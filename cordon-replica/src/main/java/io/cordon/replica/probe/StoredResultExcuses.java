@@ -2,7 +2,6 @@ package io.cordon.replica.probe;
 
 import com.google.protobuf.ByteString;
 import io.cordon.execution.StateSizes;
-import io.cordon.protocol.Limits;
 import io.cordon.replica.proto.MemoryProof;
 import java.util.BitSet;
 import java.util.List;
@@ -71,9 +70,6 @@ public final class StoredResultExcuses {
    * because hosts learn of a new checkpoint at different times.
    */
   boolean acceptExcuse(int host, MemoryProof proof) {
-    if (context.clusterState().getStanding().getProtocolVersion() < Limits.PROTOCOL_VERSION_3) {
-      return false;
-    }
     BitSet uncountedObjects = context.clusterState().getPlacedObjects(host);
     long totalBytes = 0;
     for (MemoryProof.State state : proof.getStatesList()) {

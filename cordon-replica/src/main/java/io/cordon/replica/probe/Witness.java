@@ -165,9 +165,7 @@ public final class Witness {
     }
     long lateMs = delay.late() ? elapsedMs : 0;
     boolean slow =
-        !withholdingBuckets.addLateness(object, member.getDomain(), lateMs, activeTimeMs)
-            && context.clusterState().getStanding().getProtocolVersion()
-                >= Limits.PROTOCOL_VERSION_3;
+        !withholdingBuckets.addLateness(object, member.getDomain(), lateMs, activeTimeMs);
     if (full
         && (!status.getComplained() || (status.getComplainedAsSlow() && !slow))
         && submittedComplaints.putIfAbsent(member.getReplicaId(), clock.getNow()) == null) {

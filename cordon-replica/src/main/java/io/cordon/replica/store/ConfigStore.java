@@ -28,8 +28,7 @@ import java.util.stream.Stream;
  */
 public final class ConfigStore {
   /**
-   * The partition in {@link Table#REPLICA_STATE}. Release 0.2.0 refuses a store with another table,
-   * but deletes a partition without sequence 0, so a downgrade remains possible.
+   * The partition in {@link Table#REPLICA_STATE}. It has no sequence 0, which is a copy's record.
    */
   public static final long PARTITION = 0;
 

@@ -13,29 +13,28 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RecoveryFence {
   private final ReplicaRole role;
-  private final BatchStore batches;
+  private final ReplicaStore store;
   private @Nullable SigningFence durableFence;
 
   private long firstOriginalHeight;
 
-  public RecoveryFence(ReplicaRole role, BatchStore batches) {
+  public RecoveryFence(ReplicaRole role, ReplicaStore store) {
     this.role = role;
-    this.batches = batches;
+    this.store = store;
   }
 
   /** Sets the fence unless it is set, and makes it durable. */
   public void setFence(long orderedHeight) {
-    if (!isSet()) {
-      durableFence = null;
-      role.setFence(
-          SigningFence.newBuilder()
-              .setCertifiedHeight(role.getLatestCheckpoint().getHeight())
-              .setOrderedHeight(orderedHeight)
-              .build());
-    }
     if (findDurableFence().isEmpty()) {
-      SigningFence fence = role.getRecord().getFence();
-      batches.syncWrites(() -> durableFence = fence);
+      SigningFence fence =
+          isSet()
+              ? store.getRecord().getFence()
+              : SigningFence.newBuilder()
+                  .setCertifiedHeight(role.getLatestCheckpoint().getHeight())
+                  .setOrderedHeight(orderedHeight)
+                  .build();
+      durableFence = null;
+      store.setFence(fence, () -> durableFence = fence);
     }
   }
 
@@ -44,7 +43,7 @@ public final class RecoveryFence {
     if (isSet()
         && role.isMember()
         && role.getLatestCheckpoint().getHeight() > getCertifiedHeight()) {
-      role.clearFence();
+      store.clearFence();
     }
   }
 
@@ -57,7 +56,7 @@ public final class RecoveryFence {
     for (OrderEntry entry : entries) {
       if (firstOriginalHeight == 0
           && role.canSign(entry)
-          && batches.findBatch(entry.getBatchDigest()) instanceof StoredBatch stored
+          && store.batches.findBatch(entry.getBatchDigest()) instanceof StoredBatch stored
           && stored.authenticated) {
         firstOriginalHeight = entry.getHeight();
       }
@@ -70,7 +69,7 @@ public final class RecoveryFence {
   }
 
   public boolean isSet() {
-    return role.getRecord().hasFence();
+    return store.getRecord().hasFence();
   }
 
   /** Returns whether the copy may sign a result at {@code height} that it has not signed before. */
@@ -80,10 +79,10 @@ public final class RecoveryFence {
 
   public Optional<SigningFence> findDurableFence() {
     return Optional.ofNullable(durableFence)
-        .filter(fence -> isSet() && fence.equals(role.getRecord().getFence()));
+        .filter(fence -> isSet() && fence.equals(store.getRecord().getFence()));
   }
 
   private long getCertifiedHeight() {
-    return role.getRecord().getFence().getCertifiedHeight();
+    return store.getRecord().getFence().getCertifiedHeight();
   }
 }

@@ -1,16 +1,12 @@
 package io.cordon.replica.store;
 
+import io.cordon.protocol.Invariants;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Checkpoint;
 import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.Member;
-import io.cordon.protocol.proto.MissingBatch;
 import io.cordon.protocol.proto.OrderEntry;
-import io.cordon.protocol.proto.SigningFence;
 import io.cordon.protocol.proto.View;
-import io.cordon.protocol.runtime.Storage;
-import io.cordon.protocol.runtime.StorageKey;
-import io.cordon.protocol.runtime.Table;
 import io.cordon.replica.proto.ReplicaRecord;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -20,20 +16,19 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The replica id that one copy is bound to, and that id's position in the group.
+ * The replica id that one copy is bound to, and that id's {@link RoleState}.
  *
  * <p>An id signs with one copy only, and a copy changes only by execution, so the id's headers
  * never conflict. The binding is durable before the id asks to join, and the log records it. A
  * member id without such a binding, as after a lost or rolled-back disk, signs nothing and resigns.
  */
 public final class ReplicaRole {
-  public static final int FORMAT_VERSION = 1;
+
   private static final int MAX_RECENT_VIEWS = 16;
 
   public final OfferedSources offeredSources = new OfferedSources();
 
-  private final Storage storage;
-  private final long partition;
+  private final ReplicaStore store;
   private final TreeMap<Long, View> recentViews = new TreeMap<>();
   private final BitSet recentPeers = new BitSet();
   private final ReadLimits readLimits = new ReadLimits();
@@ -44,22 +39,16 @@ public final class ReplicaRole {
    */
   private final Map<Integer, Long> candidateHeightsByHost = new TreeMap<>();
 
-  private ReplicaRecord record;
+  private RoleState state = RoleState.UNKNOWN;
   private Group group = Group.getDefaultInstance();
-  private boolean member;
-  private boolean candidate;
-  private boolean resigned;
-  private boolean unused;
   private boolean voidOrigin;
   private long joinHeight = Long.MAX_VALUE;
   private long lastViewAsMember = -1;
   private long firstRetiredView = -1;
   private @Nullable Checkpoint firstSuccessor;
 
-  public ReplicaRole(Storage storage, long partition, ReplicaRecord record) {
-    this.storage = storage;
-    this.partition = partition;
-    this.record = record;
+  public ReplicaRole(ReplicaStore store) {
+    this.store = store;
   }
 
   public void updateGroup(Group newGroup) {
@@ -76,25 +65,52 @@ public final class ReplicaRole {
       offeredSources.clearOffers();
     }
     Member self = Views.findByReplicaId(view.getMembersList(), getReplicaId());
-    member = self != null && record.getMaySign() && !hasJoinedWithOtherCopy();
+    RoleState listedState = getListedState(/* inView= */ self != null);
+    ReplicaRecord record = store.getRecord();
     // The origin was listed when the copy was created, and only voiding lowers the latest one.
     voidOrigin |=
         hasGroup()
             && record.getCommitIndex() > 0
             && record.getOrigin().getHeight() > getLatestCheckpoint().getHeight();
-    candidate = Views.findByReplicaId(group.getCandidatesList(), getReplicaId()) != null;
-    if (self != null && member) {
+    if (self != null && listedState == RoleState.MEMBER) {
       joinHeight = self.getJoinHeight();
       lastViewAsMember = view.getNumber();
     }
-    if (self != null || candidate) {
-      firstRetiredView = -1;
-    } else if (firstRetiredView < 0) {
+    if (listedState == RoleState.RETIRED && !isRetired()) {
       firstRetiredView = view.getNumber();
+    }
+    if (state != RoleState.RESIGNED || listedState == RoleState.RETIRED) {
+      transitionTo(listedState);
     }
     if (firstSuccessor == null || !isSuccessor(getLatestCheckpoint())) {
       firstSuccessor =
           group.getCheckpointsList().stream().filter(this::isSuccessor).findFirst().orElse(null);
+    }
+  }
+
+  private RoleState getListedState(boolean inView) {
+    if (inView) {
+      return store.maySign() && !hasJoinedWithOtherCopy()
+          ? RoleState.MEMBER
+          : RoleState.UNBOUND_MEMBER;
+    }
+    if (Views.findByReplicaId(group.getCandidatesList(), getReplicaId()) == null) {
+      return RoleState.RETIRED;
+    }
+    return group.getSpareReplicaIdsList().contains(getReplicaId())
+        ? RoleState.SPARE
+        : RoleState.CANDIDATE;
+  }
+
+  private void transitionTo(RoleState next) {
+    if (next != state) {
+      Invariants.checkInvariant(
+          state.canTransitionTo(next),
+          "replica %d cannot change from role %s to %s",
+          getReplicaId(),
+          state,
+          next);
+      state = next;
     }
   }
 
@@ -103,7 +119,8 @@ public final class ReplicaRole {
     return group.getCopyBindingsList().stream()
         .anyMatch(
             binding ->
-                binding.getReplicaId() == getReplicaId() && binding.getCopyId() == partition);
+                binding.getReplicaId() == getReplicaId()
+                    && binding.getCopyId() == store.getPartition());
   }
 
   /** An old feed can make a host that lost its disk build a second copy for an id that joined. */
@@ -111,7 +128,8 @@ public final class ReplicaRole {
     return group.getCopyBindingsList().stream()
         .anyMatch(
             binding ->
-                binding.getReplicaId() == getReplicaId() && binding.getCopyId() != partition);
+                binding.getReplicaId() == getReplicaId()
+                    && binding.getCopyId() != store.getPartition());
   }
 
   /** Returns whether the log has voided the checkpoint that the copy started from. */
@@ -121,102 +139,44 @@ public final class ReplicaRole {
 
   /** Binds the copy to a new candidate id, or with 0 to none. */
   public void rebindId(long replicaId, long commitIndex) {
-    List<Long> formerIds = new ArrayList<>(record.getFormerReplicaIdsList());
-    if (record.getMaySign()) {
-      formerIds.add(getReplicaId());
-    }
-    if (formerIds.size() > MAX_RECENT_VIEWS) {
-      formerIds.removeFirst();
-    }
-
-    record =
-        record.toBuilder()
-            .setReplicaId(replicaId)
-            .setCommitIndex(commitIndex)
-            .setMaySign(false)
-            .clearFormerReplicaIds()
-            .addAllFormerReplicaIds(formerIds)
-            .clearFence()
-            .build();
-    resigned = false;
+    transitionTo(RoleState.UNKNOWN);
+    store.replaceId(replicaId, commitIndex);
     joinHeight = Long.MAX_VALUE;
     lastViewAsMember = -1;
     updateGroup(group);
-    writeRecord();
-  }
-
-  /** Commits the id to this copy. The caller syncs the log storage before it asks to join. */
-  public void allowSigning() {
-    unused = false;
-    record = record.toBuilder().setMaySign(true).build();
-    writeRecord();
-  }
-
-  /** Stores {@code fence}. The caller syncs the log storage before it reports the fence. */
-  void setFence(SigningFence fence) {
-    record = record.toBuilder().setFence(fence).build();
-    writeRecord();
-  }
-
-  void setFirstRecordedHeight(long height) {
-    record = record.toBuilder().setFirstRecordedHeight(height).build();
-    writeRecord();
-  }
-
-  /** Stores {@code claims}. The caller syncs the log storage before it submits one. */
-  public void setMissingBatches(List<MissingBatch> claims) {
-    record = record.toBuilder().clearMissingBatches().addAllMissingBatches(claims).build();
-    writeRecord();
-  }
-
-  void clearFence() {
-    record = record.toBuilder().clearFence().build();
-    writeRecord();
-  }
-
-  public void writeRecord() {
-    storage.put(createRecordKey(partition), record.toByteString());
-  }
-
-  public static StorageKey createRecordKey(long partition) {
-    return new StorageKey(Table.REPLICA_STATE, partition, 0);
   }
 
   /** Ends the id's service. The copy stays, to serve candidates. */
   public void resignId() {
-    resigned = true;
+    if (!isRetired()) {
+      transitionTo(RoleState.RESIGNED);
+    }
   }
 
-  /** Stores the record of a new copy. */
-  public void createRecord() {
-    unused = !record.getMaySign();
-    writeRecord();
-  }
-
-  /** Returns whether this process created the copy, and no id has been allowed to sign with it. */
-  public boolean isUnused() {
-    return unused;
-  }
-
-  public boolean isResigned() {
-    return resigned;
+  public RoleState getState() {
+    return state;
   }
 
   public boolean isMember() {
-    return member && !resigned;
+    return state == RoleState.MEMBER;
   }
 
+  /** Returns true for a spare too. */
   public boolean isCandidate() {
-    return candidate && !resigned;
+    return state == RoleState.CANDIDATE || state == RoleState.SPARE;
   }
 
   public boolean isSpare() {
-    return isCandidate() && group.getSpareReplicaIdsList().contains(getReplicaId());
+    return state == RoleState.SPARE;
   }
 
-  /** Returns whether the feed has shown a group in which the id has no part. */
   public boolean isRetired() {
-    return firstRetiredView >= 0;
+    return state == RoleState.RETIRED;
+  }
+
+  /** Returns whether the id has resigned or is retired. */
+  public boolean hasEnded() {
+    return state == RoleState.RESIGNED || state == RoleState.RETIRED;
   }
 
   public long getJoinHeight() {
@@ -321,22 +281,14 @@ public final class ReplicaRole {
 
   /** Returns the latest certified checkpoint, or the copy's origin if no group is known. */
   public Checkpoint getLatestCheckpoint() {
-    return hasGroup() ? group.getCheckpointsList().getLast() : record.getOrigin();
-  }
-
-  public ReplicaRecord getRecord() {
-    return record;
-  }
-
-  public long getPartition() {
-    return partition;
+    return hasGroup() ? group.getCheckpointsList().getLast() : store.getRecord().getOrigin();
   }
 
   public int getObject() {
-    return record.getObject();
+    return store.getRecord().getObject();
   }
 
   public long getReplicaId() {
-    return record.getReplicaId();
+    return store.getRecord().getReplicaId();
   }
 }

@@ -1,12 +1,10 @@
 package io.cordon.replica.store;
 
 import com.google.protobuf.ByteString;
-import io.cordon.protocol.Limits;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.ResultHeader;
 import io.cordon.protocol.proto.SigningRecord;
-import io.cordon.protocol.proto.Standing;
 import java.util.stream.LongStream;
 
 /**
@@ -15,22 +13,22 @@ import java.util.stream.LongStream;
  */
 public final class SignedResults {
   private final ReplicaRole role;
+  private final ReplicaStore store;
   private final OrderLog order;
 
-  public SignedResults(ReplicaRole role, OrderLog order) {
+  public SignedResults(ReplicaRole role, ReplicaStore store) {
     this.role = role;
-    this.order = order;
+    this.store = store;
+    order = store.order;
   }
 
-  /** Until protocol version 3, a build that records nothing can have signed with this copy. */
-  public void startRecording(Standing standing, long headHeight) {
-    if (role.getRecord().getFirstRecordedHeight() == 0
-        && standing.getProtocolVersion() >= Limits.PROTOCOL_VERSION_3) {
-      role.setFirstRecordedHeight(headHeight + 1);
+  /** A copy that release 0.2.0 or earlier stored has signed results without recording them. */
+  public void startRecording(long headHeight) {
+    if (store.getRecord().getFirstRecordedHeight() == 0) {
+      store.setFirstRecordedHeight(headHeight + 1);
     }
   }
 
-  /** The caller syncs the log storage before it signs {@code header}. */
   public void recordHeader(ResultHeader header) {
     if (!isSigned(header.getHeight())) {
       order.addSignedDigest(header.getHeight(), hashHeader(header));
@@ -63,13 +61,13 @@ public final class SignedResults {
     }
 
     long firstHeight = Math.max(role.getLatestCheckpoint().getHeight() + 1, order.getFirstHeight());
-    LongStream.of(firstOriginalHeight, role.getRecord().getFirstRecordedHeight())
+    LongStream.of(firstOriginalHeight, store.getRecord().getFirstRecordedHeight())
         .filter(height -> height > 0)
         .min()
         .ifPresent(height -> record.setFirstHeight(Math.max(height, firstHeight)));
 
-    record.addAllReplicaIds(role.getRecord().getFormerReplicaIdsList());
-    if (role.getRecord().getMaySign()) {
+    record.addAllReplicaIds(store.getRecord().getFormerReplicaIdsList());
+    if (store.getRecord().getMaySign()) {
       record.addReplicaIds(role.getReplicaId());
     }
 

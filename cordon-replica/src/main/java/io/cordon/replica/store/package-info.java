@@ -1,2 +1,2 @@
-/** One copy's identity, batches, order entries and state versions. */
+/** One copy's role, its state versions, and in {@code ReplicaStore} all that it keeps on disk. */
 package io.cordon.replica.store;

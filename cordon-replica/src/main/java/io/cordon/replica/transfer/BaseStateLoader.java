@@ -1,11 +1,14 @@
 package io.cordon.replica.transfer;
 
 import io.cordon.execution.ObjectState;
+import io.cordon.protocol.Invariants;
 import io.cordon.protocol.proto.Checkpoint;
 import io.cordon.replica.host.ReplicaContext;
 import io.cordon.replica.proto.ChunkReply;
 import io.cordon.replica.proto.SnapshotManifest;
 import io.cordon.replica.store.ReplicaRole;
+import io.cordon.replica.store.ReplicaStore;
+import io.cordon.replica.store.SnapshotStore;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -17,43 +20,41 @@ public final class BaseStateLoader {
 
   private final ReplicaContext context;
   private final ReplicaRole role;
+  private final ReplicaStore store;
   private final SnapshotStore snapshots;
   private final Checkpoint base;
   private final Consumer<ObjectState> onLoaded;
   private @Nullable StateDownload download;
   private Runnable onDurable = () -> {};
   private long fileBytes;
-  private boolean readingFile;
-  private boolean started;
-  private boolean localSource;
-  private boolean recoverable;
-  private boolean damaged;
-  private boolean stopped;
+  private DataState dataState = DataState.UNLOADED;
+  private boolean hasOtherCopy;
 
   public BaseStateLoader(
       ReplicaContext context,
       ReplicaRole role,
-      SnapshotStore snapshots,
-      Checkpoint base,
+      ReplicaStore store,
       Consumer<ObjectState> onLoaded) {
     this.context = context;
     this.role = role;
-    this.snapshots = snapshots;
-    this.base = base;
+    this.store = store;
+    snapshots = store.snapshots;
+    base = store.getBase();
     this.onLoaded = onLoaded;
   }
 
   /** Starts loading. With {@code hasOtherCopy}, a download also asks the local host. */
   public void startLoading(boolean hasOtherCopy) {
-    started = true;
-    localSource = hasOtherCopy;
+    this.hasOtherCopy = hasOtherCopy;
     if (snapshots.getManifest() instanceof SnapshotManifest manifest) {
+      transitionTo(DataState.READING_SNAPSHOT);
       snapshots.loadState(
-          manifest, state -> state.ifPresentOrElse(this::acceptLocal, () -> damaged = true));
+          manifest,
+          state -> state.ifPresentOrElse(this::acceptLocal, () -> transitionTo(DataState.FAILED)));
     } else if (ObjectState.EMPTY.hasRoot(base.getStateRoot())) {
       acceptLocal(ObjectState.EMPTY);
     } else if (base.getHeight() == 0 || base.getRestored()) {
-      readingFile = true;
+      transitionTo(DataState.READING_FILE);
       boolean sizeKnown = fileBytes > 0;
       context.environment.compute(() -> readFile(sizeKnown), this::acceptFileRead);
     } else {
@@ -69,7 +70,7 @@ public final class BaseStateLoader {
   public void addSources() {
     if (download != null) {
       role.listSourceHosts(context.localHost).forEach(download::addSource);
-      if (localSource) {
+      if (hasOtherCopy) {
         download.addSource(context.localHost);
       }
     }
@@ -82,17 +83,17 @@ public final class BaseStateLoader {
   }
 
   public void handleTick() {
-    if (download != null && (role.isRetired() || role.isResigned())) {
+    if (download != null && role.hasEnded()) {
       download.stopDownload();
       download = null;
-      damaged = true;
+      transitionTo(DataState.FAILED);
     } else if (download != null) {
       download.handleTick();
     }
   }
 
   public void stopLoading() {
-    stopped = true;
+    transitionTo(DataState.CLOSED);
     if (download != null) {
       download.stopDownload();
     }
@@ -100,7 +101,7 @@ public final class BaseStateLoader {
 
   /** Returns false while the copy's state is on disk only. */
   public boolean isStarted() {
-    return started;
+    return dataState != DataState.UNLOADED;
   }
 
   /** Returns the memory that the base state will need, as far as it is known. */
@@ -115,12 +116,12 @@ public final class BaseStateLoader {
 
   /** Returns whether a read of the state file is running. It cannot be cancelled. */
   public boolean isReadingFile() {
-    return readingFile;
+    return dataState == DataState.READING_FILE;
   }
 
   /** Returns whether the base state is only in a state file, which is not being loaded. */
   public boolean hasUnreadFile() {
-    return !started && fileBytes > 0;
+    return !isStarted() && fileBytes > 0;
   }
 
   public boolean isDownloadStalled() {
@@ -128,17 +129,26 @@ public final class BaseStateLoader {
   }
 
   public boolean isDownloading() {
-    return download != null;
+    return dataState == DataState.DOWNLOADING;
   }
 
-  /** Returns whether the base state is loaded and would be loaded again after a crash. */
-  boolean isRecoverable() {
-    return recoverable;
+  public DataState getState() {
+    return dataState;
   }
 
   /** Returns whether the base state cannot be obtained. */
   public boolean hasFailed() {
-    return damaged || (download != null && download.isAbandonedBySources());
+    return dataState == DataState.FAILED || (download != null && download.isAbandonedBySources());
+  }
+
+  private void transitionTo(DataState next) {
+    Invariants.checkInvariant(
+        dataState.canTransitionTo(next),
+        "the data of object %d cannot change from %s to %s",
+        role.getObject(),
+        dataState,
+        next);
+    dataState = next;
   }
 
   private FileRead readFile(boolean sizeKnown) {
@@ -149,10 +159,12 @@ public final class BaseStateLoader {
 
   /** With the size known, the host calls {@link #startLoading} again once the state fits. */
   private void acceptFileRead(FileRead read) {
-    readingFile = false;
+    if (dataState == DataState.CLOSED) {
+      return;
+    }
     if (read.stateBytes() > 0) {
       fileBytes = read.stateBytes();
-      started = false;
+      transitionTo(DataState.UNLOADED);
     } else if (read.state().isPresent()) {
       importState(read.state().orElseThrow());
     } else {
@@ -173,18 +185,20 @@ public final class BaseStateLoader {
 
   /** Operators can remove or replace a state file, so no replay may depend on it. */
   private void importState(ObjectState state) {
+    transitionTo(DataState.PERSISTING);
     snapshots.importState(base, state, () -> acceptLocal(state));
   }
 
   private void acceptLocal(ObjectState state) {
-    if (!stopped) {
-      recoverable = true;
+    if (dataState != DataState.CLOSED) {
+      transitionTo(DataState.LOADED);
       onLoaded.accept(state);
     }
   }
 
   private void startDownload() {
-    if (!stopped) {
+    if (dataState != DataState.CLOSED) {
+      transitionTo(DataState.DOWNLOADING);
       download = new StateDownload(context, role, snapshots, base, this::acceptDownloaded);
       addSources();
     }
@@ -192,7 +206,8 @@ public final class BaseStateLoader {
 
   private void acceptDownloaded(ObjectState state) {
     download = null;
-    if (role.getRecord().getMaySign()) {
+    transitionTo(DataState.PERSISTING);
+    if (store.maySign()) {
       // No join delays this id's first signature until the state is durable.
       snapshots.commitSnapshot(
           base, /* header= */ null, state.getChunkCount(), () -> acceptLocal(state));
@@ -203,8 +218,10 @@ public final class BaseStateLoader {
         /* header= */ null,
         state.getChunkCount(),
         () -> {
-          recoverable = true;
-          onDurable.run();
+          if (dataState != DataState.CLOSED) {
+            transitionTo(DataState.LOADED);
+            onDurable.run();
+          }
         });
     onLoaded.accept(state);
   }

@@ -10,6 +10,8 @@ import io.cordon.replica.store.CheckpointTracker;
 import io.cordon.replica.store.OrderLog;
 import io.cordon.replica.store.OrderLog.Position;
 import io.cordon.replica.store.ReplicaRole;
+import io.cordon.replica.store.ReplicaStore;
+import io.cordon.replica.store.SnapshotStore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,9 +38,7 @@ public final class Compactor {
   /** The feed can omit a retired copy's entries until it learns that the host holds the object. */
   private static final long RETIRED_EXPIRY_MARGIN_MS = 60_000;
 
-  /**
-   * Bounds the configurations that a replay decodes. After a downgrade, 0.2.0 has only the last 8.
-   */
+  /** Bounds the configurations that a replay decodes. */
   private static final int MAX_CONFIG_AGE = 4;
 
   private final ReplicaContext context;
@@ -54,20 +54,14 @@ public final class Compactor {
   private long countedHeight;
 
   public Compactor(
-      ReplicaContext context,
-      ReplicaRole role,
-      OrderLog order,
-      BatchStore batches,
-      CheckpointTracker checkpoints,
-      SnapshotStore snapshots,
-      long baseHeight) {
+      ReplicaContext context, ReplicaRole role, ReplicaStore store, CheckpointTracker checkpoints) {
     this.context = context;
     this.role = role;
-    this.order = order;
-    this.batches = batches;
+    order = store.order;
+    batches = store.batches;
     this.checkpoints = checkpoints;
-    this.snapshots = snapshots;
-    countedHeight = baseHeight;
+    snapshots = store.snapshots;
+    countedHeight = store.getBase().getHeight();
   }
 
   /** Keeps the heights from {@code releasedHeight} on, because later headers await signing. */
@@ -80,7 +74,7 @@ public final class Compactor {
     }
     Checkpoint oldest = role.getGroup().getCheckpoints(0);
     if (findDueState(oldest) != null) {
-      context.snapshotQueue.addRequest(role.getPartition(), this::startSnapshotIfDue);
+      snapshots.scheduleSnapshot(this::startSnapshotIfDue);
     }
     pruneHistory(Math.min(oldest.getHeight(), releasedHeight));
   }
@@ -110,12 +104,9 @@ public final class Compactor {
         logBytes += stored.sizeBytes;
       }
     }
-    // After a downgrade, 0.2.0 would delete a copy that joined later and has no snapshot.
-    boolean lacksOrigin =
-        snapshots.getManifest() == null && !role.getRecord().getOrigin().getStateRoot().isEmpty();
     long dueBytes =
         Math.max(MIN_SNAPSHOT_LOG_BYTES, state.getByteCount() / STATE_BYTES_PER_LOG_BYTE);
-    return lacksOrigin || needsOldConfig(checkpoint) || logBytes >= dueBytes ? state : null;
+    return needsOldConfig(checkpoint) || logBytes >= dueBytes ? state : null;
   }
 
   /** Returns whether a replay up to {@code checkpoint} starts under a configuration that is old. */

@@ -1,7 +1,6 @@
 package io.cordon.replica.transfer;
 
 import com.google.protobuf.ByteString;
-import io.cordon.protocol.Limits;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.OrderQuery;
 import io.cordon.replica.host.ReplicaContext;
@@ -156,8 +155,7 @@ public final class HistoryFetcher {
   private void queryValidator(OrderLog.Gap gap) {
     if (getStalledMs() > STALLED_REQUEST_INTERVAL_MS
         && !Views.hasQuorum(role.getGroup().getView())
-        && gap.lastHeight() > role.getGroup().getSettledHeight()
-        && context.clusterState.getStanding().getProtocolVersion() >= Limits.PROTOCOL_VERSION_3) {
+        && gap.lastHeight() > role.getGroup().getSettledHeight()) {
       OrderQuery.Builder query = OrderQuery.newBuilder().setSequence(QUERY_SEQUENCE);
       query.addObjectsBuilder().setObject(role.getObject()).setKnownHeight(gap.firstHeight() - 1);
       context.outputs.sendOrderQuery(query.build());

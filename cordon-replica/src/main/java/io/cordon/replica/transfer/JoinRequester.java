@@ -6,6 +6,7 @@ import io.cordon.replica.execution.ExecutionPipeline;
 import io.cordon.replica.host.ReplicaContext;
 import io.cordon.replica.store.CheckpointTracker;
 import io.cordon.replica.store.ReplicaRole;
+import io.cordon.replica.store.ReplicaStore;
 
 /**
  * Asks for a candidate to join once it has caught up and a crash would not lose its copy.
@@ -24,11 +25,10 @@ public final class JoinRequester {
 
   private final ReplicaContext context;
   private final ReplicaRole role;
+  private final ReplicaStore store;
   private final ExecutionPipeline execution;
   private final CheckpointTracker checkpoints;
   private final BaseStateLoader loader;
-  private long syncRequestedReplicaId;
-  private long syncedReplicaId;
   private long nextRequestMs = Long.MIN_VALUE;
   private boolean requestedAsSpare;
   private boolean requestedAsBound;
@@ -36,11 +36,13 @@ public final class JoinRequester {
   public JoinRequester(
       ReplicaContext context,
       ReplicaRole role,
+      ReplicaStore store,
       ExecutionPipeline execution,
       CheckpointTracker checkpoints,
       BaseStateLoader loader) {
     this.context = context;
     this.role = role;
+    this.store = store;
     this.execution = execution;
     this.checkpoints = checkpoints;
     this.loader = loader;
@@ -52,32 +54,22 @@ public final class JoinRequester {
         || (context.getNowMs() < nextRequestMs
             && requestedAsSpare == role.isSpare()
             && requestedAsBound == role.isBound())
-        || !loader.isRecoverable()
+        || loader.getState() != DataState.LOADED
         || !execution.isCaughtUp()
         || execution.getLagMs() > MAX_JOIN_LAG_MS
         || !canReportOwnRoots()
         || !(checkpoints.getLastAgreed() instanceof Checkpoint checkpoint)
-        || !context.environment.getLogStorage().isWritable()) {
+        || !store.isWritable()) {
       return;
     }
-    long replicaId = role.getReplicaId();
-    if (syncedReplicaId == replicaId) {
+    if (store.isBindingDurable()) {
       requestedAsSpare = role.isSpare();
       requestedAsBound = role.isBound();
       nextRequestMs =
           context.getNowMs() + (requestedAsSpare ? SPARE_REPEAT_INTERVAL_MS : REPEAT_INTERVAL_MS);
       submitJoin(checkpoint);
-    } else if (syncRequestedReplicaId != replicaId) {
-      syncRequestedReplicaId = replicaId;
-      role.allowSigning();
-      context
-          .environment
-          .getLogStorage()
-          .sync(
-              () -> {
-                syncedReplicaId = replicaId;
-                requestJoin();
-              });
+    } else {
+      store.bindId(this::requestJoin);
     }
   }
 
@@ -98,7 +90,7 @@ public final class JoinRequester {
     Join.Builder join =
         Join.newBuilder()
             .setReplicaId(role.getReplicaId())
-            .setCopyId(role.getPartition())
+            .setCopyId(store.getPartition())
             .setCheckpointHeight(checkpoint.getHeight())
             .setCheckpointStateRoot(checkpoint.getStateRoot())
             .setHeight(execution.getExecutedHeight());

@@ -12,6 +12,7 @@ import io.cordon.replica.proto.ChunkReply;
 import io.cordon.replica.proto.ChunkRequest;
 import io.cordon.replica.proto.TransferMessage;
 import io.cordon.replica.store.ReplicaRole;
+import io.cordon.replica.store.SnapshotStore;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

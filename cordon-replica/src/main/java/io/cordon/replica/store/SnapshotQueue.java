@@ -1,4 +1,4 @@
-package io.cordon.replica.host;
+package io.cordon.replica.store;
 
 import java.util.LinkedHashMap;
 
@@ -6,22 +6,22 @@ import java.util.LinkedHashMap;
  * Starts the due snapshots of a host's copies in the order of their requests. One at a time keeps
  * the disk free for the log storage.
  */
-public final class SnapshotQueue {
+final class SnapshotQueue {
   private final LinkedHashMap<Long, Runnable> startersByPartition = new LinkedHashMap<>();
   private boolean writing;
 
   /** Runs {@code starter} after all earlier requests. A repeated request keeps its position. */
-  public void addRequest(long partition, Runnable starter) {
+  void addRequest(long partition, Runnable starter) {
     startersByPartition.put(partition, starter);
     startNextSnapshot();
   }
 
-  public void removeRequest(long partition) {
+  void removeRequest(long partition) {
     startersByPartition.remove(partition);
   }
 
   /** Records the start or the end of a snapshot. */
-  public void setWriting(boolean newWriting) {
+  void setWriting(boolean newWriting) {
     writing = newWriting;
     startNextSnapshot();
   }

@@ -1,4 +1,4 @@
-package io.cordon.replica.transfer;
+package io.cordon.replica.store;
 
 import com.google.protobuf.ByteString;
 import io.cordon.protocol.Invariants;
@@ -9,33 +9,89 @@ import io.cordon.protocol.runtime.StorageKey;
 import io.cordon.protocol.runtime.Table;
 import io.cordon.replica.proto.ReplicaRecord;
 import io.cordon.replica.proto.SnapshotManifest;
-import io.cordon.replica.store.ConfigStore;
-import io.cordon.replica.store.ReplicaRole;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 
-/** Finds and deletes whole copies on disk. Each copy has one partition number in every table. */
-public final class ReplicaStorage {
+/**
+ * Creates, opens and deletes the stores of one host. Each copy has one partition number in every
+ * table.
+ */
+public final class ReplicaStores {
   private static final List<Table> LOG_TABLES =
       List.of(Table.REPLICA_STATE, Table.REPLICA_ORDER, Table.REPLICA_BATCHES);
 
+  private final Environment environment;
+  private final BatchCache batchCache;
+  private final LongConsumer snapshotCounter;
+  private final SnapshotQueue snapshotQueue = new SnapshotQueue();
   private final Storage logStorage;
   private final Storage snapshotStorage;
 
-  public ReplicaStorage(Environment environment) {
+  public ReplicaStores(
+      Environment environment, BatchCache batchCache, LongConsumer snapshotCounter) {
+    this.environment = environment;
+    this.batchCache = batchCache;
+    this.snapshotCounter = snapshotCounter;
     logStorage = environment.getLogStorage();
     snapshotStorage = environment.getSnapshotStorage();
+  }
+
+  /** Opens every copy on disk. */
+  public List<ReplicaStore> recoverStores() {
+    Map<Long, ReplicaRecord> records = recoverRecords();
+    Map<Long, List<StorageKey>> batchKeys = listBatchKeys();
+    List<ReplicaStore> stores = new ArrayList<>();
+    records.forEach((partition, record) -> stores.add(openStore(partition, record, batchKeys)));
+    return stores;
+  }
+
+  public ReplicaStore createStore(ReplicaRecord.Builder record) {
+    ReplicaStore store =
+        openStore(
+            environment.getRandom().nextLong(),
+            record.setFormatVersion(ReplicaStore.FORMAT_VERSION).build(),
+            Map.of());
+    store.createRecord();
+    return store;
+  }
+
+  /** Opens the data of {@code closed} again, from its newest snapshot. */
+  public ReplicaStore reopenStore(ReplicaStore closed) {
+    return openStore(closed.getPartition(), closed.getRecord(), listBatchKeys());
+  }
+
+  public void deleteStore(ReplicaStore store) {
+    deleteLogData(store.getPartition());
+    store.snapshots.deleteSnapshot();
+  }
+
+  private ReplicaStore openStore(
+      long partition, ReplicaRecord record, Map<Long, List<StorageKey>> batchKeys) {
+    int object = record.getObject();
+    return new ReplicaStore(
+        environment,
+        partition,
+        record,
+        new SnapshotStore(environment, snapshotQueue, snapshotCounter, partition, object),
+        new BatchStore(
+            logStorage,
+            batchCache,
+            partition,
+            object,
+            batchKeys.getOrDefault(partition, List.of())));
   }
 
   /**
    * Returns the record of each copy by partition, and deletes the remains of deleted copies. A
    * snapshot whose record is lost is still a source for candidates, and has no replica id.
    */
-  public Map<Long, ReplicaRecord> recoverRecords() {
+  private Map<Long, ReplicaRecord> recoverRecords() {
     Map<Long, ReplicaRecord> records = new TreeMap<>();
     Set<Long> chunkPartitions = new HashSet<>();
     for (long partition : listPartitions(snapshotStorage, Table.REPLICA_STATE)) {
@@ -46,7 +102,7 @@ public final class ReplicaStorage {
         records.put(
             partition,
             ReplicaRecord.newBuilder()
-                .setFormatVersion(ReplicaRole.FORMAT_VERSION)
+                .setFormatVersion(ReplicaStore.FORMAT_VERSION)
                 .setObject(manifest.getObject())
                 .setOrigin(manifest.getCheckpoint())
                 .build());
@@ -58,7 +114,7 @@ public final class ReplicaStorage {
       }
     }
     for (long partition : listPartitions(logStorage, Table.REPLICA_STATE)) {
-      if (logStorage.get(ReplicaRole.createRecordKey(partition)) instanceof ByteString bytes) {
+      if (logStorage.get(ReplicaStore.createRecordKey(partition)) instanceof ByteString bytes) {
         ReplicaRecord record = Messages.parseTrusted(ReplicaRecord.parser(), bytes);
         checkFormatVersion(record.getFormatVersion());
         records.put(partition, record);
@@ -74,12 +130,12 @@ public final class ReplicaStorage {
   }
 
   /** Returns the ascending keys of the stored batches, by partition. */
-  public Map<Long, List<StorageKey>> listBatchKeys() {
+  private Map<Long, List<StorageKey>> listBatchKeys() {
     return logStorage.listKeys(Table.REPLICA_BATCHES).stream()
         .collect(Collectors.groupingBy(StorageKey::partition));
   }
 
-  public void deleteLogData(long partition) {
+  private void deleteLogData(long partition) {
     for (Table table : LOG_TABLES) {
       logStorage.deleteRange(table, partition, 0, Long.MAX_VALUE);
     }
@@ -97,9 +153,9 @@ public final class ReplicaStorage {
 
   private static void checkFormatVersion(int version) {
     Invariants.checkInvariant(
-        version == ReplicaRole.FORMAT_VERSION,
+        version == ReplicaStore.FORMAT_VERSION,
         "replica data has format_version %d, expected %d",
         version,
-        ReplicaRole.FORMAT_VERSION);
+        ReplicaStore.FORMAT_VERSION);
   }
 }

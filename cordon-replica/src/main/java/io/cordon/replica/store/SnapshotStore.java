@@ -1,4 +1,4 @@
-package io.cordon.replica.transfer;
+package io.cordon.replica.store;
 
 import com.google.protobuf.ByteString;
 import io.cordon.execution.ObjectState;
@@ -8,14 +8,14 @@ import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.proto.Checkpoint;
 import io.cordon.protocol.proto.ResultHeader;
+import io.cordon.protocol.runtime.Environment;
 import io.cordon.protocol.runtime.Storage;
 import io.cordon.protocol.runtime.StorageKey;
 import io.cordon.protocol.runtime.Table;
-import io.cordon.replica.host.ReplicaContext;
 import io.cordon.replica.proto.SnapshotManifest;
-import io.cordon.replica.store.ReplicaRole;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,9 +29,12 @@ public final class SnapshotStore {
 
   private static final int LOAD_CONCURRENCY = 4;
 
-  private final ReplicaContext context;
+  private final Environment environment;
+  private final SnapshotQueue queue;
+  private final LongConsumer snapshotCounter;
   private final Storage storage;
-  private final ReplicaRole role;
+  private final long partition;
+  private final int object;
   private @Nullable SnapshotManifest manifest;
   private long durableHeight = -1;
   private long snapshotBytes;
@@ -39,12 +42,20 @@ public final class SnapshotStore {
   private boolean writing;
   private boolean stopped;
 
-  public SnapshotStore(ReplicaContext context, ReplicaRole role) {
-    this.context = context;
-    this.storage = context.environment.getSnapshotStorage();
-    this.role = role;
-    manifest = readManifest(storage, role.getPartition());
-    draftPartition = context.environment.getRandom().nextLong();
+  SnapshotStore(
+      Environment environment,
+      SnapshotQueue queue,
+      LongConsumer snapshotCounter,
+      long partition,
+      int object) {
+    this.environment = environment;
+    this.queue = queue;
+    this.snapshotCounter = snapshotCounter;
+    this.storage = environment.getSnapshotStorage();
+    this.partition = partition;
+    this.object = object;
+    manifest = readManifest(storage, partition);
+    draftPartition = environment.getRandom().nextLong();
     if (manifest != null) {
       long height = manifest.getCheckpoint().getHeight();
       storage.sync(() -> durableHeight = Math.max(durableHeight, height));
@@ -84,22 +95,22 @@ public final class SnapshotStore {
   }
 
   /** Returns the height of the newest snapshot that is durable, or -1. */
-  long getDurableHeight() {
+  public long getDurableHeight() {
     return durableHeight;
   }
 
   /** Adds a chunk to the next snapshot. */
-  void putChunk(int index, ByteString chunk) {
+  public void putChunk(int index, ByteString chunk) {
     storage.put(new StorageKey(Table.REPLICA_SNAPSHOTS, draftPartition, index), chunk);
   }
 
   /** Makes the chunks that were put the snapshot, and runs {@code callback} once it is durable. */
-  void commitSnapshot(
+  public void commitSnapshot(
       Checkpoint checkpoint, @Nullable ResultHeader header, int chunkCount, Runnable callback) {
     SnapshotManifest.Builder next =
         SnapshotManifest.newBuilder()
-            .setFormatVersion(ReplicaRole.FORMAT_VERSION)
-            .setObject(role.getObject())
+            .setFormatVersion(ReplicaStore.FORMAT_VERSION)
+            .setObject(object)
             .setCheckpoint(checkpoint)
             .setChunkPartition(draftPartition)
             .setChunkCount(chunkCount);
@@ -109,21 +120,27 @@ public final class SnapshotStore {
     SnapshotManifest previous = manifest;
     manifest = next.build();
     snapshotBytes = 0;
-    draftPartition = context.environment.getRandom().nextLong();
-    storage.put(createManifestKey(role.getPartition()), manifest.toByteString());
+    draftPartition = environment.getRandom().nextLong();
+    storage.put(createManifestKey(partition), manifest.toByteString());
     if (previous != null) {
       deleteChunks(storage, previous.getChunkPartition());
     }
     storage.sync(
         () -> {
           durableHeight = checkpoint.getHeight();
-          context.metrics.snapshots.accept(1);
+          snapshotCounter.accept(1);
           callback.run();
         });
   }
 
+  /** Runs {@code start} when no other copy of the host is writing a snapshot. */
+  public void scheduleSnapshot(Runnable start) {
+    queue.addRequest(partition, start);
+  }
+
   /** Writes {@code state} one synced chunk at a time. No other copy may be writing a snapshot. */
-  void writeSnapshot(Checkpoint checkpoint, @Nullable ResultHeader header, ObjectState state) {
+  public void writeSnapshot(
+      Checkpoint checkpoint, @Nullable ResultHeader header, ObjectState state) {
     setWriting(true);
     writeChunk(
         state,
@@ -135,7 +152,7 @@ public final class SnapshotStore {
   /**
    * Writes the first snapshot at the disk's speed, and runs {@code callback} once it is durable.
    */
-  void importState(Checkpoint checkpoint, ObjectState state, Runnable callback) {
+  public void importState(Checkpoint checkpoint, ObjectState state, Runnable callback) {
     writeChunk(
         state,
         0,
@@ -144,7 +161,7 @@ public final class SnapshotStore {
   }
 
   /** Reads the snapshot, and passes on its state, or empty if it does not have the stored root. */
-  void loadState(SnapshotManifest stored, Consumer<Optional<ObjectState>> callback) {
+  public void loadState(SnapshotManifest stored, Consumer<Optional<ObjectState>> callback) {
     Load load = new Load(stored, callback);
     for (int i = 0; i < LOAD_CONCURRENCY; i++) {
       load.loadNextChunk();
@@ -154,20 +171,21 @@ public final class SnapshotStore {
   /** Abandons loading and writing. The last committed snapshot stays. */
   public void stopWork() {
     stopped = true;
-    context.snapshotQueue.removeRequest(role.getPartition());
+    queue.removeRequest(partition);
     setWriting(false);
     deleteChunks(storage, draftPartition);
   }
 
-  public void deleteSnapshot() {
-    storage.delete(createManifestKey(role.getPartition()));
+  void deleteSnapshot() {
+    storage.delete(createManifestKey(partition));
     if (manifest != null) {
       deleteChunks(storage, manifest.getChunkPartition());
     }
   }
 
   /** Returns the chunk if {@code bytes} are chunk {@code index} of the checkpoint's state. */
-  static Optional<StateChunk> verifyChunk(Checkpoint checkpoint, int index, ByteString bytes) {
+  public static Optional<StateChunk> verifyChunk(
+      Checkpoint checkpoint, int index, ByteString bytes) {
     try {
       return Optional.of(StateChunk.verifyChunk(checkpoint.getStateRoot(), index, bytes));
     } catch (InvalidMessageException e) {
@@ -178,7 +196,7 @@ public final class SnapshotStore {
   private void setWriting(boolean newWriting) {
     if (writing != newWriting) {
       writing = newWriting;
-      context.snapshotQueue.setWriting(newWriting);
+      queue.setWriting(newWriting);
     }
   }
 
@@ -191,13 +209,13 @@ public final class SnapshotStore {
       return;
     }
     Runnable writeNext = () -> writeChunk(state, index + 1, paced, onWritten);
-    context.environment.compute(
+    environment.compute(
         () -> state.exportChunk(index),
         chunk -> {
           if (!stopped) {
             putChunk(index, chunk);
             if (paced) {
-              storage.sync(() -> context.environment.schedule(CHUNK_INTERVAL_MS, writeNext));
+              storage.sync(() -> environment.schedule(CHUNK_INTERVAL_MS, writeNext));
             } else if (storage.isWritable()) {
               writeNext.run();
             } else {
@@ -229,7 +247,7 @@ public final class SnapshotStore {
         int index = nextIndex++;
         ByteString bytes =
             storage.get(new StorageKey(Table.REPLICA_SNAPSHOTS, stored.getChunkPartition(), index));
-        context.environment.compute(
+        environment.compute(
             () ->
                 Optional.ofNullable(bytes)
                     .flatMap(chunk -> verifyChunk(stored.getCheckpoint(), index, chunk)),
