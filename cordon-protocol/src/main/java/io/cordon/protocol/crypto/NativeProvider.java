@@ -3,8 +3,15 @@ package io.cordon.protocol.crypto;
 import com.amazon.corretto.crypto.provider.AmazonCorrettoCryptoProvider;
 import java.security.Provider;
 
-/** Loads AWS-LC. The provider reads its system properties once, so all access goes through here. */
+/**
+ * Cordon's own instance of the AWS-LC provider. An instance reads its system properties when it is
+ * constructed, and the application may already have loaded the shared one without an Ed25519 key
+ * factory.
+ */
 public final class NativeProvider {
+  private static final String KEY_FACTORY_PROPERTY =
+      "com.amazon.corretto.crypto.provider.registerEdKeyFactory";
+
   public static final Provider INSTANCE = loadProvider();
 
   /** An error, so that class initialization passes it on unwrapped. */
@@ -25,10 +32,16 @@ public final class NativeProvider {
   private NativeProvider() {}
 
   private static Provider loadProvider() {
-    System.setProperty("com.amazon.corretto.crypto.provider.registerEdKeyFactory", "true");
-    AmazonCorrettoCryptoProvider provider = AmazonCorrettoCryptoProvider.INSTANCE;
-    if (provider.getLoadingError() != null) {
-      throw new LoadingError(provider.getLoadingError());
+    Throwable loadingError = AmazonCorrettoCryptoProvider.INSTANCE.getLoadingError();
+    if (loadingError != null) {
+      throw new LoadingError(loadingError);
+    }
+    String previousValue = System.setProperty(KEY_FACTORY_PROPERTY, "true");
+    Provider provider = new AmazonCorrettoCryptoProvider();
+    if (previousValue == null) {
+      System.clearProperty(KEY_FACTORY_PROPERTY);
+    } else {
+      System.setProperty(KEY_FACTORY_PROPERTY, previousValue);
     }
     return provider;
   }

@@ -2,9 +2,11 @@ package io.cordon.protocol.crypto;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.amazon.corretto.crypto.provider.AmazonCorrettoCryptoProvider;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -30,6 +32,28 @@ class Ed25519Test {
     assertThat(scheme.createSigningFunction(PRIVATE_KEY).apply(MESSAGE))
         .isEqualTo(SIGNATURE.toByteArray());
     assertThat(scheme.verifySignature(PUBLIC_KEY, MESSAGE, SIGNATURE)).isTrue();
+  }
+
+  @Test
+  void worksAfterTheApplicationHasInstalledTheProvider() throws Exception {
+    Process process =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                ApplicationWithProvider.class.getName())
+            .redirectErrorStream(true)
+            .start();
+    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    assertThat(process.waitFor()).as(output).isZero();
+  }
+
+  /** It needs a JVM in which nothing has loaded the provider. */
+  static final class ApplicationWithProvider {
+    public static void main(String[] arguments) {
+      AmazonCorrettoCryptoProvider.install();
+      new Ed25519Test().matchesTheRfcVector();
+    }
   }
 
   @Test
