@@ -32,7 +32,7 @@ export function getWitnessCount(membership) {
   const activeCount = membership.domains.filter((_, index) =>
     isActiveDomain(membership, index),
   ).length;
-  return Math.floor((activeCount - 1) / 3) + 1;
+  return Math.trunc((activeCount - 1) / 3) + 1;
 }
 
 /** The verified memberships of a record, and the checks that need their keys. */

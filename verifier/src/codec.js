@@ -1,24 +1,13 @@
-// Decoding and the canonical encoding. protobuf.js reads the schemas and the wire primitives; its
-// own encoder is not used, because it does not promise a canonical form.
+// Messages and their canonical encoding. protobuf.js reads the schemas and writes the wire
+// primitives; its own encoder is not used, because it does not promise a canonical form.
 import { fileURLToPath } from "node:url";
 import protobuf from "protobufjs";
 import { checkRule, RuleViolation } from "./rules.js";
+import { DELIMITED, decodeFields, getScalarType, WIRE_TYPES } from "./wire.js";
 
 /** @import { Excerpts, Genesis, Membership, StoredEpochs, VerifiableRecord } from "./messages.js" */
-/** @typedef {"uint32" | "uint64" | "int64" | "fixed64" | "int32" | "bool" | "string" | "bytes"} ScalarType */
 
 const SCHEMA_DIRECTORY = new URL("../../cordon-protocol/src/main/proto/", import.meta.url);
-const WIRE_TYPES = {
-  uint32: 0,
-  uint64: 0,
-  int64: 0,
-  int32: 0,
-  bool: 0,
-  fixed64: 1,
-  string: 2,
-  bytes: 2,
-};
-const DELIMITED = 2;
 
 const schema = new protobuf.Root();
 schema.resolvePath = (_origin, target) => fileURLToPath(new URL(target, SCHEMA_DIRECTORY));
@@ -47,7 +36,7 @@ export function decodeRecord(file) {
   const type = schema.lookupType("cordon.VerifiableRecord");
   let json;
   try {
-    json = type.toObject(type.decode(file), { longs: String, bytes: String });
+    json = decodeFields(type, file);
   } catch (error) {
     throw new RuleViolation("F1", `the file is malformed: ${error}`);
   }
@@ -67,53 +56,10 @@ export function decodeRecord(file) {
 export function decodeExcerpt(name, bytes) {
   const type = schema.lookupType(`cordon.${name}`);
   try {
-    return /** @type {Excerpts[Name]} */ (convertMessage(type, readKnownFields(type, bytes)));
+    return /** @type {Excerpts[Name]} */ (convertMessage(type, decodeFields(type, bytes)));
   } catch (error) {
     throw new RuleViolation("B2", `the block is malformed: ${error}`);
   }
-}
-
-/**
- * Returns the JSON form. Unlike protobuf.js's decoder, it skips a field with another wire type.
- *
- * @param {protobuf.Type} type It has no list of scalars and no singular submessage.
- * @param {Uint8Array} bytes
- * @returns {Record<string, unknown>}
- */
-function readKnownFields(type, bytes) {
-  /** @type {Record<string, unknown>} */
-  const json = {};
-  const reader = new protobuf.Reader(bytes);
-  while (reader.pos < reader.len) {
-    const tag = readVarint32(reader);
-    const field = type.fieldsById[tag >>> 3];
-    if ((tag & 7) === DELIMITED) {
-      const length = readVarint32(reader);
-      const value = bytes.subarray(reader.pos, reader.skip(length).pos);
-      if (field?.resolvedType instanceof protobuf.Type) {
-        json[field.name] ??= [];
-        /** @type {unknown[]} */ (json[field.name]).push(
-          readKnownFields(field.resolvedType, value),
-        );
-      } else if (field?.type === "bytes") {
-        json[field.name] = Buffer.from(value).toString("base64");
-      }
-    } else if (field && (tag & 7) === WIRE_TYPES[getScalarType(field)]) {
-      json[field.name] = String(reader[getScalarType(field)]());
-    } else {
-      reader.skipType(tag & 7);
-    }
-  }
-  return json;
-}
-
-/**
- * Returns the low 32 bits of a varint of any length.
- *
- * @param {protobuf.Reader} reader
- */
-function readVarint32(reader) {
-  return reader.uint64().low >>> 0;
 }
 
 /**
@@ -153,7 +99,8 @@ export function createMembership(fields) {
 }
 
 /**
- * Converts the JSON form to a message that has every field, and records its canonical encoding.
+ * Converts the JSON form, or the result of decodeFields, to a message that has every field, and
+ * records its canonical encoding.
  *
  * @param {protobuf.Type} type
  * @param {Record<string, unknown> | undefined} json Undefined for an absent submessage.
@@ -238,7 +185,8 @@ function convertList(field, json, writer) {
 function convertScalar(field, json) {
   const type = getScalarType(field);
   if (type === "string") return String(json ?? "");
-  if (type === "bytes") return Buffer.from(String(json ?? ""), "base64");
+  if (type === "bytes")
+    return Buffer.isBuffer(json) ? json : Buffer.from(String(json ?? ""), "base64");
   if (type === "bool") return json === true;
   const enumValue =
     field.resolvedType instanceof protobuf.Enum && typeof json === "string"
@@ -256,11 +204,4 @@ function convertScalar(field, json) {
 function writeScalar(field, value, writer) {
   const primitive = typeof value === "bigint" ? value.toString() : value;
   writer[getScalarType(field)](/** @type {never} */ (primitive));
-}
-
-/** @param {protobuf.Field} field */
-function getScalarType(field) {
-  return /** @type {ScalarType} */ (
-    field.resolvedType instanceof protobuf.Enum ? "int32" : field.type
-  );
 }

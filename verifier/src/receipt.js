@@ -27,8 +27,13 @@ export function verifyReceipt(
   checkRule("R1", signature.length === 0, "the record has a client signature");
   checkRule(
     "R14",
-    request.deadline_ms >= 0n && result.log_time_ms >= 0n,
-    "deadline_ms or log_time_ms is negative",
+    [
+      request.deadline_ms,
+      result.log_time_ms,
+      statement.log_time_ms,
+      ...views.views.map((view) => view.end_time_ms),
+    ].every((timeMs) => timeMs >= 0n),
+    "a deadline_ms, log_time_ms or end_time_ms is negative",
   );
   verifyLatestCertificate(chain, certificate);
   checkRule(
@@ -200,12 +205,12 @@ function verifySigners(chain, view, { header, signatures }) {
   );
   const signingDomains = new Set();
   for (const signature of signatures) {
-    const member = view.members.find(
-      ({ replica_id, host }) => replica_id === signature.replica_id && host === signature.host,
-    );
+    const member = view.members.find(({ replica_id }) => replica_id === signature.replica_id);
     checkRule(
       "R8",
-      member && member.join_height < header.height,
+      member?.host === signature.host &&
+        member.join_height < header.height &&
+        header.height < 2n ** 63n,
       `replica ${signature.replica_id} is not a member at height ${header.height}`,
     );
     const domain = chain.last.domains[member.domain];

@@ -64,10 +64,11 @@ public final class ReceiptRecords {
     // The record has no send time; a request is not valid earlier than this.
     Request request = content.getRequest().getRequest();
     long resultTimeMs = content.getReceipt().getResult().getLogTimeMs();
-    if (request.getDeadlineMs() < 0 || resultTimeMs < 0) {
-      throw new InvalidMessageException(
-          "deadline_ms is %d and log_time_ms is %d, expected no negative time",
-          request.getDeadlineMs(), resultTimeMs);
+    if (request.getDeadlineMs() < 0
+        || resultTimeMs < 0
+        || statement.getLogTimeMs() < 0
+        || content.getViews().getViewsList().stream().anyMatch(view -> view.getEndTimeMs() < 0)) {
+      throw new InvalidMessageException("a deadline_ms, log_time_ms or end_time_ms is negative");
     }
     long earliestSendMs =
         request.getDeadlineMs() - cluster.getParameters().getMaxRequestLifetimeMs();
@@ -90,7 +91,9 @@ public final class ReceiptRecords {
     // The certificate bounds the deadline, and so the time that a captured group can claim.
     long maxLogTimeMs = verifier.getMaxResultTimeMs(request);
     int domainCount = countSigningDomains(receipt, chain.getRoster());
-    if (domainCount <= chain.getRoster().getMaxFaulty() && resultTimeMs > maxLogTimeMs) {
+    if (domainCount <= chain.getRoster().getMaxFaulty()
+        && resultTimeMs - request.getDeadlineMs()
+            > cluster.getParameters().getMaxRequestLifetimeMs()) {
       throw new InvalidMessageException(
           "result has log_time_ms %d, expected at most %d for the request's deadline_ms",
           resultTimeMs, maxLogTimeMs);

@@ -145,13 +145,16 @@ public final class ReceiptVerifier {
   /** Verifies at most one signature per domain, which bounds the cost of a forged receipt. */
   private List<HeaderSignature> selectQuorum(Roster roster, View view, Receipt receipt)
       throws InvalidMessageException {
+    if (view.getReplicaCount() < 0 || view.getReplicaCount() > Integer.MAX_VALUE / 2) {
+      throw new InvalidMessageException("replica_count %d is out of range", view.getReplicaCount());
+    }
     int quorumSize = Views.getQuorum(view);
     if (receipt.getSignaturesCount() > view.getMembersCount()) {
       throw new InvalidMessageException(
           "receipt has %d signatures, but view %d has %d members",
           receipt.getSignaturesCount(), view.getNumber(), view.getMembersCount());
     }
-    List<HeaderSignature> quorum = new ArrayList<>(quorumSize);
+    List<HeaderSignature> quorum = new ArrayList<>(receipt.getSignaturesCount());
     BitSet triedDomains = new BitSet();
     String lastError = "";
     for (HeaderSignature signature : receipt.getSignaturesList()) {
@@ -178,12 +181,14 @@ public final class ReceiptVerifier {
       Roster roster, View view, ResultHeader header, HeaderSignature signature)
       throws InvalidMessageException {
     Member member = Views.findByReplicaId(view.getMembersList(), signature.getReplicaId());
-    if (member == null || member.getHost() != signature.getHost()) {
+    if (member == null
+        || member.getHost() != signature.getHost()
+        || !roster.isKnownDomain(member.getDomain())) {
       throw new InvalidMessageException(
           "replica %d on host %d is not a member of view %d",
           signature.getReplicaId(), signature.getHost(), view.getNumber());
     }
-    if (header.getHeight() <= member.getJoinHeight()) {
+    if (member.getJoinHeight() < 0 || header.getHeight() <= member.getJoinHeight()) {
       throw new InvalidMessageException(
           "replica %d joined at height %d and cannot sign height %d",
           member.getReplicaId(), member.getJoinHeight(), header.getHeight());

@@ -1,6 +1,9 @@
 package io.cordon.consensus;
 
 import com.google.protobuf.ByteString;
+import io.cordon.consensus.proto.BlockContent;
+import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.Messages;
 import io.cordon.protocol.proto.SignedBlockHeader;
 import java.util.List;
 
@@ -29,5 +32,14 @@ public record Commit(long index, long logTimeMs, boolean startsTimeline, List<Bl
       boolean twin,
       ByteString payload,
       SignedBlockHeader signedHeader,
-      ByteString content) {}
+      ByteString content) {
+    public boolean hasCanonicalContent() {
+      try {
+        Messages.checkCanonical(Messages.parseAliased(BlockContent.parser(), content), content);
+        return true;
+      } catch (InvalidMessageException _) {
+        return false;
+      }
+    }
+  }
 }

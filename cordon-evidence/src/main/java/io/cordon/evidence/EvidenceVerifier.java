@@ -43,6 +43,9 @@ import org.jspecify.annotations.Nullable;
  * those by a hash, so an accuser chooses nothing that could make a correct host look wrong.
  */
 public final class EvidenceVerifier {
+  /** Starts the error of evidence that meets every rule which does not need the service's code. */
+  public static final String REPLAY_ERROR_PREFIX = "the replay proves nothing: ";
+
   private final ClusterIdentity cluster;
   private final ClusterIdentity executionCluster;
   private final ServiceResolver resolver;
@@ -53,11 +56,17 @@ public final class EvidenceVerifier {
     this.resolver = resolver;
   }
 
-  /** Decodes untrusted bytes in bounded memory. */
+  /**
+   * Decodes untrusted bytes in bounded memory. They must be canonical, as in an exclusion record,
+   * because the limit of objects depends on their size.
+   */
   public static Evidence parseEvidence(ByteString bytes) throws InvalidMessageException {
     EvidenceLimits.checkLimit("evidence size", bytes.size(), EvidenceLimits.MAX_EVIDENCE_BYTES);
-    return Messages.parseMessage(
-        Evidence.parser(), bytes, EvidenceLimits.getObjectLimit(bytes.size()));
+    Evidence evidence =
+        Messages.parseMessage(
+            Evidence.parser(), bytes, EvidenceLimits.getObjectLimit(bytes.size()));
+    Messages.checkCanonical(evidence, bytes);
+    return evidence;
   }
 
   /**
@@ -265,7 +274,21 @@ public final class EvidenceVerifier {
     }
     ExecutionDispute dispute = new ExecutionDispute(cluster, execution);
     List<ExecutionInput> inputs = dispute.verifyInputs();
-    WrongRoot wrongRoot = dispute.describeWrongRoot();
+    try {
+      return verifyReplay(replayer, evidence, inputs, dispute.describeWrongRoot(), meter);
+    } catch (InvalidMessageException e) {
+      throw new InvalidMessageException(REPLAY_ERROR_PREFIX + "%s", String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static @Nullable WrongRoot verifyReplay(
+      Replayer replayer,
+      Evidence evidence,
+      List<ExecutionInput> inputs,
+      WrongRoot wrongRoot,
+      WorkMeter meter)
+      throws InvalidMessageException, UndecidedException {
+    WrongExecution execution = evidence.getWrongExecution();
     ObjectState state =
         ObjectState.decodeProof(wrongRoot.getStartStateRoot(), execution.getStateProof());
     long unitLimit = EvidenceLimits.getExecutionUnitLimit(evidence.getSerializedSize());

@@ -43,9 +43,7 @@ public final class RecordVerifier {
       throw new InvalidMessageException(
           "record has format_version %d, expected %d", record.getFormatVersion(), maxVersion);
     }
-    if (!record.toByteString().equals(file)) {
-      throw new InvalidMessageException("record has unknown fields or is not canonically encoded");
-    }
+    Messages.checkCanonical(record, file);
     return record;
   }
 
@@ -100,7 +98,7 @@ public final class RecordVerifier {
     return new VerifiedExclusion(
         domain,
         after.getDomain(domain).getName(),
-        after.getHost(host).getName(),
+        before.getHost(host).getName(),
         evidence.getKindCase(),
         after.getEpoch(),
         exclusion);

@@ -13,6 +13,7 @@ import io.cordon.protocol.EpochChain;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.ResultHeaders;
+import io.cordon.protocol.proto.Attestation;
 import io.cordon.protocol.proto.BlockHeader;
 import io.cordon.protocol.proto.Corroboration;
 import io.cordon.protocol.proto.Evidence;
@@ -286,6 +287,27 @@ class EvidenceVerifierTest {
     evidence.getWrongExecutionBuilder().addEntries(OrderEntry.getDefaultInstance());
     assertThatThrownBy(() -> EvidenceVerifier.parseEvidence(evidence.build().toByteString()))
         .hasMessageContaining("objects");
+  }
+
+  /** The padding would raise the limit of objects, but the exclusion record would lack it. */
+  @Test
+  void paddingDoesNotAdmitEvidenceThatIsTooDenseForARecord() {
+    Evidence.Builder evidence =
+        history.proveContradiction(HOST, history.getHeader(6).setView(1), 2).toBuilder();
+    evidence
+        .getOrderContradictionBuilder()
+        .getCertificateBuilder()
+        .addAllAttestations(Collections.nCopies(100_000, Attestation.getDefaultInstance()));
+    ByteString canonical = evidence.build().toByteString();
+    // The unknown field 15, with 2^20 bytes.
+    ByteString padding =
+        ByteString.fromHex("7a808040").concat(ByteString.copyFrom(new byte[1 << 20]));
+
+    assertThatThrownBy(() -> EvidenceVerifier.parseEvidence(canonical))
+        .hasMessageContaining("objects");
+    assertThatThrownBy(
+            () -> verifyEvidence(EvidenceVerifier.parseEvidence(canonical.concat(padding))))
+        .hasMessageContaining("canonically");
   }
 
   @Test

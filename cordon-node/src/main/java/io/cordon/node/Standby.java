@@ -24,6 +24,7 @@ import io.cordon.protocol.EpochChain;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Messages;
+import io.cordon.protocol.ProtocolFeature;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.CertifiedState;
 import io.cordon.protocol.proto.ClusterUpdate;
@@ -283,7 +284,7 @@ final class Standby implements LogApplication {
                         b.round(),
                         b.timestampMs(),
                         b.twin(),
-                        b.payload(),
+                        selectPayload(b),
                         b.signedHeader().getHeader().getBootId()))
             .toList();
     CommitEffects effects =
@@ -295,6 +296,17 @@ final class Standby implements LogApplication {
     feed.publishUpdate(effects.update());
     detectDowntime(commit.logTimeMs());
     return new CommitOutcome(effects.checkpoint(), effects.nextMembership());
+  }
+
+  /**
+   * Evidence quotes a block's whole content, of which the state machine checks only the payload.
+   */
+  private ByteString selectPayload(Commit.Block block) {
+    return block.payload().isEmpty()
+            || !ProtocolFeature.CANONICAL_BLOCKS.isEnabled(stateMachine.getProtocolVersion())
+            || block.hasCanonicalContent()
+        ? block.payload()
+        : ByteString.EMPTY;
   }
 
   @Override

@@ -69,6 +69,16 @@ public final class Messages {
     }
   }
 
+  /** Checks that {@code bytes}, which decoded to {@code message}, are its canonical encoding. */
+  public static void checkCanonical(Message message, ByteString bytes)
+      throws InvalidMessageException {
+    if (!message.toByteString().equals(bytes)) {
+      throw new InvalidMessageException(
+          "%s has unknown fields or is not canonically encoded",
+          message.getDescriptorForType().getName());
+    }
+  }
+
   /** Decodes bytes that this host wrote or has verified against a digest; a failure is a bug. */
   public static <T extends Message> T parseTrusted(Parser<T> parser, ByteString bytes) {
     try {

@@ -51,6 +51,8 @@ public enum ProtocolFeature {
   SURVIVING_ATTESTERS(3),
   /** Blocks activate a protocol version, and operators cannot. */
   AUTOMATIC_ACTIVATION(4),
+  /** A block whose content or payload is not canonically encoded has no records. */
+  CANONICAL_BLOCKS(4),
   /** Domains outside a group hold complete copies of its object. */
   LEARNERS(4);
 

@@ -6,6 +6,7 @@ import io.cordon.cluster.state.DomainBlock;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.Messages;
+import io.cordon.protocol.ProtocolFeature;
 import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.proto.VersionAnnouncement;
 import java.util.Arrays;
@@ -88,14 +89,25 @@ public final class VersionActivation {
           ReleasedSchemas.parseMessage(
               Payload.parser(), block.payload(), state.operators.getProtocolVersion());
       state.cluster.getPayloadLimits().checkPayload(payload, state.roster);
-      return block.round() >= state.progress.getFirstUpgradedRound()
-          ? payload
-          : Payload.newBuilder()
-              .addAllClockAheadReports(payload.getClockAheadReportsList())
-              .build();
+      if (block.round() < state.progress.getFirstUpgradedRound()) {
+        return Payload.newBuilder()
+            .addAllClockAheadReports(payload.getClockAheadReportsList())
+            .build();
+      }
+      if (state.isEnabled(ProtocolFeature.CANONICAL_BLOCKS)) {
+        Messages.checkCanonical(payload, removeAnnouncement(block.payload()));
+      }
+      return payload;
     } catch (InvalidMessageException _) {
       return Payload.getDefaultInstance();
     }
+  }
+
+  /** A validator announces its version until it has applied the activating commit. */
+  private static ByteString removeAnnouncement(ByteString payload) {
+    return payload.endsWith(ANNOUNCEMENT)
+        ? payload.substring(0, payload.size() - ANNOUNCEMENT.size())
+        : payload;
   }
 
   private static int readAnnouncement(DomainBlock block) {

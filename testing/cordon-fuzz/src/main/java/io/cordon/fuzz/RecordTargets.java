@@ -4,7 +4,6 @@ import static io.cordon.protocol.Invariants.checkInvariant;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.Message;
 import io.cordon.cli.RecordChecker;
 import io.cordon.evidence.EvidenceVerifier;
 import io.cordon.evidence.RecordVerifier;
@@ -13,10 +12,7 @@ import io.cordon.evidence.Verdict;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.EpochChain;
 import io.cordon.protocol.InvalidMessageException;
-import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.proto.Evidence;
-import io.cordon.protocol.proto.OrderEntry;
-import io.cordon.protocol.proto.SignedHeader;
 import io.cordon.protocol.proto.VerifiableRecord;
 import io.cordon.protocol.proto.WrongExecution;
 import java.util.ArrayList;
@@ -88,7 +84,13 @@ final class RecordTargets {
         new MessageSigner(samples.keys, host -> !framing || host != SampleRecords.ACCUSED_HOST);
     ByteString mutant =
         new MessageMutator(
-                random, values, message -> signer.apply(framing ? message : relinkOrder(message)))
+                random,
+                values,
+                message ->
+                    signer.apply(
+                        !framing && message instanceof WrongExecution execution
+                            ? new RecordSigner(samples).relinkOrder(execution)
+                            : message))
             .encodeMutant(original);
     ClusterIdentity cluster = samples.keys.getIdentity();
     try {
@@ -111,29 +113,5 @@ final class RecordTargets {
       receipt.remove("signers");
     }
     return report;
-  }
-
-  /** Binds mutated inputs to the disputed header, as an accused that invents an order can. */
-  private Message relinkOrder(Message message) {
-    if (!(message instanceof WrongExecution evidence)
-        || evidence.getEntriesCount() == 0
-        || evidence.getEntriesCount() != evidence.getBatchesCount()) {
-      return message;
-    }
-    WrongExecution.Builder linked = evidence.toBuilder();
-    ByteString orderHash = evidence.getEntries(0).getPreviousOrderHash();
-    for (int index = 0; index < evidence.getEntriesCount(); index++) {
-      OrderEntry.Builder entry =
-          linked
-              .getEntriesBuilder(index)
-              .setPreviousOrderHash(orderHash)
-              .setBatchDigest(MessageDigests.hashBatch(evidence.getBatches(index)));
-      evidence
-          .getConfigsList()
-          .forEach(config -> entry.setConfigDigest(MessageDigests.hashConfig(config)));
-      orderHash = MessageDigests.hashOrderEntry(entry.build());
-    }
-    linked.getDisputedBuilder().getHeaderBuilder().setOrderHash(orderHash);
-    return linked.setDisputed((SignedHeader) samples.signer.apply(linked.getDisputed())).build();
   }
 }

@@ -23,6 +23,7 @@ enum Target {
   CLIENTS(true, () -> new ClusterTarget(List.of(Channel.CLIENT))),
   PAYLOADS(true, StateMachineTarget::new),
   RECORDS(false, () -> new RecordTargets()::verifyRecord),
+  VERIFIERS(false, VerifiersTarget::new),
   EVIDENCE(false, () -> new RecordTargets()::verifyEvidence),
   STATE(false, StateTarget::new),
   STORAGE(false, WriteAheadLogTarget::new),

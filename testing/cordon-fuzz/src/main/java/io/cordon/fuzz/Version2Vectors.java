@@ -20,6 +20,7 @@ import io.cordon.protocol.proto.VerifiableRecord;
 import io.cordon.protocol.proto.WrongExecution;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 
 /**
  * The test vectors for what version 2 adds to exclusion records: block records and marked headers.
@@ -119,14 +120,39 @@ final class Version2Vectors {
         "does not include",
         execution.setDisputedReport(
             SignedRecords.signPayload(samples.keys, VALIDATOR_HOST, fragment).setReport(wrong)));
+    BiConsumer<String, String> addValid =
+        (name, prefix) ->
+            addPrefixed("wrong execution in a block " + name, "", execution, wrong, prefix);
     // Field 50 as a varint, an empty group, and an empty join whose length is padded.
-    ByteString unusual = ByteString.fromHex("900301" + "fb07fc07" + "228000").concat(payload);
+    addValid.accept("that is not canonical", "900301" + "fb07fc07" + "228000");
+    addValid.accept("with a tag of 6 bytes in a group", "fb07" + "88808080800001" + "fc07");
+    addValid.accept("with a length of 6 bytes in a group", "fb07" + "0a808080808000" + "fc07");
+    addValid.accept("with 100 nested groups", "7b".repeat(100) + "7c".repeat(100));
+    BiConsumer<String, String> addMalformed =
+        (name, prefix) -> addPrefixed("block with " + name, "B2", execution, wrong, prefix);
+    addMalformed.accept("101 nested groups", "7b".repeat(101) + "7c".repeat(101));
+    addMalformed.accept("field number 0", "0000");
+    addMalformed.accept("field number 0 and a length", "0200");
+    addMalformed.accept("the end of another group", "fb07" + "7c");
+    addMalformed.accept("a varint of 11 bytes", "08" + "80".repeat(10) + "00");
+  }
+
+  /** The block's payload is {@code prefixHex} and then {@code report}. */
+  private void addPrefixed(
+      String name,
+      String rule,
+      WrongExecution.Builder execution,
+      CheckpointReport report,
+      String prefixHex) {
+    ByteString payload =
+        ByteString.fromHex(prefixHex)
+            .concat(Payload.newBuilder().addCheckpointReports(report).build().toByteString());
     addExecution(
-        "wrong execution in a block that is not canonical",
-        "",
-        "",
+        name,
+        rule,
+        "malformed",
         execution.setDisputedReport(
-            SignedRecords.signPayload(samples.keys, VALIDATOR_HOST, unusual).setReport(wrong)));
+            SignedRecords.signPayload(samples.keys, VALIDATOR_HOST, payload).setReport(report)));
   }
 
   private void addStartVectors(WrongExecution.Builder execution, List<EpochChange> epochs) {

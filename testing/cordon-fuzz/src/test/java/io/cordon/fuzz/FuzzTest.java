@@ -1,7 +1,9 @@
 package io.cordon.fuzz;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -22,6 +24,19 @@ class FuzzTest {
     "JSON, 10000, accepted rejected"
   })
   void mutantsReachTheTargetAndBreakNothing(Target target, int caseCount, String expectedEvents)
+      throws Exception {
+    runTarget(target, caseCount, expectedEvents);
+  }
+
+  @Test
+  void theJavaAndJavaScriptVerifiersAgree() throws Exception {
+    assumeTrue(
+        JavaScriptVerifier.isInstalled() || System.getenv("CORDON_REQUIRE_TOOLS") != null,
+        "verifier/node_modules is missing");
+    runTarget(Target.VERIFIERS, 5_000, "accepted block_accepted block_B2 F1 F2 R8 R11 L1 X5");
+  }
+
+  private static void runTarget(Target target, int caseCount, String expectedEvents)
       throws Exception {
     FuzzRun run = new FuzzRun(target);
     run.runSeeds(0, caseCount, Long.MAX_VALUE, 4);
