@@ -75,12 +75,19 @@ public record CertifiedSnapshot(StateProof proof, SnapshotReader reader) {
     return proof.getCertificate().getStatement();
   }
 
-  /** Returns every client by id, revoked ones included. */
+  /** Returns every client by id, revoked ones included, each with only its current key. */
   public NavigableMap<Integer, Client> listClients(Genesis genesis) {
     NavigableMap<Integer, Client> clients = new TreeMap<>();
     Stream.concat(
             genesis.getClientsList().stream(), reader.getConfig().getClientOverridesList().stream())
-        .forEach(client -> clients.put(client.getId(), client));
+        .forEach(
+            client ->
+                clients.put(
+                    client.getId(),
+                    client.toBuilder()
+                        .clearPreviousPublicKey()
+                        .clearPreviousKeyExpiryMs()
+                        .build()));
     return clients;
   }
 

@@ -48,11 +48,21 @@ final class ChangeChecks {
     return change.toBuilder().addAllAllowLossOfObjects(allowedLossObjects).build();
   }
 
-  void checkChange(CordonClient client, History history, OperatorChange change) throws IOException {
+  void checkChanges(CordonClient client, History history, List<OperatorChange> changes)
+      throws IOException {
     Map<Integer, HostStatus> statuses = client.queryHosts(HOST_TIMEOUT_MS);
+    for (OperatorChange change : changes) {
+      checkChange(client.getCluster().getGenesis(), history, statuses, change);
+    }
+  }
+
+  private void checkChange(
+      Genesis genesis, History history, Map<Integer, HostStatus> statuses, OperatorChange change)
+      throws IOException {
+
     try {
-      RetiredKeys.checkChange(client.getCluster().getGenesis(), change);
-      ChangeContext context = createContext(history, statuses);
+      RetiredKeys.checkChange(genesis, change);
+      ChangeContext context = createContext(genesis, history, statuses);
       RunningCopyChecks.validateChange(context, change, statuses);
     } catch (InvalidMessageException e) {
       throw new IOException("the change would be rejected: " + e.getMessage(), e);
@@ -122,7 +132,8 @@ final class ChangeChecks {
     }
   }
 
-  private static ChangeContext createContext(History history, Map<Integer, HostStatus> statuses) {
+  private static ChangeContext createContext(
+      Genesis genesis, History history, Map<Integer, HostStatus> statuses) {
     VerifiedState state = history.state();
     Roster roster = state.getRoster();
 
@@ -164,7 +175,10 @@ final class ChangeChecks {
     return new ChangeContext(
         roster,
         state.getStanding(),
-        List.copyOf(history.listClients(Genesis.getDefaultInstance()).values()),
+        new ChangeContext.ClientStatus(
+            genesis.getClientsList(),
+            List.copyOf(history.listClients(Genesis.getDefaultInstance()).values()),
+            state.getLogTimeMs()),
         objects,
         runningDomains);
   }

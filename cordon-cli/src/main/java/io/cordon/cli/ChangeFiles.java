@@ -5,33 +5,68 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
 import io.cordon.gateway.Json;
-import io.cordon.protocol.Limits;
+import io.cordon.protocol.ClientActions;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Ed25519;
 import io.cordon.protocol.files.InvalidFileException;
 import io.cordon.protocol.files.JsonFiles;
+import io.cordon.protocol.proto.ChangeFile;
 import io.cordon.protocol.proto.OperatorAction;
 import io.cordon.protocol.proto.OperatorChange;
 import io.cordon.protocol.proto.SignedOperatorChange;
+import io.cordon.setup.ChangeParts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** The JSON file that carries an operator change from signer to signer. */
 final class ChangeFiles {
-  /** Indented JSON is less than 32 times as large as the binary encoding of a change. */
-  private static final int MAX_FILE_BYTES = 32 * Limits.MAX_OPERATOR_CHANGE_BYTES;
+  /** Exceeds the indented JSON for the most clients that a cluster can enrol. */
+  private static final int MAX_FILE_BYTES = 64 << 20;
+
+  /** A longer change gets a summary of its actions. */
+  private static final int MAX_UNSUMMARIZED_ACTIONS = 20;
 
   private ChangeFiles() {}
 
-  static SignedOperatorChange readChange(Path file) throws InvalidFileException {
+  /** Returns at least one part. */
+  static List<SignedOperatorChange> readParts(Path file) throws InvalidFileException {
     if (file.toString().matches("(?i).*\\.ya?ml")) {
       throw new InvalidFileException(file, "is YAML; run 'cordon change prepare' on it first");
     }
-    SignedOperatorChange change =
-        JsonFiles.readMessage(file, MAX_FILE_BYTES, SignedOperatorChange.newBuilder()).build();
+    ChangeFile content =
+        JsonFiles.readMessage(file, MAX_FILE_BYTES, ChangeFile.newBuilder()).build();
+    List<SignedOperatorChange> parts = new ArrayList<>(content.getFurtherPartsList());
+    parts.addFirst(
+        SignedOperatorChange.newBuilder()
+            .setChange(content.getChange())
+            .addAllSignatures(content.getSignaturesList())
+            .build());
+    for (SignedOperatorChange part : parts) {
+      checkActions(file, part);
+    }
+    return parts;
+  }
+
+  static void writeParts(Path file, List<SignedOperatorChange> parts) throws IOException {
+    JsonFiles.writeMessage(
+        file,
+        ChangeFile.newBuilder()
+            .setChange(parts.getFirst().getChange())
+            .addAllSignatures(parts.getFirst().getSignaturesList())
+            .addAllFurtherParts(parts.subList(1, parts.size()))
+            .build(),
+        "rw-r--r--");
+  }
+
+  private static void checkActions(Path file, SignedOperatorChange change)
+      throws InvalidFileException {
     if (change.getChange().getActionsCount() == 0) {
       throw new InvalidFileException(file, "change.actions is empty");
     }
@@ -45,27 +80,29 @@ final class ChangeFiles {
                 + " has a weak key or a private key, expected the public key that cordon keygen prints");
       }
     }
-    return change;
   }
 
   private static List<ByteString> listNewKeys(OperatorAction action) {
     if (action.hasAddHost()) {
       return List.of(action.getAddHost().getHost().getPublicKey());
     }
-    return action.hasPutClient() && !action.getPutClient().getRevoked()
-        ? List.of(action.getPutClient().getPublicKey())
-        : action.getSetOperators().getPublicKeysList();
+    return ClientActions.findClient(action)
+        .filter(client -> !client.getRevoked())
+        .map(client -> List.of(client.getPublicKey()))
+        .orElse(action.getSetOperators().getPublicKeysList());
   }
 
   /** Writes an unsigned change. It never replaces a file, which may hold signatures. */
   static void writeUnsignedChange(Path file, OperatorChange change, OutputOptions output)
       throws IOException {
-    if (Files.exists(file)) {
-      throw new InvalidFileException(file, "already exists");
-    }
-    JsonFiles.writeMessage(
-        file, SignedOperatorChange.newBuilder().setChange(change).build(), "rw-r--r--");
-    List<String> lines = describeChange(change);
+    checkAbsent(file);
+    List<OperatorChange> parts = ChangeParts.splitChange(change);
+    writeParts(
+        file,
+        parts.stream()
+            .map(part -> SignedOperatorChange.newBuilder().setChange(part).build())
+            .toList());
+    List<String> lines = describeParts(parts);
     lines.add("Wrote " + file + "; next, operators run 'cordon change sign' on it.");
     output.printReport(
         Json.createObject()
@@ -75,13 +112,45 @@ final class ChangeFiles {
         lines);
   }
 
+  static void checkAbsent(Path file) throws InvalidFileException {
+    if (Files.exists(file)) {
+      throw new InvalidFileException(file, "already exists");
+    }
+  }
+
+  /** Shows every signed field. Many actions are then counted, so that an unusual one stands out. */
+  static List<String> describeParts(List<OperatorChange> parts) {
+    List<String> lines = new ArrayList<>();
+    Map<String, Integer> countsByKind = new TreeMap<>();
+    for (OperatorChange part : parts) {
+      lines.addAll(describeChange(part, part.getSequence()));
+      part.getActionsList()
+          .forEach(action -> countsByKind.merge(describeKind(action), 1, Integer::sum));
+    }
+    if (parts.stream().mapToInt(OperatorChange::getActionsCount).sum() > MAX_UNSUMMARIZED_ACTIONS) {
+      lines.add("In total:");
+      countsByKind.forEach((kind, count) -> lines.add("  " + count + " x " + kind));
+    }
+    return lines;
+  }
+
+  private static String describeKind(OperatorAction action) {
+    return action.getActionCase().name().toLowerCase(Locale.ROOT)
+        + ClientActions.findClient(action)
+            .map(client -> client.getRevoked() ? ", revoked" : " with " + client.getRolesList())
+            .orElse("");
+  }
+
   static ObjectNode formatAction(OperatorAction action) {
     return Json.parseObject(JsonFiles.formatMessage(action).getBytes(UTF_8));
   }
 
   /** Shows every signed field. */
-  static List<String> describeChange(OperatorChange change) {
-    List<String> lines = new ArrayList<>(List.of("Change " + change.getSequence() + ":"));
+  static List<String> describeChange(OperatorChange change, long sequence) {
+    List<String> lines = new ArrayList<>(List.of("Change " + sequence + ":"));
+    if (sequence != change.getSequence()) {
+      lines.add("  prepared as change " + change.getSequence());
+    }
     for (OperatorAction action : change.getActionsList()) {
       lines.add("  " + formatAction(action));
       if (!action.getSetService().getJarDigest().isEmpty()) {
@@ -89,6 +158,9 @@ final class ChangeFiles {
             "    sha256sum of the jar: "
                 + Digests.formatHex(action.getSetService().getJarDigest()));
       }
+    }
+    if (change.getExpiryMs() != 0) {
+      lines.add("  valid until " + Instant.ofEpochMilli(change.getExpiryMs()));
     }
     if (change.hasPreviousRetentionMs()) {
       lines.add(

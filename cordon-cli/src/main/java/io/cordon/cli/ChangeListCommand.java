@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
 import io.cordon.gateway.Json;
+import io.cordon.protocol.ChangeLedgers;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.crypto.Purpose;
@@ -44,18 +45,19 @@ final class ChangeListCommand implements Callable<Integer> {
         continue;
       }
       OperatorChange change = record.getOperatorChange().getChange().getChange();
+      long sequence = ChangeLedgers.getRecordedSequence(record.getOperatorChange());
       String error = record.getOperatorChange().getError();
       Map<Integer, String> signers =
           listSigners(cluster, policy, record.getOperatorChange().getChange());
       ObjectNode entry =
           entries
               .addObject()
-              .put("sequence", change.getSequence())
+              .put("sequence", sequence)
               .put("log_time_ms", record.getLogTimeMs())
               .put("applied", error.isEmpty())
               .put("error", error)
               .put("allow_stall", change.getAllowStall());
-      lines.addAll(ChangeFiles.describeChange(change));
+      lines.addAll(ChangeFiles.describeChange(change, sequence));
       signers.forEach(
           (index, key) -> {
             entry

@@ -6,7 +6,7 @@ import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.crypto.Ed25519;
 import io.cordon.protocol.crypto.Purpose;
-import io.cordon.protocol.files.JsonFiles;
+import io.cordon.protocol.crypto.Signer;
 import io.cordon.protocol.files.KeyFile;
 import io.cordon.protocol.proto.OperatorSignature;
 import io.cordon.protocol.proto.SignedOperatorChange;
@@ -38,35 +38,40 @@ final class ChangeSignCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     ClusterIdentity cluster = genesis.readIdentity();
-    SignedOperatorChange change = ChangeFiles.readChange(changeFile);
+    List<SignedOperatorChange> parts = ChangeFiles.readParts(changeFile);
     ByteString privateKey = KeyFile.readKey(keyFile).privateKey();
     ByteString publicKey = Ed25519.INSTANCE.derivePublicKey(privateKey);
-    ByteString signature =
-        cluster
-            .createSigner(privateKey)
-            .signDigest(
-                Purpose.OPERATOR_CHANGE, MessageDigests.hashOperatorChange(change.getChange()));
-    SignedOperatorChange signed =
-        change.toBuilder()
-            .clearSignatures()
-            .addAllSignatures(
-                change.getSignaturesList().stream()
-                    .filter(other -> !other.getPublicKey().equals(publicKey))
-                    .toList())
-            .addSignatures(
-                OperatorSignature.newBuilder().setPublicKey(publicKey).setSignature(signature))
-            .build();
-    JsonFiles.writeMessage(changeFile, signed, "rw-r--r--");
+    Signer signer = cluster.createSigner(privateKey);
+    List<SignedOperatorChange> signedParts =
+        parts.stream().map(part -> addSignature(part, publicKey, signer)).toList();
+    ChangeFiles.writeParts(changeFile, signedParts);
+    int signatureCount = signedParts.getFirst().getSignaturesCount();
     if (!cluster.getGenesis().getOperators().getPublicKeysList().contains(publicKey)) {
       output.printProgress(
           "warning: "
               + keyFile
               + " is not an operator key in the genesis file; its signature counts only if a change has made it one");
     }
-    List<String> lines = ChangeFiles.describeChange(change.getChange());
-    lines.add("Signed; signatures in the file: " + signed.getSignaturesCount() + ".");
-    output.printReport(
-        Json.createObject().put("signature_count", signed.getSignaturesCount()), lines);
+    List<String> lines =
+        ChangeFiles.describeParts(parts.stream().map(SignedOperatorChange::getChange).toList());
+    lines.add("Signed; signatures in the file: " + signatureCount + ".");
+    output.printReport(Json.createObject().put("signature_count", signatureCount), lines);
     return CordonCommand.EXIT_SUCCESS;
+  }
+
+  private static SignedOperatorChange addSignature(
+      SignedOperatorChange change, ByteString publicKey, Signer signer) {
+    ByteString signature =
+        signer.signDigest(
+            Purpose.OPERATOR_CHANGE, MessageDigests.hashOperatorChange(change.getChange()));
+    return change.toBuilder()
+        .clearSignatures()
+        .addAllSignatures(
+            change.getSignaturesList().stream()
+                .filter(other -> !other.getPublicKey().equals(publicKey))
+                .toList())
+        .addSignatures(
+            OperatorSignature.newBuilder().setPublicKey(publicKey).setSignature(signature))
+        .build();
   }
 }

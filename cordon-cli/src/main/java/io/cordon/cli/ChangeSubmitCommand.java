@@ -3,14 +3,13 @@ package io.cordon.cli;
 import com.google.protobuf.ByteString;
 import io.cordon.client.CordonClient;
 import io.cordon.client.History;
-import io.cordon.client.VerifiedState;
 import io.cordon.gateway.Json;
+import io.cordon.protocol.ChangeLedgers;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.files.EpochFile;
 import io.cordon.protocol.proto.ManagementRecord;
-import io.cordon.protocol.proto.OperatorChange;
 import io.cordon.protocol.proto.OperatorChangeOutcome;
 import io.cordon.protocol.proto.OperatorPolicy;
 import io.cordon.protocol.proto.OperatorSignature;
@@ -18,6 +17,7 @@ import io.cordon.protocol.proto.SignedOperatorChange;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine;
@@ -36,7 +36,7 @@ final class ChangeSubmitCommand implements Callable<Integer> {
       paramLabel = "SECONDS",
       defaultValue = "30",
       converter = TimeoutConverter.class,
-      description = "Default: 30.")
+      description = "For each part of the change. Default: 30.")
   long timeoutMs;
 
   @Mixin ChangeChecks checks;
@@ -48,35 +48,65 @@ final class ChangeSubmitCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    SignedOperatorChange change = ChangeFiles.readChange(changeFile);
-    long sequence = change.getChange().getSequence();
+    List<SignedOperatorChange> parts = ChangeFiles.readParts(changeFile);
     try (CordonClient client = genesis.connectClient()) {
       History history = client.fetchHistory(timeoutMs);
-      VerifiedState state = history.state();
-      long nextSequence = state.getStanding().getOperatorSequence();
-      if (sequence < nextSequence) {
-        throw new IOException(describeReplay(history, change.getChange()));
+      List<SignedOperatorChange> remainingParts =
+          listRemainingParts(client.getCluster(), history, parts);
+      checks.checkChanges(
+          client, history, remainingParts.stream().map(SignedOperatorChange::getChange).toList());
+
+      int appliedCount = parts.size() - remainingParts.size();
+      OperatorChangeOutcome outcome = OperatorChangeOutcome.getDefaultInstance();
+      for (SignedOperatorChange part : remainingParts) {
+        outcome = client.submitOperatorChange(part, timeoutMs);
+        if (!outcome.getError().isEmpty()) {
+          break;
+        }
+        appliedCount++;
+        if (parts.size() > 1) {
+          output.printProgress("Applied part %d of %d.".formatted(appliedCount, parts.size()));
+        }
       }
-      if (sequence > nextSequence) {
-        throw new IOException(
-            "the change has sequence %d, expected %d".formatted(sequence, nextSequence));
-      }
-      SignedOperatorChange indexed =
-          indexSignatures(client.getCluster(), state.getStanding().getOperators(), change);
-      checks.checkChange(client, history, change.getChange());
-      String error = client.submitOperatorChange(indexed, timeoutMs).getError();
       saveNewEpochs(client);
+      long sequence = ChangeLedgers.getRecordedSequence(outcome);
+      String error = outcome.getError();
       output.printReport(
           Json.createObject()
               .put("sequence", sequence)
               .put("applied", error.isEmpty())
-              .put("reason", error),
+              .put("reason", error)
+              .put("part_count", parts.size())
+              .put("applied_part_count", appliedCount),
           List.of(
               "Change "
                   + sequence
                   + (error.isEmpty() ? " was applied." : " was rejected: " + error)));
       return error.isEmpty() ? CordonCommand.EXIT_SUCCESS : CordonCommand.EXIT_FAILURE;
     }
+  }
+
+  /**
+   * Returns the parts that are not applied, with indexed signatures. It throws if there is none, or
+   * one cannot be recorded.
+   */
+  private static List<SignedOperatorChange> listRemainingParts(
+      ClusterIdentity cluster, History history, List<SignedOperatorChange> parts)
+      throws IOException {
+    List<SignedOperatorChange> remainingParts = new ArrayList<>();
+    int appliedCount = 0;
+    for (SignedOperatorChange part : parts) {
+      ManagementRecord record = history.findRecord(part.getChange()).orElse(null);
+      if (record == null) {
+        history.checkSequence(part.getChange());
+        remainingParts.add(
+            indexSignatures(cluster, history.state().getStanding().getOperators(), part));
+      } else if (!record.getOperatorChange().getError().isEmpty()
+          || ++appliedCount == parts.size()) {
+        throw new IOException(describeReplay(record));
+      }
+    }
+    return remainingParts;
   }
 
   /** The change has its outcome already, so a failure here is only reported. */
@@ -94,20 +124,13 @@ final class ChangeSubmitCommand implements Callable<Integer> {
     }
   }
 
-  private static String describeReplay(History history, OperatorChange change) {
-    for (ManagementRecord record : history.records()) {
-      OperatorChangeOutcome outcome = record.getOperatorChange();
-      if (outcome.getChange().getChange().equals(change)) {
-        return "change %d was already %s at %s; nothing was changed now"
-            .formatted(
-                change.getSequence(),
-                outcome.getError().isEmpty() ? "applied" : "rejected",
-                Instant.ofEpochMilli(record.getLogTimeMs()));
-      }
-    }
-    return "sequence "
-        + change.getSequence()
-        + " was used by another change; prepare and sign this one again";
+  private static String describeReplay(ManagementRecord record) {
+    OperatorChangeOutcome outcome = record.getOperatorChange();
+    return "change %d was already %s at %s; nothing was changed now"
+        .formatted(
+            ChangeLedgers.getRecordedSequence(outcome),
+            outcome.getError().isEmpty() ? "applied" : "rejected",
+            Instant.ofEpochMilli(record.getLogTimeMs()));
   }
 
   /** Keeps the valid signatures of current operators. The cluster repeats this check. */

@@ -63,6 +63,6 @@ class ChangeInputsTest {
     Path file = directory.resolve("change.json");
     JsonFiles.writeMessage(file, change.build(), "rw-r--r--");
 
-    assertThat(ChangeFiles.readChange(file)).isEqualTo(change.build());
+    assertThat(ChangeFiles.readParts(file)).containsExactly(change.build());
   }
 }

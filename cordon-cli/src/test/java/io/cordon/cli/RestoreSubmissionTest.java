@@ -59,7 +59,7 @@ class RestoreSubmissionTest {
         new ChangeContext(
             roster,
             Standing.getDefaultInstance(),
-            List.of(),
+            new ChangeContext.ClientStatus(List.of(), List.of(), 0),
             List.of(new ObjectStatus(view.build(), 7, 0, 0, 4, List.of())),
             roster.getActiveDomains());
     RunningCopyChecks.validateChange(context, change.build(), Map.of(0, holder.build()));

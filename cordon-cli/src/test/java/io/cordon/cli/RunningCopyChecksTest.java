@@ -78,7 +78,7 @@ class RunningCopyChecksTest {
         new ChangeContext(
             roster,
             Standing.getDefaultInstance(),
-            List.of(),
+            new ChangeContext.ClientStatus(List.of(), List.of(), 0),
             List.of(object),
             roster.getActiveDomains());
     RunningCopyChecks.validateChange(context, change.build(), statuses);

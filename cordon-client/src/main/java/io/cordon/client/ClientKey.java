@@ -20,14 +20,31 @@ public record ClientKey(int clientId, Signer signer) {
         .build();
   }
 
-  /** Returns whether {@code client} has this key's public key and is not revoked. */
+  /**
+   * Returns the latest deadline of a request that this key may sign for {@code client}, or {@link
+   * Long#MIN_VALUE}.
+   */
+  long findMaxDeadlineMs(ClusterIdentity cluster, Client client) {
+    if (client.getRevoked()) {
+      return Long.MIN_VALUE;
+    }
+    if (hasPublicKey(cluster, client.getPublicKey())) {
+      return Long.MAX_VALUE;
+    }
+    return hasPublicKey(cluster, client.getPreviousPublicKey())
+        ? client.getPreviousKeyExpiryMs()
+        : Long.MIN_VALUE;
+  }
+
+  /** Returns whether this key may sign for {@code client} now, by this machine's clock. */
   public boolean isValidFor(ClusterIdentity cluster, Client client) {
+    return findMaxDeadlineMs(cluster, client) >= System.currentTimeMillis();
+  }
+
+  private boolean hasPublicKey(ClusterIdentity cluster, ByteString publicKey) {
     ByteString digest = cluster.getClusterId();
-    return !client.getRevoked()
+    return !publicKey.isEmpty()
         && cluster.isValidSignature(
-            client.getPublicKey(),
-            Purpose.REQUEST,
-            digest,
-            signer.signDigest(Purpose.REQUEST, digest));
+            publicKey, Purpose.REQUEST, digest, signer.signDigest(Purpose.REQUEST, digest));
   }
 }

@@ -3,12 +3,12 @@ package io.cordon.client;
 import io.cordon.protocol.proto.ClientMessage;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.ManagerMessage;
-import io.cordon.protocol.proto.OperatorChange;
 import io.cordon.protocol.proto.OperatorChangeOutcome;
 import io.cordon.protocol.proto.SignedOperatorChange;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 
 /** Offers an operator change to f + 1 domains at a time until the certified history shows it. */
@@ -24,12 +24,13 @@ final class OperatorChangeSubmitter {
   OperatorChangeOutcome submitChange(SignedOperatorChange change, Deadline deadline)
       throws IOException {
     long sequence = change.getChange().getSequence();
+    long checkedSequence = sequence;
     String lastReply = "none";
     while (!deadline.hasPassed()) {
       History history;
       try {
         history =
-            queries.fetchState(deadline).getStanding().getOperatorSequence() > sequence
+            queries.fetchState(deadline).getStanding().getOperatorSequence() > checkedSequence
                 ? queries.fetchOperatorChanges(deadline)
                 : null;
       } catch (InterruptedIOException e) {
@@ -41,7 +42,12 @@ final class OperatorChangeSubmitter {
         continue;
       }
       if (history != null) {
-        return findOutcome(change.getChange(), history);
+        Optional<ManagementRecord> record = history.findRecord(change.getChange());
+        if (record.isPresent()) {
+          return record.get().getOperatorChange();
+        }
+        history.checkSequence(change.getChange());
+        checkedSequence = history.state().getStanding().getOperatorSequence();
       }
 
       int domainCount = queries.getRoster().getMaxFaulty() + 1;
@@ -62,15 +68,5 @@ final class OperatorChangeSubmitter {
     throw new IOException(
         "change %d is not in the certified history and may still be applied; last reply: %s"
             .formatted(sequence, lastReply));
-  }
-
-  private static OperatorChangeOutcome findOutcome(OperatorChange change, History history)
-      throws IOException {
-    for (ManagementRecord record : history.records()) {
-      if (record.getOperatorChange().getChange().getChange().equals(change)) {
-        return record.getOperatorChange();
-      }
-    }
-    throw new IOException("sequence " + change.getSequence() + " was used by another change");
   }
 }

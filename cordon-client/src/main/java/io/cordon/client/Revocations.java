@@ -1,6 +1,7 @@
 package io.cordon.client;
 
 import com.google.protobuf.ByteString;
+import io.cordon.protocol.ClientActions;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.ManagementRecord;
@@ -35,8 +36,8 @@ final class Revocations {
   /** The entries that operator changes wrote, by client id. */
   private record Changes(Map<Integer, KeyChange> clients, long operatorSequence) {}
 
-  /** A cached result of {@link ClientKey#isValidFor}. */
-  private record KeyCheck(Client client, ClientKey key, boolean accepted) {}
+  /** A cached result of {@link ClientKey#findMaxDeadlineMs}. */
+  private record KeyCheck(Client client, ClientKey key, long maxDeadlineMs) {}
 
   private final ClusterIdentity cluster;
   private final ClusterQueries queries;
@@ -59,12 +60,20 @@ final class Revocations {
 
   boolean isRevoked(ClientKey key) {
     tryRefresh(System.nanoTime() - MAX_AGE_NS);
-    return isKnownAsRevoked(key);
+    return isKnownAsRevoked(key, queries.getLogTimeMs());
   }
 
   /** Returns whether a state that is fetched after this call revokes or replaces {@code key}. */
-  boolean confirmRevocation(ClientKey key) {
-    return tryRefresh(System.nanoTime()) && isKnownAsRevoked(key);
+  boolean confirmRevocation(ClientKey key, long deadlineMs) {
+    return tryRefresh(System.nanoTime()) && isKnownAsRevoked(key, deadlineMs);
+  }
+
+  /**
+   * Converts {@code expiryNs}, on the scale of {@link System#nanoTime}, to log time. It does not
+   * block.
+   */
+  long estimateDeadlineMs(long expiryNs) {
+    return queries.getLogTimeMs() + TimeUnit.NANOSECONDS.toMillis(expiryNs - System.nanoTime());
   }
 
   /**
@@ -84,13 +93,16 @@ final class Revocations {
       return false;
     }
     // Checked first, so that an entry that is written meanwhile fails the second check.
-    boolean revoked = isKnownAsRevoked(key);
+    boolean revoked = isKnownAsRevoked(key, rejection.deadlineMs());
     KeyChange change = Objects.requireNonNull(changes).clients().get(key.clientId());
     return revoked && (change == null || change.sequence() < rejection.historyLength());
   }
 
-  /** Returns whether the last downloaded history revokes {@code key}. It does not block. */
-  boolean isKnownAsRevoked(ClientKey key) {
+  /**
+   * Returns whether the last downloaded history revokes {@code key} for a request with {@code
+   * deadlineMs}. It does not block.
+   */
+  boolean isKnownAsRevoked(ClientKey key, long deadlineMs) {
     Changes known = changes;
     if (known == null) {
       return false;
@@ -107,10 +119,10 @@ final class Revocations {
     }
     KeyCheck check = checksByClient.get(key.clientId());
     if (check == null || !check.client().equals(client) || !check.key().equals(key)) {
-      check = new KeyCheck(client, key, key.isValidFor(cluster, client));
+      check = new KeyCheck(client, key, key.findMaxDeadlineMs(cluster, client));
       checksByClient.put(key.clientId(), check);
     }
-    return !check.accepted();
+    return deadlineMs > check.maxDeadlineMs();
   }
 
   static String describeRevocation(ClientKey key) {
@@ -133,7 +145,7 @@ final class Revocations {
   private void adoptHistory(History history) {
     Map<Integer, KeyChange> clients = new HashMap<>();
     for (ManagementRecord record : history.records()) {
-      History.listChangedClients(record)
+      ClientActions.listWrittenClients(record)
           .forEach(
               client -> clients.put(client.getId(), new KeyChange(client, record.getSequence())));
     }

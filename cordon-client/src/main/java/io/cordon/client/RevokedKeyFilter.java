@@ -20,12 +20,14 @@ final class RevokedKeyFilter {
   }
 
   void submitRequest(Submission submission) {
-    if (!revocations.isKnownAsRevoked(submission.key())) {
+    long deadlineMs = revocations.estimateDeadlineMs(submission.expiryNs());
+    if (!revocations.isKnownAsRevoked(submission.key(), deadlineMs)) {
       sendRequest(submission);
       return;
     }
     confirmRevocation(
         submission,
+        deadlineMs,
         revoked -> {
           if (revoked) {
             submission
@@ -52,18 +54,21 @@ final class RevokedKeyFilter {
               Revocations.describeRevocation(submission.key()),
               new Outcome.Rejection(historyLength, deadlineMs, true));
       confirmRevocation(
-          submission, revoked -> submission.callback().accept(revoked ? explained : outcome));
+          submission,
+          deadlineMs,
+          revoked -> submission.callback().accept(revoked ? explained : outcome));
     } else {
       submission.callback().accept(outcome);
     }
   }
 
   /** Runs {@code callback} once, at the latest when the submission expires. */
-  private void confirmRevocation(Submission submission, Consumer<Boolean> callback) {
+  private void confirmRevocation(
+      Submission submission, long deadlineMs, Consumer<Boolean> callback) {
     ClientKey key = submission.key();
     var _ =
         CompletableFuture.supplyAsync(
-                () -> revocations.confirmRevocation(key), Thread::startVirtualThread)
+                () -> revocations.confirmRevocation(key, deadlineMs), Thread::startVirtualThread)
             .completeOnTimeout(
                 false, submission.expiryNs() - System.nanoTime(), TimeUnit.NANOSECONDS)
             .whenComplete((revoked, failure) -> callback.accept(failure == null && revoked));

@@ -107,6 +107,20 @@ class CordonClientTest {
   }
 
   @Test
+  void aPreviousKeyIsRefusedOnlyForADeadlineAfterItsExpiry() {
+    Client.Builder rotated =
+        client.getCluster().getGenesis().getClients(key.clientId()).toBuilder();
+    rotated
+        .setPreviousPublicKey(rotated.getPublicKey())
+        .setPreviousKeyExpiryMs(System.currentTimeMillis() + 15_000)
+        .setPublicKey(Ed25519.INSTANCE.derivePublicKey(TestCluster.getClientKey(7)));
+    managers.changeState(state -> state.putClient(rotated.build()));
+
+    assertThat(client.isRevoked(key)).isFalse();
+    assertKeyRevoked(client.submitRequest(key, 0, new byte[1], /* timeoutMs= */ 20_000).join());
+  }
+
+  @Test
   void aGenesisKeyThatMovedToAnotherClientLoadsAsThatClient(@TempDir Path directory)
       throws IOException {
     putClientKey(/* clientId= */ 0, /* keyIndex= */ 7);

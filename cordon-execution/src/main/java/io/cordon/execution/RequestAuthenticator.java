@@ -11,6 +11,7 @@ import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.SignedRequest;
+import java.util.List;
 
 /**
  * Decides whether a request is well-formed and signed by an active client. It is thread-safe.
@@ -58,19 +59,30 @@ public final class RequestAuthenticator {
       SignedRequest signedRequest, ByteString digest, int object, ClientDirectory clients)
       throws InvalidMessageException {
     Client client = checkRequest(signedRequest.getRequest(), object, clients);
-    if (trustsSignatures) {
-      return client;
-    }
-    SignatureInput input =
-        new SignatureInput(client.getPublicKey(), digest, signedRequest.getSignature());
-    if (validSignatures.get(input) == null) {
-      if (!cluster.isValidSignature(
-          input.publicKey(), Purpose.REQUEST, digest, input.signature())) {
-        throw new InvalidMessageException("signature of client %d is invalid", client.getId());
-      }
-      validSignatures.put(input, true);
+    if (!trustsSignatures) {
+      findSigningKey(signedRequest, digest, client);
     }
     return client;
+  }
+
+  /** Returns the key of {@code client} that signed the request with {@code digest}. */
+  public ByteString findSigningKey(SignedRequest signedRequest, ByteString digest, Client client)
+      throws InvalidMessageException {
+    ByteString signature = signedRequest.getSignature();
+    List<ByteString> keys =
+        ClientDirectory.listValidKeys(client, signedRequest.getRequest().getDeadlineMs());
+    for (ByteString key : keys) {
+      if (validSignatures.get(new SignatureInput(key, digest, signature)) != null) {
+        return key;
+      }
+    }
+    for (ByteString key : keys) {
+      if (cluster.isValidSignature(key, Purpose.REQUEST, digest, signature)) {
+        validSignatures.put(new SignatureInput(key, digest, signature), true);
+        return key;
+      }
+    }
+    throw new InvalidMessageException("signature of client %d is invalid", client.getId());
   }
 
   /** Returns the active client that a well-formed request names. It authenticates nothing. */

@@ -123,16 +123,16 @@ final class DataQueries {
       return createRefusal(RefusalReason.REFUSAL_REASON_UNAVAILABLE, "the host has no state yet");
     }
     Client client = clients.findActiveClient(credentials.client());
+    ByteString digest = Digests.computeDigest(purpose, credentials.request());
     if (client == null
         || credentials.host() != context.host()
         || credentials.deadlineMs() < clusterState.getLogTimeMs()
-        || !context
-            .cluster()
-            .isValidSignature(
-                client.getPublicKey(),
-                purpose,
-                Digests.computeDigest(purpose, credentials.request()),
-                credentials.signature())) {
+        || ClientDirectory.listValidKeys(client, credentials.deadlineMs()).stream()
+            .noneMatch(
+                key ->
+                    context
+                        .cluster()
+                        .isValidSignature(key, purpose, digest, credentials.signature()))) {
       return createRefusal(
           RefusalReason.REFUSAL_REASON_NOT_AUTHENTIC,
           "the query is expired, or not signed for this host by an enrolled client");

@@ -5,6 +5,7 @@ import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.ExecutionConfig;
 import io.cordon.protocol.proto.Genesis;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,13 @@ public final class ClientDirectory {
 
   public ByteString getConfigDigest() {
     return configDigest;
+  }
+
+  /** Returns the keys that may sign a request of {@code client} with {@code deadlineMs}. */
+  public static List<ByteString> listValidKeys(Client client, long deadlineMs) {
+    return client.getPreviousPublicKey().isEmpty() || deadlineMs > client.getPreviousKeyExpiryMs()
+        ? List.of(client.getPublicKey())
+        : List.of(client.getPublicKey(), client.getPreviousPublicKey());
   }
 
   /** Returns the client with this id, or null if there is none or it is revoked. */

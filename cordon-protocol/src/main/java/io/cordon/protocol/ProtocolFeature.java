@@ -53,6 +53,8 @@ public enum ProtocolFeature {
   AUTOMATIC_ACTIVATION(4),
   /** A block whose content or payload is not canonically encoded has no records. */
   CANONICAL_BLOCKS(4),
+  /** Operator changes with different subjects commute, and the log assigns client ids. */
+  INDEPENDENT_CHANGES(4),
   /** Domains outside a group hold complete copies of its object. */
   LEARNERS(4);
 

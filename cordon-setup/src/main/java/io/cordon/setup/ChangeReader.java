@@ -11,9 +11,9 @@ import io.cordon.protocol.files.InvalidFileException;
 import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.OperatorChange;
 import io.cordon.protocol.proto.OperatorPolicy;
-import io.cordon.protocol.proto.Role;
 import io.cordon.protocol.proto.ServiceVersion;
 import io.cordon.protocol.proto.Standing;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -24,13 +24,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Translates a change in YAML, which uses names and gives only what differs, into the exact actions
- * that operators sign. Errors name the file, line and cause.
+ * Translates a change in YAML, or a list of new clients in CSV, which uses names and gives only
+ * what differs, into the exact actions that operators sign. Errors name the file, line and cause.
  */
 public final class ChangeReader {
   /** The cluster state that the change applies to. {@code clients} includes revoked ones. */
@@ -38,7 +38,7 @@ public final class ChangeReader {
       int objectCount, Roster roster, Standing standing, NavigableMap<Integer, Client> clients) {}
 
   private interface ActionReader {
-    void readAction(SpecValue entry) throws InvalidFileException;
+    void readAction(SpecValue entry) throws IOException;
   }
 
   /** Log time follows any wall clock up to a confirmed time, so that time must be near. */
@@ -47,14 +47,14 @@ public final class ChangeReader {
   private final CurrentState current;
   private final OperatorChange.Builder change = OperatorChange.newBuilder();
   private final MembershipActions membership;
-  private final NavigableMap<Integer, Client> clients;
+  private final ClientActionReader clients;
   private final Map<String, ActionReader> readersByName = new LinkedHashMap<>();
   private OperatorPolicy operators;
 
-  private ChangeReader(CurrentState current) {
+  private ChangeReader(CurrentState current, @Nullable ClientKeyDirectory keyDirectory) {
     this.current = current;
     membership = new MembershipActions(current.roster(), change);
-    clients = new TreeMap<>(current.clients());
+    clients = new ClientActionReader(current.clients().values(), keyDirectory, change);
     operators = current.standing().getOperators();
     readersByName.put("add_domain", membership::addDomain);
     readersByName.put("remove_domain", membership::removeDomain);
@@ -66,32 +66,45 @@ public final class ChangeReader {
     readersByName.put("set_standbys", membership::setStandbys);
     readersByName.put("set_replicas", this::setReplicas);
     readersByName.put("confirm_time", this::confirmTime);
-    readersByName.put("enrol_client", this::enrolClient);
-    readersByName.put("update_client", this::updateClient);
-    readersByName.put("revoke_client", this::revokeClient);
+    readersByName.put("enrol_client", clients::enrolClient);
+    readersByName.put("update_client", clients::updateClient);
+    readersByName.put("rotate_client_key", clients::rotateKey);
+    readersByName.put("revoke_client", clients::revokeClient);
     readersByName.put("set_operators", this::setOperators);
     readersByName.put("rotate_operator_key", this::rotateOperatorKey);
     readersByName.put("set_service", this::setService);
   }
 
+  /** {@code keyDirectory} supplies the keys of new clients that have no {@code public_key}. */
+  public static OperatorChange readChange(
+      Path file, CurrentState current, @Nullable ClientKeyDirectory keyDirectory)
+      throws IOException {
+    ChangeReader reader = new ChangeReader(current, keyDirectory);
+    if (file.toString().matches("(?i).*\\.[ct]sv")) {
+      for (SpecValue row : SpecFiles.readCsv(file, "name")) {
+        reader.clients.enrolClient(row);
+      }
+    } else {
+      reader.readActions(SpecFiles.readYaml(file));
+    }
+    if (reader.change.getActionsCount() == 0) {
+      throw new InvalidFileException(
+          file, "the change has no actions, or only clients that are already enrolled");
+    }
+    return reader.change.setSequence(current.standing().getOperatorSequence()).build();
+  }
+
   /** Reads a list of actions, each a mapping from the action's name to its arguments. */
-  public static OperatorChange readChange(Path file, CurrentState current)
-      throws InvalidFileException {
-    ChangeReader reader = new ChangeReader(current);
-    SpecValue root = SpecFiles.readYaml(file);
+  private void readActions(SpecValue root) throws IOException {
     for (SpecValue item : root.getItems()) {
-      item.checkKeys(List.copyOf(reader.readersByName.keySet()));
+      item.checkKeys(List.copyOf(readersByName.keySet()));
       for (SpecValue action : item.getFields().values()) {
         for (SpecValue entry : action.getItems()) {
-          requireNonNull(reader.readersByName.get(action.name())).readAction(entry);
+          requireNonNull(readersByName.get(action.name())).readAction(entry);
         }
       }
     }
-    if (reader.change.getActionsCount() == 0) {
-      throw root.createError("the change has no actions");
-    }
-    reader.membership.checkStandbys(root);
-    return reader.change.setSequence(current.standing().getOperatorSequence()).build();
+    membership.checkStandbys(root);
   }
 
   private void setReplicas(SpecValue entry) throws InvalidFileException {
@@ -134,62 +147,6 @@ public final class ChangeReader {
               .formatted(time, MAX_CONFIRMATION_LEAD.toHours(), now));
     }
     change.addActionsBuilder().setConfirmTimeMs(time.toEpochMilli());
-  }
-
-  /** Stored data names clients by id, so an id is never given to another client. */
-  private void enrolClient(SpecValue entry) throws InvalidFileException {
-    String name = entry.getField("name").getIdentifier();
-    if (clients.values().stream().anyMatch(client -> client.getName().equals(name))) {
-      throw entry.createError("client " + name + " already exists; use update_client");
-    }
-    putClient(
-        entry,
-        Client.newBuilder()
-            .setId(clients.isEmpty() ? 0 : clients.lastKey() + 1)
-            .setName(name)
-            .addRoles(Role.ROLE_DISPENSE)
-            .setRevoked(true)
-            .build());
-  }
-
-  private void updateClient(SpecValue entry) throws InvalidFileException {
-    putClient(entry, findClient(entry.getField("name")));
-  }
-
-  /** A revoked client becomes active only with a key that no client has. */
-  private void putClient(SpecValue entry, Client previous) throws InvalidFileException {
-    entry.checkKeys(List.of("name", "public_key", "roles", "rate_limit"));
-    Client.Builder client =
-        previous.toBuilder()
-            .clearRoles()
-            .addAllRoles(SpecReader.readRoles(entry, previous.getRolesList()))
-            .setRateLimit(
-                entry.getInteger("rate_limit", 0, Integer.MAX_VALUE, previous.getRateLimit()));
-    if (previous.getRevoked() || entry.findField("public_key") != null) {
-      ByteString publicKey = entry.getField("public_key").getPublicKey();
-      if (clients.values().stream().anyMatch(other -> other.getPublicKey().equals(publicKey))) {
-        throw entry.createError("public_key is already the key of a client; generate a new one");
-      }
-      client.setPublicKey(publicKey).setRevoked(false);
-    }
-    appendClient(client.build());
-  }
-
-  private void revokeClient(SpecValue entry) throws InvalidFileException {
-    appendClient(findClient(entry).toBuilder().setRevoked(true).build());
-  }
-
-  private void appendClient(Client client) {
-    clients.put(client.getId(), client);
-    change.addActionsBuilder().setPutClient(client);
-  }
-
-  private Client findClient(SpecValue entry) throws InvalidFileException {
-    String name = entry.getIdentifier();
-    return clients.values().stream()
-        .filter(client -> client.getName().equals(name))
-        .findFirst()
-        .orElseThrow(() -> entry.createError("client " + name + " does not exist"));
   }
 
   private void setOperators(SpecValue entry) throws InvalidFileException {

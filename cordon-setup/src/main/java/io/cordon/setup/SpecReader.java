@@ -207,7 +207,10 @@ public final class SpecReader {
       throws InvalidFileException {
     Set<Role> roles = new TreeSet<>();
     for (SpecValue role : client.getItems("roles")) {
-      roles.add(readRole(role));
+      // A CSV cell lists all roles in one value.
+      for (String name : role.getText().split("[\\s,;|]+", -1)) {
+        roles.add(readRole(SpecValue.createScalar(role.file(), role.line(), role.name(), name)));
+      }
     }
     return client.findField("roles") == null ? defaultRoles : List.copyOf(roles);
   }

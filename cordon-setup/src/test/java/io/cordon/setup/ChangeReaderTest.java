@@ -3,6 +3,7 @@ package io.cordon.setup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.Genesis;
@@ -16,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -24,6 +27,8 @@ class ChangeReaderTest {
 
   private final Genesis genesis =
       GenesisBuilder.buildGenesis(ClusterSpec.createLoopback(5, 3, 2, List.of(4), 2)).genesis();
+
+  private final NavigableMap<Integer, Client> clients = new TreeMap<>();
 
   @TempDir Path directory;
 
@@ -108,13 +113,99 @@ class ChangeReaderTest {
         .hasMessageContaining("port and http_port are both 9");
   }
 
+  @Test
+  void aSpreadsheetExportGivesTheSameChangeAsYaml() throws IOException {
+    assertThat(
+            readFile(
+                "Clients.CSV",
+                "\uFEFFName;Public Key;Roles;Notes\r\n\r\nShop;"
+                    + KEY
+                    + ";Register, dispense;new\r\n",
+                null))
+        .isEqualTo(
+            readChange(
+                "enrol_client: {name: shop, public_key: "
+                    + KEY
+                    + ", roles: [register, dispense]}"));
+    assertThatThrownBy(
+            () -> readFile("a.csv", "name,public_key\n" + ("shop," + KEY + "\n").repeat(2), null))
+        .hasMessageContaining("line 3: client shop is listed twice");
+  }
+
+  @Test
+  void aRepeatedListEnrolsOnlyItsNewClients() throws IOException {
+    ClientKeyDirectory keys = new ClientKeyDirectory(directory);
+    Client first = readFile("a.csv", "name\nfirst\n", keys).getActions(0).getEnrolClient();
+    assertThat(keys.writeNewKeys()).isEqualTo(1);
+    clients.put(100, first.toBuilder().setId(100).build());
+
+    assertThat(
+            readFile("a.csv", "name\nfirst\nsecond\n", new ClientKeyDirectory(directory))
+                .getActionsList())
+        .map(action -> action.getEnrolClient().getName())
+        .containsExactly("second");
+  }
+
+  @Test
+  void manyClientsAreSplitIntoPartsUnlessTheChangeHasOtherActions() throws IOException {
+    String names =
+        IntStream.range(0, 3_000)
+            .mapToObj(index -> "shop-" + index)
+            .collect(Collectors.joining("\n"));
+    OperatorChange.Builder change =
+        readFile("a.csv", "name\n" + names, new ClientKeyDirectory(directory)).toBuilder()
+            .setExpiryMs(1);
+
+    List<OperatorChange> parts = ChangeParts.splitChange(change.build());
+    assertThat(parts)
+        .hasSize(3)
+        .allMatch(part -> part.getSerializedSize() < Limits.MAX_OPERATOR_CHANGE_BYTES);
+    assertThat(parts).flatMap(OperatorChange::getActionsList).isEqualTo(change.getActionsList());
+    change.addActionsBuilder().setRemoveHost("d00-h00");
+    assertThat(ChangeParts.splitChange(change.build())).hasSize(1);
+  }
+
+  @Test
+  void aRotationKeepsThePreviousKeyUntilAReplacementOrRevocation() throws IOException {
+    Client rotated =
+        readChange("rotate_client_key: {name: client-0001, public_key: " + KEY + "}")
+            .getActions(0)
+            .getRotateClientKey()
+            .getClient();
+    assertThat(rotated.getPreviousPublicKey()).isEqualTo(genesis.getClients(1).getPublicKey());
+    clients.put(1, rotated);
+    String otherKey = "PUAXw+hDiVqStwqnTRt+vJyYLM8uxJaMwM1V8Sr0Zgw=";
+
+    assertThat(
+            readChange("rotate_client_key: {name: client-0001, overlap_seconds: 0}")
+                .getActions(0)
+                .getRotateClientKey()
+                .getClient())
+        .isEqualTo(rotated);
+    assertThat(readChange("update_client: {name: client-0001}").getActions(0).getPutClient())
+        .isEqualTo(rotated);
+    for (String text :
+        List.of(
+            "revoke_client: client-0001",
+            "update_client: {name: client-0001, public_key: " + otherKey + "}")) {
+      assertThat(readChange(text).getActions(0).getPutClient())
+          .extracting(Client::getId, client -> client.getPreviousPublicKey().size())
+          .containsExactly(1, 0);
+    }
+  }
+
   private OperatorChange readChange(String text) throws IOException {
-    NavigableMap<Integer, Client> clients = new TreeMap<>();
-    genesis.getClientsList().forEach(client -> clients.put(client.getId(), client));
+    return readFile("change.yaml", text, null);
+  }
+
+  private OperatorChange readFile(String fileName, String text, ClientKeyDirectory keys)
+      throws IOException {
+    genesis.getClientsList().forEach(client -> clients.putIfAbsent(client.getId(), client));
     Standing standing =
         Standing.newBuilder().setOperatorSequence(3).setOperators(genesis.getOperators()).build();
     return ChangeReader.readChange(
-        Files.writeString(directory.resolve("change.yaml"), text),
-        new ChangeReader.CurrentState(2, new Roster(genesis.getMembership()), standing, clients));
+        Files.writeString(directory.resolve(fileName), text),
+        new ChangeReader.CurrentState(2, new Roster(genesis.getMembership()), standing, clients),
+        keys);
   }
 }

@@ -17,13 +17,12 @@ import java.util.List;
  * All of the cluster state that decides whether an operator change is refused. Tools build it from
  * a certified state, and so make the same checks as the log.
  *
- * @param clientOverrides the clients that differ from the genesis file
  * @param runningDomains the active domains that send blocks
  */
 public record ChangeContext(
     Roster roster,
     Standing standing,
-    List<Client> clientOverrides,
+    ClientStatus clients,
     List<ObjectStatus> objects,
     List<Integer> runningDomains) {
   /**
@@ -41,12 +40,20 @@ public record ChangeContext(
       int targetCount,
       List<Integer> formerHosts) {}
 
+  /**
+   * The clients at {@code logTimeMs}. The overrides are those that differ from the genesis file.
+   */
+  public record ClientStatus(List<Client> genesisClients, List<Client> overrides, long logTimeMs) {}
+
   static ChangeContext createContext(ClusterState state) {
     long minHeardMs = state.getActiveMs() - state.timeouts.maxLagMs;
     return new ChangeContext(
         state.roster,
         state.buildStanding(),
-        state.configs.getCurrent().getClientOverridesList(),
+        new ClientStatus(
+            state.cluster.getGenesis().getClientsList(),
+            state.configs.getCurrent().getClientOverridesList(),
+            state.getLogTimeMs()),
         state.groups.stream().map(group -> createStatus(state, group)).toList(),
         state.roster.getActiveDomains().stream()
             .filter(domain -> state.domains.get(domain).getLastHeardMs() >= minHeardMs)

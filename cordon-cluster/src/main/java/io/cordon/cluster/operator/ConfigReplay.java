@@ -1,5 +1,6 @@
 package io.cordon.cluster.operator;
 
+import io.cordon.protocol.ClientActions;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.ExecutionConfig;
@@ -30,10 +31,10 @@ public final class ConfigReplay {
     }
     ServiceVersion newService = service;
     Map<Integer, Client> newClients = new HashMap<>();
+    ClientActions.listWrittenClients(record)
+        .forEach(client -> newClients.put(client.getId(), client));
     for (OperatorAction action : outcome.getChange().getChange().getActionsList()) {
-      if (action.hasPutClient()) {
-        newClients.put(action.getPutClient().getId(), action.getPutClient());
-      } else if (action.hasSetService()) {
+      if (action.hasSetService()) {
         newService = action.getSetService();
       }
     }

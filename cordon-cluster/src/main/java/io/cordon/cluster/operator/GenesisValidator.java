@@ -59,6 +59,11 @@ public final class GenesisValidator {
     for (int id = 0; id < genesis.getClientsCount(); id++) {
       checkRange("id of the client at index " + id, genesis.getClients(id).getId(), id, id);
       validateClient(genesis.getClients(id));
+      checkRange(
+          "client " + id + " previous_public_key length",
+          genesis.getClients(id).getPreviousPublicKey().size(),
+          0,
+          0);
     }
     Placement.createPlacement(genesis);
   }
@@ -115,6 +120,9 @@ public final class GenesisValidator {
     checkRange(subject + "rate_limit", client.getRateLimit(), 0, Integer.MAX_VALUE);
     if (!client.getRevoked()) {
       checkKey(subject + "public_key", client.getPublicKey(), new HashSet<>());
+    }
+    if (!client.getPreviousPublicKey().isEmpty()) {
+      checkKey(subject + "previous_public_key", client.getPreviousPublicKey(), new HashSet<>());
     }
     for (Role role : client.getRolesList()) {
       if (role == Role.ROLE_UNSPECIFIED || role == Role.UNRECOGNIZED) {

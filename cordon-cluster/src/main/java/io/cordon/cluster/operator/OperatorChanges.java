@@ -8,6 +8,7 @@ import io.cordon.cluster.state.ClusterState;
 import io.cordon.cluster.state.GroupState;
 import io.cordon.cluster.suspicion.Epochs;
 import io.cordon.cluster.upgrade.ReleasedSchemas;
+import io.cordon.protocol.ChangeLedgers;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.MessageDigests;
@@ -48,17 +49,33 @@ public final class OperatorChanges {
 
   /** Checks the sequence number and signatures, not the actions. */
   public void verifyChange(SignedOperatorChange signedChange) throws InvalidMessageException {
+    checkSequence(signedChange.getChange());
+    verifySignatures(signedChange);
+  }
+
+  private void checkSequence(OperatorChange change) throws InvalidMessageException {
+    ChangeLedgers.checkChange(
+        state.operators.getLedger(), change, state.operators.getSequence(), state.getLogTimeMs());
+  }
+
+  /** Correct domains post copies of a change that another domain's copy has preceded. */
+  private boolean hasValidSequence(OperatorChange change) {
+    try {
+      checkSequence(change);
+      return true;
+    } catch (InvalidMessageException e) {
+      return false;
+    }
+  }
+
+  private void verifySignatures(SignedOperatorChange signedChange) throws InvalidMessageException {
     OperatorPolicy policy = state.operators.getPolicy();
     if (signedChange.getSerializedSize() > Limits.MAX_OPERATOR_CHANGE_BYTES) {
       throw new InvalidMessageException(
           "the change has %d bytes, limit %d",
           signedChange.getSerializedSize(), Limits.MAX_OPERATOR_CHANGE_BYTES);
     }
-    if (signedChange.getChange().getSequence() != state.operators.getSequence()) {
-      throw new InvalidMessageException(
-          "the change has sequence %d, expected %d",
-          signedChange.getChange().getSequence(), state.operators.getSequence());
-    }
+
     ByteString digest = MessageDigests.hashOperatorChange(signedChange.getChange());
     // The history repeats the signatures, so surplus ones must not make its pages undecodable.
     if (signedChange.getSignaturesCount() > policy.getPublicKeysCount()) {
@@ -115,8 +132,8 @@ public final class OperatorChanges {
       SignedOperatorChange change =
           ReleasedSchemas.parseMessage(
               SignedOperatorChange.parser(), encoding, state.operators.getProtocolVersion());
-      if (change.getChange().getSequence() == state.operators.getSequence()) {
-        verifyChange(change);
+      if (hasValidSequence(change.getChange())) {
+        verifySignatures(change);
         state.operators.setPendingChange(change);
       }
     } catch (InvalidMessageException e) {
@@ -124,19 +141,28 @@ public final class OperatorChanges {
     }
   }
 
-  /** A refused change uses up its sequence number too, so it cannot take effect later. */
+  /** A refused change is recorded too, so it cannot take effect later. */
   public void applyPendingChange() {
     if (!state.operators.hasPendingChange() || state.changes.update.hasMembership()) {
       return;
     }
     SignedOperatorChange change = state.operators.getPendingChange();
-    state.operators.clearPendingChange().setSequence(state.operators.getSequence() + 1);
+    long sequence = state.operators.getSequence();
+    state.operators.clearPendingChange().setSequence(sequence + 1);
+    if (ProtocolFeature.INDEPENDENT_CHANGES.isEnabled(state.operators.getProtocolVersion())) {
+      state.operators.setLedger(
+          ChangeLedgers.recordChange(state.operators.getLedger(), change.getChange(), sequence));
+    }
     state.changes.markStandingChanged();
-    OperatorChangeOutcome.Builder outcome = OperatorChangeOutcome.newBuilder().setChange(change);
+    OperatorChangeOutcome.Builder outcome =
+        OperatorChangeOutcome.newBuilder()
+            .setChange(change)
+            .setSequenceOffset(sequence - change.getChange().getSequence());
     OperatorPlan plan = null;
     try {
       RetiredKeys.checkChange(state.cluster.getGenesis(), change.getChange());
       plan = ChangeContext.createContext(state).createPlan(change.getChange());
+      outcome.addAllEnrolledClientIds(plan.clients.enrolledIds);
     } catch (InvalidMessageException e) {
       outcome.setError(String.valueOf(e.getMessage()));
     }

@@ -10,7 +10,6 @@ import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.proto.AbandonHeights;
-import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.Domain;
 import io.cordon.protocol.proto.ExecutionConfig;
 import io.cordon.protocol.proto.Host;
@@ -30,12 +29,12 @@ import java.util.TreeMap;
 
 /** The result of an operator change, computed on copies so that a failure changes nothing. */
 final class OperatorPlan {
-  private static final int MAX_CLIENT_OVERRIDES = 1 << 16;
 
   /** Bounds the encoding of one operator's signature in a signed change. */
   private static final int SIGNATURE_BYTES = 76;
 
   final Membership.Builder membership;
+  final ClientPlan clients;
   final TreeMap<Integer, Integer> replicaCounts = new TreeMap<>();
   final TreeMap<Integer, ByteString> restoredRoots = new TreeMap<>();
   final TreeMap<Integer, Long> firstAbandonedHeights = new TreeMap<>();
@@ -46,7 +45,7 @@ final class OperatorPlan {
   long confirmedTimeMs;
 
   private final ChangeContext context;
-  private final TreeMap<Integer, Client> clientOverrides = new TreeMap<>();
+
   private ServiceVersion service;
 
   private OperatorPlan(ChangeContext context) {
@@ -55,7 +54,7 @@ final class OperatorPlan {
     policy = context.standing().getOperators();
     protocolVersion = context.standing().getProtocolVersion();
     service = context.standing().getService();
-    context.clientOverrides().forEach(client -> clientOverrides.put(client.getId(), client));
+    clients = new ClientPlan(context);
   }
 
   static OperatorPlan createPlan(ChangeContext context, OperatorChange change)
@@ -89,7 +88,7 @@ final class OperatorPlan {
     return current.toBuilder()
         .setService(service)
         .clearClientOverrides()
-        .addAllClientOverrides(clientOverrides.values())
+        .addAllClientOverrides(clients.overrides.values())
         .build();
   }
 
@@ -112,7 +111,7 @@ final class OperatorPlan {
       case RESTORE_OBJECT -> restoreObject(action.getRestoreObject());
       case CONFIRM_TIME_MS -> confirmedTimeMs = action.getConfirmTimeMs();
       case ABANDON_HEIGHTS -> abandonHeights(action.getAbandonHeights());
-      case PUT_CLIENT -> putClient(action.getPutClient());
+      case PUT_CLIENT, ENROL_CLIENT, ROTATE_CLIENT_KEY -> clients.applyAction(action);
       case SET_SERVICE -> {
         GenesisValidator.validateService(action.getSetService());
         if (Integer.compareUnsigned(action.getSetService().getRevision(), service.getRevision())
@@ -221,20 +220,6 @@ final class OperatorPlan {
           action.getObject(), action.getExpectedView(), action.getExpectedCertifiedHeight());
     }
     firstAbandonedHeights.put(action.getObject(), action.getFirstHeight());
-  }
-
-  private void putClient(Client client) throws InvalidMessageException {
-    GenesisValidator.validateClient(client);
-    Client previous = clientOverrides.put(client.getId(), client);
-    if (previous != null && !previous.getName().equals(client.getName())) {
-      // Receipts have only the id, so a new name would apply to earlier receipts too.
-      throw new InvalidMessageException(
-          "client %d is named %s and cannot be renamed", client.getId(), previous.getName());
-    }
-    if (clientOverrides.size() > MAX_CLIENT_OVERRIDES) {
-      throw new InvalidMessageException(
-          "more than %d clients differ from the genesis file", MAX_CLIENT_OVERRIDES);
-    }
   }
 
   private int findDomain(String name) throws InvalidMessageException {

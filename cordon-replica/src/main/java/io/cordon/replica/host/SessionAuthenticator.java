@@ -103,16 +103,19 @@ public final class SessionAuthenticator {
     ByteString digest = MessageDigests.hashRequest(request);
     ByteString sessionRoot = SessionKeys.getSessionRoot(request);
     ByteString key = keysBySession.get(sessionRoot);
-    Grant grant = new Grant(sessionRoot, client.getId(), client.getPublicKey());
-    if (key != null
-        && signedDeadlinesMs.get(grant) instanceof Long signedDeadlineMs
-        && request.getDeadlineMs() <= signedDeadlineMs + GRANT_LIFETIME_MS
-        && SessionKeys.isValidTag(key, digest, tag)) {
-      return true;
+    for (ByteString publicKey : ClientDirectory.listValidKeys(client, request.getDeadlineMs())) {
+      if (key != null
+          && signedDeadlinesMs.get(new Grant(sessionRoot, client.getId(), publicKey))
+              instanceof Long signedDeadlineMs
+          && request.getDeadlineMs() <= signedDeadlineMs + GRANT_LIFETIME_MS
+          && SessionKeys.isValidTag(key, digest, tag)) {
+        return true;
+      }
     }
-    signatures.verifyRequest(signedRequest, digest, object, clients);
+    ByteString signingKey = signatures.findSigningKey(signedRequest, digest, client);
     if (key != null) {
-      signedDeadlinesMs.put(grant, request.getDeadlineMs());
+      signedDeadlinesMs.put(
+          new Grant(sessionRoot, client.getId(), signingKey), request.getDeadlineMs());
     }
     return false;
   }

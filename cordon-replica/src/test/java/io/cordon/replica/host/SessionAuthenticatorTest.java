@@ -11,6 +11,7 @@ import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.MerkleTree;
+import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.crypto.SessionKeys;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.Client;
@@ -99,6 +100,28 @@ class SessionAuthenticatorTest {
               ExecutionConfig.newBuilder().addClientOverrides(changed).build());
       assertThat(authenticateRequest(signRequest(0, 1), OWN_KEY)).isEqualTo(Verdict.NOT_AUTHENTIC);
     }
+  }
+
+  @Test
+  void aPreviousKeyAndItsGrantAreValidUpToItsExpiry() {
+    Client.Builder rotated = cluster.getGenesis().getClients(0).toBuilder();
+    rotated
+        .setPreviousPublicKey(rotated.getPublicKey())
+        .setPreviousKeyExpiryMs(100)
+        .setPublicKey(cluster.getGenesis().getClients(1).getPublicKey());
+    clients =
+        new ClientDirectory(
+            cluster.getGenesis(), ExecutionConfig.newBuilder().addClientOverrides(rotated).build());
+
+    assertThat(authenticateRequest(signRequest(0, 99), PEER_KEY)).isEqualTo(Verdict.SIGNATURES);
+    assertThat(authenticateRequest(signRequest(0, 100), OWN_KEY)).isEqualTo(Verdict.TAGS);
+    assertThat(authenticateRequest(signRequest(0, 101), OWN_KEY)).isEqualTo(Verdict.NOT_AUTHENTIC);
+    SignedRequest.Builder withNewKey = signRequest(0, 101).toBuilder();
+    withNewKey.setSignature(
+        cluster
+            .createClientSigner(1)
+            .signDigest(Purpose.REQUEST, MessageDigests.hashRequest(withNewKey.getRequest())));
+    assertThat(authenticateRequest(withNewKey.build(), OWN_KEY)).isEqualTo(Verdict.SIGNATURES);
   }
 
   @Test

@@ -1,0 +1,41 @@
+package io.cordon.setup;
+
+import com.google.protobuf.ByteString;
+import io.cordon.protocol.crypto.Ed25519;
+import io.cordon.protocol.files.KeyFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * Supplies the keys of clients that are enrolled without a public key, as NAME.key in one
+ * directory.
+ */
+public final class ClientKeyDirectory {
+  private final Path directory;
+  private final Map<Path, KeyFile> newKeys = new LinkedHashMap<>();
+
+  public ClientKeyDirectory(Path directory) {
+    this.directory = directory;
+  }
+
+  /** Writes the generated keys durably, and returns their number. */
+  public int writeNewKeys() throws IOException {
+    for (Map.Entry<Path, KeyFile> entry : newKeys.entrySet()) {
+      entry.getValue().writeKey(entry.getKey());
+    }
+    return newKeys.size();
+  }
+
+  /** Returns the public key. A generated key stays in memory until {@link #writeNewKeys}. */
+  ByteString readOrGenerateKey(String clientName) throws IOException {
+    Path file = directory.resolve(clientName + ".key");
+    KeyFile key =
+        Files.exists(file)
+            ? KeyFile.readKey(file)
+            : newKeys.computeIfAbsent(file, _ -> new KeyFile(Ed25519.generatePrivateKey()));
+    return Ed25519.INSTANCE.derivePublicKey(key.privateKey());
+  }
+}
