@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -172,7 +173,11 @@ final class ClientLoop implements ClientEnvironment, ClientTransport.Listener {
     core.onConnectionFailure(host);
     for (Call call : calls.values()) {
       if (call.host() == host) {
-        call.reply().completeExceptionally(new IOException("connection failed"));
+        call.reply()
+            .completeExceptionally(
+                new IOException(
+                    Objects.requireNonNullElse(
+                        transport.getDialFailure(host), "connection failed")));
       }
     }
   }

@@ -342,7 +342,13 @@ final class ClusterQueries {
         .whenComplete(
             (message, failure) -> {
               if (failure != null) {
-                replies.add(new Reply(host, null, "unreachable or no reply in time"));
+                replies.add(
+                    new Reply(
+                        host,
+                        null,
+                        failure.getCause() instanceof IOException cause
+                            ? "unreachable: " + cause.getMessage()
+                            : "unreachable or no reply in time"));
               } else if (message.getRefusal().getReason()
                       == RefusalReason.REFUSAL_REASON_RATE_LIMITED
                   && callDeadline.getRemainingMs() > 2 * RATE_LIMIT_RETRY_MS) {

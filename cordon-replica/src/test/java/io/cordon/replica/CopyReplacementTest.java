@@ -121,7 +121,7 @@ class CopyReplacementTest {
     harness.lyingHosts.add(NEW_HOST);
     ClusterUpdate.Builder update =
         ClusterUpdate.newBuilder()
-            .setStanding(Standing.newBuilder().setProtocolVersion(Limits.PROTOCOL_VERSION_3));
+            .setStanding(Standing.newBuilder().setProtocolVersion(Limits.MAX_PROTOCOL_VERSION));
     harness.getHost(NEW_HOST).getHandler(TestHost.class).applyUpdate(update.build());
     sendFaultingRequests(1_500);
     harness.group.addCandidate(NEW_HOST);

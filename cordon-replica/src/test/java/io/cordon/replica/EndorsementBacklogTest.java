@@ -23,7 +23,7 @@ class EndorsementBacklogTest {
 
   @BeforeEach
   void requireEndorsements() {
-    harness.log.protocolVersion = Limits.PROTOCOL_VERSION_3;
+    harness.log.protocolVersion = Limits.MAX_PROTOCOL_VERSION;
     harness.cluster.runForMs(100);
     harness.incrementCounter(0);
   }

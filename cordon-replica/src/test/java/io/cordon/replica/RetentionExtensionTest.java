@@ -16,7 +16,7 @@ class RetentionExtensionTest {
 
   @Test
   void repeatsThatAddARetentionLeaveTheReserveToRequestsWithoutOne() {
-    harness.log.protocolVersion = Limits.PROTOCOL_VERSION_3;
+    harness.log.protocolVersion = Limits.MAX_PROTOCOL_VERSION;
     harness.getHost(0).getHandler(TestHost.class).stateMemoryBytes = MEMORY_BYTES;
     for (int count = 0; count * MIN_RESULT_BYTES < MEMORY_BYTES; count++) {
       Request request = harness.createRequest(0, 0, "").getRequest();

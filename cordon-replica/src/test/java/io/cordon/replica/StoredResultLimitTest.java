@@ -24,7 +24,7 @@ class StoredResultLimitTest {
 
   @BeforeEach
   void activateProtocol() {
-    harness.log.protocolVersion = Limits.PROTOCOL_VERSION_3;
+    harness.log.protocolVersion = Limits.MAX_PROTOCOL_VERSION;
   }
 
   @Test

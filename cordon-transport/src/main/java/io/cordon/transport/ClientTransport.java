@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A client's connections to hosts, opened on demand. Each host is pinned to its key; the client is
@@ -43,6 +44,11 @@ public final class ClientTransport implements AutoCloseable {
   /** Returns the bytes that {@code host} has sent so far, including incomplete messages. */
   public long getReceivedBytes(int host) {
     return getByteCounter(host).get();
+  }
+
+  /** Returns why the last dial of {@code host} failed, or null. Call it on the event loop. */
+  public @Nullable String getDialFailure(int host) {
+    return linksByHost.get(host) instanceof Link link ? link.getDialFailure() : null;
   }
 
   /** Returns the executor that runs the listener. Code that runs on it sends without a handoff. */

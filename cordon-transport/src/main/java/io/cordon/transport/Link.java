@@ -53,6 +53,7 @@ final class Link implements Dialer.Callback, Connection.Listener {
   private @Nullable Connection accepted;
   private boolean dialing;
   private boolean unreachable;
+  private @Nullable String dialFailure;
   private boolean closed;
   private long dialIntervalMs = MIN_DIAL_INTERVAL_MS;
   private long nextDialTimeMs = IoLoop.getMonotonicTimeMs();
@@ -156,6 +157,7 @@ final class Link implements Dialer.Callback, Connection.Listener {
   @Override
   public void onDialFailure(String reason) {
     dialing = false;
+    dialFailure = reason;
     // Senders retransmit what is still relevant. A backlog of old messages would only delay that.
     context.counters().droppedMessages().accept(pendingMessages.discardMessages());
     context.counters().failedDials().accept(1);
@@ -217,7 +219,13 @@ final class Link implements Dialer.Callback, Connection.Listener {
     lastDial = context.dialer().dialHost(endpoint, kind, this);
   }
 
+  /** Returns why the last dial failed, or null if a connection has opened since. */
+  @Nullable String getDialFailure() {
+    return dialFailure;
+  }
+
   private Connection openConnection(SocketChannel socket) {
+    dialFailure = null;
     if (unreachable) {
       unreachable = false;
       LOG.atInfo()
