@@ -7,7 +7,7 @@
 **Fix.** The lower 32 bits of a boot id change only in a cold start. The proposal carries them to the successor, and `Restarts` compares only them.
 Reading them from the predecessor's last block would hide a cold start that had created no block yet.
 
-**Still open.** The attack works around a correct domain's cold start, which the network cannot cause. `CorroborationTest.hostileBootIdsAroundOneCorrectColdStartVoidNoEvidence` is an expected failure.
+**What remains.** The attack works around a correct domain's cold start, which the network cannot cause. `CorroborationTest.hostileBootIdsAroundOneCorrectColdStartVoidNoEvidence` is an expected failure.
 No rule of the log can fix that, because these two runs have the same log and the same header:
 
 1. f hostile domains feign cold starts beside a correct one. One of them has signed a wrong order.
@@ -20,3 +20,20 @@ The log keeps the choice that excludes no correct domain.
 Managers that are resumed from memory snapshots and then fail over no longer renumber the views.
 
 **Tests.** `FailoverClockTest.simultaneousFailoversDoNotRenumberTheViews` and `CorroborationTest.hostileBootIdsAroundOneCorrectFailoverVoidNoEvidence` fail without the fix. There is no reproduction script.
+
+## Why it stays
+
+The remaining case moved from the known issues to the threat model, because it breaks no promise. Its only effect on the log is that `Restarts` renumbers the views, with the same members, and that
+`Exclusions` ignores corroborations of order evidence about earlier views.
+
+| promise | why it holds |
+|---|---|
+| P1 | A receipt needs more than f domains, and no correct one signs a wrong order. The argument does not use exclusions. The liar was among the f hostile domains before, and stays among them. |
+| P2 | The renumbering changes no member and no purgatory entry. |
+| P3 | It limits when a domain is excluded, and no domain is. It does not say that a liar is excluded: the liar could have stayed silent. |
+| P4 | No replica is convicted. A liar that withholds its right headers is displaced by complaints, as a silent member is. |
+
+Each use needs a new cold start of a correct domain, and evidence of a wrong execution still counts.
+
+**Rejected: purgatory for such evidence.** In run 2 the signers are correct, and their headers of the lost history stay valid for ever. Whoever kept them could put those f + 1 domains in purgatory again
+and again, unless the log remembered each header. A liar would lose 30 s, which it also loses by being silent.

@@ -21,8 +21,16 @@ The simulator's operators now confirm the time if the log began over 5 s behind,
 
 **Cost.** Machines without a hardware clock need `confirm_time` after any power loss, unless the managers start after NTP.
 
-## Open
+## Why it stays
 
 Until the correction, the hosts have exactly the inputs of a restart without downtime, after which they must serve. No rule can prevent wrong answers then; `clocksThatResumeFromTheShutdownHideNoDowntimeBeforeTheirCorrection` is an expected failure.
 A correction over 15 minutes after the restart is still ignored. Counting it would let any wrong step stop a cluster that has ever restarted.
 That was tried: without an end to the period, `aStepLongAfterARestartFailsNoRequest` got no receipt. Hosts have the same inputs in that test and after a late correction, so a rule serves in both or in neither.
+
+The case moved from the known issues to the threat model, for three reasons:
+
+- It needs wrong clocks in more than f domains, hostile ones included. Log time is the median of at least 2f + 1 timestamps, so with at most f wrong ones it lies between two right clocks.
+  A crash, pause, restart or partition makes no clock wrong.
+- No rule prevents it, as shown above.
+- The documented installation no longer reaches it. `cordon.service` requires `cordon-time-sync.service`, which waits until the kernel's clock is synchronized. What remains is an operator who overrides that wait
+  or uses another supervisor, or wrong NTP sources in more than f domains.

@@ -9,6 +9,7 @@ import io.cordon.cluster.operator.ChangeContext;
 import io.cordon.cluster.operator.GenesisValidator;
 import io.cordon.cluster.operator.OperatorChanges;
 import io.cordon.cluster.operator.TimeConfirmation;
+import io.cordon.cluster.ordering.DeferredVotes;
 import io.cordon.cluster.ordering.OrderQueries;
 import io.cordon.cluster.ordering.Ordering;
 import io.cordon.cluster.ordering.StaleItems;
@@ -101,6 +102,7 @@ public final class ClusterStateMachine {
   private final TimeConfirmation timeConfirmation;
   private final Restarts restarts;
   private final VersionActivation activation;
+  private final DeferredVotes deferredVotes;
 
   /** Creates the state at commit 0. The genesis must satisfy {@link GenesisValidator}. */
   public ClusterStateMachine(ClusterIdentity cluster) {
@@ -137,6 +139,7 @@ public final class ClusterStateMachine {
     timeConfirmation = new TimeConfirmation(state);
     restarts = new Restarts(state);
     activation = new VersionActivation(state);
+    deferredVotes = new DeferredVotes(state, ordering::collectVotes);
   }
 
   /** Continues from the {@link ClusterSnapshot#state} of this host or of a certified commit. */
@@ -187,6 +190,7 @@ public final class ClusterStateMachine {
     long gapMs = logTimeMs - progress.getLogTimeMs();
     suspicion.advanceTime(logTimeMs, blocks);
     restarts.recordCommit(gapMs, startsTimeline, blocks);
+    deferredVotes.releaseVotes();
     for (int i = 0; i < blocks.size(); i++) {
       if (state.roster.isActiveDomain(blocks.get(i).domain())) {
         applyBlock(i, blocks.get(i));
@@ -362,7 +366,7 @@ public final class ClusterStateMachine {
     int domain = block.domain();
     suspicion.applyBlock(block);
     Payload payload = activation.parsePayload(block);
-    ordering.collectVotes(block, payload);
+    deferredVotes.offerVotes(block, payload);
     applyStatements(blockIndex, domain, payload);
     payload.getHeaderMarkersList().forEach(marker -> ordering.applyMarker(domain, marker));
     payload

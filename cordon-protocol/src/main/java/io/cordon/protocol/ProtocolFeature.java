@@ -55,6 +55,8 @@ public enum ProtocolFeature {
   CANONICAL_BLOCKS(4),
   /** Operator changes with different subjects commute, and the log assigns client ids. */
   INDEPENDENT_CHANGES(4),
+  /** The votes of a block that is far ahead of log time count later. */
+  DEFERRED_VOTES(4),
   /** Domains outside a group hold complete copies of its object. */
   LEARNERS(4);
 

@@ -103,9 +103,7 @@ final class RequestIntake {
   }
 
   private @Nullable Rejection checkAvailability(ClientCall call) {
-    if (!context.clusterState.isInitialized()
-        || context.feed.isStale()
-        || context.feed.isResuming()) {
+    if (!context.clusterState.isInitialized() || context.feed.isStale()) {
       return new Rejection(RefusalReason.REFUSAL_REASON_UNAVAILABLE, "no recent commit");
     }
     if (context.clusterState.getStanding().getTimeUnconfirmed()) {

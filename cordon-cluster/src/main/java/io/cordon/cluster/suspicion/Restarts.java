@@ -35,7 +35,7 @@ public final class Restarts {
    * Log time is a median of earlier blocks. Q blocks of the next round follow a committed one, so
    * all blocks of the second round do, and those give the third round its time.
    */
-  private static final int LOG_TIME_LAG_COMMITS = 3;
+  public static final int LOG_TIME_LAG_COMMITS = 3;
 
   private final ClusterState state;
 

@@ -12,30 +12,16 @@ public final class FeedMonitor {
   /** A batch is ordered in about five rounds, so a wait of fewer than these is no stall. */
   public static final int MIN_STALL_ROUNDS = 8;
 
-  /** Updates that arrive within this time count as one sample of the log's progress. */
-  private static final long PROGRESS_SAMPLE_MS = 100;
-
-  /** Log time that advances faster than this multiple of monotonic time is being replayed. */
-  private static final int MAX_LIVE_RATE = 2;
-
   private static final int MAX_REPEAT_FACTOR = 6;
   private static final double SAMPLE_WEIGHT = 0.125;
 
   private final Environment environment;
   private final LocalClusterState clusterState;
 
-  /** The time of a running log trails a correct wall clock by less than this. */
-  private final long maxClockOffsetMs;
-
   private long logTimeMs;
   private long advancedAtMs;
   private long commitIndex;
   private double roundIntervalMs;
-  private long sampledAtMs;
-  private long sampledLogTimeMs;
-
-  /** The samples since the start or the last stall that were no replay. */
-  private long liveSampleCount;
 
   FeedMonitor(
       Environment environment, LocalClusterState clusterState, long initialRoundIntervalMs) {
@@ -43,13 +29,11 @@ public final class FeedMonitor {
     this.clusterState = clusterState;
     advancedAtMs = environment.getMonotonicTimeMs();
     roundIntervalMs = initialRoundIntervalMs;
-    maxClockOffsetMs = Math.max(STALE_AFTER_MS, MIN_STALL_ROUNDS * initialRoundIntervalMs);
   }
 
   /** A round has one commit, and the feed skips commits that do not concern the host. */
   public void recordUpdate() {
     if (clusterState.getLogTimeMs() > logTimeMs) {
-      sampleProgress();
       if (logTimeMs > 0) {
         long roundCount = Math.max(1, clusterState.getCommitIndex() - commitIndex);
         roundIntervalMs =
@@ -59,31 +43,6 @@ public final class FeedMonitor {
       commitIndex = clusterState.getCommitIndex();
       advancedAtMs = environment.getMonotonicTimeMs();
     }
-  }
-
-  private void sampleProgress() {
-    long nowMs = environment.getMonotonicTimeMs();
-    long elapsedMs = nowMs - sampledAtMs;
-    long minStallMs = Math.max(STALE_AFTER_MS, MIN_STALL_ROUNDS * getRoundIntervalMs());
-    if (logTimeMs == 0 || nowMs - advancedAtMs > minStallMs) {
-      liveSampleCount = 0;
-    } else if (elapsedMs < PROGRESS_SAMPLE_MS) {
-      return;
-    } else if (clusterState.getLogTimeMs() - sampledLogTimeMs <= MAX_LIVE_RATE * elapsedMs) {
-      liveSampleCount++;
-    }
-    sampledAtMs = nowMs;
-    sampledLogTimeMs = clusterState.getLogTimeMs();
-  }
-
-  /**
-   * Returns whether the next commit may have a log time from before a stall, as those of the first
-   * four rounds after it do. A wall clock that agrees with log time only shortens the wait, so a
-   * wrong one cannot make it permanent.
-   */
-  public boolean isResuming() {
-    return liveSampleCount < MIN_STALL_ROUNDS
-        && Math.abs(environment.getWallTimeMs() - logTimeMs) > maxClockOffsetMs;
   }
 
   public boolean isStale() {

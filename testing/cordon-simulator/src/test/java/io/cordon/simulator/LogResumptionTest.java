@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.cordon.client.Outcome;
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.node.Node;
@@ -55,9 +54,6 @@ class LogResumptionTest {
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "A wall clock that is behind by the stall's length agrees with the old commits",
-      messagePattern = "largest lag of log time")
   void twoHostsWithClocksBehindAdmitNoRequestAtAnOldLogTime() {
     crashedHosts.subList(1, 3).forEach(host -> host.setClockSkewMs(-6_000));
     assertCurrentLogTimeAfterStall();
