@@ -21,7 +21,7 @@ public final class JsonLines {
   private static final int BUFFER_BYTES = 64 << 10;
 
   /** Throws {@link IllegalArgumentException} to refuse a line. */
-  interface LineHandler {
+  public interface LineHandler {
     void handleLine(byte[] line, int lineNumber) throws IOException;
   }
 
@@ -75,8 +75,16 @@ public final class JsonLines {
     if (!Files.isRegularFile(file)) {
       throw new InvalidFileException(file, "does not exist or is not a regular file");
     }
-    int lineNumber = 1;
     try (InputStream input = Files.newInputStream(file)) {
+      splitLines(input, file, handler);
+    }
+  }
+
+  /** Error messages name {@code input} as {@code file}. */
+  public static void splitLines(InputStream input, Path file, LineHandler handler)
+      throws IOException {
+    int lineNumber = 1;
+    try {
       ByteArrayOutputStream line = new ByteArrayOutputStream();
       byte[] buffer = new byte[BUFFER_BYTES];
       byte previous = 0;

@@ -1,7 +1,11 @@
 package io.cordon.cli;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cordon.gateway.Json;
+import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -19,6 +23,15 @@ final class OutputOptions {
   void printProgress(String line) {
     command.commandLine().getErr().println(line.replaceAll("\\p{Cc}", "?"));
     command.commandLine().getErr().flush();
+  }
+
+  /** Prints one of many lines, and fails as soon as the output is lost. */
+  void printJsonLine(JsonNode value) throws IOException {
+    PrintWriter output = command.commandLine().getOut();
+    output.print(new String(Json.encodeTree(value), StandardCharsets.UTF_8));
+    if (output.checkError()) {
+      throw new IOException("stopped after a write error");
+    }
   }
 
   void printReport(ObjectNode report, List<String> textLines) {

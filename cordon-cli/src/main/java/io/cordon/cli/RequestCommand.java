@@ -1,16 +1,13 @@
 package io.cordon.cli;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.cordon.client.ClientKey;
+import com.google.protobuf.ByteString;
+import io.cordon.cli.RequestSender.Response;
 import io.cordon.client.CordonClient;
 import io.cordon.client.Outcome;
 import io.cordon.client.RequestOptions;
 import io.cordon.gateway.Gateway;
-import io.cordon.gateway.GatewayBackend;
 import io.cordon.gateway.Json;
-import io.cordon.gateway.JsonRequest;
-import io.cordon.gateway.Problem;
-import io.cordon.gateway.ReceiptJson;
 import io.cordon.gateway.VersionedCodec;
 import io.cordon.protocol.files.DurableFiles;
 import io.cordon.protocol.files.InvalidFileException;
@@ -22,7 +19,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -32,11 +29,11 @@ import picocli.CommandLine.Option;
 @Command(
     name = "request",
     description = {
-      "Send one JSON request and print its verified result.",
+      "Send one JSON request, or a batch, and print the verified results.",
       "A denial is a certified result, and exits 0."
     })
 final class RequestCommand implements Callable<Integer> {
-  private static final int MAX_INPUT_BYTES = 64 << 10;
+  private static final int PROGRESS_INTERVAL_COUNT = 10_000;
 
   @Mixin GenesisOptions genesis;
   @Mixin ServiceOptions services;
@@ -59,62 +56,106 @@ final class RequestCommand implements Callable<Integer> {
   @Nullable Path receiptFile;
 
   @CommandLine.Parameters(
+      arity = "0..1",
       paramLabel = "JSON",
       description = "The request, or - for standard input.")
-  String requestText;
+  @Nullable String requestText;
+
+  @Option(
+      names = "--batch",
+      paramLabel = "FILE",
+      description =
+          "Send JSON Lines (- is standard input), and print one result a line, in order; with --json, one response.")
+  @Nullable Path batchFile;
 
   @Mixin OutputOptions output;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    ObjectNode request = Json.parseObject(readInput());
-    checkReceiptFile();
-    Gateway.Settings settings = timing.getSettings();
-    RequestOptions options =
-        idempotencyKey == null
-            ? new RequestOptions(settings.timeoutMs())
-            : RequestOptions.createIdempotent(
-                settings.timeoutMs(), idempotencyKey, settings.retentionMs());
-    try (CordonClient client = genesis.connectClient()) {
-      ActiveCodec codec = new ActiveCodec(client, services.createCatalog(genesis.file));
-      List<VersionedCodec> codecs = codec.getCodecs();
-      while (codecs.isEmpty()) {
-        if (options.timeoutMs() <= Gateway.VERSION_POLL_INTERVAL_MS) {
-          return printProblem(
-              Problem.UNAVAILABLE, "Refused, not executed", Gateway.UNKNOWN_VERSION_REASON);
-        }
-        long startNs = System.nanoTime();
-        Thread.sleep(Gateway.VERSION_POLL_INTERVAL_MS);
-        codec.refreshCodec();
-        codecs = codec.getCodecs();
-        options =
-            options.subtractTimeout(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs));
-      }
-      GatewayBackend backend = GatewayBackend.createForClient(client);
-      ClientKey key = client.loadKey(keyFile);
-      JsonRequest.Reply reply =
-          new JsonRequest(request, codecs, options).submitRequest(backend, key).join();
-      return switch (client.resolveRevocation(key, reply.outcome())) {
-        case Outcome.Certified certified -> {
-          try {
-            reportResult(
-                client,
-                ReceiptJson.formatResponse(reply.codec(), request, certified, true),
-                certified);
-          } catch (IOException | RuntimeException e) {
-            throw new IOException(
-                "the request was executed, but its result was not decoded or saved: " + e, e);
-          }
-          yield CordonCommand.EXIT_SUCCESS;
-        }
-        case Outcome.Refused refused ->
-            printProblem(
-                Problem.classifyRefusal(refused), "Refused, not executed", refused.reason());
-        case Outcome.Unknown unknown ->
-            printProblem(
-                Problem.classifyUnknown(unknown), "Unknown, may have executed", unknown.reason());
-      };
+    if (batchFile != null && requestText == null && receiptFile == null) {
+      return sendBatch(new BatchInput(batchFile));
+    } else if (batchFile != null || requestText == null) {
+      throw new IllegalArgumentException(
+          "expected either a JSON request, or --batch FILE without --receipt");
     }
+    return sendRequest(
+        BatchInput.parseRequest(
+            requestText.equals("-")
+                ? System.in.readNBytes(BatchInput.MAX_REQUEST_BYTES + 1)
+                : requestText.getBytes(StandardCharsets.UTF_8)));
+  }
+
+  private int sendRequest(ObjectNode request) throws IOException, InterruptedException {
+    checkReceiptFile();
+    RequestOptions options = createOptions("");
+    try (CordonClient client = genesis.connectClient()) {
+      Response response = createSender(client).sendRequest(request, options);
+      ObjectNode json = response.json();
+      if (response.certified() == null) {
+        String label =
+            json.path("may_have_executed").asBoolean()
+                ? "Unknown, may have executed"
+                : "Refused, not executed";
+        output.printReport(json, List.of(label + ": " + json.path("detail").asText()));
+        return CordonCommand.EXIT_FAILURE;
+      }
+      try {
+        reportResult(client, json, response.certified());
+      } catch (IOException | RuntimeException e) {
+        throw new IOException("the request was executed, but its result was not saved: " + e, e);
+      }
+      return CordonCommand.EXIT_SUCCESS;
+    }
+  }
+
+  private int sendBatch(BatchInput input) throws IOException, InterruptedException {
+    long timeoutMs = createOptions("").timeoutMs();
+    try (CordonClient client = genesis.connectClient()) {
+      RequestSender sender = createSender(client);
+      List<VersionedCodec> codecs = sender.waitForCodecs(System.nanoTime(), timeoutMs);
+      if (codecs.isEmpty()) {
+        throw new IOException("no request was sent: " + Gateway.UNKNOWN_VERSION_REASON);
+      }
+      List<ByteString> keys = input.computeRoutingKeys(codecs.getFirst().codec());
+      AtomicInteger printedCount = new AtomicInteger();
+      RequestBatch batch =
+          new RequestBatch(
+              keys,
+              index ->
+                  sender.sendRequest(input.getRequest(index), createOptions("/" + (index + 1))));
+      int failureCount =
+          batch.sendRequests(
+              response -> {
+                boolean printsResult = response.certified() != null && !output.json;
+                output.printJsonLine(
+                    printsResult ? response.json().path("result") : response.json());
+                if (printedCount.incrementAndGet() % PROGRESS_INTERVAL_COUNT == 0) {
+                  output.printProgress(
+                      "[%d/%d] requests".formatted(printedCount.get(), keys.size()));
+                }
+              });
+      if (failureCount > 0) {
+        output.printProgress(
+            "error: %d of %d requests have no result".formatted(failureCount, keys.size()));
+        return CordonCommand.EXIT_FAILURE;
+      }
+      return CordonCommand.EXIT_SUCCESS;
+    }
+  }
+
+  private RequestSender createSender(CordonClient client) throws IOException {
+    return new RequestSender(
+        client,
+        new ActiveCodec(client, services.createCatalog(genesis.file)),
+        client.loadKey(keyFile));
+  }
+
+  private RequestOptions createOptions(String keySuffix) {
+    Gateway.Settings settings = timing.getSettings();
+    return idempotencyKey == null
+        ? new RequestOptions(settings.timeoutMs())
+        : RequestOptions.createIdempotent(
+            settings.timeoutMs(), idempotencyKey + keySuffix, settings.retentionMs());
   }
 
   private void reportResult(CordonClient client, ObjectNode response, Outcome.Certified certified)
@@ -143,21 +184,5 @@ final class RequestCommand implements Callable<Integer> {
     if (directory == null || !Files.isDirectory(directory) || !Files.isWritable(directory)) {
       throw new InvalidFileException(receiptFile, "cannot be written; the request was not sent");
     }
-  }
-
-  private byte[] readInput() throws IOException {
-    byte[] input =
-        requestText.equals("-")
-            ? System.in.readNBytes(MAX_INPUT_BYTES + 1)
-            : requestText.getBytes(StandardCharsets.UTF_8);
-    if (input.length > MAX_INPUT_BYTES) {
-      throw new IllegalArgumentException("the request exceeds " + MAX_INPUT_BYTES + " bytes");
-    }
-    return input;
-  }
-
-  private int printProblem(Problem problem, String label, String reason) {
-    output.printReport(problem.formatProblem(reason), List.of(label + ": " + reason));
-    return CordonCommand.EXIT_FAILURE;
   }
 }

@@ -108,6 +108,7 @@ final class StatusReport {
     report
         .putObject("service")
         .put("name", standing.getService().getName())
+        .put("revision", standing.getService().getRevision())
         .put("jar_sha256", Digests.formatHex(standing.getService().getJarDigest()));
     ArrayNode keys =
         report

@@ -79,6 +79,7 @@ class LocalClusterIT {
                 .assertExitCode(1)
                 .output())
         .contains("idempotency-key-reused");
+    checkBatchUndo(genesis, key);
 
     Path change = directory.resolve("change.json");
     Files.writeString(
@@ -144,6 +145,35 @@ class LocalClusterIT {
       assertThat(
               backend.findNotReadyReason(List.of(client.loadKey(directory.resolve("auditor.key")))))
           .isEmpty();
+    }
+  }
+
+  private void checkBatchUndo(Path genesis, Path key) throws IOException {
+    Path batch =
+        Files.writeString(
+            directory.resolve("batch.jsonl"),
+"""
+{"op": "cancel", "prescription_id": "RX-1"}
+{"op": "authorize", "prescription_id": "RX-1", "claim_id": "C", "quantity": 1}
+{"op": "reinstate", "prescription_id": "RX-1"}
+{"op": "authorize", "prescription_id": "RX-1", "claim_id": "C", "quantity": 1}
+{"op": "reverse", "prescription_id": "RX-1", "claim_id": "C", "pharmacy": 0}
+""");
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThat(
+              runCommand(
+                      "request --genesis %s --key %s --idempotency-key undo --batch %s",
+                      genesis, key, batch)
+                  .assertExitCode(0)
+                  .output())
+          .isEqualTo(
+"""
+{"status":"CANCELLED"}
+{"status":"CANCELLED"}
+{"status":"REINSTATED"}
+{"status":"APPROVED","fill_number":1,"fills_remaining":1}
+{"status":"REVERSED","fill_released":true}
+""");
     }
   }
 }

@@ -138,10 +138,11 @@ components:
         The schema lists op in lower case, and the gateway accepts any letter case.
       additionalProperties: {type: "null"}
       properties:
-        op: {enum: [register, authorize, reverse, rebill, cancel, get, history]}
+        op: {enum: [register, authorize, reverse, rebill, cancel, reinstate, get, history]}
         prescription_id: {$ref: "#/components/schemas/Id"}
         patient_id: {$ref: "#/components/schemas/Id"}
         drug_code: {$ref: "#/components/schemas/Id"}
+        pharmacy: {type: integer, description: "For reverse: the client id of the claim, if it is not the caller."}
         quantity_per_fill: {type: integer}
         fills: {type: integer}
         min_refill_interval_ms: {type: integer, format: int64}
@@ -159,7 +160,7 @@ components:
           required: [claim_id]
         - properties: {op: {const: rebill}}
           required: [claim_id, new_claim_id, quantity]
-        - properties: {op: {enum: [cancel, get, history]}}
+        - properties: {op: {enum: [cancel, reinstate, get, history]}}
     Result:
       type: object
       required: [status]
@@ -168,10 +169,12 @@ components:
         status:
           enum: [REGISTERED, ALREADY_EXISTS, APPROVED, NOT_FOUND, CLAIM_REVERSED, CANCELLED, EXPIRED,
                  QUANTITY_EXCEEDED, NO_FILLS_LEFT, REFILL_TOO_SOON, REVERSED, FORBIDDEN, FOUND,
-                 INVALID_ARGUMENT, CLAIM_LIMIT_REACHED, CLAIM_CONFLICT]
+                 INVALID_ARGUMENT, CLAIM_LIMIT_REACHED, CLAIM_CONFLICT, REINSTATED]
         field: {type: string, description: The invalid field of INVALID_ARGUMENT.}
         fill_number: {type: integer}
         fills_remaining: {type: integer}
+        fill_released: {type: boolean}
+        next_fill_at_ms: {type: integer, format: int64}
         expires_at_ms: {type: integer, format: int64}
         cancelled: {type: boolean}
         page_count: {type: integer}

@@ -25,7 +25,9 @@ public enum Field {
   QUANTITY(1, Integer.MAX_VALUE),
   PAGE(0, Integer.MAX_VALUE),
   /** A field that the operation does not have. Its name follows this code. */
-  UNKNOWN;
+  UNKNOWN,
+  /** A client id. It is optional, and the last field of its payload. */
+  PHARMACY(0, Integer.MAX_VALUE);
 
   static final int MAX_ID_BYTES = 64;
 
@@ -46,12 +48,27 @@ public enum Field {
     return jsonName;
   }
 
+  int getFirstRevision() {
+    return switch (this) {
+      case PAGE, UNKNOWN -> 1;
+      case PHARMACY -> PrescriptionService.UNDO_REVISION;
+      default -> 0;
+    };
+  }
+
+  boolean isOptional() {
+    return this == PHARMACY;
+  }
+
   boolean isNumeric() {
     return maximum > 0;
   }
 
   /** Returns whether {@code value} is a {@link Long} in range or a well-formed id, as required. */
   boolean acceptsValue(@Nullable Object value) {
+    if (value == null) {
+      return isOptional();
+    }
     if (isNumeric()) {
       return value instanceof Long number && number >= minimum && number <= maximum;
     }

@@ -10,7 +10,16 @@ enum Operation {
   REBILL,
   CANCEL,
   GET,
-  HISTORY;
+  HISTORY,
+  REINSTATE;
+
+  int getFirstRevision() {
+    return switch (this) {
+      case HISTORY -> 1;
+      case REINSTATE -> PrescriptionService.UNDO_REVISION;
+      default -> 0;
+    };
+  }
 
   /** Returns the fields in payload order. The first is always the prescription id. */
   List<Field> getFields() {
@@ -25,10 +34,10 @@ enum Operation {
               Field.MIN_REFILL_INTERVAL_MS,
               Field.VALID_FOR_MS);
       case AUTHORIZE -> List.of(Field.PRESCRIPTION_ID, Field.CLAIM_ID, Field.QUANTITY);
-      case REVERSE -> List.of(Field.PRESCRIPTION_ID, Field.CLAIM_ID);
+      case REVERSE -> List.of(Field.PRESCRIPTION_ID, Field.CLAIM_ID, Field.PHARMACY);
       case REBILL ->
           List.of(Field.PRESCRIPTION_ID, Field.CLAIM_ID, Field.NEW_CLAIM_ID, Field.QUANTITY);
-      case CANCEL, GET -> List.of(Field.PRESCRIPTION_ID);
+      case CANCEL, GET, REINSTATE -> List.of(Field.PRESCRIPTION_ID);
       case HISTORY -> List.of(Field.PRESCRIPTION_ID, Field.PAGE);
     };
   }

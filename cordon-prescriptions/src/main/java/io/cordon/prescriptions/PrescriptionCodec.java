@@ -84,7 +84,7 @@ public final class PrescriptionCodec implements ServiceCodec {
     Map<String, Object> json = new LinkedHashMap<>();
     json.put(Field.OP.getJsonName(), request.operation().name().toLowerCase(Locale.ROOT));
     List<Field> fields = request.operation().getFields();
-    for (int index = 0; index < fields.size(); index++) {
+    for (int index = 0; index < request.values().size(); index++) {
       json.put(fields.get(index).getJsonName(), request.values().get(index));
     }
     return Optional.of(json);
@@ -109,6 +109,10 @@ public final class PrescriptionCodec implements ServiceCodec {
         json.put("fill_number", approved.fillNumber());
         json.put("fills_remaining", approved.fillsRemaining());
       }
+      case PrescriptionResult.Reversed reversed ->
+          json.put("fill_released", reversed.fillReleased());
+      case PrescriptionResult.RefillTooSoon denial ->
+          json.put("next_fill_at_ms", denial.nextFillAtMs());
       case PrescriptionResult.Found found -> json.putAll(formatPrescription(found));
     }
     return json;
@@ -164,7 +168,7 @@ public final class PrescriptionCodec implements ServiceCodec {
   @Override
   public boolean isApplied(Map<String, ?> request, Map<String, ?> result) {
     return switch (Status.valueOf(String.valueOf(result.get("status")))) {
-      case REGISTERED, APPROVED, REVERSED -> true;
+      case REGISTERED, APPROVED, REVERSED, REINSTATED -> true;
       case CANCELLED ->
           Operation.CANCEL
               .name()

@@ -1,7 +1,10 @@
 package io.cordon.prescriptions;
 
 import io.cordon.api.EncodedRequest;
+import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A request to the prescription service. Values are not checked here: an invalid one gets the
@@ -51,11 +54,24 @@ public sealed interface PrescriptionRequest {
     }
   }
 
-  /** Returns the fill of the caller's claim, or blocks the claim if it has not arrived yet. */
-  record Reverse(String prescriptionId, String claimId) implements PrescriptionRequest {
+  /**
+   * Returns the fill of a claim, or blocks the claim if it has not arrived yet.
+   *
+   * @param pharmacyId the claim's client, by default the caller. Only the registering client may
+   *     name another.
+   */
+  record Reverse(String prescriptionId, String claimId, OptionalLong pharmacyId)
+      implements PrescriptionRequest {
+    public Reverse(String prescriptionId, String claimId) {
+      this(prescriptionId, claimId, OptionalLong.empty());
+    }
+
     @Override
     public EncodedRequest encode() {
-      return RequestFormat.encodeRequest(Operation.REVERSE, List.of(prescriptionId, claimId));
+      return RequestFormat.encodeRequest(
+          Operation.REVERSE,
+          Arrays.<@Nullable Object>asList(
+              prescriptionId, claimId, pharmacyId.isPresent() ? pharmacyId.getAsLong() : null));
     }
   }
 
@@ -74,6 +90,14 @@ public sealed interface PrescriptionRequest {
     @Override
     public EncodedRequest encode() {
       return RequestFormat.encodeRequest(Operation.CANCEL, List.of(prescriptionId));
+    }
+  }
+
+  /** Undoes {@link Cancel}. Only the registering client may. */
+  record Reinstate(String prescriptionId) implements PrescriptionRequest {
+    @Override
+    public EncodedRequest encode() {
+      return RequestFormat.encodeRequest(Operation.REINSTATE, List.of(prescriptionId));
     }
   }
 

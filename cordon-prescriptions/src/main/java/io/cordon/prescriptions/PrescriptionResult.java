@@ -31,6 +31,26 @@ public sealed interface PrescriptionResult {
     }
   }
 
+  /**
+   * A reversal. Before revision 2 it is a {@link StatusOnly}.
+   *
+   * @param fillReleased whether the claim held a fill until this request
+   */
+  record Reversed(boolean fillReleased) implements PrescriptionResult {
+    @Override
+    public Status getStatus() {
+      return Status.REVERSED;
+    }
+  }
+
+  /** A denial until log time {@code nextFillAtMs}. Before revision 2 it is a {@link StatusOnly}. */
+  record RefillTooSoon(long nextFillAtMs) implements PrescriptionResult {
+    @Override
+    public Status getStatus() {
+      return Status.REFILL_TOO_SOON;
+    }
+  }
+
   /** A prescription as it was registered, and its current state. */
   record Found(
       PrescriptionRequest.Register terms, long expiresAtMs, int fillsRemaining, boolean cancelled)

@@ -11,6 +11,7 @@ import io.cordon.prescriptions.PrescriptionRequest.Get;
 import io.cordon.prescriptions.PrescriptionRequest.History;
 import io.cordon.prescriptions.PrescriptionRequest.Rebill;
 import io.cordon.prescriptions.PrescriptionRequest.Register;
+import io.cordon.prescriptions.PrescriptionRequest.Reinstate;
 import io.cordon.prescriptions.PrescriptionRequest.Reverse;
 import java.time.Duration;
 import java.util.Map;
@@ -29,7 +30,10 @@ public final class PrescriptionService implements Service {
    * Revision 0 has no history, no CLAIM_CONFLICT and no unknown fields, and fixes an entry's
    * retention when it writes it.
    */
-  public static final int REVISION = 1;
+  public static final int REVISION = 2;
+
+  /** Adds reinstate, the pharmacy of a reversal, fill_released and next_fill_at_ms. */
+  public static final int UNDO_REVISION = 2;
 
   /** How long a prescription and its claims are kept after the prescription expires. */
   public static final String RETENTION_SETTING = "record_retention_ms";
@@ -124,7 +128,10 @@ public final class PrescriptionService implements Service {
 
   private static boolean isPermitted(ServiceContext context, PrescriptionRequest request) {
     return switch (request) {
-      case Register _, Cancel _ -> context.hasRole(REGISTER_ROLE);
+      case Register _, Cancel _, Reinstate _ -> context.hasRole(REGISTER_ROLE);
+      case Reverse reversal
+          when reversal.pharmacyId().orElse(context.getCallerId()) != context.getCallerId() ->
+          context.hasRole(REGISTER_ROLE);
       case Authorize _, Reverse _, Rebill _ -> context.hasRole(DISPENSE_ROLE);
       case History _ ->
           context.hasRole(REGISTER_ROLE)

@@ -7,9 +7,13 @@ import io.cordon.prescriptions.PrescriptionRequest.Get;
 import io.cordon.prescriptions.PrescriptionRequest.History;
 import io.cordon.prescriptions.PrescriptionRequest.Rebill;
 import io.cordon.prescriptions.PrescriptionRequest.Register;
+import io.cordon.prescriptions.PrescriptionRequest.Reinstate;
 import io.cordon.prescriptions.PrescriptionRequest.Reverse;
 import io.cordon.prescriptions.PrescriptionResult.Approved;
+import io.cordon.prescriptions.PrescriptionResult.RefillTooSoon;
+import io.cordon.prescriptions.PrescriptionResult.Reversed;
 import io.cordon.prescriptions.PrescriptionResult.StatusOnly;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -24,7 +28,9 @@ final class PrescriptionTransaction {
   private final int revision;
   private final long expiryOffsetMs;
   private final ClaimHistory history;
-  private final Map<String, ClaimRecord> changedClaims = new TreeMap<>();
+  private final Map<ClaimKey, ClaimRecord> changedClaims =
+      new TreeMap<>(
+          Comparator.comparing(ClaimKey::claimId).thenComparingLong(ClaimKey::pharmacyId));
 
   /** {@code expiryOffsetMs} is added to the expiry time of every stored entry. */
   PrescriptionTransaction(ServiceContext context, int revision, long expiryOffsetMs) {
@@ -46,9 +52,10 @@ final class PrescriptionTransaction {
         switch (request) {
           case Register _ -> new StatusOnly(Status.ALREADY_EXISTS);
           case Authorize claim -> authorizeClaim(record, claim.claimId(), claim.quantity());
-          case Reverse reversal -> new StatusOnly(reverseClaim(record, reversal.claimId()));
+          case Reverse reversal -> executeReversal(record, reversal);
           case Rebill rebill -> rebillClaim(record, rebill);
-          case Cancel _ -> new StatusOnly(cancelPrescription(record));
+          case Cancel _ -> new StatusOnly(setCancelled(record, true));
+          case Reinstate _ -> new StatusOnly(setCancelled(record, false));
           case History query -> history.readPage(record, query.page());
           case Get _ -> record.describePrescription();
         };
@@ -65,23 +72,26 @@ final class PrescriptionTransaction {
     return Status.REGISTERED;
   }
 
-  private Status cancelPrescription(PrescriptionRecord record) {
+  private Status setCancelled(PrescriptionRecord record, boolean cancelled) {
     if (record.registrantId != context.getCallerId()) {
       return Status.FORBIDDEN;
     }
-    if (!record.cancelled) {
-      record.cancelled = true;
+    if (record.cancelled != cancelled) {
+      record.cancelled = cancelled;
       storeChanges(record);
     }
-    return Status.CANCELLED;
+    return cancelled ? Status.CANCELLED : Status.REINSTATED;
   }
 
   private PrescriptionResult authorizeClaim(
       PrescriptionRecord record, String claimId, int quantity) {
-    ClaimRecord claim = loadClaim(record, claimId);
+    ClaimKey key = new ClaimKey(context.getCallerId(), claimId);
+    ClaimRecord claim = loadClaim(record, key);
     if (claim == null) {
       Status denial = findDenial(record, quantity);
-      if (denial != null) {
+      if (denial == Status.REFILL_TOO_SOON && revision >= PrescriptionService.UNDO_REVISION) {
+        return new RefillTooSoon(record.nextFillAtMs);
+      } else if (denial != null) {
         return new StatusOnly(denial);
       }
       record.claimCount++;
@@ -89,8 +99,8 @@ final class PrescriptionTransaction {
       record.latestClaimSequence = record.claimCount;
       record.nextFillAtMs =
           addSaturating(context.getLogTimeMs(), record.terms.minRefillIntervalMs());
-      claim = createClaim(record, claimId, quantity, context.getLogTimeMs());
-      changedClaims.put(claimId, claim);
+      claim = createClaim(record, key, quantity, context.getLogTimeMs());
+      changedClaims.put(key, claim);
     } else if (claim.isReversed()) {
       return new StatusOnly(Status.CLAIM_REVERSED);
     } else if (revision > 0 && hasOtherQuantity(record, claim, quantity)) {
@@ -108,8 +118,7 @@ final class PrescriptionTransaction {
   }
 
   private ClaimRecord createClaim(
-      PrescriptionRecord record, String claimId, int quantity, long approvedAtMs) {
-    ClaimKey key = new ClaimKey(context.getCallerId(), claimId);
+      PrescriptionRecord record, ClaimKey key, int quantity, long approvedAtMs) {
     return new ClaimRecord(
         record.claimCount,
         record.usedFillCount,
@@ -136,14 +145,27 @@ final class PrescriptionTransaction {
     return null;
   }
 
-  private Status reverseClaim(PrescriptionRecord record, String claimId) {
-    ClaimRecord claim = loadClaim(record, claimId);
+  private PrescriptionResult executeReversal(PrescriptionRecord record, Reverse reversal) {
+    long callerId = context.getCallerId();
+    ClaimKey key = new ClaimKey(reversal.pharmacyId().orElse(callerId), reversal.claimId());
+    if (key.pharmacyId() != callerId && record.registrantId != callerId) {
+      return new StatusOnly(Status.FORBIDDEN);
+    }
+    int previousFillCount = record.usedFillCount;
+    Status status = reverseClaim(record, key);
+    return status == Status.REVERSED && revision >= PrescriptionService.UNDO_REVISION
+        ? new Reversed(record.usedFillCount < previousFillCount)
+        : new StatusOnly(status);
+  }
+
+  private Status reverseClaim(PrescriptionRecord record, ClaimKey key) {
+    ClaimRecord claim = loadClaim(record, key);
     if (claim == null) {
       if (record.claimCount >= PrescriptionService.MAX_CLAIMS_PER_PRESCRIPTION) {
         return Status.CLAIM_LIMIT_REACHED;
       }
       record.claimCount++;
-      claim = createClaim(record, claimId, 0, 0);
+      claim = createClaim(record, key, 0, 0);
     } else if (claim.isReversed()) {
       return Status.REVERSED;
     } else {
@@ -153,12 +175,12 @@ final class PrescriptionTransaction {
         record.nextFillAtMs = 0;
       }
     }
-    changedClaims.put(claimId, claim.withReversal(context.getLogTimeMs()));
+    changedClaims.put(key, claim.withReversal(context.getLogTimeMs()));
     return Status.REVERSED;
   }
 
   private PrescriptionResult rebillClaim(PrescriptionRecord record, Rebill rebill) {
-    Status reversal = reverseClaim(record, rebill.claimId());
+    Status reversal = reverseClaim(record, new ClaimKey(context.getCallerId(), rebill.claimId()));
     return reversal == Status.REVERSED
         ? authorizeClaim(record, rebill.newClaimId(), rebill.quantity())
         : new StatusOnly(reversal);
@@ -168,9 +190,9 @@ final class PrescriptionTransaction {
    * A claim of revision 0 can outlive its prescription, if the retention was lowered under that
    * revision.
    */
-  private @Nullable ClaimRecord loadClaim(PrescriptionRecord record, String claimId) {
+  private @Nullable ClaimRecord loadClaim(PrescriptionRecord record, ClaimKey key) {
     return context
-        .get(createClaimKey(record, claimId))
+        .get(key.createStorageKey(record.terms.prescriptionId()))
         .map(ClaimRecord::decodeClaim)
         .filter(
             claim ->
@@ -189,13 +211,11 @@ final class PrescriptionTransaction {
         record.encodeRecord(revision),
         entryExpiryMs);
     changedClaims.forEach(
-        (claimId, claim) ->
-            context.put(createClaimKey(record, claimId), claim.encodeClaim(), entryExpiryMs));
-  }
-
-  private byte[] createClaimKey(PrescriptionRecord record, String claimId) {
-    return new ClaimKey(context.getCallerId(), claimId)
-        .createStorageKey(record.terms.prescriptionId());
+        (key, claim) ->
+            context.put(
+                key.createStorageKey(record.terms.prescriptionId()),
+                claim.encodeClaim(),
+                entryExpiryMs));
   }
 
   /** Adds two non-negative values. */

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.cordon.api.EncodedRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +16,10 @@ import org.jspecify.annotations.Nullable;
  * bad request, and a payload never exceeds a few hundred bytes.
  */
 final class RequestFormat {
-  /** A valid request, with its values in the order of {@link Operation#getFields}. */
+  /**
+   * A valid request, with its values in the order of {@link Operation#getFields}, up to an absent
+   * optional one.
+   */
   record RequestFields(Operation operation, List<Object> values) {}
 
   private RequestFormat() {}
@@ -31,8 +35,8 @@ final class RequestFormat {
         return encodeInvalidRequest(fields.get(index), values.getFirst());
       } else if (value instanceof Long number) {
         writer.writeLong(number);
-      } else {
-        writer.writeString(String.valueOf(value));
+      } else if (value instanceof String id) {
+        writer.writeString(id);
       }
     }
     return new EncodedRequest(getRoutingKey(values.getFirst()), writer.toByteArray());
@@ -71,18 +75,21 @@ final class RequestFormat {
       BinaryReader reader = BinaryReader.openVersioned(payload);
       if (!reader.readBoolean()) {
         Field field = reader.readEnum(Field.values());
-        if (revision == 0 && field.compareTo(Field.QUANTITY) > 0) {
+        if (revision < field.getFirstRevision()) {
           throw new InvalidFieldException(Field.PAYLOAD);
         }
         throw new InvalidFieldException(ResultFormat.readInvalidField(field, reader));
       }
       current = Field.OP;
       Operation operation = reader.readEnum(Operation.values());
-      if (revision == 0 && operation == Operation.HISTORY) {
+      if (revision < operation.getFirstRevision()) {
         throw new InvalidFieldException(Field.OP);
       }
       List<Object> values = new ArrayList<>();
       for (Field field : operation.getFields()) {
+        if (revision < field.getFirstRevision() || (field.isOptional() && reader.isAtEnd())) {
+          break;
+        }
         current = field;
         Object value = field.isNumeric() ? Long.valueOf(reader.readLong()) : reader.readString();
         if (!field.acceptsValue(value)) {
@@ -113,7 +120,11 @@ final class RequestFormat {
       case AUTHORIZE ->
           new PrescriptionRequest.Authorize(
               id, (String) values.get(1), ((Long) values.get(2)).intValue());
-      case REVERSE -> new PrescriptionRequest.Reverse(id, (String) values.get(1));
+      case REVERSE ->
+          new PrescriptionRequest.Reverse(
+              id,
+              (String) values.get(1),
+              values.size() > 2 ? OptionalLong.of((Long) values.get(2)) : OptionalLong.empty());
       case REBILL ->
           new PrescriptionRequest.Rebill(
               id,
@@ -121,6 +132,7 @@ final class RequestFormat {
               (String) values.get(2),
               ((Long) values.get(3)).intValue());
       case CANCEL -> new PrescriptionRequest.Cancel(id);
+      case REINSTATE -> new PrescriptionRequest.Reinstate(id);
       case GET -> new PrescriptionRequest.Get(id);
       case HISTORY -> new PrescriptionRequest.History(id, ((Long) values.get(1)).intValue());
     };

@@ -5,6 +5,8 @@ import io.cordon.prescriptions.PrescriptionResult.Claim;
 import io.cordon.prescriptions.PrescriptionResult.Found;
 import io.cordon.prescriptions.PrescriptionResult.HistoryPage;
 import io.cordon.prescriptions.PrescriptionResult.InvalidArgument;
+import io.cordon.prescriptions.PrescriptionResult.RefillTooSoon;
+import io.cordon.prescriptions.PrescriptionResult.Reversed;
 import io.cordon.prescriptions.PrescriptionResult.StatusOnly;
 import io.cordon.prescriptions.PrescriptionResult.UnknownField;
 import java.util.ArrayList;
@@ -23,6 +25,8 @@ final class ResultFormat {
       case StatusOnly _ -> {}
       case Approved approved ->
           writer.writeLong(approved.fillNumber()).writeLong(approved.fillsRemaining());
+      case Reversed reversed -> writer.writeBoolean(reversed.fillReleased());
+      case RefillTooSoon denial -> writer.writeLong(denial.nextFillAtMs());
       case InvalidArgument invalid -> writer.writeEnum(invalid.field());
       case UnknownField unknown -> writer.writeEnum(Field.UNKNOWN).writeString(unknown.name());
       case HistoryPage page -> writeHistory(writer.writeString(HISTORY_MARKER), page);
@@ -45,6 +49,10 @@ final class ResultFormat {
         switch (status) {
           case APPROVED -> new Approved(reader.readInt(), reader.readInt());
           case INVALID_ARGUMENT -> readInvalidField(reader.readEnum(Field.values()), reader);
+          case REVERSED ->
+              reader.isAtEnd() ? new StatusOnly(status) : new Reversed(reader.readBoolean());
+          case REFILL_TOO_SOON ->
+              reader.isAtEnd() ? new StatusOnly(status) : new RefillTooSoon(reader.readLong());
           case FOUND -> readFound(reader);
           default -> new StatusOnly(status);
         };

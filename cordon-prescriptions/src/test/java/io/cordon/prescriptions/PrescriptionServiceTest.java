@@ -10,15 +10,19 @@ import io.cordon.prescriptions.PrescriptionRequest.Get;
 import io.cordon.prescriptions.PrescriptionRequest.History;
 import io.cordon.prescriptions.PrescriptionRequest.Rebill;
 import io.cordon.prescriptions.PrescriptionRequest.Register;
+import io.cordon.prescriptions.PrescriptionRequest.Reinstate;
 import io.cordon.prescriptions.PrescriptionRequest.Reverse;
 import io.cordon.prescriptions.PrescriptionResult.Approved;
 import io.cordon.prescriptions.PrescriptionResult.Claim;
 import io.cordon.prescriptions.PrescriptionResult.Found;
 import io.cordon.prescriptions.PrescriptionResult.HistoryPage;
 import io.cordon.prescriptions.PrescriptionResult.InvalidArgument;
+import io.cordon.prescriptions.PrescriptionResult.RefillTooSoon;
+import io.cordon.prescriptions.PrescriptionResult.Reversed;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.ServiceLoader;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -256,6 +260,55 @@ class PrescriptionServiceTest {
     context.callerId = 1;
     assertStatus(new Cancel(ID), Status.CANCELLED);
     assertStatus(createClaim("b"), Status.CANCELLED);
+  }
+
+  @Test
+  void onlyTheRegistrantReinstatesAndEarlierFillsStayUsed() {
+    assertStatus(new Reinstate(ID), Status.NOT_FOUND);
+    registerPrescription(2, 0, 1000);
+    assertStatus(createClaim("a"), Status.APPROVED);
+    assertStatus(new Cancel(ID), Status.CANCELLED);
+    context.callerId = 2;
+    assertStatus(new Reinstate(ID), Status.FORBIDDEN);
+    assertStatus(createClaim("b"), Status.CANCELLED);
+    context.callerId = 1;
+    assertStatus(new Reinstate(ID), Status.REINSTATED);
+    assertStatus(new Reinstate(ID), Status.REINSTATED);
+    assertThat(executeRequest(createClaim("b"))).isEqualTo(new Approved(2, 0));
+    context.roles = Set.of("dispense");
+    assertStatus(new Reinstate(ID), Status.FORBIDDEN);
+  }
+
+  @Test
+  void onlyTheRegistrantReversesTheClaimOfAnotherPharmacy() {
+    registerPrescription(1, 0, 1000);
+    Reverse reversal = new Reverse(ID, "a", OptionalLong.of(2));
+    context.callerId = 2;
+    assertStatus(createClaim("a"), Status.APPROVED);
+    context.callerId = 3;
+    assertStatus(reversal, Status.FORBIDDEN);
+    context.callerId = 1;
+    context.roles = Set.of("dispense");
+    assertStatus(reversal, Status.FORBIDDEN);
+    assertThat(executeRequest(new Reverse(ID, "a"))).isEqualTo(new Reversed(false));
+    context.roles = Set.of("register");
+    assertThat(executeRequest(reversal)).isEqualTo(new Reversed(true));
+    context.callerId = 2;
+    context.roles = Set.of("dispense");
+    assertThat(executeRequest(reversal)).isEqualTo(new Reversed(false));
+    assertStatus(createClaim("a"), Status.CLAIM_REVERSED);
+    assertStatus(createClaim("b"), Status.APPROVED);
+  }
+
+  @Test
+  void anEarlyRefillNamesTheFirstTimeAtWhichItIsApproved() {
+    registerPrescription(2, 100, 1000);
+    assertStatus(createClaim("a"), Status.APPROVED);
+    context.logTimeMs += 99;
+    assertThat(executeRequest(createClaim("b")))
+        .isEqualTo(new RefillTooSoon(context.logTimeMs + 1));
+    context.logTimeMs++;
+    assertStatus(createClaim("b"), Status.APPROVED);
   }
 
   @Test

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.security.MessageDigest;
 import java.util.HexFormat;
+import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -24,6 +26,28 @@ class RevisionTest {
   void revisionOneIsUnchanged() throws Exception {
     assertThat(computeExecutionDigest(1))
         .isEqualTo("2fd329019c363b423bc521339ec24426c5c68ec8bfb9f4475142f421e5fc38aa");
+  }
+
+  @Test
+  void revisionOneAnswersTheRequestsOfRevisionTwoAsItsReleasesDid() {
+    InMemoryContext context = new InMemoryContext();
+    Map.of(
+            new PrescriptionRequest.Reinstate("RX"),
+            Field.OP,
+            new PrescriptionRequest.Reverse("RX", "C", OptionalLong.of(3)),
+            Field.PAYLOAD,
+            new PrescriptionRequest.Reverse("RX", "C", OptionalLong.of(-1)),
+            Field.PAYLOAD)
+        .forEach(
+            (request, field) ->
+                assertThat(
+                        PrescriptionResult.decode(
+                            context
+                                .service
+                                .findRevision(1)
+                                .orElseThrow()
+                                .execute(context, request.encode().payload())))
+                    .isEqualTo(new PrescriptionResult.InvalidArgument(field)));
   }
 
   private static String computeExecutionDigest(int revision) throws Exception {

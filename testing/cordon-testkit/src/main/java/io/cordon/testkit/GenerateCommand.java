@@ -47,6 +47,13 @@ final class GenerateCommand implements Callable<Integer> {
       description = "Raise the rate from 0 during this part of --seconds. Default: 0.")
   double rampSeconds;
 
+  @Option(
+      names = "--undo-percent",
+      paramLabel = "N",
+      description =
+          "The share of requests in which a registering client cancels, reinstates or reverses. Default: 0.")
+  int undoPercent;
+
   @Mixin DirectoryOptions outputDirectory;
 
   @Mixin OutputOptions output;
@@ -59,6 +66,7 @@ final class GenerateCommand implements Callable<Integer> {
                 rate, seconds, Preload.readPreload(preloadDirectory).population(), seed)
             : new TraceGenerator(
                 new TraceGenerator.Settings(rate, seconds, pharmacyCount, prescriptionCount, seed));
+    generator.setUndoPercent(undoPercent);
     generator.setRampSeconds(rampSeconds);
     Path file = Files.createDirectories(outputDirectory.path).resolve("trace.jsonl");
     output.printWrittenFile(file, generator.writeTrace(file));

@@ -10,9 +10,9 @@ import java.util.Set;
 import java.util.function.ToIntFunction;
 
 /**
- * Guesses which unknown requests executed. A reversal answers the same either way, but the results
- * around it show whether it returned a fill, and so whether its claim held one. A wrong guess only
- * makes the search longer.
+ * Guesses which unknown requests executed. A rebill, or a reversal without fill_released, answers
+ * the same either way, but the results around it show whether it returned a fill, and so whether
+ * its claim held one. A wrong guess only makes the search longer.
  */
 final class ExecutionEstimate {
   static final int LIKELY = -1;
@@ -65,8 +65,13 @@ final class ExecutionEstimate {
     if ((result.hasStatus("REVERSED") || result.hasStatus("APPROVED"))
         && reversed != NO_CLAIM
         && reversedClaims.add(reversed)) {
-      recentReversals.add(reversed);
-      expectedCount -= approvedClaims.contains(reversed) ? 1 : 0;
+      if (result.fillReleased() instanceof Boolean heldFill) {
+        expectedCount -= heldFill ? 1 : 0;
+        observeReversal(reversed, heldFill);
+      } else {
+        recentReversals.add(reversed);
+        expectedCount -= approvedClaims.contains(reversed) ? 1 : 0;
+      }
     }
     int claim = step.approvedClaim();
     ModelResult.Prescription found = result.prescription();
@@ -101,20 +106,26 @@ final class ExecutionEstimate {
       if (approvedClaims.contains(claim)) {
         heldFill = surplus <= 0 || !hasUnknown(claim, Step::reversedClaim);
         surplus -= heldFill ? 0 : 1;
-        setBiases(claim, Step::reversedClaim, heldFill ? UNLIKELY : LIKELY);
       } else {
         heldFill = surplus < 0 && hasUnknown(claim, Step::approvedClaim);
         surplus += heldFill ? 1 : 0;
-        boolean approved =
-            heldFill || (preferredClaims.contains(claim) && hasUnknown(claim, Step::reversedClaim));
-        setBiases(claim, Step::approvedClaim, approved ? LIKELY : UNLIKELY);
-        if (approved) {
-          setBiases(claim, Step::reversedClaim, heldFill ? UNLIKELY : LIKELY);
-        }
       }
+      observeReversal(claim, heldFill);
     }
     recentReversals.clear();
     expectedCount = usedFillCount;
+  }
+
+  private void observeReversal(int claim, boolean heldFill) {
+    boolean approved = approvedClaims.contains(claim);
+    if (!approved) {
+      approved =
+          heldFill || (preferredClaims.contains(claim) && hasUnknown(claim, Step::reversedClaim));
+      setBiases(claim, Step::approvedClaim, approved ? LIKELY : UNLIKELY);
+    }
+    if (approved) {
+      setBiases(claim, Step::reversedClaim, heldFill ? UNLIKELY : LIKELY);
+    }
   }
 
   private boolean hasUnknown(int claim, ToIntFunction<Step> role) {

@@ -141,10 +141,18 @@ final class ExecutionSearch {
     return !history.contradictsLaterResult(claim, state.getClaim(claim), position);
   }
 
-  /** Without deletion every write is idempotent, so the state alone determines what can follow. */
+  /**
+   * A write has an effect only once, unless a deletion or a reinstatement undoes it. Only then does
+   * it matter which requests were applied.
+   */
   private long computeFingerprint(SearchNode node) {
     long stateHash = node.state().computeFingerprint(strategy.hashClaims(this, node));
     long hash = PersistentIntArray.mixHash(stateHash, node.position());
+    if (history.mayBeReinstated()) {
+      for (int index : history.unknownToggles) {
+        hash = PersistentIntArray.mixHash(hash, node.applied().getValue(index));
+      }
+    }
     return history.mayBeDeleted() ? hash ^ node.applied().getFingerprint() : hash;
   }
 

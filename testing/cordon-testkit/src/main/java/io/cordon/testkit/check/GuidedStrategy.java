@@ -28,7 +28,7 @@ final class GuidedStrategy implements ExecutionSearch.Strategy {
   private final List<Integer> approvals = new ArrayList<>();
   private final List<Integer> reversals = new ArrayList<>();
   private final List<Integer> likelyReversals = new ArrayList<>();
-  private final List<Integer> registersAndCancels = new ArrayList<>();
+  private final List<Integer> writesWithoutClaim = new ArrayList<>();
 
   /** Unknown approvals whose fill number a certified repeat of the claim reveals. */
   private final NavigableMap<Long, List<Integer>> approvalsByFillNumber = new TreeMap<>();
@@ -58,7 +58,7 @@ final class GuidedStrategy implements ExecutionSearch.Strategy {
           approvalsByFillNumber.computeIfAbsent(fillNumber, _ -> new ArrayList<>()).add(index);
         }
       } else {
-        (step.reversedClaim() == NO_CLAIM ? registersAndCancels : reversals).add(index);
+        (step.reversedClaim() == NO_CLAIM ? writesWithoutClaim : reversals).add(index);
       }
     }
     Comparator<Integer> byBias = Comparator.comparingInt(index -> biases[index]);
@@ -116,7 +116,26 @@ final class GuidedStrategy implements ExecutionSearch.Strategy {
     if (moves.isEmpty() && needsApprovalBeforeExpiry(node)) {
       findLikelyMove(search, node).or(() -> findApproval(search, node)).ifPresent(moves::add);
     }
+    if (moves.isEmpty() && lacksRevealedApproval(node)) {
+      findApproval(search, node).ifPresent(moves::add);
+      moves.addAll(applyEach(search, node, history.getUnknownIndexes(node.state().blockingClaim)));
+    }
     return moves;
+  }
+
+  /** Returns whether a later next_fill_at_ms dates an approval to just before the next result. */
+  private boolean lacksRevealedApproval(SearchNode node) {
+    ModelState state = node.state();
+    if (state.terms == null || approvals.isEmpty()) {
+      return false;
+    }
+    TimeRange nextFill =
+        history
+            .getTimeBefore(node.position())
+            .addDuration(state.terms.refillIntervalMs())
+            .limitFrom(Math.min(state.nextFill.maxMs(), Long.MAX_VALUE - 1) + 1);
+    return history.nextFillTimesMs.ceiling(nextFill.minMs()) instanceof Long timeMs
+        && timeMs < nextFill.maxMs();
   }
 
   /**
@@ -153,7 +172,7 @@ final class GuidedStrategy implements ExecutionSearch.Strategy {
       candidates.addAll(history.getUnknownIndexes(state.blockingClaim));
     }
     if (!isExplained || state.terms == null) {
-      candidates.addAll(registersAndCancels);
+      candidates.addAll(writesWithoutClaim);
     }
     List<SearchNode> moves = applyEach(search, node, candidates);
     if (state.terms != null) {
@@ -215,7 +234,7 @@ final class GuidedStrategy implements ExecutionSearch.Strategy {
     Predicate<Step> canBeReversed =
         step ->
             state.getClaim(step.approvedClaim()) != CLAIM_REVERSED
-                && hasUnknownReversal(step.approvedClaim());
+                && history.hasUnknownReversal(step.approvedClaim());
     return findFirst(search, node, reversals, reversesApproved)
         .or(() -> findFirst(search, node, approvals, reversesApproved.and(canBeReversed)));
   }
@@ -252,11 +271,6 @@ final class GuidedStrategy implements ExecutionSearch.Strategy {
 
   /** Orders claims: certainly reversed (soonest first), possibly reversed, never reversed. */
   private long getLifetime(int claim) {
-    return history.getClaim(claim).reversedFrom * 2L - (hasUnknownReversal(claim) ? 1 : 0);
-  }
-
-  private boolean hasUnknownReversal(int claim) {
-    return history.getUnknownIndexes(claim).stream()
-        .anyMatch(index -> history.unknown.get(index).reversedClaim() == claim);
+    return history.getClaim(claim).reversedFrom * 2L - (history.hasUnknownReversal(claim) ? 1 : 0);
   }
 }

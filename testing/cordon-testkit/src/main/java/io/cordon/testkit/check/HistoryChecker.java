@@ -2,6 +2,7 @@ package io.cordon.testkit.check;
 
 import static java.util.Objects.requireNonNull;
 
+import io.cordon.prescriptions.PrescriptionService;
 import io.cordon.protocol.proto.Genesis;
 import io.cordon.protocol.proto.Host;
 import io.cordon.protocol.proto.ManagementRecord;
@@ -135,6 +136,10 @@ public final class HistoryChecker {
     if (execution.object() != object) {
       return "was executed by object " + execution.object();
     }
+    if (genesis.getService().getRevision() >= PrescriptionService.UNDO_REVISION
+        && execution.result().lacksUndoFields()) {
+      return "returned " + execution.result() + " without fill_released or next_fill_at_ms";
+    }
     Set<Integer> domains = new HashSet<>();
     for (String signer : execution.signers()) {
       Integer domain = domainsByHost.get(signer);
@@ -232,8 +237,9 @@ public final class HistoryChecker {
             : List.of();
     boolean isPermitted =
         switch (request.type()) {
-          case REGISTER, CANCEL -> roles.contains(Role.ROLE_REGISTER);
-          case AUTHORIZE, REVERSE, REBILL -> roles.contains(Role.ROLE_DISPENSE);
+          case REGISTER, CANCEL, REINSTATE -> roles.contains(Role.ROLE_REGISTER);
+          case AUTHORIZE, REVERSE, REBILL ->
+              roles.contains(request.needsRegistrant() ? Role.ROLE_REGISTER : Role.ROLE_DISPENSE);
           case GET -> roles.contains(Role.ROLE_REGISTER) || roles.contains(Role.ROLE_DISPENSE);
           case HISTORY ->
               roles.contains(Role.ROLE_REGISTER)

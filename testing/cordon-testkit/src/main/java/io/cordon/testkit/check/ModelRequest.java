@@ -7,19 +7,20 @@ import io.cordon.api.ObjectRouter;
 import io.cordon.testkit.files.JsonLine;
 import io.cordon.testkit.files.TraceRequest;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A request as the model understands it. Fields that the operation lacks are empty or 0.
  *
  * @param prescriptionId empty if the id is invalid
+ * @param claimPharmacy the owner of the claim; only a reversal can name another than the caller
  * @param invalidField the first invalid field, or null
  */
 public record ModelRequest(
     Type type,
     int pharmacy,
     String prescriptionId,
+    int claimPharmacy,
     String claimId,
     String newClaimId,
     long quantity,
@@ -32,9 +33,10 @@ public record ModelRequest(
         "prescription_id patient_id drug_code quantity_per_fill fills min_refill_interval_ms"
             + " valid_for_ms"),
     AUTHORIZE("prescription_id claim_id quantity"),
-    REVERSE("prescription_id claim_id"),
+    REVERSE("prescription_id claim_id claim_pharmacy"),
     REBILL("prescription_id claim_id new_claim_id quantity"),
     CANCEL("prescription_id"),
+    REINSTATE("prescription_id"),
     GET("prescription_id"),
     HISTORY("prescription_id page"),
     INVALID("op");
@@ -84,13 +86,15 @@ public record ModelRequest(
     }
     String invalidField = findInvalidField(type, fields);
     if (invalidField != null) {
-      return new ModelRequest(Type.INVALID, pharmacy, id, "", "", 0, null, invalidField);
+      return new ModelRequest(
+          Type.INVALID, pharmacy, id, pharmacy, "", "", 0, null, getServiceName(invalidField));
     }
     boolean hasClaim = type == Type.AUTHORIZE || type == Type.REVERSE || type == Type.REBILL;
     return new ModelRequest(
         type,
         pharmacy,
         id,
+        fields.path(TraceRequest.CLAIM_PHARMACY_FIELD).asInt(pharmacy),
         hasClaim ? fields.path("claim_id").asText() : "",
         type == Type.REBILL ? fields.path("new_claim_id").asText() : "",
         fields.path("quantity").asLong(),
@@ -108,7 +112,7 @@ public record ModelRequest(
         fields
             .propertyStream()
             .filter(field -> !field.getValue().isNull() && !type.acceptsField(field.getKey()))
-            .map(Map.Entry::getKey)
+            .map(field -> getServiceName(field.getKey()))
             .min(String::compareTo)
             .orElse(null);
     if (unknownName != null) {
@@ -119,11 +123,16 @@ public record ModelRequest(
     return rebillsItself ? "new_claim_id" : null;
   }
 
+  private static String getServiceName(String traceName) {
+    return traceName.equals(TraceRequest.CLAIM_PHARMACY_FIELD) ? "pharmacy" : traceName;
+  }
+
   private static boolean isValid(JsonNode fields, String name) {
     JsonNode value = fields.path(name);
     return switch (name) {
       case "op" -> false;
-      case "page" -> !fields.hasNonNull(name) || isInRange(value, 0, Integer.MAX_VALUE);
+      case "page", TraceRequest.CLAIM_PHARMACY_FIELD ->
+          !fields.hasNonNull(name) || isInRange(value, 0, Integer.MAX_VALUE);
       case "quantity", "quantity_per_fill", "fills" -> isInRange(value, 1, Integer.MAX_VALUE);
       case "min_refill_interval_ms" -> isInRange(value, 0, Long.MAX_VALUE);
       case "valid_for_ms" -> isInRange(value, 1, Long.MAX_VALUE);
@@ -143,6 +152,10 @@ public record ModelRequest(
 
   public int getObjectIndex(int objectCount) {
     return ObjectRouter.getObjectIndex(prescriptionId.getBytes(UTF_8), objectCount);
+  }
+
+  boolean needsRegistrant() {
+    return type == Type.CANCEL || type == Type.REINSTATE || claimPharmacy != pharmacy;
   }
 
   public boolean isWrite() {

@@ -16,12 +16,23 @@ public record ModelResult(
     long fillNumber,
     long fillsRemaining,
     String field,
-    @Nullable Prescription prescription) {
+    @Nullable Prescription prescription,
+    @Nullable Boolean fillReleased,
+    long nextFillAtMs) {
   static final long ABSENT = -1;
 
   /** The fields of FOUND. */
   public record Prescription(
       String id, ModelRequest.Terms terms, long expiresAtMs, boolean cancelled) {}
+
+  public ModelResult(
+      String status,
+      long fillNumber,
+      long fillsRemaining,
+      String field,
+      @Nullable Prescription prescription) {
+    this(status, fillNumber, fillsRemaining, field, prescription, null, ABSENT);
+  }
 
   static ModelResult parseResult(JsonLine line) {
     JsonNode fields = line.getFields();
@@ -37,7 +48,15 @@ public record ModelResult(
                 ModelRequest.Terms.parseTerms(fields),
                 fields.path("expires_at_ms").asLong(ABSENT),
                 fields.path("cancelled").asBoolean())
-            : null);
+            : null,
+        fields.has("fill_released") ? fields.path("fill_released").asBoolean() : null,
+        fields.path("next_fill_at_ms").asLong(ABSENT));
+  }
+
+  /** Returns whether only a service revision before 2 gives this result. */
+  boolean lacksUndoFields() {
+    return (hasStatus("REVERSED") && fillReleased == null)
+        || (hasStatus("REFILL_TOO_SOON") && nextFillAtMs == ABSENT);
   }
 
   boolean hasStatus(String expected) {
@@ -49,6 +68,8 @@ public record ModelResult(
     return status
         + (fillNumber == ABSENT ? "" : " fill_number=" + fillNumber)
         + (fillsRemaining == ABSENT ? "" : " fills_remaining=" + fillsRemaining)
+        + (fillReleased == null ? "" : " fill_released=" + fillReleased)
+        + (nextFillAtMs == ABSENT ? "" : " next_fill_at_ms=" + nextFillAtMs)
         + (field.isEmpty() ? "" : " field=" + field)
         + (prescription == null ? "" : " " + prescription);
   }

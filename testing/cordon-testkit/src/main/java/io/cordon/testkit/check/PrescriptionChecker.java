@@ -102,7 +102,9 @@ final class PrescriptionChecker {
     TimeRange time = new TimeRange(step.getLogTimeMs(), step.getLogTimeMs());
     String expected =
         history.createModel().listTransitions(furthest.state(), step, time).stream()
-            .map(transition -> PrescriptionModel.predictResult(transition, step).toString())
+            .map(
+                transition ->
+                    PrescriptionModel.predictResult(furthest.state(), transition, step).toString())
             .collect(Collectors.joining(" or "));
     return "%s returned %s, but a sequential replay gives %s%s"
         .formatted(

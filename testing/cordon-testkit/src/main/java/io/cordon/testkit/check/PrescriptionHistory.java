@@ -7,7 +7,9 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
 
 /** The requests on one prescription, indexed for the search. */
 final class PrescriptionHistory {
@@ -25,6 +27,12 @@ final class PrescriptionHistory {
 
     long fillNumber;
 
+    /** The position of the reversal that released its fill. */
+    int releasedAt = -1;
+
+    /** The first position at which a reversal found no fill to release. */
+    int emptyAt = -1;
+
     /** The first position after which it is certainly reversed. */
     int reversedFrom = Integer.MAX_VALUE;
   }
@@ -36,11 +44,18 @@ final class PrescriptionHistory {
   final List<Step> certified = new ArrayList<>();
   final List<Step> unknown = new ArrayList<>();
 
+  /** The unknown cancellations and reinstatements, which undo each other. */
+  final List<Integer> unknownToggles = new ArrayList<>();
+
+  /** Each certified next_fill_at_ms, which reveals the time of an approval. */
+  final NavigableSet<Long> nextFillTimesMs = new TreeSet<>();
+
   private final Map<ClaimKey, Integer> claimNumbers = new HashMap<>();
   private final List<Claim> claims = new ArrayList<>();
   private final List<Long> latestExecutionsNs = new ArrayList<>();
   private final long earliestLogTimeMs;
   private final long retentionMs;
+  private boolean mayBeReinstated;
   private long earliestDeletionMs = Long.MAX_VALUE;
 
   PrescriptionHistory(ModelState initialState, long earliestLogTimeMs, long retentionMs) {
@@ -61,6 +76,15 @@ final class PrescriptionHistory {
     if (step.reversedClaim() != NO_CLAIM
         && (result.hasStatus("REVERSED") || result.hasStatus("APPROVED"))) {
       markReversed(step.reversedClaim(), step.position());
+      if (Boolean.TRUE.equals(result.fillReleased())) {
+        getClaim(step.reversedClaim()).releasedAt = step.position();
+      } else if (result.fillReleased() != null
+          && getClaim(step.reversedClaim()).reversedFrom == step.position()) {
+        getClaim(step.reversedClaim()).emptyAt = step.position();
+      }
+    }
+    if (result.nextFillAtMs() != ModelResult.ABSENT) {
+      nextFillTimesMs.add(result.nextFillAtMs());
     }
     if (step.approvedClaim() != NO_CLAIM) {
       Claim claim = getClaim(step.approvedClaim());
@@ -91,6 +115,10 @@ final class PrescriptionHistory {
         getClaim(claim).unknownIndexes.add(unknown.size());
       }
     }
+    ModelRequest.Type type = entry.request().type();
+    if (type == ModelRequest.Type.CANCEL || type == ModelRequest.Type.REINSTATE) {
+      unknownToggles.add(unknown.size());
+    }
     unknown.add(step);
   }
 
@@ -118,6 +146,10 @@ final class PrescriptionHistory {
     return earliestDeletionMs <= certified.getLast().getLogTimeMs();
   }
 
+  boolean mayBeReinstated() {
+    return mayBeReinstated;
+  }
+
   /** Returns whether a later result rules out giving {@code claim} this value at this position. */
   boolean contradictsLaterResult(int claim, int value, int position) {
     if (claim == NO_CLAIM || mayBeDeleted()) {
@@ -125,7 +157,14 @@ final class PrescriptionHistory {
     }
     Claim known = getClaim(claim);
     return position <= known.absentUntil
+        || (position <= known.releasedAt && value == ModelState.CLAIM_REVERSED)
+        || (position <= known.emptyAt && value > 0 && !hasUnknownReversal(claim))
         || (position <= known.approvedUntil && value != known.fillNumber);
+  }
+
+  boolean hasUnknownReversal(int claim) {
+    return getUnknownIndexes(claim).stream()
+        .anyMatch(index -> unknown.get(index).reversedClaim() == claim);
   }
 
   private void markReversed(int claim, int position) {
@@ -134,6 +173,7 @@ final class PrescriptionHistory {
 
   private Step createStep(HistoryEntry entry, int position) {
     ModelRequest request = entry.request();
+    mayBeReinstated |= request.type() == ModelRequest.Type.REINSTATE;
     ModelRequest.Terms terms = request.terms();
     if (terms != null) {
       long timeMs =
@@ -142,7 +182,7 @@ final class PrescriptionHistory {
           new TimeRange(timeMs, timeMs).addDuration(terms.validForMs()).addDuration(retentionMs);
       earliestDeletionMs = Math.min(earliestDeletionMs, deletion.minMs());
     }
-    int claim = numberClaim(request.pharmacy(), request.claimId());
+    int claim = numberClaim(request.claimPharmacy(), request.claimId());
     return request.type() == ModelRequest.Type.AUTHORIZE
         ? new Step(entry, position, NO_CLAIM, claim)
         : new Step(entry, position, claim, numberClaim(request.pharmacy(), request.newClaimId()));

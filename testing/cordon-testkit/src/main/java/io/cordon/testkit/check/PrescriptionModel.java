@@ -58,12 +58,15 @@ final class PrescriptionModel {
     List<ModelState> states = new ArrayList<>(1);
     for (Transition transition : listTransitions(state, step, time)) {
       ModelResult result = step.getResult();
-      if (result.equals(predictResult(transition, step))) {
+      if (result.equals(predictResult(state, transition, step))) {
         ModelState next = transition.state();
         ModelResult.Prescription found = result.prescription();
         if (found != null && found.expiresAtMs() != ModelResult.ABSENT) {
           next = next.copyState();
           next.expiry = new TimeRange(found.expiresAtMs(), found.expiresAtMs());
+        } else if (result.nextFillAtMs() != ModelResult.ABSENT) {
+          next = next.copyState();
+          next.nextFill = new TimeRange(result.nextFillAtMs(), result.nextFillAtMs());
         }
         states.add(next);
       }
@@ -72,12 +75,29 @@ final class PrescriptionModel {
   }
 
   /** Returns the result of {@code transition} that is closest to the certified one. */
-  static ModelResult predictResult(Transition transition, Step step) {
+  static ModelResult predictResult(ModelState previous, Transition transition, Step step) {
     ModelState state = transition.state();
     String status = transition.status();
     if (status.equals("APPROVED")) {
       long fillNumber = transition.fillNumber();
       return new ModelResult(status, fillNumber, state.getTerms().fills() - fillNumber, "", null);
+    } else if (status.equals("REVERSED") && step.getResult().fillReleased() != null) {
+      boolean fillReleased = state.usedFillCount < previous.usedFillCount;
+      return new ModelResult(
+          status,
+          ModelResult.ABSENT,
+          ModelResult.ABSENT,
+          "",
+          null,
+          fillReleased,
+          ModelResult.ABSENT);
+    } else if (status.equals("REFILL_TOO_SOON")
+        && step.getResult().nextFillAtMs() != ModelResult.ABSENT) {
+      long nextFillAtMs =
+          Math.clamp(
+              step.getResult().nextFillAtMs(), state.nextFill.minMs(), state.nextFill.maxMs());
+      return new ModelResult(
+          status, ModelResult.ABSENT, ModelResult.ABSENT, "", null, null, nextFillAtMs);
     } else if (!status.equals("FOUND") || step.getRequest().type() == ModelRequest.Type.HISTORY) {
       return new ModelResult(status, ModelResult.ABSENT, ModelResult.ABSENT, "", null);
     }
@@ -109,22 +129,25 @@ final class PrescriptionModel {
 
   private void applyToPresent(
       ModelState state, Step step, TimeRange time, List<Transition> output) {
+    if (step.getRequest().needsRegistrant() && step.getRequest().pharmacy() != state.registrant) {
+      output.add(new Transition("FORBIDDEN", state));
+      return;
+    }
     switch (step.getRequest().type()) {
       case REGISTER -> output.add(new Transition("ALREADY_EXISTS", state));
       case GET, HISTORY -> output.add(new Transition("FOUND", state));
-      case CANCEL -> output.add(applyCancel(state, step.getRequest().pharmacy()));
+      case CANCEL -> output.add(setCancelled(state, true));
+      case REINSTATE -> output.add(setCancelled(state, false));
       case AUTHORIZE, REVERSE, REBILL -> applyClaim(state, step, time, output);
       case INVALID -> throw new IllegalArgumentException("an invalid request has no transition");
     }
   }
 
-  private static Transition applyCancel(ModelState state, int pharmacy) {
-    if (pharmacy != state.registrant) {
-      return new Transition("FORBIDDEN", state);
-    }
+  private static Transition setCancelled(ModelState state, boolean cancelled) {
     ModelState next = state.copyState();
-    next.cancelled = true;
-    return new Transition("CANCELLED", 0, next, !state.cancelled);
+    next.cancelled = cancelled;
+    return new Transition(
+        cancelled ? "CANCELLED" : "REINSTATED", 0, next, state.cancelled != cancelled);
   }
 
   /** Applies the reversal, if any, and then the authorization, if any. */

@@ -3,7 +3,9 @@ package io.cordon.testkit.files;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -17,6 +19,19 @@ public record TraceRequest(double atMs, int pharmacy, String json) {
 
   /** The fields of a line that are not sent to the service. */
   public static final Set<String> SCHEDULE_FIELDS = Set.of("at_ms", "pharmacy");
+
+  /** Stands for the {@code pharmacy} of a reversal, because a line's own names the caller. */
+  public static final String CLAIM_PHARMACY_FIELD = "claim_pharmacy";
+
+  /** Returns the request that a line's {@code fields} send to the service. */
+  public static Map<String, Object> extractRequest(Map<String, Object> fields) {
+    Map<String, Object> request = new HashMap<>(fields);
+    request.keySet().removeAll(SCHEDULE_FIELDS);
+    if (request.remove(CLAIM_PHARMACY_FIELD) instanceof Object pharmacy) {
+      request.put("pharmacy", pharmacy);
+    }
+    return request;
+  }
 
   /** Reads a trace. The service's fields are not checked: invalid ones are legitimate load. */
   public static List<TraceRequest> readTrace(Path file) throws IOException {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cordon.prescriptions.PrescriptionRequest;
 import io.cordon.testkit.files.InputException;
 import io.cordon.testkit.files.Json;
+import io.cordon.testkit.files.TraceRequest;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -45,6 +46,7 @@ public final class TraceGenerator {
 
   private Population population;
   private double rampSeconds;
+  private int undoPercent;
 
   public TraceGenerator(Settings settings) {
     this.settings = settings;
@@ -69,6 +71,14 @@ public final class TraceGenerator {
       throw new InputException("--ramp-seconds must be from 0 to --seconds, got " + seconds);
     }
     rampSeconds = seconds;
+  }
+
+  /** Gives this share of the requests to registering clients that cancel, reinstate and reverse. */
+  public void setUndoPercent(int percent) {
+    if (percent < 0 || percent > 100) {
+      throw new InputException("--undo-percent must be from 0 to 100, got " + percent);
+    }
+    undoPercent = percent;
   }
 
   /** Returns the number of lines written. */
@@ -148,6 +158,9 @@ public final class TraceGenerator {
     }
 
     private ObjectNode drawRequest(double atMs) {
+      if (undoPercent > 0 && !recentClaims.isEmpty() && random.nextInt(100) < undoPercent) {
+        return createUndo(atMs);
+      }
       int percentile = random.nextInt(100);
       if (percentile < 10) {
         return createRegister(atMs, nextPrescription++);
@@ -171,6 +184,20 @@ public final class TraceGenerator {
           population.getRegistration(prescription).request().quantityPerFill()
               * (random.nextInt(50) == 0 ? 2 : 1);
       return createAuthorize(atMs, createClaim(prescription, pharmacy, quantity));
+    }
+
+    /** Reinstatements outnumber cancellations, so that most claims can still be approved. */
+    private ObjectNode createUndo(double atMs) {
+      Claim claim = recentClaims.get(random.nextInt(recentClaims.size()));
+      int registrant = population.getRegistration(claim.prescription()).pharmacy();
+      int kind = random.nextInt(10);
+      if (kind < 5) {
+        return createRequest(
+            atMs, registrant, kind == 0 ? "cancel" : "reinstate", claim.prescription());
+      }
+      return createRequest(atMs, registrant, "reverse", claim.prescription())
+          .put("claim_id", "C-" + claim.number())
+          .put(TraceRequest.CLAIM_PHARMACY_FIELD, claim.pharmacy());
     }
 
     /** Of 17 follow-ups to a recent claim, 10 reverse it, 4 rebill it and 3 repeat it. */

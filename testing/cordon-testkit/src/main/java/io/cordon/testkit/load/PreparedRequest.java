@@ -5,7 +5,6 @@ import io.cordon.api.ServiceCodec;
 import io.cordon.prescriptions.PrescriptionService;
 import io.cordon.testkit.files.Json;
 import io.cordon.testkit.files.TraceRequest;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -18,8 +17,8 @@ record PreparedRequest(TraceRequest line, int object, byte[] payload) {
     return lines.parallelStream()
         .map(
             line -> {
-              Map<String, Object> fields = new HashMap<>(Json.parseObject(line.json()));
-              fields.keySet().removeAll(TraceRequest.SCHEDULE_FIELDS);
+              Map<String, Object> fields =
+                  TraceRequest.extractRequest(Json.parseObject(line.json()));
               EncodedRequest encoded = CODEC.encodeRequest(fields);
               return new PreparedRequest(
                   line, encoded.getObjectIndex(objectCount), encoded.payload());

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cordon.prescriptions.PrescriptionService;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.testkit.TestGenesis;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -207,6 +209,59 @@ class HistoryCheckerTest {
     CheckResult result = history.checkHistory(directory, 0, 100_000);
     assertThat(result.violations()).isEmpty();
     assertThat(result.undecided()).singleElement().asString().contains("line 203", "budget");
+  }
+
+  @Test
+  void rejectsAWrongOrMissingFillReleased() throws IOException {
+    history.genesis.getServiceBuilder().setRevision(PrescriptionService.UNDO_REVISION);
+    history.addCertified(formatRegister(2, 0));
+    history.addCertified(formatClaim("a") + ",'pharmacy':1");
+    ObjectNode result =
+        history
+            .addCertified("'op':'reverse','claim_id':'a','claim_pharmacy':1")
+            .withObject("result");
+    assertPasses();
+    result.put("fill_released", false);
+    assertViolation("gives REVERSED fill_released=true");
+    result.remove("fill_released");
+    assertViolation("without fill_released");
+  }
+
+  @Test
+  void rejectsAWrongTimeOfTheNextFill() throws IOException {
+    history.addCertified(formatRegister(2, 500));
+    history.addCertified(formatClaim("a"));
+    ObjectNode result = history.addCertified(formatClaim("b")).withObject("result");
+    assertPasses();
+    result.put("next_fill_at_ms", result.path("next_fill_at_ms").asLong() + 1);
+    assertViolation("gives REFILL_TOO_SOON next_fill_at_ms=");
+  }
+
+  @Test
+  void rejectsAnUndoByAnotherClientThanTheRegistrant() throws IOException {
+    history.addCertified(formatRegister(2, 0));
+    ObjectNode reinstatement = history.addCertified("'op':'reinstate','pharmacy':1");
+    ObjectNode reversal =
+        history.addCertified("'op':'reverse','claim_id':'a','pharmacy':1,'claim_pharmacy':0");
+    assertPasses();
+    reversal.withObject("result").put("status", "REVERSED").put("fill_released", false);
+    assertViolation("returned REVERSED", "gives FORBIDDEN");
+    reinstatement.withObject("result").put("status", "REINSTATED");
+    assertViolation("returned REINSTATED", "gives FORBIDDEN");
+  }
+
+  @Test
+  void anUnknownReinstatementUndoesOnlyOneCancellation() throws IOException {
+    history.addCertified(formatRegister(2, 0));
+    ObjectNode unknown = history.addFailed("'op':'reinstate'", "unknown");
+    for (String claimId : List.of("a", "b")) {
+      history.addCertified("'op':'cancel'");
+      history.executeRequest(RecordedHistory.parseRequest("'op':'reinstate'"));
+      history.addCertified(formatClaim(claimId));
+    }
+    assertViolation("gives CANCELLED");
+    history.lines.add(unknown);
+    assertPasses();
   }
 
   private void addUnknownClaims(int count) {

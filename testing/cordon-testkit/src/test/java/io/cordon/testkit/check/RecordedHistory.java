@@ -32,6 +32,7 @@ final class RecordedHistory {
   final Genesis.Builder genesis = TestGenesis.createGenesis(1);
   final List<ManagementRecord> managementRecords = new ArrayList<>();
   long nowMs;
+  int revision = PrescriptionService.REVISION;
 
   private final Map<String, Stored> store = new HashMap<>();
   private long height;
@@ -80,10 +81,12 @@ final class RecordedHistory {
   /** Executes a request without recording it. */
   Map<String, Object> executeRequest(Map<String, Object> request) {
     Context context = new Context((Integer) request.get("pharmacy"));
-    Map<String, Object> fields = new HashMap<>(request);
-    fields.keySet().removeAll(TraceRequest.SCHEDULE_FIELDS);
+    Map<String, Object> fields = TraceRequest.extractRequest(request);
     return CODEC.decodeResult(
-        new PrescriptionService().execute(context, CODEC.encodeRequest(fields).payload()));
+        new PrescriptionService()
+            .findRevision(revision)
+            .orElseThrow()
+            .execute(context, CODEC.encodeRequest(fields).payload()));
   }
 
   CheckResult checkHistory(Path directory, long clockErrorNs, long searchBudget)

@@ -3,6 +3,7 @@ package io.cordon.testkit.check;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.fixtures.ExpectedFailure;
+import io.cordon.prescriptions.PrescriptionService;
 import io.cordon.testkit.TestGenesis;
 import io.cordon.testkit.files.Json;
 import io.cordon.testkit.files.TraceRequest;
@@ -27,6 +28,7 @@ class UnknownOutcomeTest {
       long executeMs, long invokeMs, Map<String, Object> request, boolean certified) {}
 
   @TempDir Path directory;
+  private int revision = PrescriptionService.REVISION;
 
   /**
    * Few ids and short durations, so that expiry, deletion and id reuse all meet unknown outcomes.
@@ -76,7 +78,9 @@ class UnknownOutcomeTest {
   @ParameterizedTest
   @ValueSource(ints = {2, 6, 14, 59})
   void provesAnOutageThatIncludesTheExpiry(int seed) throws IOException {
-    assertOutageProven(1_000_000, 0, 7_000, 50, seed);
+    for (revision = 1; revision <= PrescriptionService.REVISION; revision++) {
+      assertOutageProven(1_000_000, 0, 7_000, 50, seed);
+    }
   }
 
   @Test
@@ -84,6 +88,7 @@ class UnknownOutcomeTest {
       reason = "The search can exceed its budget if a prescription expires during an outage",
       messagePattern = "the search ran out of budget")
   void provesAnOutageWithAnExpiryWithinTheSearchBudget() throws IOException {
+    revision = 1;
     assertOutageProven(1_000_000, 0, 7_000, 50, /* seed= */ 69);
   }
 
@@ -139,8 +144,31 @@ class UnknownOutcomeTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {5, 40})
+  void provesHistoriesWithUndoRequests(int undoPercent) throws IOException {
+    for (int seed = 0; seed < Integer.getInteger("seeds", 3); seed++) {
+      Path file = directory.resolve("trace.jsonl");
+      TraceGenerator generator =
+          new TraceGenerator(
+              new TraceGenerator.Settings(200, 30, TestGenesis.CLIENT_COUNT, 1_000, seed));
+      generator.setUndoPercent(undoPercent);
+      generator.writeTrace(file);
+      SplittableRandom random = new SplittableRandom(seed);
+      List<Delayed> requests = new ArrayList<>();
+      for (TraceRequest line : TraceRequest.readTrace(file)) {
+        long invokeMs = line.isPreload() ? 0 : 100 + (long) line.atMs();
+        boolean certified = invokeMs % 10_000 < 8_000 || random.nextBoolean();
+        long executeMs = certified || random.nextBoolean() ? invokeMs + random.nextInt(100) : -1;
+        requests.add(new Delayed(executeMs, invokeMs, Json.parseObject(line.json()), certified));
+      }
+      assertProven(new RecordedHistory(), requests, seed);
+    }
+  }
+
   private void assertProven(RecordedHistory history, List<Delayed> requests, int seed)
       throws IOException {
+    history.revision = revision;
     requests.sort(Comparator.comparingLong(Delayed::executeMs));
     for (Delayed delayed : requests) {
       ModelRequest.Type type =
