@@ -64,8 +64,7 @@ final class PlanCommand implements Callable<Integer> {
             ? List.of(coalitionSize)
             : IntStream.rangeClosed(1, Math.max(1, roster.getMaxFaulty())).boxed().toList();
     ObjectNode report =
-        new PlanReport(roster, Placement.createPlacement(genesis).getInitialViews())
-            .buildReport(sizes, exhaustive);
+        new PlanReport(roster, Placement.createPlacement(genesis)).buildReport(sizes, exhaustive);
     output.printReport(report, PlanReport.formatReport(report));
     return CordonCommand.EXIT_SUCCESS;
   }

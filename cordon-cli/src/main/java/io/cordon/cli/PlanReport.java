@@ -3,6 +3,7 @@ package io.cordon.cli;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cordon.cluster.state.Placement;
 import io.cordon.gateway.Json;
 import io.cordon.protocol.Quorums;
 import io.cordon.protocol.Roster;
@@ -20,9 +21,13 @@ final class PlanReport {
   private final Roster roster;
   private final List<View> views;
 
-  PlanReport(Roster roster, List<View> views) {
+  /** By object, the members and learners. */
+  private final List<List<Member>> holders;
+
+  PlanReport(Roster roster, Placement placement) {
     this.roster = roster;
-    this.views = views;
+    views = placement.getInitialViews();
+    holders = views.stream().map(view -> placement.listInitialHolders(view.getObject())).toList();
   }
 
   ObjectNode buildReport(List<Integer> coalitionSizes, boolean exhaustive) {
@@ -40,20 +45,32 @@ final class PlanReport {
                 roster.getMembership().getHostsList().stream().mapToLong(Host::getCapacity).sum())
             .put("min_spare_domains", roster.getDomainCount() - sizes.getMax())
             .put("min_domains_to_capture", Quorums.getGroupQuorum(sizes.getMin()));
+    addCopies(report);
     addDomains(report.putArray("domains"));
     ArrayNode groups = report.putArray("groups");
     for (View view : views) {
-      ArrayNode hosts =
-          groups
-              .addObject()
-              .put("object", view.getObject())
-              .put("quorum", Views.getQuorum(view))
-              .putArray("hosts");
-      view.getMembersList()
-          .forEach(member -> hosts.add(roster.getHost(member.getHost()).getName()));
+      ObjectNode group =
+          groups.addObject().put("object", view.getObject()).put("quorum", Views.getQuorum(view));
+      List<String> hostNames =
+          holders.get(view.getObject()).stream()
+              .map(holder -> roster.getHost(holder.getHost()).getName())
+              .toList();
+      group.set("hosts", Json.convertToTree(hostNames.subList(0, view.getMembersCount())));
+      group.set(
+          "learner_hosts",
+          Json.convertToTree(hostNames.subList(view.getMembersCount(), hostNames.size())));
     }
     Exposure capture = createExposure(Views::getQuorum);
     Exposure block = createExposure(view -> view.getReplicaCount() - Views.getQuorum(view) + 1);
+    Exposure destruction =
+        new Exposure(
+            roster.getDomainCount(),
+            holders.stream()
+                .map(
+                    copies ->
+                        new Exposure.Target(
+                            copies.stream().map(Member::getDomain).toList(), copies.size()))
+                .toList());
     ArrayNode exposures = report.putArray("exposure");
     for (int size : coalitionSizes) {
       ObjectNode entry =
@@ -63,8 +80,19 @@ final class PlanReport {
               .put("within_fault_bound", size <= roster.getMaxFaulty());
       entry.set("captured", describeExposure(capture.analyzeCoalitions(size, exhaustive)));
       entry.set("blocked", describeExposure(block.analyzeCoalitions(size, exhaustive)));
+      entry.set("destroyed", describeExposure(destruction.analyzeCoalitions(size, exhaustive)));
     }
     return report;
+  }
+
+  private void addCopies(ObjectNode report) {
+    IntSummaryStatistics counts = holders.stream().mapToInt(List::size).summaryStatistics();
+    report
+        .put("copy_count", counts.getSum())
+        .put("min_domains_to_destroy", counts.getMin())
+        .put(
+            "readable_object_percent",
+            Math.round(100 * counts.getAverage() / roster.getDomainCount()));
   }
 
   private Exposure createExposure(Function<View, Integer> getThreshold) {
@@ -93,7 +121,7 @@ final class PlanReport {
 
   private void addDomains(ArrayNode domains) {
     int[] loads = new int[roster.getHostCount()];
-    views.forEach(view -> view.getMembersList().forEach(member -> loads[member.getHost()]++));
+    holders.forEach(copies -> copies.forEach(holder -> loads[holder.getHost()]++));
     for (int domain : roster.getActiveDomains()) {
       List<Integer> hosts = roster.getActiveHosts(domain);
       long load = hosts.stream().mapToLong(host -> loads[host]).sum();
@@ -129,6 +157,12 @@ final class PlanReport {
                 report.path("domain_quorum"),
                 report.path("max_faulty_domains"),
                 report.path("min_spare_domains")));
+    lines.add(
+        "With learners there are %s copies, at least %s of each object. A domain can read %s%% of the objects on average."
+            .formatted(
+                report.path("copy_count"),
+                report.path("min_domains_to_destroy"),
+                report.path("readable_object_percent")));
     TextTable domains =
         new TextTable(
             "DOMAIN",
@@ -140,10 +174,16 @@ final class PlanReport {
             "TOLERATES A HOST LOSS");
     report.path("domains").forEach(domain -> domains.addRow(domain.valueStream().toArray()));
     lines.addAll(domains.formatLines());
+    addExposureLines(report, lines);
+    return lines;
+  }
+
+  private static void addExposureLines(ObjectNode report, List<String> lines) {
     lines.addAll(
         List.of(
             "",
-            "Captured: a coalition holds an object's quorum, and can stop it, or destroy it if it holds every copy."));
+            "Captured: a coalition holds an object's quorum, and can stop it until its members are replaced.",
+            "Destroyed: it holds every copy of an object, and can delete it."));
     lines.add(
         "Blocked: it can withhold a quorum, which slows the object until its replicas are replaced.");
     lines.add(
@@ -152,7 +192,14 @@ final class PlanReport {
             + " to capture an object.");
     TextTable exposure =
         new TextTable(
-            "DOMAINS", "CAPTURED MEAN", "P(ANY)", "TARGETED", "BLOCKED MEAN", "P(ANY)", "TARGETED");
+            "DOMAINS",
+            "CAPTURED MEAN",
+            "P(ANY)",
+            "TARGETED",
+            "BLOCKED MEAN",
+            "P(ANY)",
+            "TARGETED",
+            "DESTROYED");
     for (JsonNode entry : report.path("exposure")) {
       List<String> cells =
           new ArrayList<>(
@@ -169,6 +216,7 @@ final class PlanReport {
                 + "%.3g%%".formatted(100 * part.path("probability_of_any").asDouble()));
         cells.add((exact ? "" : ">=") + part.path("targeted_objects"));
       }
+      cells.add(entry.path("destroyed").path("targeted_objects").asText());
       exposure.addRow(cells.toArray());
     }
     lines.addAll(exposure.formatLines());
@@ -180,6 +228,5 @@ final class PlanReport {
       lines.add("~ is sampled and >= is a lower bound; --exhaustive makes both exact.");
     }
     lines.add("--json lists every object's hosts and the worst coalitions.");
-    return lines;
   }
 }

@@ -9,6 +9,7 @@ import io.cordon.client.Refusals;
 import io.cordon.client.VerifiedState;
 import io.cordon.gateway.Json;
 import io.cordon.protocol.ClusterIdentity;
+import io.cordon.protocol.Copies;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
@@ -18,6 +19,7 @@ import io.cordon.protocol.proto.Domain;
 import io.cordon.protocol.proto.Host;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.ObjectLearners;
 import io.cordon.protocol.proto.PurgatoryEntry;
 import io.cordon.protocol.proto.ReplicaStatus;
 import io.cordon.protocol.proto.Standing;
@@ -98,6 +100,10 @@ final class StatusReport {
     report.put("serving", problems.isEmpty()).set("problems", Json.convertToTree(problems));
     addDomains(report.putArray("domains"));
     addHosts(report.putArray("hosts"));
+    report.put(
+        "copies_complete",
+        state != null
+            && groups.valueStream().allMatch(group -> group.path("copies_complete").asBoolean()));
     report.set("groups", groups);
     addPurgatory(report.putArray("purgatory"));
     addExclusions(report.putArray("exclusions"));
@@ -243,12 +249,32 @@ final class StatusReport {
             .put("state_bytes", replica.getStateBytes());
       }
     }
+    addLearners(group, view);
     if (!Views.hasQuorum(view)) {
       problems.add(
           "object %d refuses requests: it has %d members, and its quorum is %d"
               .formatted(object, view.getMembersCount(), Views.getQuorum(view)));
     }
     return group;
+  }
+
+  private void addLearners(ObjectNode group, View view) {
+    ObjectLearners learners = Views.getLearners(standing, view.getObject());
+    int copyCount = view.getMembersCount() + learners.getCompleteHostsCount();
+    ArrayNode entries =
+        group
+            .put("complete_copy_count", copyCount)
+            .put(
+                "copies_complete",
+                copyCount
+                    >= Copies.getCopyCount(cluster.getParameters(), roster, view.getReplicaCount()))
+            .putArray("learners");
+    learners
+        .getCompleteHostsList()
+        .forEach(host -> entries.addObject().put("host", getHostName(host)).put("complete", true));
+    learners
+        .getIncompleteHostsList()
+        .forEach(host -> entries.addObject().put("host", getHostName(host)).put("complete", false));
   }
 
   /** A view keeps members that cannot serve until they are convicted, or if it has no others. */

@@ -22,6 +22,7 @@ import io.cordon.cluster.placement.ViewChanges;
 import io.cordon.cluster.proto.ProgressRecord;
 import io.cordon.cluster.proto.StateRecord;
 import io.cordon.cluster.state.AcceptedRecord;
+import io.cordon.cluster.state.Candidates;
 import io.cordon.cluster.state.ClusterState;
 import io.cordon.cluster.state.CommitChanges;
 import io.cordon.cluster.state.DomainBlock;
@@ -34,6 +35,7 @@ import io.cordon.cluster.suspicion.Epochs;
 import io.cordon.cluster.suspicion.Exclusions;
 import io.cordon.cluster.suspicion.Restarts;
 import io.cordon.cluster.suspicion.Suspicion;
+import io.cordon.cluster.upgrade.CapacityUpgrade;
 import io.cordon.cluster.upgrade.VersionActivation;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.Endorsements;
@@ -63,7 +65,6 @@ import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.proto.SignedOperatorChange;
 import io.cordon.protocol.proto.Standing;
 import io.cordon.protocol.proto.StateSummary;
-import io.cordon.protocol.proto.ViewChange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -97,6 +98,7 @@ public final class ClusterStateMachine {
   private final Joins joins;
   private final HostSelector hostSelector;
   private final PlacementReconciler reconciler;
+  private final Epochs epochs;
   private final Exclusions exclusions;
   private final OperatorChanges operatorChanges;
   private final TimeConfirmation timeConfirmation;
@@ -126,14 +128,15 @@ public final class ClusterStateMachine {
     purgatory = new Purgatory(state, viewChanges);
     suspicion = new Suspicion(state, purgatory);
     ordering = new Ordering(state, suspicion);
-    checkpoints = new Checkpoints(state, viewChanges);
+    hostSelector = new HostSelector(state);
+    checkpoints = new Checkpoints(state, viewChanges, hostSelector::countRequiredHolders);
 
     lostBatches = new LostBatches(state, viewChanges, ordering, checkpoints);
     complaints = new Complaints(state);
     joins = new Joins(state);
-    hostSelector = new HostSelector(state);
+
     reconciler = new PlacementReconciler(state, viewChanges, purgatory, hostSelector, joins);
-    Epochs epochs = new Epochs(state, viewChanges, suspicion);
+    epochs = new Epochs(state, viewChanges, suspicion);
     exclusions = new Exclusions(state, epochs);
     operatorChanges = new OperatorChanges(state, epochs, viewChanges, lostBatches);
     timeConfirmation = new TimeConfirmation(state);
@@ -147,16 +150,9 @@ public final class ClusterStateMachine {
     return new ClusterStateMachine(cluster, Messages.parseTrusted(StateRecord.parser(), state));
   }
 
-  /** Returns the start of the management history: the initial view of each object. */
+  /** Returns the start of the management history. */
   public List<ManagementRecord> getInitialRecords() {
-    return placement.getInitialViews().stream()
-        .map(
-            view ->
-                ManagementRecord.newBuilder()
-                    .setSequence(view.getObject())
-                    .setViewChange(ViewChange.newBuilder().setView(view))
-                    .build())
-        .toList();
+    return placement.listInitialRecords();
   }
 
   /** Checks that a change has the next sequence number and enough signatures to be recorded. */
@@ -254,8 +250,9 @@ public final class ClusterStateMachine {
         || group.candidates.stream()
             .anyMatch(
                 candidate ->
-                    candidate.getJoin().getReplicaId() == replicaId
-                        && candidate.getJoin().getCheckpointHeight() == height);
+                    candidate.getMember().getReplicaId() == replicaId
+                        && Candidates.isComplete(candidate)
+                        && candidate.getReportedHeight() == height);
   }
 
   /**
@@ -279,7 +276,7 @@ public final class ClusterStateMachine {
   }
 
   int getQuota(PayloadSection section) {
-    return state.cluster.getPayloadLimits().getQuota(section, state.roster);
+    return state.getPayloadLimits().getQuota(section, state.roster);
   }
 
   /** Returns the number of table entries of the object that has the most. */
@@ -337,7 +334,7 @@ public final class ClusterStateMachine {
     ByteString encodedState = state.toRecord().toByteString();
     List<ObjectViews> views = state.groups.stream().map(group -> group.getViews()).toList();
     List<OrderHead> heads = state.groups.stream().map(group -> group.chain.getHead()).toList();
-    Standing standing = state.buildStanding();
+    Standing standing = state.buildCertifiedStanding();
     ClientNames clientNames =
         EnrolledClients.listNames(
             state.cluster.getGenesis(), state.configs.getCurrent().getClientOverridesList());
@@ -441,6 +438,7 @@ public final class ClusterStateMachine {
     }
     suspicion.convictSuspects();
     viewChanges.removeResignedReplicas();
+    CapacityUpgrade.applyIfPending(state, epochs);
     operatorChanges.applyPendingChange();
     if (state.changes.update.hasMembership()) {
       complaints.updateLevels();

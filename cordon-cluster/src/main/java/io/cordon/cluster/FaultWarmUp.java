@@ -6,7 +6,9 @@ import io.cordon.cluster.state.Timeouts;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Messages;
+import io.cordon.protocol.PayloadSection;
 import io.cordon.protocol.Roster;
+import io.cordon.protocol.Views;
 import io.cordon.protocol.crypto.Ed25519;
 import io.cordon.protocol.proto.Checkpoint;
 import io.cordon.protocol.proto.ClusterUpdate;
@@ -92,9 +94,15 @@ public final class FaultWarmUp {
   private void addJoins(Group group, List<Payload.Builder> payloads) {
     int object = group.getView().getObject();
     Checkpoint checkpoint = group.getCheckpointsList().getLast();
+    int quota = cluster.getPayloadLimits().getQuota(PayloadSection.JOINS, clusterState.getRoster());
     for (Member candidate : group.getCandidatesList()) {
-      payloads
-          .get(candidate.getDomain())
+      Payload.Builder payload = payloads.get(candidate.getDomain());
+      if (payload.getJoinsCount() == quota
+          || (Views.findCompleteLearner(group, candidate.getReplicaId()) != null
+              && group.getSpareReplicaIdsList().contains(candidate.getReplicaId()))) {
+        continue;
+      }
+      payload
           .addJoinsBuilder()
           .setReplicaId(candidate.getReplicaId())
           .setCopyId(candidate.getReplicaId())

@@ -26,7 +26,7 @@ public final class SnapshotReader {
 
   /** Returns the object's newest checkpoint that no member can still dispute. */
   public Checkpoint getSettledCheckpoint(int object) {
-    return new CheckpointSet(record.getGroups(object)).getSettled();
+    return new CheckpointSet(record.getGroups(object)).getFinal();
   }
 
   public View getView(int object) {
@@ -39,6 +39,7 @@ public final class SnapshotReader {
     List<Member> replicas = new ArrayList<>(getView(object).getMembersList());
     group.getCandidatesList().forEach(candidate -> replicas.add(candidate.getMember()));
     group.getFormerMembersList().forEach(former -> replicas.add(former.getMember()));
+    group.getFormerLearnersList().forEach(former -> replicas.add(former.getMember()));
     return replicas.stream().map(Member::getHost).distinct().toList();
   }
 

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 
 /** A group of four in 19 domains, so a checkpoint needs four endorsers besides all members. */
 class CheckpointEndorsementTest {
-  private final LogDriver driver = LogDriver.startGroup(19, 1, 4);
+  private final LogDriver driver = LogDriver.startGroupWithLearners(19, 1, 4, 0);
   private final List<Integer> otherDomains =
       IntStream.range(0, 19)
           .boxed()
@@ -21,8 +21,8 @@ class CheckpointEndorsementTest {
 
   @BeforeEach
   void reportCheckpointWithThreeEndorsements() {
-    driver.submitsEndorsements = false;
     driver.orderBatch(0);
+    driver.submitsEndorsements = false;
     height = driver.entries.getLast().getHeight();
     driver.addEndorsement(otherDomains.get(0), 0, height, CORRECT_ROOT);
     driver.addEndorsement(otherDomains.get(1), 0, height, CORRECT_ROOT);

@@ -25,8 +25,7 @@ class DisplacementTest {
   private static final int MAJORITY = 12;
 
   private LogDriver driver =
-      LogDriver.startGroup(
-          22, 1, 7, Limits.DEFAULT_PARAMETERS.toBuilder().setSpareCount(0).build());
+      LogDriver.startGroup(22, 1, 7, Limits.DEFAULT_PARAMETERS.toBuilder().setCopyCount(1).build());
   private final Member member = driver.getMembers(0).getFirst();
 
   @ParameterizedTest
@@ -145,7 +144,7 @@ class DisplacementTest {
       throws InvalidMessageException {
     driver =
         LogDriver.startGroup(
-            13, 10, 7, Limits.DEFAULT_PARAMETERS.toBuilder().setSpareCount(0).build());
+            13, 10, 7, Limits.DEFAULT_PARAMETERS.toBuilder().setCopyCount(1).build());
     driver.stallingDomains.addAll(driver.getRanking(0).subList(7, 9));
     driver.transferMs = 1_000;
     driver.addComplaints(driver.getMembers(0).getFirst(), 13);

@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Disputes over three heights, which nobody proves. */
 class DisputesTest {
-  private final LogDriver driver = LogDriver.startGroup(22, 1, 7);
+  private final LogDriver driver = LogDriver.startGroupWithLearners(22, 1, 7, 0);
   private final List<Member> members = driver.getMembers(0);
 
   @ParameterizedTest

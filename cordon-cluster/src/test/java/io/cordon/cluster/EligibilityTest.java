@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Neither speed nor the number of a domain's hosts changes which domains a group ends up in. */
 class EligibilityTest {
-  private LogDriver driver = LogDriver.startGroup(13, 10, 7);
+  private LogDriver driver = LogDriver.startGroupWithIncompleteLearner(13, 10, 7);
   private final int domain = driver.getMemberDomains(0).getFirst();
 
   @Test
@@ -163,7 +163,7 @@ class EligibilityTest {
 
   @Test
   void anIneligibleDomainIsTheLastResortAndYieldsToAnEligibleOne() throws InvalidMessageException {
-    driver = LogDriver.startGroup(8, 1, 7);
+    driver = LogDriver.startGroupWithIncompleteLearner(8, 1, 7);
     List<Integer> ranking = driver.getRanking(0);
     driver.stallingDomains.add(ranking.get(7));
     for (int i = 0; i < 2; i++) {

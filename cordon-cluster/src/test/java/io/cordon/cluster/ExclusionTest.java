@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ExclusionTest {
-  private final LogDriver driver = LogDriver.startGroup(22, 1, 7);
+  private final LogDriver driver = LogDriver.startGroupWithLearners(22, 1, 7, 0);
   private final List<Member> members = driver.getMembers(0);
   private final List<Integer> outsiders =
       IntStream.range(0, 22)
@@ -150,7 +150,7 @@ class ExclusionTest {
     driver.lyingDomains.clear();
     assertThat(driver.clusterState.getGroup(0).getDisputedHeightsList()).containsExactly(2L);
     assertThat(driver.machine.isCurrentRecord(liar.getReplicaId(), 2)).isTrue();
-    assertThat(driver.records).hasSize(LogDriver.INITIAL_RECORD_COUNT);
+    assertThat(driver.records).hasSize(driver.machine.getInitialRecords().size());
 
     driver.runFor(300);
     assertThat(driver.clusterState.getGroup(0).getDisputedHeightsList()).isEmpty();

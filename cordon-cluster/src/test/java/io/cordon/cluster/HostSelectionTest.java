@@ -89,7 +89,7 @@ class HostSelectionTest {
   @CsvSource({"true, 0, 1", "true, 60000, 0", "false, 0, 0"})
   void aHostWithoutMemoryIsSkippedUntilItsOwnDomainsReportExpires(
       boolean ownDomain, long waitMs, int skippedCount) throws InvalidMessageException {
-    driver = LogDriver.startGroup(13, 1, REPLICA_COUNT);
+    driver = LogDriver.startGroupWithLearners(13, 1, REPLICA_COUNT, 1);
     List<Integer> ranking = driver.getRanking(0);
     int host = ranking.get(REPLICA_COUNT + 1);
     driver
@@ -108,7 +108,7 @@ class HostSelectionTest {
 
   @Test
   void aHostWithoutMemoryIsTheLastResort() throws InvalidMessageException {
-    driver = LogDriver.startGroup(9, 1, REPLICA_COUNT);
+    driver = LogDriver.startGroupWithLearners(9, 1, REPLICA_COUNT, 1);
     int host = driver.getRanking(0).getLast();
     driver.getPayload(host).addMemoryReportsBuilder().setHost(host).setCopyLimit(0);
     driver.silentDomains.addAll(driver.getRanking(0).subList(0, 2));
@@ -132,7 +132,11 @@ class HostSelectionTest {
   }
 
   private void startCluster(TestCluster.Builder builder) {
-    driver = new LogDriver(builder.setObjects(OBJECT_COUNT, REPLICA_COUNT));
+    driver =
+        new LogDriver(
+            builder
+                .setObjects(OBJECT_COUNT, REPLICA_COUNT)
+                .setParameters(LogDriver.createCopyParameters(REPLICA_COUNT + 1)));
     driver.checksRestore = false;
     driver.runFor(6_000);
   }
@@ -142,7 +146,7 @@ class HostSelectionTest {
     int recordCount = driver.records.size();
     IntStream.range(0, domainCount).forEach(driver.silentDomains::add);
     driver.transferMs = transferMs;
-    driver.runUntil(() -> !areGroupsFull(), 10_000);
+    driver.runUntil(() -> !driver.getPurgatoryHosts().isEmpty(), 10_000);
     return recordCount;
   }
 

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 /** Members that choose the content and the time of their answers so as to escape every sanction. */
 class HostileAnswersTest {
-  private final LogDriver driver = LogDriver.startGroup(22, 1, 7);
+  private final LogDriver driver = LogDriver.startGroupWithLearners(22, 1, 7, 0);
   private final List<Member> members = driver.getMembers(0);
   private final Member correct = members.getFirst();
   private final Member hostile = members.getLast();

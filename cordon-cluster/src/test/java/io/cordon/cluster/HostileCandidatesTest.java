@@ -15,7 +15,7 @@ class HostileCandidatesTest {
   @ValueSource(ints = {0, 4, 9, 13})
   void ineligibleCorrectDomainsDoNotLetStallingOnesOutlastTheFourthAttempt(int ineligibleCount)
       throws InvalidMessageException {
-    LogDriver driver = LogDriver.startGroup(40, 4, 7);
+    LogDriver driver = LogDriver.startGroupWithLearners(40, 4, 7, 0);
     List<Integer> ranking = driver.getRanking(0);
     driver.stallingDomains.addAll(ranking.subList(7, 20));
     driver.transferMs = 3_000;
@@ -32,7 +32,7 @@ class HostileCandidatesTest {
   /** Five of 16 domains are hostile, and three of them are among the first seven that remain. */
   @Test
   void claimsOfReadinessGainHostileDomainsNoMemberBeyondTheirRank() throws InvalidMessageException {
-    LogDriver driver = LogDriver.startGroup(16, 1, 7);
+    LogDriver driver = LogDriver.startGroupWithLearners(16, 1, 7, 0);
     List<Integer> ranking = driver.getRanking(0);
     List<Integer> hostileDomains = Stream.of(0, 1, 2, 9, 10).map(ranking::get).toList();
     driver.joinFilter = candidate -> hostileDomains.contains(candidate.getDomain());

@@ -16,7 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class HostileMembersTest {
-  private final LogDriver driver = LogDriver.startGroup(16, 1, 7);
+  private final LogDriver driver = LogDriver.startGroupWithLearners(16, 1, 7, 0);
   private final List<Member> members = driver.getMembers(0);
 
   @ParameterizedTest

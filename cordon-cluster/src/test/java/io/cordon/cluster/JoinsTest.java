@@ -13,8 +13,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class JoinsTest {
   private final LogDriver driver =
-      LogDriver.startGroup(
-          13, 1, 7, Limits.DEFAULT_PARAMETERS.toBuilder().setSpareCount(0).build());
+      LogDriver.startGroup(13, 1, 7, Limits.DEFAULT_PARAMETERS.toBuilder().setCopyCount(1).build());
 
   @Test
   void onlyAJoinOfTheBoundCopyWithTheCheckpointsOrderHashAndRootAdmits() {

@@ -58,9 +58,6 @@ public final class LogDriver {
   static final ByteString CORRECT_ROOT = createDigest(-1);
   static final ByteString WRONG_ROOT = createDigest(-2);
 
-  /** The records of a cluster of one object after its start: the first view, and the spare. */
-  static final int INITIAL_RECORD_COUNT = 2;
-
   /** A host reports this often that a candidate's transfer advances. */
   private static final long PROGRESS_INTERVAL_MS = 2_000;
 
@@ -87,7 +84,7 @@ public final class LogDriver {
   final Map<Integer, Long> bootIds = new HashMap<>();
   final List<DomainBlock> extraBlocks = new ArrayList<>();
 
-  /** Returns false for a candidate that sends no join. */
+  /** Returns false for a learner that sends no join and no report. */
   Predicate<Member> joinFilter = _ -> true;
 
   /** Returns true for a candidate that sends no join, but reports progress. */
@@ -129,6 +126,33 @@ public final class LogDriver {
     return startGroup(domainCount, hostsPerDomain, replicaCount, Limits.DEFAULT_PARAMETERS);
   }
 
+  /** As {@link #startGroup}, with {@code learnerCount} learners in place of the default number. */
+  static LogDriver startGroupWithLearners(
+      int domainCount, int hostsPerDomain, int replicaCount, int learnerCount) {
+    return startGroup(
+        domainCount,
+        hostsPerDomain,
+        replicaCount,
+        createCopyParameters(replicaCount + learnerCount));
+  }
+
+  /** As {@link #startGroup}, with one learner that has not sent its first join. */
+  static LogDriver startGroupWithIncompleteLearner(
+      int domainCount, int hostsPerDomain, int replicaCount) {
+    LogDriver driver =
+        createGroup(
+            domainCount, hostsPerDomain, replicaCount, createCopyParameters(replicaCount + 1));
+    driver.joinFilter = _ -> false;
+    driver.orderBatch(0);
+    driver.runFor(5_000);
+    driver.joinFilter = _ -> true;
+    return driver;
+  }
+
+  static Parameters createCopyParameters(int copyCount) {
+    return Limits.DEFAULT_PARAMETERS.toBuilder().setCopyCount(copyCount).build();
+  }
+
   /** Returns parameters under which commits that are {@code intervalMs} apart are no slow log. */
   static Parameters createPacedParameters(int intervalMs) {
     return Limits.DEFAULT_PARAMETERS.toBuilder().setIdleRoundIntervalMs(intervalMs).build();
@@ -136,15 +160,19 @@ public final class LogDriver {
 
   static LogDriver startGroup(
       int domainCount, int hostsPerDomain, int replicaCount, Parameters parameters) {
-    LogDriver driver =
-        new LogDriver(
-            TestCluster.newBuilder()
-                .setParameters(parameters)
-                .setDomains(domainCount, hostsPerDomain)
-                .setObjects(1, replicaCount));
+    LogDriver driver = createGroup(domainCount, hostsPerDomain, replicaCount, parameters);
     driver.orderBatch(0);
     driver.runFor(5_000);
     return driver;
+  }
+
+  private static LogDriver createGroup(
+      int domainCount, int hostsPerDomain, int replicaCount, Parameters parameters) {
+    return new LogDriver(
+        TestCluster.newBuilder()
+            .setParameters(parameters)
+            .setDomains(domainCount, hostsPerDomain)
+            .setObjects(1, replicaCount));
   }
 
   public static ByteString createDigest(long number) {
@@ -203,11 +231,12 @@ public final class LogDriver {
       getPayload(voter.getDomain()).addVotes(createVote(batch, voter));
     }
     View view = clusterState.getGroup(batch.getObject()).getView();
+    boolean hasLearners = ProtocolFeature.LEARNERS.isEnabled(clusterState.getStanding());
     if (submitsEndorsements
         && Endorsements.isRequired(clusterState, view)
-        && voters.size() < view.getReplicaCount()) {
-      StorageVotes.addVotes(
-          this, batch, clusterState.getRoster().getMaxFaulty() + 1 - Views.getQuorum(view));
+        && (hasLearners || voters.size() < view.getReplicaCount())) {
+      int domainCount = clusterState.getRoster().getMaxFaulty() + (hasLearners ? 2 : 1);
+      StorageVotes.addVotes(this, batch, domainCount - Views.getQuorum(view));
     }
   }
 
@@ -327,7 +356,7 @@ public final class LogDriver {
         .forEach(group -> group.getEntriesList().forEach(this::recordEntry));
     if (checksRestore) {
       checkRestoredCopy(blocks);
-      checkPlacement();
+      PlacementInvariants.checkPlacement(this, hostsThatKeepMembers);
     }
   }
 
@@ -347,31 +376,10 @@ public final class LogDriver {
     }
   }
 
-  private void checkPlacement() {
-    int[] loads = new int[clusterState.getRoster().getHostCount()];
-    List<Integer> purgatoryHosts = getPurgatoryHosts();
-    for (int object = 0; object < cluster.getIdentity().getObjectCount(); object++) {
-      assertThat(new HashSet<>(getMemberDomains(object))).hasSize(getMembers(object).size());
-      getMembers(object).forEach(member -> loads[member.getHost()]++);
-      assertThat(clusterState.getGroup(object).getCandidatesList())
-          .noneMatch(candidate -> purgatoryHosts.contains(candidate.getHost()));
-      clusterState
-          .getGroup(object)
-          .getCandidatesList()
-          .forEach(member -> loads[member.getHost()]++);
-    }
-    for (int host = 0; host < loads.length; host++) {
-      boolean eligible =
-          clusterState.getRoster().isActiveHost(host)
-              && (!purgatoryHosts.contains(host) || hostsThatKeepMembers.get(host));
-      assertThat(loads[host])
-          .isLessThanOrEqualTo(eligible ? clusterState.getRoster().getHost(host).getCapacity() : 0);
-    }
-  }
-
   private void reportCheckpoints(Group group) {
-    for (Member member : group.getView().getMembersList()) {
-      if (!stallingDomains.contains(member.getDomain())) {
+    for (Member member : Views.listHolders(group)) {
+      if (!stallingDomains.contains(member.getDomain())
+          && (group.getView().getMembersList().contains(member) || joinFilter.test(member))) {
         ByteString root = lyingDomains.contains(member.getDomain()) ? WRONG_ROOT : CORRECT_ROOT;
         Payload.Builder payload = getPayload(member.getDomain());
         for (long height :
@@ -456,10 +464,13 @@ public final class LogDriver {
   }
 
   private void requestJoins(int object) {
-    for (Member candidate : clusterState.getGroup(object).getCandidatesList()) {
+    Group group = clusterState.getGroup(object);
+    for (Member candidate : group.getCandidatesList()) {
       long placedMs = placedTimes.computeIfAbsent(candidate.getReplicaId(), _ -> logTimeMs);
       Payload.Builder payload = getPayload(candidate.getDomain());
       if (stallingDomains.contains(candidate.getDomain())
+          || (Views.findCompleteLearner(group, candidate.getReplicaId()) != null
+              && group.getSpareReplicaIdsList().contains(candidate.getReplicaId()))
           || payload.getJoinsCount() >= machine.getQuota(PayloadSection.JOINS)) {
         continue;
       }

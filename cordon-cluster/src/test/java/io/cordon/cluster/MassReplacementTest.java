@@ -3,7 +3,6 @@ package io.cordon.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.cluster.state.ReplicaIds;
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.PayloadSection;
@@ -52,7 +51,30 @@ class MassReplacementTest {
   @ParameterizedTest
   @EnumSource
   void withThirteenHostileDomainsEveryGroupHasACorrectQuorumFromFifteenSecondsOn(Attack selected) {
-    startCluster(TestCluster.newBuilder().setCapacity(16));
+    assertThat(measureQuorumRecoveryMs(configureOneLearner(), selected))
+        .isBetween(COMPLAINT_DELAY_MS, 15_000L);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void withDefaultLearnersACorrectQuorumNeedsNoTransfer(Attack selected) {
+    transferMs = 100_000;
+    assertThat(measureQuorumRecoveryMs(configureDefaultLearners(), selected))
+        .isBetween(COMPLAINT_DELAY_MS - 100, 15_000L);
+  }
+
+  private static TestCluster.Builder configureOneLearner() {
+    return TestCluster.newBuilder()
+        .setCapacity(16)
+        .setParameters(LogDriver.createCopyParameters(8));
+  }
+
+  private static TestCluster.Builder configureDefaultLearners() {
+    return TestCluster.newBuilder().setCapacity(45);
+  }
+
+  private long measureQuorumRecoveryMs(TestCluster.Builder builder, Attack selected) {
+    startCluster(builder);
     attack = selected;
     hostileCount = 13;
     if (attack == Attack.SILENT) {
@@ -61,14 +83,11 @@ class MassReplacementTest {
 
     // The longer run includes the return of the hostile hosts from purgatory.
     long durationMs = attack == Attack.JOIN ? 60_000 : 25_000;
-    long recoveryMs =
-        measureLastFailureMs(
-            () ->
-                IntStream.range(0, OBJECT_COUNT)
-                    .allMatch(object -> countCorrectMembers(object) >= QUORUM),
-            durationMs);
-
-    assertThat(recoveryMs).isBetween(COMPLAINT_DELAY_MS, 15_000L);
+    return measureLastFailureMs(
+        () ->
+            IntStream.range(0, OBJECT_COUNT)
+                .allMatch(object -> countCorrectMembers(object) >= QUORUM),
+        durationMs);
   }
 
   @Test
@@ -76,7 +95,7 @@ class MassReplacementTest {
     startCluster(
         TestCluster.newBuilder()
             .setCapacity(50)
-            .setParameters(Limits.DEFAULT_PARAMETERS.toBuilder().setSpareCount(0).build())
+            .setParameters(Limits.DEFAULT_PARAMETERS.toBuilder().setCopyCount(1).build())
             .customizeGenesis(
                 genesis ->
                     genesis.getObjectsBuilderList().forEach(spec -> spec.addPinnedDomains(0))));
@@ -98,7 +117,7 @@ class MassReplacementTest {
       Attack selected) {
     transferMs = 6_000;
 
-    long recoveryMs = measureRecoveryFromResignationsMs(selected);
+    long recoveryMs = measureRecoveryFromResignationsMs(configureOneLearner(), selected);
 
     assertThat(recoveryMs).isBetween(transferMs, 30_000L);
     assertThat(driver.records)
@@ -112,24 +131,22 @@ class MassReplacementTest {
   void noHostReceivesMoreThanItsShareOfTheStatesOfThirteenResigningDomains(Attack selected) {
     transferMs = 9_500;
 
-    assertThat(measureRecoveryFromResignationsMs(selected)).isBetween(transferMs, 30_000L);
+    assertThat(measureRecoveryFromResignationsMs(configureOneLearner(), selected))
+        .isBetween(transferMs, 30_000L);
   }
 
   /** On 400 machines under a flood, a transfer took about 10.5 s on average, and up to 25 s. */
   @Test
-  @ExpectedFailure(
-      reason = "With transfers that a flood has slowed, a mass replacement takes over 30 s",
-      messagePattern = "time until every group is full.*less than or equal to.*30000")
   void transfersDuringAFloodReplaceThirteenResigningDomainsWithinThirtySeconds() {
     transferMs = 15_000;
 
-    assertThat(measureRecoveryFromResignationsMs(Attack.STALL))
+    assertThat(measureRecoveryFromResignationsMs(configureDefaultLearners(), Attack.STALL))
         .as("time until every group is full")
         .isLessThanOrEqualTo(30_000);
   }
 
-  private long measureRecoveryFromResignationsMs(Attack selected) {
-    startCluster(TestCluster.newBuilder().setCapacity(16));
+  private long measureRecoveryFromResignationsMs(TestCluster.Builder builder, Attack selected) {
+    startCluster(builder);
     attack = selected;
     hostileCount = 13;
     driver.records.clear();

@@ -45,11 +45,11 @@ class OperatorChangesTest {
   void tooFewDistinctSignaturesOrAReplayChangeNothing() {
     submitChange(signChange(List.of(0), revokeClient));
     submitChange(signChange(List.of(1, 1), revokeClient));
-    assertThat(driver.records).hasSize(LogDriver.INITIAL_RECORD_COUNT);
+    assertThat(driver.records).hasSize(driver.machine.getInitialRecords().size());
     SignedOperatorChange change = signChange(List.of(0, 2), revokeClient);
     submitChange(change);
     submitChange(change);
-    assertThat(driver.records).hasSize(LogDriver.INITIAL_RECORD_COUNT + 1);
+    assertThat(driver.records).hasSize(driver.machine.getInitialRecords().size() + 1);
     assertThat(driver.clusterState.getClients().findActiveClient(1)).isNull();
     driver.orderBatch(0);
     assertThat(driver.entries.getLast().getConfigDigest())
@@ -319,6 +319,7 @@ class OperatorChangesTest {
 
   @Test
   void aRestoreNeedsALostQuorumAndEndsEveryReplicaId() {
+    driver = LogDriver.startGroupWithLearners(10, 1, 4, 0);
     List<Member> members = driver.getMembers(0);
     long height = driver.clusterState.getHead(0).getHeight();
     RestoreObject.Builder restore =

@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class OrderingTest {
-  private final LogDriver driver = LogDriver.startGroup(10, 1, 7);
+  private final LogDriver driver = LogDriver.startGroupWithLearners(10, 1, 7, 0);
   private final List<Member> members = driver.getMembers(0);
   private final Batch batch = driver.createBatch(0, members.getFirst());
 
@@ -114,8 +114,10 @@ class OrderingTest {
 
   @ParameterizedTest
   @ValueSource(ints = {Ordering.MAX_WAIT_COMMITS, Ordering.MAX_WAIT_COMMITS + 1})
-  void anOddExpiryWaitsForTheRemainingVotesForABoundedTime(int delayCommitCount) {
-    LogDriver log = LogDriver.startGroup(19, 1, 7);
+  void inProtocolVersion3AnOddExpiryWaitsForTheRemainingVotesForABoundedTime(int delayCommitCount) {
+    LogDriver log =
+        new LogDriver(
+            TestCluster.newBuilder().setProtocolVersion(3).setDomains(19, 1).setObjects(1, 7));
     log.runFor(11_000);
     List<Member> voters = log.getMembers(0);
     Batch waiting =
@@ -196,7 +198,7 @@ class OrderingTest {
                 .getGroupsList())
         .allSatisfy(
             group ->
-                assertThat(new VoteTallies(group.getTallies(), List.of()).getTallyCount())
+                assertThat(new VoteTallies(group).getTallyCount())
                     .isEqualTo(VoteTallies.MAX_HELD_TALLIES));
   }
 

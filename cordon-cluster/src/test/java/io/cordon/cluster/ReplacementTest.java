@@ -21,7 +21,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ReplacementTest {
   @Test
   void theInitialPlacementIsBalancedAndAvoidsValidatorHosts() throws InvalidMessageException {
-    TestCluster cluster = TestCluster.newBuilder().setDomains(40, 10).setObjects(300, 7).build();
+    TestCluster cluster =
+        TestCluster.newBuilder()
+            .setDomains(40, 10)
+            .setObjects(300, 7)
+            .setParameters(LogDriver.createCopyParameters(8))
+            .build();
     List<Member> members =
         Placement.createPlacement(cluster.getGenesis()).getInitialViews().stream()
             .flatMap(view -> view.getMembersList().stream())
@@ -56,7 +61,7 @@ class ReplacementTest {
   @Test
   void thirteenStallingDomainsAtTheTopOfTheRankingCostLessThanThirtySeconds()
       throws InvalidMessageException {
-    LogDriver driver = LogDriver.startGroup(40, 1, 7);
+    LogDriver driver = LogDriver.startGroupWithLearners(40, 1, 7, 0);
     List<Integer> ranking = driver.getRanking(0);
     driver.stallingDomains.addAll(ranking.subList(7, 20));
     driver.silentDomains.add(ranking.getFirst());
@@ -70,7 +75,11 @@ class ReplacementTest {
   void thirteenDomainsThatResignAndStallCannotExhaustTheCapacityOfTheOthers() {
     LogDriver driver =
         new LogDriver(
-            TestCluster.newBuilder().setDomains(40, 10).setObjects(300, 7).setCapacity(9));
+            TestCluster.newBuilder()
+                .setDomains(40, 10)
+                .setObjects(300, 7)
+                .setParameters(LogDriver.createCopyParameters(8))
+                .setCapacity(9));
     driver.checksRestore = false;
     driver.runFor(3_000);
     driver.transferMs = 10_000;
@@ -92,7 +101,7 @@ class ReplacementTest {
                 .setDomains(40, hostsPerDomain)
                 .setObjects(300, 7)
                 .setCapacity(170 / hostsPerDomain)
-                .setParameters(Limits.DEFAULT_PARAMETERS.toBuilder().setSpareCount(0).build()));
+                .setParameters(Limits.DEFAULT_PARAMETERS.toBuilder().setCopyCount(1).build()));
     driver.checksRestore = false;
     driver.runFor(3_000);
     driver.transferMs = transferMs;
@@ -123,7 +132,7 @@ class ReplacementTest {
 
   @Test
   void aStarvedBetterRankedCandidateDisplacesTheOneThatOvertookIt() throws InvalidMessageException {
-    LogDriver driver = LogDriver.startGroup(13, 1, 7);
+    LogDriver driver = LogDriver.startGroupWithLearners(13, 1, 7, 0);
     List<Integer> ranking = driver.getRanking(0);
     driver.stallingDomains.add(ranking.get(7));
     driver.silentDomains.add(ranking.getFirst());
@@ -137,7 +146,7 @@ class ReplacementTest {
 
   @Test
   void aCandidateThatIsBehindOrNamesAnotherRootDoesNotJoin() {
-    LogDriver driver = LogDriver.startGroup(10, 1, 7);
+    LogDriver driver = LogDriver.startGroupWithLearners(10, 1, 7, 0);
     driver.transferMs = 100_000;
     driver.silentDomains.add(driver.getMemberDomains(0).getFirst());
     driver.runFor(4_000);
@@ -159,7 +168,7 @@ class ReplacementTest {
 
   @Test
   void aCandidatesCheckpointStaysListedWhileOthersComeAndGo() {
-    LogDriver driver = LogDriver.startGroup(8, 1, 7);
+    LogDriver driver = LogDriver.startGroupWithLearners(8, 1, 7, 0);
     driver.transferMs = 100_000;
     driver.silentDomains.add(driver.getMemberDomains(0).getFirst());
     driver.runFor(4_000);
@@ -202,7 +211,7 @@ class ReplacementTest {
 
   @Test
   void aGroupThatLostAllMembersListsThemAsSourcesUntilItIsRebuilt() {
-    LogDriver driver = LogDriver.startGroup(16, 1, 5);
+    LogDriver driver = LogDriver.startGroupWithLearners(16, 1, 5, 0);
     List<Member> members = driver.getMembers(0);
     driver.silentDomains.addAll(driver.getMemberDomains(0));
     driver.transferMs = Integer.MAX_VALUE;
@@ -224,6 +233,7 @@ class ReplacementTest {
                 .setDomains(40, 1)
                 .setObjects(300, 7)
                 .setCapacity(300)
+                .setParameters(LogDriver.createCopyParameters(7))
                 .customizeGenesis(
                     genesis ->
                         genesis.getObjectsBuilderList().forEach(spec -> spec.addPinnedDomains(0))));

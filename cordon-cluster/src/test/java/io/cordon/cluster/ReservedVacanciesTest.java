@@ -58,7 +58,7 @@ class ReservedVacanciesTest {
   @ValueSource(ints = {1, 13})
   void falseProgressReportsDelayAReplacementUntilTheEndOfTheFourthAttemptAtMost(int hostileCount)
       throws InvalidMessageException {
-    driver = LogDriver.startGroup(40, 1, 7);
+    driver = LogDriver.startGroupWithLearners(40, 1, 7, 0);
     ranking = driver.getRanking(0);
     hostileDomains = ranking.subList(7, 7 + hostileCount);
     driver.joinFilter = candidate -> !hostileDomains.contains(candidate.getDomain());
@@ -71,7 +71,7 @@ class ReservedVacanciesTest {
   }
 
   private void startWithSlowCorrectTransfers() throws InvalidMessageException {
-    driver = LogDriver.startGroup(16, 1, 7);
+    driver = LogDriver.startGroupWithLearners(16, 1, 7, 0);
     ranking = driver.getRanking(0);
     hostileDomains = Stream.of(0, 1, 2, 9, 10).map(ranking::get).toList();
     // A domain that has resigned delays its join until a worse-ranked one is a member.

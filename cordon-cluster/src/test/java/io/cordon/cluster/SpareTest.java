@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.InvalidMessageException;
-import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.Member;
@@ -16,9 +15,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class SpareTest {
   private static final int REPLICA_COUNT = 7;
 
-  private final LogDriver driver =
-      LogDriver.startGroup(
-          13, 2, REPLICA_COUNT, Limits.DEFAULT_PARAMETERS.toBuilder().setSpareCount(1).build());
+  private LogDriver driver =
+      LogDriver.startGroup(13, 2, REPLICA_COUNT, LogDriver.createCopyParameters(REPLICA_COUNT + 1));
 
   @Test
   void aSpareWaitsInTheNextRankedDomainWithoutJoiningOrExpiring() throws InvalidMessageException {
@@ -39,18 +37,18 @@ class SpareTest {
   }
 
   @Test
-  void aSpareFillsAVacancyInTheNextCommitAndIsReplaced() throws InvalidMessageException {
+  void aSpareFillsAVacancyInTheSameCommitAndIsReplaced() throws InvalidMessageException {
     Member spare = getSpare();
     driver.transferMs = 3_000;
     driver.silentDomains.add(driver.getMemberDomains(0).getFirst());
-    driver.runUntil(() -> driver.getMembers(0).size() < REPLICA_COUNT, 5_000);
-    driver.applyCommit();
+    driver.runUntil(() -> !driver.getRemovalCauses().isEmpty(), 5_000);
     assertThat(driver.getMembers(0)).anyMatch(m -> m.getReplicaId() == spare.getReplicaId());
     assertThat(getSpare().getDomain()).isEqualTo(driver.getRanking(0).get(REPLICA_COUNT + 1));
   }
 
   @Test
   void aSpareThatStallsAtAVacancyCostsOneAttempt() {
+    driver = LogDriver.startGroupWithIncompleteLearner(13, 2, REPLICA_COUNT);
     int spareDomain = getSpare().getDomain();
     driver.stallingDomains.add(spareDomain);
     driver.silentDomains.add(driver.getMemberDomains(0).getFirst());
@@ -63,6 +61,7 @@ class SpareTest {
   @Test
   void aSpareThatStopsReportingGetsASuccessorUntilItReportsAgain() throws InvalidMessageException {
     driver.stallingDomains.add(getSpare().getDomain());
+    driver.orderBatch(0);
     driver.runFor(61_000);
 
     assertThat(getGroup().getCandidatesList())
@@ -110,8 +109,7 @@ class SpareTest {
     driver.transferMs = 2_500;
     List<Integer> ranking = driver.getRanking(0);
     driver.silentDomains.addAll(List.of(ranking.get(0), ranking.get(1), getSpare().getDomain()));
-    driver.runUntil(() -> driver.getMembers(0).size() < REPLICA_COUNT, 5_000);
-    driver.applyCommit();
+    driver.runUntil(() -> !driver.getRemovalCauses().isEmpty(), 5_000);
     assertThat(driver.getMemberDomains(0))
         .hasSize(REPLICA_COUNT)
         .contains(ranking.get(REPLICA_COUNT + 1), ranking.get(REPLICA_COUNT + 2));
@@ -161,7 +159,7 @@ class SpareTest {
     LogDriver large =
         new LogDriver(
             TestCluster.newBuilder()
-                .setParameters(Limits.DEFAULT_PARAMETERS.toBuilder().setSpareCount(1).build())
+                .setParameters(LogDriver.createCopyParameters(REPLICA_COUNT + 1))
                 .setDomains(13, 15)
                 .setObjects(60, REPLICA_COUNT)
                 .setCapacity(16));

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 
 /** Five domains of three hosts hold a group of four, so only the spare's domain is free. */
 class StalledCandidatesTest {
-  private final LogDriver driver = LogDriver.startGroup(5, 3, 4);
+  private final LogDriver driver = LogDriver.startGroupWithIncompleteLearner(5, 3, 4);
   private final Member spare = listCandidates().getFirst();
 
   @Test

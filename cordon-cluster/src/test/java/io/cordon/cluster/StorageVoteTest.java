@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 /** A group of four in 19 domains: q is 3, and f is 6. */
 class StorageVoteTest {
-  private final LogDriver driver = LogDriver.startGroup(19, 1, 4);
+  private final LogDriver driver = LogDriver.startGroupWithLearners(19, 1, 4, 0);
   private final List<Member> members = driver.getMembers(0);
   private final Batch batch = driver.createBatch(0, members.getFirst());
 
@@ -24,25 +24,26 @@ class StorageVoteTest {
   }
 
   @Test
-  void theVotesOfAllMembersOrderABatch() {
-    driver.addVotes(batch, members.subList(0, 3));
+  void theVotesOfAllMembersOrderNoBatchWithoutFPlusTwoDomains() {
+    driver.addVotes(batch, members);
+    StorageVotes.addVotes(driver, batch, 3);
     driver.runFor(1_000);
     assertThat(isOrdered()).isFalse();
 
-    driver.addVotes(batch, members.subList(3, 4));
+    StorageVotes.addVotes(driver, batch, 4);
     driver.applyCommit();
     assertThat(isOrdered()).isTrue();
   }
 
   @Test
-  void aQuorumNeedsMoreThanFDistinctDomainsWhoseVotesMayComeFirst() {
-    StorageVotes.addVotes(driver, batch, 3);
+  void aQuorumNeedsFPlusTwoDistinctDomainsWhoseVotesMayComeFirst() {
+    StorageVotes.addVotes(driver, batch, 4);
     driver.applyCommit();
     driver.machine =
         ClusterStateMachine.restoreSnapshot(
             driver.cluster.getIdentity(), driver.machine.createSnapshot().state());
     driver.addVotes(batch, members.subList(0, 3));
-    StorageVotes.addVotes(driver, batch, 3);
+    StorageVotes.addVotes(driver, batch, 4);
     StorageVotes.addVote(driver, batch, members.getFirst().getDomain());
     driver.runFor(1_000);
     assertThat(isOrdered()).isFalse();
@@ -50,7 +51,7 @@ class StorageVoteTest {
     StorageVotes.addVote(driver, batch, StorageVotes.listOtherDomains(driver, 0).getLast());
     driver.applyCommit();
     assertThat(isOrdered()).isTrue();
-    assertThat(driver.entries.getLast().getAuthenticated()).isFalse();
+    assertThat(driver.entries.getLast().getAuthenticated()).isTrue();
   }
 
   @Test
@@ -73,7 +74,7 @@ class StorageVoteTest {
     driver.runFor(1_000);
     assertThat(isOrdered()).isFalse();
 
-    StorageVotes.addVotes(driver, batch, 4);
+    StorageVotes.addVotes(driver, batch, 5);
     driver.applyCommit();
     assertThat(isOrdered()).isTrue();
   }
@@ -93,7 +94,7 @@ class StorageVoteTest {
 
   @Test
   void inventedStorageVotesAreBoundedAndEvictNoOtherDomainsVote() {
-    StorageVotes.addVotes(driver, batch, 4);
+    StorageVotes.addVotes(driver, batch, 5);
     driver.applyCommit();
     long itemCount = driver.machine.getMaxObjectItemCount();
     for (int index = 0; index < 100; index++) {

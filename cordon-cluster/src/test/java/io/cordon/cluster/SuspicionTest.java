@@ -26,9 +26,7 @@ class SuspicionTest {
     driver.applyCommit();
     assertThat(driver.getPurgatoryHosts())
         .isEqualTo(driver.clusterState.getRoster().getActiveHosts(domain));
-    assertThat(driver.clusterState.getGroup(0).getCandidatesList()).hasSize(1);
-    driver.applyCommit();
-    assertThat(driver.getMembers(0)).hasSize(7);
+    assertThat(driver.getMemberDomains(0)).hasSize(7).doesNotContain(domain);
   }
 
   @Test
@@ -72,7 +70,7 @@ class SuspicionTest {
     LogDriver largeCluster = LogDriver.startGroup(40, 10, 7);
     largeCluster.checksRestore = false;
     largeCluster.runFor(3_600_000);
-    assertThat(largeCluster.records).hasSize(LogDriver.INITIAL_RECORD_COUNT);
+    assertThat(largeCluster.records).hasSameSizeAs(largeCluster.machine.getInitialRecords());
   }
 
   @ParameterizedTest
@@ -135,7 +133,7 @@ class SuspicionTest {
     driver.runFor(2_000);
     driver.stallingDomains.clear();
     driver.runFor(30_000);
-    assertThat(driver.records).hasSize(LogDriver.INITIAL_RECORD_COUNT);
+    assertThat(driver.records).hasSize(driver.machine.getInitialRecords().size());
   }
 
   @Test

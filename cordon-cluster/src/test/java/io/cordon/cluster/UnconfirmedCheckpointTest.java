@@ -2,7 +2,9 @@ package io.cordon.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cordon.protocol.Batches;
 import io.cordon.protocol.Limits;
+import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.Member;
@@ -40,8 +42,14 @@ class UnconfirmedCheckpointTest {
   }
 
   @Test
-  void aRootOfMoreThanFDomainsSettlesAtOnce() {
+  void aRootOfMoreThanFDomainsIsFinalAtOnceAndSettlesWithFPlusTwoCopies() {
     LogDriver driver = certifyWithoutLastMember(/* domainCount= */ 7);
+    assertThat(Views.getLastUndisputed(driver.clusterState.getGroup(0)).getHeight()).isEqualTo(2);
+    assertThat(driver.clusterState.getGroup(0).getSettledHeight()).isOne();
+
+    driver.joinFilter = _ -> true;
+    driver.stallingDomains.clear();
+    driver.runFor(300);
     assertThat(driver.clusterState.getGroup(0).getSettledHeight()).isEqualTo(2);
   }
 
@@ -80,6 +88,15 @@ class UnconfirmedCheckpointTest {
     for (long endMs = driver.logTimeMs + 240_000; driver.logTimeMs < endMs; ) {
       for (int index = 0; index < 2; index++) {
         Batch batch = driver.createBatch(0, driver.getMembers(0).getFirst());
+        StorageVotes.listOtherDomains(driver, 0)
+            .forEach(
+                domain ->
+                    driver
+                        .getPayload(domain)
+                        .addVotes(
+                            Batches.createVote(batch, MessageDigests.hashBatch(batch))
+                                .setReplicaId(0)
+                                .setBatchKib(64)));
         for (Member voter : driver.getMembers(0)) {
           driver
               .getPayload(voter.getDomain())
@@ -113,7 +130,7 @@ class UnconfirmedCheckpointTest {
   }
 
   private static LogDriver certifyWithoutLastMember(int domainCount) {
-    return certifyWithoutLastMember(LogDriver.startGroup(domainCount, 1, 4));
+    return certifyWithoutLastMember(LogDriver.startGroupWithLearners(domainCount, 1, 4, 0));
   }
 
   private static LogDriver certifyWithoutLastMember(LogDriver driver) {

@@ -23,7 +23,7 @@ class VacancyScheduleTest {
             TestCluster.newBuilder()
                 .setDomains(domains.size() + 1, 1)
                 .setObjects(OBJECT_COUNT, domains.size())
-                .setParameters(Limits.DEFAULT_PARAMETERS.toBuilder().setSpareCount(0).build())
+                .setParameters(Limits.DEFAULT_PARAMETERS.toBuilder().setCopyCount(1).build())
                 .customizeGenesis(
                     genesis ->
                         genesis
@@ -53,7 +53,7 @@ class VacancyScheduleTest {
 
   @Test
   void theFifthAttemptAddsFDomainsAndOneForEachMissedAttempt() throws InvalidMessageException {
-    LogDriver driver = LogDriver.startGroup(40, 1, 7);
+    LogDriver driver = LogDriver.startGroupWithLearners(40, 1, 7, 0);
     driver.joinFilter = _ -> false;
     driver.progressFilter = _ -> true;
     driver.silentDomains.addAll(driver.getRanking(0).subList(0, 2));

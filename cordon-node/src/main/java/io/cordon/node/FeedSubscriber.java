@@ -11,10 +11,10 @@ import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.CertifiedState;
 import io.cordon.protocol.proto.ClusterUpdate;
+import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.OrderQuery;
 import io.cordon.protocol.proto.Payload;
-import io.cordon.protocol.proto.View;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.Environment;
 import io.cordon.protocol.runtime.HistoryConflictException;
@@ -80,7 +80,7 @@ final class FeedSubscriber {
             environment,
             context.cluster().getParameters().getRoundIntervalMs() / SUBMISSIONS_PER_ROUND,
             clusterState::getLogTimeMs,
-            this::isMember,
+            this::isPlaced,
             encoding -> sendToValidator(Channel.SUBMISSION, encoding));
   }
 
@@ -226,8 +226,9 @@ final class FeedSubscriber {
     validatorHost.ifPresent(host -> environment.getNetwork().send(host, channel, message));
   }
 
-  private boolean isMember(long replicaId) {
-    View view = clusterState.getGroup(ReplicaIds.getObject(replicaId)).getView();
-    return Views.findByReplicaId(view.getMembersList(), replicaId) != null;
+  private boolean isPlaced(long replicaId) {
+    Group group = clusterState.getGroup(ReplicaIds.getObject(replicaId));
+    return Views.findByReplicaId(group.getView().getMembersList(), replicaId) != null
+        || Views.findByReplicaId(group.getCandidatesList(), replicaId) != null;
   }
 }

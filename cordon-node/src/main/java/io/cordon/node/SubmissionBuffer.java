@@ -26,7 +26,7 @@ final class SubmissionBuffer {
   private final Environment environment;
   private final long intervalMs;
   private final LongSupplier logTimeMs;
-  private final LongPredicate isMember;
+  private final LongPredicate isPlaced;
   private final Consumer<ByteString> sender;
   private final Payload.Builder buffered = Payload.newBuilder();
   private int bufferedBytes;
@@ -40,12 +40,12 @@ final class SubmissionBuffer {
       Environment environment,
       long intervalMs,
       LongSupplier logTimeMs,
-      LongPredicate isMember,
+      LongPredicate isPlaced,
       Consumer<ByteString> sender) {
     this.environment = environment;
     this.intervalMs = intervalMs;
     this.logTimeMs = logTimeMs;
-    this.isMember = isMember;
+    this.isPlaced = isPlaced;
     this.sender = sender;
   }
 
@@ -109,13 +109,13 @@ final class SubmissionBuffer {
         > 0;
   }
 
-  /** Drops expired votes and those of former members, because their batches may be deleted. */
+  /** Drops expired votes and those of removed replicas, because their batches may be deleted. */
   ByteString encodeWithoutStaleVotes(Payload payload) {
     Payload.Builder filtered = payload.toBuilder().clearVotes();
     for (Vote vote : payload.getVotesList()) {
       if (vote.getExpiryMs() >= logTimeMs.getAsLong()
           && (Endorsements.isEndorserId(vote.getReplicaId())
-              || isMember.test(vote.getReplicaId()))) {
+              || isPlaced.test(vote.getReplicaId()))) {
         filtered.addVotes(vote);
       }
     }

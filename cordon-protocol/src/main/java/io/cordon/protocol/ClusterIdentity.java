@@ -30,7 +30,7 @@ public final class ClusterIdentity {
     this.scheme = scheme;
     this.clusterId = Digests.computeDigest(Purpose.GENESIS, genesis);
     this.genesisRoster = new Roster(genesis.getMembership());
-    this.payloadLimits = new PayloadLimits(genesis);
+    this.payloadLimits = new PayloadLimits(genesis, Limits.MAX_PROTOCOL_VERSION);
     this.verificationCount = new LongAdder();
     this.sanctionVerificationCount = new LongAdder();
     this.countsAsSanction = false;

@@ -16,10 +16,16 @@ import java.util.List;
 public final class Endorsements {
   private Endorsements() {}
 
-  /** Returns whether {@code quorum} members are too few domains. */
+  /** Returns whether {@code quorum} members are too few domains under {@code protocolVersion}. */
   public static boolean isRequired(int protocolVersion, Roster roster, int quorum) {
-    return ProtocolFeature.ENDORSEMENTS.isEnabled(protocolVersion)
-        && quorum <= roster.getMaxFaulty();
+    return ProtocolFeature.LEARNERS.isEnabled(protocolVersion)
+        ? isRequired(roster, quorum)
+        : ProtocolFeature.ENDORSEMENTS.isEnabled(protocolVersion)
+            && quorum <= roster.getMaxFaulty();
+  }
+
+  public static boolean isRequired(Roster roster, int quorum) {
+    return quorum < getRequiredDomainCount(roster);
   }
 
   public static boolean isRequired(LocalClusterState clusterState, View view) {
@@ -30,11 +36,11 @@ public final class Endorsements {
   }
 
   /**
-   * Returns how many domains must vouch where {@link #isRequired} holds. Two of them are correct,
-   * so one can lose its disk. Because f is at least 1 there, the count never exceeds D - f.
+   * Returns how many domains must vouch. Two of them are correct, so one can lose its disk. The
+   * count never exceeds D - f.
    */
   public static int getRequiredDomainCount(Roster roster) {
-    return roster.getMaxFaulty() + 2;
+    return Math.min(roster.getMaxFaulty() + 2, roster.getActiveDomains().size());
   }
 
   /**

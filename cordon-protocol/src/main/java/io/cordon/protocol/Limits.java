@@ -37,6 +37,9 @@ public final class Limits {
   public static final int MAX_BATCH_REQUESTS = 512;
   public static final int MAX_BATCH_BYTES = 64 << 10;
 
+  /** A learner proposes only for clients that the members do not answer. */
+  public static final int MAX_UNORDERED_LEARNER_BATCHES = 6;
+
   /** A well-formed signed header, with the longest Merkle path, has about half this size. */
   public static final int MAX_SIGNED_HEADER_BYTES = 1024;
 
@@ -56,7 +59,6 @@ public final class Limits {
           .setMaxRequestLifetimeMs(30_000)
           .setBatchLifetimeMs(5_000)
           .setViewWindowMs(10_000)
-          .setSpareCount(1)
           .build();
 
   /** Every member of an active object puts one header in the log for each checkpoint. */

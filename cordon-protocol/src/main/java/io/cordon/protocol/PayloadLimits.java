@@ -27,6 +27,16 @@ public final class PayloadLimits {
   /** A record's field tag and length. */
   private static final int FRAMING_BYTES = 4;
 
+  /**
+   * A block has room for this many votes of each copy in a domain, and for a report of a quarter of
+   * them.
+   */
+  private static final int VOTES_PER_COPY = 3;
+
+  private static final int COPIES_PER_REPORT = 4;
+
+  private final Genesis genesis;
+  private final boolean hasLearners;
   private final int configuredVoteQuota;
   private final long replicaCount;
   private final long meanGroupSize;
@@ -34,7 +44,9 @@ public final class PayloadLimits {
   /** The most objects that pin one domain, which can be far above a domain's even share. */
   private final long maxPinnedCount;
 
-  public PayloadLimits(Genesis genesis) {
+  public PayloadLimits(Genesis genesis, int protocolVersion) {
+    this.genesis = genesis;
+    hasLearners = ProtocolFeature.LEARNERS.isEnabled(protocolVersion);
     replicaCount = genesis.getObjectsList().stream().mapToLong(ObjectSpec::getReplicaCount).sum();
     meanGroupSize = replicaCount / Math.max(1, genesis.getObjectsCount());
     maxPinnedCount =
@@ -55,14 +67,21 @@ public final class PayloadLimits {
   public int getQuota(PayloadSection section, Roster roster) {
     long domainReplicaCount =
         Math.max(maxPinnedCount, replicaCount / roster.getActiveDomains().size());
+    long domainCopyCount = hasLearners ? countDomainCopies(roster) : 0;
     return switch (section) {
       case VOTES ->
           Math.clamp(
-              Math.max(configuredVoteQuota, domainReplicaCount * meanGroupSize / 2),
+              Math.max(
+                  configuredVoteQuota,
+                  Math.max(
+                      domainReplicaCount * meanGroupSize / 2, domainCopyCount * VOTES_PER_COPY)),
               section.getMinQuota(),
               MAX_VOTE_QUOTA);
       case CHECKPOINT_REPORTS, JOINS ->
-          Math.clamp(domainReplicaCount / REPORT_ROUNDS, section.getMinQuota(), MAX_REPORT_QUOTA);
+          Math.clamp(
+              Math.max(domainReplicaCount / REPORT_ROUNDS, domainCopyCount / COPIES_PER_REPORT),
+              section.getMinQuota(),
+              MAX_REPORT_QUOTA);
       default -> section.getMinQuota();
     };
   }
@@ -96,5 +115,11 @@ public final class PayloadLimits {
         }
       }
     }
+  }
+
+  private long countDomainCopies(Roster roster) {
+    return (long) genesis.getObjectsCount()
+        * Copies.getCopyCount(genesis.getParameters(), roster, (int) meanGroupSize)
+        / roster.getActiveDomains().size();
   }
 }

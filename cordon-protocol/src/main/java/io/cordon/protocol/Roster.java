@@ -5,6 +5,7 @@ import io.cordon.protocol.proto.Domain;
 import io.cordon.protocol.proto.Host;
 import io.cordon.protocol.proto.Membership;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.random.RandomGenerator;
@@ -18,6 +19,7 @@ public final class Roster {
   private final Membership membership;
   private final ByteString digest;
   private final List<Integer> activeDomains;
+  private final BitSet activeDomainSet = new BitSet();
   private final List<List<Integer>> activeHostsByDomain;
 
   public Roster(Membership membership) {
@@ -25,6 +27,7 @@ public final class Roster {
     this.digest = MessageDigests.hashMembership(membership);
     this.activeDomains =
         IntStream.range(0, getDomainCount()).filter(this::isActiveDomain).boxed().toList();
+    activeDomains.forEach(activeDomainSet::set);
     List<List<Integer>> hostLists = new ArrayList<>();
     for (int domain = 0; domain < getDomainCount(); domain++) {
       hostLists.add(new ArrayList<>());
@@ -91,6 +94,12 @@ public final class Roster {
 
   public boolean isStandby(int host) {
     return isActiveHost(host) && getStandbys(getDomainOf(host)).contains(host);
+  }
+
+  public int countActiveDomains(BitSet domains) {
+    BitSet active = (BitSet) activeDomainSet.clone();
+    active.and(domains);
+    return active.cardinality();
   }
 
   public List<Integer> getActiveDomains() {

@@ -3,10 +3,13 @@ package io.cordon.protocol;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.Checkpoint;
+import io.cordon.protocol.proto.CompleteLearner;
 import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.ObjectLearners;
 import io.cordon.protocol.proto.Standing;
 import io.cordon.protocol.proto.View;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -53,8 +56,7 @@ public final class Views {
 
   /** Returns whether {@code host} has a member or a candidate of {@code group}. */
   public static boolean isPlacedOn(Group group, int host) {
-    return findByHost(group.getView().getMembersList(), host) != null
-        || findByHost(group.getCandidatesList(), host) != null;
+    return findReplicaOn(group, host) != null;
   }
 
   public static @Nullable Member findByHost(List<Member> members, int host) {
@@ -75,11 +77,40 @@ public final class Views {
     return null;
   }
 
+  /** Returns the member or candidate of {@code group} on {@code host}, or null. */
+  public static @Nullable Member findReplicaOn(Group group, int host) {
+    Member member = findByHost(group.getView().getMembersList(), host);
+    return member != null ? member : findByHost(group.getCandidatesList(), host);
+  }
+
+  public static @Nullable CompleteLearner findCompleteLearner(Group group, long replicaId) {
+    for (CompleteLearner learner : group.getCompleteLearnersList()) {
+      if (learner.getReplicaId() == replicaId) {
+        return learner;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the members of {@code group}, followed by its complete learners. */
+  public static List<Member> listHolders(Group group) {
+    List<Member> holders = new ArrayList<>(group.getView().getMembersList());
+    for (Member candidate : group.getCandidatesList()) {
+      if (findCompleteLearner(group, candidate.getReplicaId()) != null) {
+        holders.add(candidate);
+      }
+    }
+    return holders;
+  }
+
   /**
-   * Returns the last checkpoint height that the member {@code replicaId} of {@code group} has
+   * Returns the last checkpoint height that the member or complete learner {@code replicaId} has
    * reported.
    */
   public static long getReportedHeight(Group group, long replicaId) {
+    if (findCompleteLearner(group, replicaId) instanceof CompleteLearner learner) {
+      return learner.getReportedHeight();
+    }
     List<Member> members = group.getView().getMembersList();
     return group.getReportedHeights(members.indexOf(findByReplicaId(members, replicaId)));
   }
@@ -100,5 +131,19 @@ public final class Views {
                     || item.getHeight() < group.getFirstUnconfirmedHeight())
         .findFirst()
         .orElse(group.getCheckpoints(0));
+  }
+
+  public static Checkpoint getSettledCheckpoint(Group group) {
+    return group.getCheckpointsList().reversed().stream()
+        .filter(item -> item.getHeight() <= group.getSettledHeight())
+        .findFirst()
+        .orElse(group.getCheckpoints(0));
+  }
+
+  /** Returns the learners of {@code object} in the standing of a certified state. */
+  public static ObjectLearners getLearners(Standing standing, int object) {
+    return object < standing.getLearnersCount()
+        ? standing.getLearners(object)
+        : ObjectLearners.getDefaultInstance();
   }
 }

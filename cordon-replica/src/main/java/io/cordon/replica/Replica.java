@@ -3,6 +3,7 @@ package io.cordon.replica;
 import com.google.protobuf.ByteString;
 import io.cordon.execution.ExecutedBatch;
 import io.cordon.execution.ObjectState;
+import io.cordon.protocol.Endorsements;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.ReplicaPhase;
 import io.cordon.protocol.Views;
@@ -10,6 +11,7 @@ import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.Checkpoint;
+import io.cordon.protocol.proto.EndorserResults;
 import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.GroupUpdate;
 import io.cordon.protocol.proto.Member;
@@ -132,7 +134,7 @@ final class Replica implements ExecutionPipeline.Listener {
   }
 
   void applyUpdate(Group group, GroupUpdate update) {
-    role.updateGroup(group);
+    role.updateGroup(group, update.getHead().getHeight());
     signedResults.startRecording(update.getHead().getHeight());
     fence.clearObsoleteFence();
     fence.recordOrdered(update.getEntriesList());
@@ -240,7 +242,7 @@ final class Replica implements ExecutionPipeline.Listener {
     if (canSignHeight(entry.getHeight())
         && context.clusterState.getLogTimeMs() - entry.getLogTimeMs() <= MAX_REPLY_AGE_MS
         && batches.findBatch(entry.getBatchDigest()) instanceof StoredBatch stored
-        && role.findRecentMember(stored.proposerReplicaId) instanceof Member recipient) {
+        && role.findRecentReplica(stored.proposerReplicaId) instanceof Member recipient) {
       signHeader(header, signed -> deliverHeader(recipient.getHost(), entry, signed));
     }
   }
@@ -289,6 +291,32 @@ final class Replica implements ExecutionPipeline.Listener {
         && checkpoints.isAgreed(checkpoint);
   }
 
+  /** The log lists a removed replica until a checkpoint that it ordered afterwards has settled. */
+  boolean isFormerHolder() {
+    return Views.findByHost(role.getGroup().getFormerMembersList(), context.localHost) != null;
+  }
+
+  /** Returns whether the copy stores the batch of {@code height}, or has executed it. */
+  boolean hasBatch(long height) {
+    return order.findPosition(height) instanceof OrderLog.Position position
+        ? batches.findBatch(position.entry.getBatchDigest()) != null
+        : execution.getExecutedHeight() >= height;
+  }
+
+  /**
+   * Returns a learner's results after the latest certified checkpoint. A fault is an empty digest.
+   */
+  EndorserResults createEndorserResults() {
+    EndorserResults.Builder results =
+        EndorserResults.newBuilder()
+            .setFirstHeight(role.getLatestCheckpoint().getHeight() + 1)
+            .addAllResultDigests(listResultDigests());
+    if (execution.isFaulted() && execution.getExecutedHeight() + 1 >= results.getFirstHeight()) {
+      results.addResultDigests(ByteString.EMPTY);
+    }
+    return results.build();
+  }
+
   boolean isHostInPurgatory() {
     return context.clusterState.getStanding().getPurgatoryList().stream()
         .anyMatch(entry -> entry.getHost() == context.localHost);
@@ -313,6 +341,7 @@ final class Replica implements ExecutionPipeline.Listener {
     OrderLog.Position position = order.getPosition(height);
     return position.signable
         && role.canSign(position.entry)
+        && !Endorsements.hasOpenQuery(context.clusterState, role.getObject())
         && missingBatchClaims.allowsSigning(this, height)
         && (signedResults.isSigned(height)
             || (fence.allowsSigning(height) && !signedResults.hasSignedResult(height)));

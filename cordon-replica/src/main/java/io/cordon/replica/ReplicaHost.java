@@ -3,6 +3,7 @@ package io.cordon.replica;
 import com.google.protobuf.ByteString;
 import io.cordon.execution.ServiceResolver;
 import io.cordon.protocol.ClientDirectory;
+import io.cordon.protocol.Endorsements;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.LocalClusterState;
@@ -89,7 +90,11 @@ public final class ReplicaHost {
     transferServer = new TransferServer(context, replicas, candidateReports);
     localStates = new LocalStates(context, replicas);
     unlistedSources = new UnlistedSources(context, replicas);
-    endorser = new Endorser(context);
+    endorser =
+        new Endorser(
+            context,
+            (object, height) ->
+                replicas.getCopies(object).stream().anyMatch(copy -> copy.hasBatch(height)));
     witness =
         new Witness(
             context.probes,
@@ -301,6 +306,11 @@ public final class ReplicaHost {
     HostStatus.Builder status = HostStatus.newBuilder();
     replicas.getCopies(object).forEach(copy -> status.addReplicas(copy.prepareRecovery()));
     endorser.findResults(object).ifPresent(status::setEndorserResults);
+    if (replicas.findHolder(object) instanceof Replica learner
+        && !learner.role.isMember()
+        && Endorsements.isRequired(context.clusterState, learner.role.getGroup().getView())) {
+      status.setEndorserResults(learner.createEndorserResults());
+    }
     return status.build();
   }
 
@@ -361,7 +371,7 @@ public final class ReplicaHost {
     Stream.concat(
             message.getRelayedHeadersList().stream().map(item -> item.getHeader().getObject()),
             message.getRelayedBatchesList().stream().map(Batch::getObject))
-        .map(replicas::findMember)
+        .map(replicas::findHolder)
         .filter(Objects::nonNull)
         .forEach(member -> member.asker.recordDelivery(host));
     for (Demand demand : message.getDemandsList()) {
@@ -382,15 +392,19 @@ public final class ReplicaHost {
           .forEach(copy -> copy.endorsements.acceptEndorsement(host, endorsement));
     }
     for (ObjectHeight missing : message.getMissingProofsList()) {
-      if (replicas.findMember(missing.getObject()) instanceof Replica member) {
-        member.endorsements.sendMissingProofs(host, missing.getHeight());
+      if (replicas.findHolder(missing.getObject()) instanceof Replica holder) {
+        holder.endorsements.sendMissingProofs(host, missing.getHeight());
       }
     }
     for (int object : new TreeSet<>(message.getOfferedObjectsList())) {
       replicas.getCopies(object).forEach(copy -> copy.endorsements.acceptOffer(host));
     }
     handleTransferMessage(
-        host, TransferMessage.newBuilder().addAllBatches(message.getBatchesList()).build());
+        host,
+        TransferMessage.newBuilder()
+            .addAllEntries(message.getEntriesList())
+            .addAllBatches(message.getBatchesList())
+            .build());
   }
 
   private void handleTransferMessage(int host, TransferMessage message) {

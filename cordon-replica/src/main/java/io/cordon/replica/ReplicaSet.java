@@ -93,8 +93,13 @@ final class ReplicaSet {
   }
 
   @Nullable Replica findMember(int object) {
+    return findHolder(object) instanceof Replica copy && copy.role.isMember() ? copy : null;
+  }
+
+  /** Returns the copy of the host's member or complete learner of {@code object}, or null. */
+  @Nullable Replica findHolder(int object) {
     for (Replica copy : getCopies(object)) {
-      if (copy.role.isMember()) {
+      if (copy.role.isHolder()) {
         return copy;
       }
     }
@@ -243,7 +248,7 @@ final class ReplicaSet {
     if (isCurrent(copy)) {
       Group group = context.clusterState.getGroup(copy.role.getObject());
       if (RetirementPolicy.isAbandoned(copy)) {
-        copy.role.updateGroup(group);
+        copy.role.updateGroup(group, update.getHead().getHeight());
       }
       if (!RetirementPolicy.isAbandoned(copy)) {
         copy.applyUpdate(group, update);
@@ -274,7 +279,7 @@ final class ReplicaSet {
       }
     } else if (member != null) {
       startMember(update, member);
-    } else if (placementSeen) {
+    } else if (placementSeen || isUnboundOnIntactDisk(group, replicaId)) {
       startCandidate(update, replicaId);
     } else {
       // The feed can be old, so the id may have joined and signed with data that is now lost.
@@ -298,6 +303,13 @@ final class ReplicaSet {
             .setStateRoot(context.cluster.getGenesis().getObjects(object).getInitialStateRoot())
             .build();
     createCopy(update, member.getReplicaId(), initial, /* maySign= */ true);
+  }
+
+  /** Holds for the learners of a new cluster, which are placed before its first start. */
+  private boolean isUnboundOnIntactDisk(Group group, long replicaId) {
+    return !stores.isLost()
+        && group.getCopyBindingsList().stream()
+            .noneMatch(binding -> binding.getReplicaId() == replicaId);
   }
 
   private void startCandidate(GroupUpdate update, long replicaId) {

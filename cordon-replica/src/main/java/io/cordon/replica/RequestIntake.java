@@ -117,7 +117,7 @@ final class RequestIntake {
         && context.getNowMs() < rate.refusedUntilMs) {
       return RATE_LIMITED;
     }
-    Replica replica = replicas.findMember(call.getObject());
+    Replica replica = replicas.findHolder(call.getObject());
     if (replica != null && !storedResults.admitsRequest(replica, call.request.getRequest())) {
       return new Rejection(
           RefusalReason.REFUSAL_REASON_UNAVAILABLE,
@@ -180,7 +180,7 @@ final class RequestIntake {
     }
     if (rejection != null) {
       refuseCall(call, rejection);
-    } else if (replicas.findMember(call.getObject()) instanceof Replica replica) {
+    } else if (replicas.findHolder(call.getObject()) instanceof Replica replica) {
       // Only now, or forgeries that wait for their check would fill the window.
       call.enterWindow(context.admissionWindow);
       replica.proposer.enqueueCall(call);

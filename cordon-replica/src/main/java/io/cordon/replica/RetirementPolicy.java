@@ -102,14 +102,16 @@ final class RetirementPolicy {
 
   /**
    * The rule for every deletion: returns whether other hosts hold every certified write of the
-   * copy. That is known only if a view without the copy has certified a later checkpoint, the group
-   * still has a quorum, and the copy does not dispute that checkpoint. A host that was convicted
-   * can be applying old commits, until it sees its release from purgatory.
+   * copy. That is known only if a checkpoint that was ordered after its retirement has settled, the
+   * group still has a quorum, and the copy disputes no checkpoint. A host that was convicted can be
+   * applying old commits, until it sees its release from purgatory.
    */
   static boolean isDeletable(Replica copy) {
     ReplicaRole role = copy.role;
     return isEmpty(copy)
-        || (role.isSuccessor(role.getLatestCheckpoint())
+        || (role.hasGroup()
+            && role.isSuccessor(Views.getSettledCheckpoint(role.getGroup()))
+            && !copy.isFormerHolder()
             && !mayBeOnlySource(copy)
             && !copy.isHostInPurgatory()
             && (role.hasVoidOrigin() || copy.checkpoints.getFirstDisputed() == null));

@@ -130,6 +130,7 @@ class RetirementTest {
   @Test
   void anAbandonedCopyFollowsAgainWhenItsGroupLosesTheQuorum() {
     SimulatedNetwork.Filter filter = retireStaleCopy(1_500);
+    harness.group.removalHeights.clear();
     harness.cluster.runForMs(RetirementPolicy.ABANDON_AFTER_MS);
     assertThat(harness.getReplicas(HOST).getHeldObjects()).isEmpty();
     harness.cluster.getNetwork().removeFilter(filter);

@@ -32,6 +32,10 @@ final class ScriptedGroup {
   final List<OrderEntry> entries = new ArrayList<>();
   final List<Checkpoint> checkpoints = new ArrayList<>();
   final List<Member> formerMembers = new ArrayList<>();
+
+  /** A former member stays listed until a later height settles, or for ever if it has none here. */
+  final Map<Member, Long> removalHeights = new HashMap<>();
+
   final List<Join> joins = new ArrayList<>();
   final Set<CheckpointReport> reports = new LinkedHashSet<>();
   final Map<Long, Integer> hostsByReplica = new HashMap<>();
@@ -123,6 +127,7 @@ final class ScriptedGroup {
           .setNumber(view.getNumber() + 1)
           .setStartTimeMs(logTimeMs);
       formerMembers.add(member);
+      removalHeights.put(member, getHead().getHeight());
     }
   }
 
@@ -298,7 +303,12 @@ final class ScriptedGroup {
         .addAllCandidates(candidates)
         .addAllCopyBindings(copyBindings)
         .addAllDisputedHeights(disputedHeights)
-        .addAllFormerMembers(formerMembers)
+        .addAllFormerMembers(
+            formerMembers.stream()
+                .filter(
+                    former ->
+                        removalHeights.getOrDefault(former, Long.MAX_VALUE) >= getSettledHeight())
+                .toList())
         .addAllCheckpoints(checkpoints.subList(first, checkpoints.size()))
         .addAllReportedHeights(view.getMembersList().stream().map(this::getReportedHeight).toList())
         .build();

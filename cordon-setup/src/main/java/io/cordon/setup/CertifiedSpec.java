@@ -129,8 +129,7 @@ public record CertifiedSpec(
         .getParameters()
         .getAllFields()
         .forEach((field, value) -> fields.put(field.getName(), value));
-    // The only parameter for which 0 differs from the default.
-    fields.put("spare_count", genesis.getParameters().getSpareCount());
+    fields.remove("spare_count");
     return fields;
   }
 

@@ -2,6 +2,7 @@ package io.cordon.setup;
 
 import com.google.protobuf.ByteString;
 import io.cordon.cluster.operator.GenesisValidator;
+import io.cordon.protocol.Copies;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.crypto.Digests;
@@ -116,7 +117,13 @@ public final class GenesisBuilder {
   }
 
   private Membership buildMembership(List<ObjectSpec> objects) {
-    int replicaCount = objects.stream().mapToInt(ObjectSpec::getReplicaCount).sum();
+    int copyCount =
+        objects.stream()
+            .mapToInt(
+                object ->
+                    Copies.getCopyCount(
+                        spec.parameters, domainNames.size(), object.getReplicaCount()))
+            .sum();
     Membership.Builder membership = Membership.newBuilder();
     for (int domain = 0; domain < domainNames.size(); domain++) {
       String name = domainNames.get(domain);
@@ -132,7 +139,7 @@ public final class GenesisBuilder {
       int domainShare =
           objects.getFirst().getPinnedDomainsList().contains(domain)
               ? objects.size()
-              : Math.ceilDiv(replicaCount, domainNames.size());
+              : Math.ceilDiv(copyCount, domainNames.size());
       int defaultCapacity =
           Math.max(MIN_CAPACITY, Math.ceilDiv(CAPACITY_FACTOR * domainShare, hosts.size()));
       for (ClusterSpec.HostSpec host : hosts) {

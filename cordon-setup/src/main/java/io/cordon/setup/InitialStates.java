@@ -12,7 +12,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.List;
 
 /** Installs the data with which the objects of a new cluster start. */
 public final class InitialStates {
@@ -23,19 +22,22 @@ public final class InitialStates {
 
   private InitialStates() {}
 
-  /** Gives each initial member its object's state. The hosts' copies are hard links to one file. */
+  /**
+   * Gives each initial member and learner its object's state. The hosts' copies are hard links to
+   * one file.
+   */
   public static void writeInitialStates(ClusterDirectory directory, StateWriter writer)
       throws IOException {
     Genesis genesis = directory.readGenesis();
-    List<View> views;
+    Placement placement;
     try {
-      views = Placement.createPlacement(genesis).getInitialViews();
+      placement = Placement.createPlacement(genesis);
     } catch (InvalidMessageException e) {
       throw new IllegalStateException("a validated genesis has no placement", e);
     }
-    for (View view : views) {
+    for (View view : placement.getInitialViews()) {
       Path firstFile = null;
-      for (Member member : view.getMembersList()) {
+      for (Member member : placement.listInitialHolders(view.getObject())) {
         Path hostDirectory =
             directory.getHostDirectory(
                 genesis.getMembership().getHosts(member.getHost()).getName());

@@ -57,6 +57,7 @@ public final class ClientCore {
   private final HedgePolicy hedging;
   private final ProposerSelector proposers;
   private final StateTracker tracker;
+  private final LearnerFallback fallback;
   private final ReceiptChecker checker;
   private final ReceiptAuditor auditor;
   private final RequestTagger tagger;
@@ -88,6 +89,7 @@ public final class ClientCore {
     hedging = new HedgePolicy(environment.getMonotonicTimeMs());
     proposers = new ProposerSelector(cluster.getObjectCount(), health);
     tracker = new StateTracker(cluster, environment, health, this::sweepRequests);
+    fallback = new LearnerFallback(proposers, tracker, environment);
     this.session = session;
     tagger = new RequestTagger(session, environment);
     auditor =
@@ -307,7 +309,7 @@ public final class ClientCore {
       return;
     }
     View view = getCurrentState().getView(pending.getObject());
-    OptionalInt host = proposers.selectNextHost(view, pending::isTriedInPass, nowMs);
+    OptionalInt host = fallback.selectNextHost(pending, view, nowMs);
     if (host.isEmpty() && (!overdue || view.getMembersCount() == 0)) {
       return;
     }
@@ -368,7 +370,12 @@ public final class ClientCore {
             .setCallId(pending.callId)
             .setRequest(pending.request)
             .setTags(
-                tagger.createTags(pending.request.getRequest(), host, getCurrentState(), nowMs))
+                tagger.createTags(
+                    pending.request.getRequest(),
+                    host,
+                    getCurrentState(),
+                    tracker.getLearners(pending.getObject()),
+                    nowMs))
             .build();
     environment.send(host, tracker.getRoster().getHost(host), message.toByteString());
   }

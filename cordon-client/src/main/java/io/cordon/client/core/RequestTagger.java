@@ -6,16 +6,17 @@ import io.cordon.client.VerifiedState;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.crypto.SessionKeys;
 import io.cordon.protocol.proto.ClientMessage;
-import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.ObjectLearners;
 import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.RequestTags;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
 /**
- * Gives the members that this client uses often their session keys, and tags requests for them. A
- * key is not acknowledged: a member that lacks it verifies the signature instead.
+ * Gives the members and learners that this client uses often their session keys, and tags requests
+ * for them. A key is not acknowledged: a member that lacks it verifies the signature instead.
  */
 final class RequestTagger {
   /** A key is sent only after this many requests, so it saves far more than its message costs. */
@@ -42,16 +43,22 @@ final class RequestTagger {
   }
 
   /** The proposer gets no tag, because it always verifies the signature. */
-  RequestTags createTags(Request request, int proposer, VerifiedState state, long nowMs) {
+  RequestTags createTags(
+      Request request, int proposer, VerifiedState state, ObjectLearners learners, long nowMs) {
     if (!SessionKeys.getSessionRoot(request).equals(session.getId())) {
       return RequestTags.getDefaultInstance();
     }
     ByteString digest = MessageDigests.hashRequest(request);
-    List<Member> members = state.getView(request.getObject()).getMembersList();
+    List<Integer> voterHosts = new ArrayList<>();
+    state
+        .getView(request.getObject())
+        .getMembersList()
+        .forEach(member -> voterHosts.add(member.getHost()));
+    voterHosts.addAll(learners.getCompleteHostsList());
+    voterHosts.addAll(learners.getIncompleteHostsList());
     RequestTags.Builder message = RequestTags.newBuilder();
-    ByteBuffer tags = ByteBuffer.allocate(members.size() * SessionKeys.TAG_BYTES);
-    for (Member member : members) {
-      int host = member.getHost();
+    ByteBuffer tags = ByteBuffer.allocate(voterHosts.size() * SessionKeys.TAG_BYTES);
+    for (int host : voterHosts) {
       if (host != proposer && host < hosts.length && ensureKeySent(host, state, nowMs)) {
         message.addHosts(host);
         tags.put(session.computeTag(host, digest));

@@ -10,6 +10,7 @@ import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.CertifiedState;
 import io.cordon.protocol.proto.ClientMessage;
 import io.cordon.protocol.proto.ManagerMessage;
+import io.cordon.protocol.proto.ObjectLearners;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -96,6 +97,15 @@ final class StateTracker {
     return getLogTimeMs() - state.getLogTimeMs() > cluster.getParameters().getViewWindowMs()
         ? "the certified state is older than view_window_ms; the log is stalled or unreachable"
         : null;
+  }
+
+  /**
+   * Returns the hosts of the object's learners in the last detailed state. They can be out of date.
+   */
+  ObjectLearners getLearners(int object) {
+    return detailedState == null
+        ? ObjectLearners.getDefaultInstance()
+        : Views.getLearners(detailedState.getStanding(), object);
   }
 
   boolean hasExclusionAlarm() {

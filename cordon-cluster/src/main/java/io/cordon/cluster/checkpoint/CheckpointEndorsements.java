@@ -9,7 +9,7 @@ import io.cordon.cluster.state.GroupState;
 import io.cordon.protocol.Endorsements;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.proto.CheckpointReport;
-import java.util.stream.Stream;
+import java.util.BitSet;
 
 /** Counts the domains that vouch for a pending checkpoint's root, as members or as endorsers. */
 final class CheckpointEndorsements {
@@ -47,18 +47,18 @@ final class CheckpointEndorsements {
     if (!isRequired(state, group)) {
       return true;
     }
-    Stream<Integer> reporters =
-        pending.getReportsList().stream()
-            .filter(report -> report.getStateRoot().equals(root))
-            .map(RootReport::getDomain);
-    Stream<Integer> endorsers =
-        pending.getEndorsementsList().stream()
-            .filter(endorsed -> endorsed.getStateRoot().equals(root))
-            .flatMap(endorsed -> endorsed.getDomainsList().stream());
-    return Stream.concat(reporters, endorsers)
-            .filter(state.roster::isActiveDomain)
-            .distinct()
-            .count()
+    BitSet domains = new BitSet();
+    for (RootReport report : pending.getReportsList()) {
+      if (report.getStateRoot().equals(root)) {
+        domains.set(report.getDomain());
+      }
+    }
+    for (EndorsedRoot endorsed : pending.getEndorsementsList()) {
+      if (endorsed.getStateRoot().equals(root)) {
+        endorsed.getDomainsList().forEach(domains::set);
+      }
+    }
+    return state.roster.countActiveDomains(domains)
         >= Endorsements.getRequiredDomainCount(state.roster);
   }
 }

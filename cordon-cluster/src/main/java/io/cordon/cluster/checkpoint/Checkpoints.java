@@ -5,9 +5,12 @@ import static io.cordon.protocol.Invariants.checkInvariant;
 import com.google.protobuf.ByteString;
 import io.cordon.cluster.ordering.Ordering;
 import io.cordon.cluster.placement.ViewChanges;
+import io.cordon.cluster.proto.CandidateRecord;
 import io.cordon.cluster.proto.CertifiedCheckpoint;
 import io.cordon.cluster.proto.PendingCheckpoint;
 import io.cordon.cluster.proto.RootReport;
+import io.cordon.cluster.state.Candidates;
+import io.cordon.cluster.state.CheckpointSet;
 import io.cordon.cluster.state.ClusterState;
 import io.cordon.cluster.state.ComplaintLevel;
 import io.cordon.cluster.state.GroupState;
@@ -26,6 +29,8 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
+import java.util.function.ToIntFunction;
 
 /**
  * Certifies, disputes and voids checkpoints.
@@ -42,41 +47,69 @@ public final class Checkpoints {
   private final ClusterState state;
   private final ViewChanges viewChanges;
   private final Disputes disputes;
+  private final ToIntFunction<GroupState> requiredHolders;
 
-  public Checkpoints(ClusterState state, ViewChanges viewChanges) {
+  /**
+   * {@code requiredHolders} gives the domains that must have a copy of a group's checkpoint before
+   * it settles.
+   */
+  public Checkpoints(
+      ClusterState state, ViewChanges viewChanges, ToIntFunction<GroupState> requiredHolders) {
+    this.requiredHolders = requiredHolders;
     this.state = state;
     this.viewChanges = viewChanges;
     disputes = new Disputes(state, viewChanges);
   }
 
-  /** Returns whether the report, of a member of {@code domain}, was added to a pending height. */
+  /**
+   * Returns whether the report, of a member or learner of {@code domain}, was added to a pending
+   * height.
+   */
   public boolean applyReport(int domain, CheckpointReport report) {
-    long height = report.getHeight();
     if (Endorsements.isEndorsement(report)) {
       applyEndorsement(domain, report);
       return false;
     }
-    if (!(state.findGroupOfReplica(report.getReplicaId()) instanceof GroupState group)
-        || !(group.findMember(report.getReplicaId(), domain) instanceof MemberState member)) {
+    if (!(state.findGroupOfReplica(report.getReplicaId()) instanceof GroupState group)) {
       return false;
     }
-    if (height <= member.reportedHeight) {
+    if (group.findMember(report.getReplicaId(), domain) instanceof MemberState member) {
+      return applyHolderReport(
+          group, domain, report, member.reportedHeight, height -> member.reportedHeight = height);
+    }
+    return group.findCandidate(report.getReplicaId(), domain)
+            instanceof CandidateRecord.Builder learner
+        && Candidates.isComplete(learner)
+        && applyHolderReport(
+            group, domain, report, learner.getReportedHeight(), learner::setReportedHeight);
+  }
+
+  private boolean applyHolderReport(
+      GroupState group,
+      int domain,
+      CheckpointReport report,
+      long reportedHeight,
+      LongConsumer reportedHeightSetter) {
+    long height = report.getHeight();
+    if (height <= reportedHeight) {
       return disputes.applyStep(group, report);
     }
-    var next = group.checkpoints.pending.higherEntry(member.reportedHeight);
+    var next = group.checkpoints.pending.higherEntry(reportedHeight);
     if (next != null
         && next.getKey() == height
         && report.getOrderHash().equals(next.getValue().getCheckpoint().getOrderHash())
         && report.getStateRoot().size() == Digests.DIGEST_BYTES
         && group.checkpoints.hasValidStart(report)) {
-      setReportedHeight(group, member, height);
+      reportedHeightSetter.accept(height);
+      state.changes.markGroupChanged(group);
       disputes.reopenForNewRoot(group, next.getValue(), report.getStateRoot());
-      addReport(next.getValue(), member, report.getStateRoot());
+      addReport(next.getValue(), domain, report);
       countReports(group, next.getValue());
       return true;
     }
-    if (height <= group.checkpoints.getSettled().getHeight()) {
-      setReportedHeight(group, member, height);
+    if (height <= group.checkpoints.getFinal().getHeight()) {
+      reportedHeightSetter.accept(height);
+      state.changes.markGroupChanged(group);
     }
     return false;
   }
@@ -92,25 +125,22 @@ public final class Checkpoints {
     }
   }
 
-  private void setReportedHeight(GroupState group, MemberState member, long height) {
-    member.reportedHeight = height;
-    state.changes.markGroupChanged(group);
-  }
-
   /**
    * A domain keeps its first and its last report, so rejoining neither ends a dispute nor grows it.
    */
   private static void addReport(
-      PendingCheckpoint.Builder pending, MemberState member, ByteString root) {
-    List<Integer> domains = pending.getReportsList().stream().map(RootReport::getDomain).toList();
-    if (domains.indexOf(member.domain) != domains.lastIndexOf(member.domain)) {
-      pending.removeReports(domains.lastIndexOf(member.domain));
+      PendingCheckpoint.Builder pending, int domain, CheckpointReport report) {
+    int earlierCount = 0;
+    for (int index = 0; index < pending.getReportsCount(); index++) {
+      if (pending.getReports(index).getDomain() == domain && ++earlierCount == 2) {
+        pending.removeReports(index);
+      }
     }
     pending.addReports(
         RootReport.newBuilder()
-            .setReplicaId(member.id)
-            .setDomain(member.domain)
-            .setStateRoot(root));
+            .setReplicaId(report.getReplicaId())
+            .setDomain(domain)
+            .setStateRoot(report.getStateRoot()));
   }
 
   /**
@@ -163,7 +193,7 @@ public final class Checkpoints {
     boolean unconfirmed =
         (state.getActiveMs() < pending.getRefutationEndMs() && lacksConfirmation(group, pending))
             || (pending.getUnconfirmed()
-                && lacksHolders(group, pending.getCheckpoint().getHeight()));
+                && lacksMembers(group, pending.getCheckpoint().getHeight()));
     if (unconfirmed != pending.getUnconfirmed()) {
       pending.setUnconfirmed(unconfirmed);
       state.changes.markGroupChanged(group);
@@ -173,7 +203,7 @@ public final class Checkpoints {
   /**
    * Endorsers delete settled batches, which are the last copies if the reporters have lost theirs.
    */
-  private boolean lacksHolders(GroupState group, long height) {
+  private boolean lacksMembers(GroupState group, long height) {
     return CheckpointEndorsements.isRequired(state, group)
         && group.members.stream().filter(member -> member.reportedHeight >= height).count()
             < group.getQuorum();
@@ -229,9 +259,38 @@ public final class Checkpoints {
   }
 
   /**
-   * Settles the certified checkpoints below the first that is incomplete, unconfirmed or disputed.
+   * Settles the newest final checkpoint that has enough copies. The ones that wait for copies are
+   * not pending, so they count toward no limit.
    */
   public void settleCheckpoints(GroupState group) {
+    CheckpointSet checkpoints = group.checkpoints;
+    long settledHeight = checkpoints.getSettled().getHeight();
+    if (!finalizeCheckpoints(group) && !checkpoints.awaitsCopies()) {
+      return;
+    }
+    int requiredCount = requiredHolders.applyAsInt(group);
+    checkpoints.setSettledHeight(
+        checkpoints
+            .certified
+            .headMap(checkpoints.getFinal().getHeight(), true)
+            .descendingKeySet()
+            .stream()
+            .filter(
+                height -> height <= settledHeight || group.countHolders(height) >= requiredCount)
+            .findFirst()
+            .orElse(checkpoints.certified.firstKey()));
+    if (checkpoints.getSettled().getHeight() != settledHeight) {
+      state.changes.markGroupChanged(group);
+    }
+    discardSettledState(group);
+  }
+
+  /**
+   * Makes the certified checkpoints below the first that is incomplete, unconfirmed or disputed
+   * final. Returns whether there was one.
+   */
+  private boolean finalizeCheckpoints(GroupState group) {
+    boolean advanced = false;
     advanceDisputes(group);
     for (PendingCheckpoint.Builder pending : group.checkpoints.pending.values()) {
       if (state.getActiveMs() >= pending.getRefutationEndMs()) {
@@ -244,15 +303,16 @@ public final class Checkpoints {
       if (state.getActiveMs() < pending.getDisputeEndMs()
           || pending.getUnconfirmed()
           || !isComplete(group, height)
-          || lacksHolders(group, height)) {
-        return;
+          || lacksMembers(group, height)) {
+        break;
       }
       if (group.checkpoints.certified.containsKey(height)) {
-        group.checkpoints.settleThrough(height);
+        group.checkpoints.finalizeThrough(height);
         state.changes.markGroupChanged(group);
-        discardSettledState(group);
+        advanced = true;
       }
     }
+    return advanced;
   }
 
   /** A dispute's time starts when the earlier ones have ended: most are only their consequences. */
@@ -342,12 +402,14 @@ public final class Checkpoints {
 
   private void discardSettledState(GroupState group) {
     Checkpoint settled = group.checkpoints.getSettled();
+    long finalHeight = group.checkpoints.getFinal().getHeight();
     if (state.isEnabled(ProtocolFeature.SETTLED_ORDER_RETENTION)) {
-      group.chain.settleBatchesUpTo(settled.getHeight());
+      group.chain.settleBatchesUpTo(finalHeight);
     } else {
-      group.chain.discardBatchesUpTo(settled.getHeight());
+      group.chain.discardBatchesUpTo(finalHeight);
     }
     group.formerMembers.removeIf(former -> former.getView() < settled.getView());
+    group.formerLearners.removeIf(former -> former.getHeight() < settled.getHeight());
 
     Iterator<Long> heights =
         group
@@ -358,7 +420,7 @@ public final class Checkpoints {
             .iterator();
     // Only a candidate can still use a checkpoint that is not listed.
     int retainedCount =
-        group.listPinnedHeights().isEmpty()
+        group.candidates.stream().noneMatch(Candidates::pinsCheckpoint)
             ? MAX_RETAINED_CHECKPOINTS / 8
             : MAX_RETAINED_CHECKPOINTS;
     while (group.checkpoints.certified.size() > retainedCount && heights.hasNext()) {

@@ -11,7 +11,6 @@ import io.cordon.cluster.state.OrderedBatch;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.ProtocolFeature;
 import io.cordon.protocol.crypto.Digests;
-import io.cordon.protocol.proto.Cause;
 import io.cordon.protocol.proto.CheckpointReport;
 import java.util.List;
 import java.util.Set;
@@ -142,7 +141,7 @@ final class Disputes {
     if (replicaIds.isEmpty()) {
       return;
     }
-    viewChanges.removeMembers(group, member -> replicaIds.contains(member.id), Cause.CAUSE_EXPIRED);
+    viewChanges.removeDissenters(group, replicaIds);
     for (PendingCheckpoint.Builder later :
         group.checkpoints.pending.tailMap(pending.getCheckpoint().getHeight()).values()) {
       List<RootReport> remaining =

@@ -161,6 +161,7 @@ public final class GenesisValidator {
         parameters.getSuspicionTimeoutMs(),
         limit);
     checkRange("spare_count", parameters.getSpareCount(), 0, 1);
+    checkRange("copy_count", parameters.getCopyCount(), 0, Limits.MAX_DOMAINS);
     if (parameters.getBlockPayloadBytes() != 0) {
       checkRange(
           "block_payload_bytes",

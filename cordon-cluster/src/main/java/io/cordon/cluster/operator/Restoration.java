@@ -32,6 +32,7 @@ final class Restoration {
     viewChanges.removeMembers(group, _ -> true, Cause.CAUSE_OPERATOR);
     viewChanges.cancelCandidates(group, _ -> true);
     group.formerMembers.clear();
+    group.formerLearners.clear();
     group.penalties.clear();
     group.placement.clearAttemptDeadlineMs().clearMissedAttemptCount();
 

@@ -49,15 +49,6 @@ public final class Ordering {
   /** A height that stays pending pins every later certified checkpoint. */
   private static final int MAX_CERTIFIED_CHECKPOINTS = 512;
 
-  /** The voters of one batch in one commit, and those of them that say that they proposed it. */
-  private record Voters(long voterMask, long proposerMask) {
-    static final Voters NONE = new Voters(0, 0);
-
-    Voters addVoters(Voters other) {
-      return new Voters(voterMask | other.voterMask, proposerMask | other.proposerMask);
-    }
-  }
-
   /**
    * With 4 MiB that some member has not reported, an object orders 128 KiB/s for each correct
    * witness that a majority of complaints needs. Voters can choose to serve only those.
@@ -102,13 +93,13 @@ public final class Ordering {
           Map.Entry<VoteTallies.Key, Voters> batch = votersByBatch.pollFirstEntry();
           applyVotes(group, batch.getKey(), batch.getValue());
         }
-        if (requiresEndorsements(group)) {
+        if (requiresEndorsements(group) && !state.isEnabled(ProtocolFeature.LEARNERS)) {
           applyStorageVotes(group);
         }
       }
       for (VoteTallies.Key key : group.tallies.listDueTallies(state.progress.getCommitIndex())) {
         if (isValidExpiry(key.expiryMs())) {
-          applyVotes(group, key, Voters.NONE);
+          applyVotes(group, key, new Voters());
         }
       }
     }
@@ -119,28 +110,42 @@ public final class Ordering {
    * Adds the group's valid votes to {@code votersByBatch}. A run of equal keys needs one lookup.
    */
   private void mergeVotes(GroupState group, Map<VoteTallies.Key, Voters> votersByBatch) {
-    long runMask = 0;
-    long proposerMask = 0;
-    for (int vote = votes.getFirstVote(group.object); vote != CommitVotes.NO_VOTE; ) {
+    boolean hasLearners = state.isEnabled(ProtocolFeature.LEARNERS);
+    Voters voters = null;
+    int previous = CommitVotes.NO_VOTE;
+    for (int vote = votes.getFirstVote(group.object);
+        vote != CommitVotes.NO_VOTE;
+        vote = votes.getNextVote(vote)) {
       DomainBlock block = votes.getBlock(vote);
-      MemberState voter = group.findMember(votes.getReplicaId(vote), block.domain());
-      if (voter != null && isValidExpiry(votes.getExpiryMs(vote))) {
-        suspicion.recordReplicaHeard(block, voter);
-        runMask |= voter.voterMask;
-        proposerMask |= votes.isByProposer(vote) ? voter.voterMask : 0;
+      long replicaId = votes.getReplicaId(vote);
+      boolean isLearner = hasLearners && group.findCandidate(replicaId, block.domain()) != null;
+      boolean isEndorser = hasLearners && replicaId == group.object && requiresEndorsements(group);
+      MemberState member = isLearner ? null : group.findMember(replicaId, block.domain());
+      if ((member == null && !isLearner && !isEndorser)
+          || !isValidExpiry(votes.getExpiryMs(vote))) {
+        continue;
       }
-      int next = votes.getNextVote(vote);
-      if (runMask != 0 && (next == CommitVotes.NO_VOTE || !votes.haveSameKey(vote, next))) {
-        votersByBatch.merge(
-            votes.createKey(vote), new Voters(runMask, proposerMask), Voters::addVoters);
-        proposerMask = 0;
-        runMask = 0;
+      if (voters == null || !votes.haveSameKey(previous, vote)) {
+        voters = votersByBatch.computeIfAbsent(votes.createKey(vote), _ -> new Voters());
       }
-      vote = next;
+      previous = vote;
+      if (member != null) {
+        suspicion.recordReplicaHeard(block, member);
+        voters.voterMask |= member.voterMask;
+        voters.proposerMask |= votes.isByProposer(vote) ? member.voterMask : 0;
+      } else {
+        voters.storageDomains.set(block.domain());
+        if (isLearner && votes.isByProposer(vote)) {
+          voters.learnerProposerDomains.set(block.domain());
+        }
+      }
     }
   }
 
-  /** Follows the members' votes of the commit, because few storage votes are kept without one. */
+  /**
+   * Without {@link ProtocolFeature#LEARNERS}, storage votes count one at a time, after the
+   * members'.
+   */
   private void applyStorageVotes(GroupState group) {
     for (int vote = votes.getFirstVote(group.object);
         vote != CommitVotes.NO_VOTE;
@@ -150,9 +155,11 @@ public final class Ordering {
       }
       VoteTallies.Key key = votes.createKey(vote);
       if (group.chain.findHeight(key.batchDigest()) == OrderChain.NO_HEIGHT) {
-        group.tallies.addStorageVote(key, votes.getBlock(vote).domain());
+        BitSet domains = new BitSet();
+        domains.set(votes.getBlock(vote).domain());
+        group.tallies.addStorageVotes(key, domains);
         if (Long.bitCount(group.tallies.getVoterMask(key)) >= group.getQuorum()) {
-          applyVotes(group, key, Voters.NONE);
+          applyVotes(group, key, new Voters());
         }
       }
     }
@@ -163,23 +170,33 @@ public final class Ordering {
         state.operators.getProtocolVersion(), state.roster, group.getQuorum());
   }
 
-  /**
-   * Returns whether a correct host stores a batch with a quorum of votes, unless all n members are
-   * hostile. Nothing can safely skip an ordered batch, so q hostile voters must not suffice.
-   */
-  private boolean hasEnoughHolders(GroupState group, VoteTallies.Key key, long voterMask) {
-    if (!requiresEndorsements(group) || Long.bitCount(voterMask) >= getGroupSize(group)) {
-      return true;
-    }
+  /** Returns the number of active domains that have voted for a batch, in this commit or before. */
+  private int countVotingDomains(
+      GroupState group, VoteTallies.Key key, long voterMask, Voters voters) {
     BitSet domains = group.tallies.collectStorageDomains(key);
+    domains.or(voters.storageDomains);
     for (MemberState member : group.members) {
       if ((member.voterMask & voterMask) != 0) {
         domains.set(member.domain);
       }
     }
-    return domains.cardinality() > state.roster.getMaxFaulty()
-        && domains.stream().filter(state.roster::isActiveDomain).count()
-            > state.roster.getMaxFaulty();
+    return state.roster.countActiveDomains(domains);
+  }
+
+  /**
+   * Returns whether two correct hosts store a batch that has a quorum of votes. Nothing can safely
+   * skip an ordered batch, so hostile voters must not suffice.
+   */
+  private boolean hasEnoughHolders(
+      GroupState group, VoteTallies.Key key, long voterMask, Voters voters) {
+    if (!requiresEndorsements(group)) {
+      return true;
+    }
+    int domainCount = countVotingDomains(group, key, voterMask, voters);
+    return state.isEnabled(ProtocolFeature.LEARNERS)
+        ? domainCount >= Endorsements.getRequiredDomainCount(state.roster)
+        : Long.bitCount(voterMask) >= getGroupSize(group)
+            || domainCount > state.roster.getMaxFaulty();
   }
 
   /** A vacancy counts, because the attacker can have the last correct member removed. */
@@ -194,14 +211,14 @@ public final class Ordering {
       for (MemberState member : group.members) {
         accountableMask |= member.isAccountable(height) ? member.voterMask : 0;
       }
-      group.chain.addVoters(height, key.batchKib(), voters.voterMask() & accountableMask);
+      group.chain.addVoters(height, key.batchKib(), voters.voterMask & accountableMask);
       return;
     }
     long commitIndex = state.progress.getCommitIndex();
-    long voterMask = voters.voterMask() | group.tallies.getVoterMask(key);
+    long voterMask = voters.voterMask | group.tallies.getVoterMask(key);
     int voterCount = Long.bitCount(voterMask);
     boolean hasQuorum = voterCount >= group.getQuorum() && canOrder(group);
-    boolean stored = hasQuorum && hasEnoughHolders(group, key, voterMask);
+    boolean stored = hasQuorum && hasEnoughHolders(group, key, voterMask, voters);
     boolean throttled = stored && isThrottled(group);
     if (stored && !throttled && !awaitsVotes(group, key, voterCount)) {
       group.tallies.removeTally(key);
@@ -214,7 +231,12 @@ public final class Ordering {
           voterMask);
       return;
     }
-    group.tallies.addVotes(key, voters.voterMask(), voters.proposerMask(), commitIndex);
+    group.tallies.addVotes(key, voters.voterMask, voters.proposerMask, commitIndex);
+    if (!voters.storageDomains.isEmpty()) {
+      voters.learnerProposerDomains.stream()
+          .forEach(domain -> group.tallies.addLearnerProposer(key, domain, commitIndex));
+      group.tallies.addStorageVotes(key, voters.storageDomains);
+    }
     if (hasQuorum && !stored && group.tallies.isWaitOver(key, commitIndex)) {
       state
           .changes
@@ -237,14 +259,15 @@ public final class Ordering {
   }
 
   /**
-   * Returns whether the voters include a correct member (in version 2, if the group has any), and
-   * that member authenticated the batch under the configuration in force. A member votes only for
-   * an expiry within {@code maxExpiryDistanceMs} of its own log time, so for a later one it knew
-   * the change.
+   * Returns whether the voters of a batch that can be ordered include a correct one, and that voter
+   * authenticated it under the configuration in force. With {@link ProtocolFeature#LEARNERS} they
+   * span f + 2 domains, and all of them authenticate. A host votes only for an expiry within {@code
+   * maxExpiryDistanceMs} of its own log time, so for a later one it knew the change.
    */
   private boolean isAuthenticated(GroupState group, int voterCount, long expiryMs) {
     boolean trustsGroup = !state.isEnabled(ProtocolFeature.ENDORSEMENTS);
-    return ((trustsGroup && voterCount >= getGroupSize(group))
+    return (state.isEnabled(ProtocolFeature.LEARNERS)
+            || (trustsGroup && voterCount >= getGroupSize(group))
             || voterCount > state.roster.getMaxFaulty())
         && expiryMs > state.progress.getLastConfigChangeLogTimeMs() + maxExpiryDistanceMs;
   }

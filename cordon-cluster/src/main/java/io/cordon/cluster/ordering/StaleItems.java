@@ -1,5 +1,6 @@
 package io.cordon.cluster.ordering;
 
+import io.cordon.cluster.proto.CandidateRecord;
 import io.cordon.cluster.state.ClusterState;
 import io.cordon.cluster.state.GroupState;
 import io.cordon.cluster.state.MemberState;
@@ -8,6 +9,7 @@ import io.cordon.cluster.state.VoteTallies;
 import io.cordon.protocol.Endorsements;
 import io.cordon.protocol.proto.CheckpointReport;
 import io.cordon.protocol.proto.Vote;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Recognizes queued items that the log has overtaken. Hosts repeat what has had no effect yet, so
@@ -32,7 +34,10 @@ public final class StaleItems {
   private boolean isStaleVote(Vote vote) {
     GroupState group = state.findGroupOfReplica(vote.getReplicaId());
     MemberState voter = group == null ? null : group.findMember(vote.getReplicaId());
-    if (group == null || (voter == null && !Endorsements.isEndorserId(vote.getReplicaId()))) {
+    if (group == null
+        || (voter == null
+            && findLearner(group, vote.getReplicaId()) == null
+            && !Endorsements.isEndorserId(vote.getReplicaId()))) {
       return true;
     }
     VoteTallies.Key key = new VoteTallies.Key(vote);
@@ -46,9 +51,28 @@ public final class StaleItems {
       return !(state.findGroupOfReplica(report.getReplicaId()) instanceof GroupState group)
           || report.getHeight() <= group.checkpoints.getLatestHeight();
     }
-    return !(state.findGroupOfReplica(report.getReplicaId()) instanceof GroupState group
-        && group.findMember(report.getReplicaId()) instanceof MemberState member
-        && (report.getHeight() > member.reportedHeight
-            || group.checkpoints.findStepDemand(report.getHeight()) != null));
+    if (!(state.findGroupOfReplica(report.getReplicaId()) instanceof GroupState group)) {
+      return true;
+    }
+    long reportedHeight;
+    if (group.findMember(report.getReplicaId()) instanceof MemberState member) {
+      reportedHeight = member.reportedHeight;
+    } else if (findLearner(group, report.getReplicaId())
+        instanceof CandidateRecord.Builder learner) {
+      reportedHeight = learner.getReportedHeight();
+    } else {
+      return true;
+    }
+    return report.getHeight() <= reportedHeight
+        && group.checkpoints.findStepDemand(report.getHeight()) == null;
+  }
+
+  private static CandidateRecord.@Nullable Builder findLearner(GroupState group, long replicaId) {
+    for (CandidateRecord.Builder candidate : group.candidates) {
+      if (candidate.getMember().getReplicaId() == replicaId) {
+        return candidate;
+      }
+    }
+    return null;
   }
 }

@@ -7,7 +7,9 @@ import io.cordon.cluster.state.ClusterState;
 import io.cordon.cluster.state.GroupState;
 import io.cordon.cluster.state.MemberState;
 import io.cordon.cluster.state.Placement;
+import io.cordon.protocol.Endorsements;
 import io.cordon.protocol.Limits;
+import io.cordon.protocol.ProtocolFeature;
 import io.cordon.protocol.proto.MemoryReport;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -114,6 +116,39 @@ public final class HostSelector {
   }
 
   /**
+   * Returns how many domains must have a complete copy of a checkpoint of {@code group} before it
+   * settles: f + 2, unless the copy count is lower, or f hostile domains could prevent it because
+   * others have no room. A hostile domain that claims to have none removes itself from the holders,
+   * so two of them remain correct.
+   */
+  public int countRequiredHolders(GroupState group) {
+    int requiredCount = Endorsements.getRequiredDomainCount(state.roster);
+    if (!state.isEnabled(ProtocolFeature.LEARNERS) || state.getCopyCount(group) < requiredCount) {
+      return 0;
+    }
+    int maxFaulty = state.roster.getMaxFaulty();
+    long capableCount =
+        state.roster.getActiveDomains().stream()
+            .filter(
+                domain ->
+                    group.findCandidateInDomain(domain) != null
+                        || group.findMemberInDomain(domain) != null
+                        || hasLearnerCapacity(domain))
+            .limit((long) requiredCount + maxFaulty)
+            .count();
+    return (int) capableCount - maxFaulty;
+  }
+
+  private boolean hasLearnerCapacity(int domain) {
+    for (int host : state.roster.getActiveHosts(domain).reversed()) {
+      if (hasSpareCapacity(host)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
    * Returns the hosts that can take a member of {@code group}, in order of preference. The
    * validator's host is eligible only alone.
    *
@@ -196,7 +231,7 @@ public final class HostSelector {
   }
 
   static boolean isFormerHost(GroupState group, int host) {
-    return group.formerMembers.stream().anyMatch(former -> former.getMember().getHost() == host);
+    return group.streamFormerHolders().anyMatch(former -> former.getHost() == host);
   }
 
   /**
@@ -222,7 +257,6 @@ public final class HostSelector {
   }
 
   private boolean isDedicatedStandby(int host) {
-    return state.roster.isStandby(host)
-        && Placement.hasDedicatedStandbys(state.roster, state.roster.getDomainOf(host));
+    return Placement.isDedicatedStandby(state.roster, host);
   }
 }

@@ -49,7 +49,11 @@ public final class Joins {
     state.changes.placementRequired |=
         Candidates.pinsCheckpoint(candidate) && !isReady(group, candidate);
     candidate.setJoin(join);
-    return isReady(group, candidate);
+    boolean ready = isReady(group, candidate);
+    if (ready && state.isEnabled(ProtocolFeature.LEARNERS)) {
+      Candidates.recordCompleteCopy(state, group, candidate);
+    }
+    return ready;
   }
 
   /**
@@ -73,10 +77,14 @@ public final class Joins {
         || join.getHeight() > group.chain.getHeight()) {
       return false;
     }
-    long maxLagMs =
-        Math.max(state.timeouts.maxLagMs, JOIN_ROUNDS * state.progress.getMeanRoundMs());
+
     OrderedBatch next = group.chain.findByHeight(join.getHeight() + 1);
     return join.getHeight() == group.chain.getHeight()
-        || (next != null && state.getLogTimeMs() - next.logTimeMs <= maxLagMs);
+        || (next != null && state.getLogTimeMs() - next.logTimeMs <= getMaxLagMs());
+  }
+
+  /** Returns how far a replica may be behind when it becomes a member. */
+  long getMaxLagMs() {
+    return Math.max(state.timeouts.maxLagMs, JOIN_ROUNDS * state.progress.getMeanRoundMs());
   }
 }

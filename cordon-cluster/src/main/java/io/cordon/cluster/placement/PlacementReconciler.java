@@ -13,7 +13,6 @@ import io.cordon.protocol.ProtocolFeature;
 import io.cordon.protocol.proto.Cause;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +35,7 @@ public final class PlacementReconciler {
   private final Promotions promotions;
   private final TransferQueue queue;
   private final StalledCandidates stalledCandidates;
+  private final LearnerPlanner learners;
 
   public PlacementReconciler(
       ClusterState state,
@@ -52,6 +52,12 @@ public final class PlacementReconciler {
             state, viewChanges, joins, (group, domain) -> !findFreeHosts(group, domain).isEmpty());
     queue = new TransferQueue(state, viewChanges, hostSelector);
     stalledCandidates = new StalledCandidates(state, viewChanges, hostSelector, queue);
+    learners =
+        new LearnerPlanner(
+            state,
+            hostSelector,
+            queue,
+            (group, domain) -> findHosts(group, domain, /* lastResort= */ false));
   }
 
   /** Publishes the commit's views, and then places and cancels candidates. */
@@ -109,7 +115,7 @@ public final class PlacementReconciler {
         candidate ->
             !hostSelector.isAvailable(candidate.getMember().getHost())
                 || Demand.hasRemainingMember(state, group, candidate.getMember().getDomain()));
-    group.candidates.forEach(candidate -> Candidates.checkDeadline(state, group, candidate));
+    learners.checkDeadlines(group);
     promotions.promoteCandidates(group);
   }
 
@@ -204,8 +210,7 @@ public final class PlacementReconciler {
           && group.findCandidateInDomain(domain) == null) {
         List<Integer> hosts = findHosts(group, domain, /* lastResort= */ false);
         if (!hosts.isEmpty()) {
-          addRequest(
-              getBackgroundPriority(group), demand.quorumMargin(), group, State.AWAITED, hosts);
+          addRequest(getMovePriority(group), demand.quorumMargin(), group, State.AWAITED, hosts);
           return;
         }
       }
@@ -241,7 +246,7 @@ public final class PlacementReconciler {
             || group.candidates.stream()
                 .anyMatch(other -> hostSelector.isTransferring(other, /* urgent= */ false));
     List<Integer> lowerDomains = ranking.subList(worstRank + 1, ranking.size());
-    BitSet spareDomains = planSpares(group, demand, lowerDomains, transferring);
+    BitSet spareDomains = learners.planLearners(group, demand, lowerDomains, transferring);
     for (CandidateRecord.Builder candidate : group.candidates) {
       if (spareDomains.get(candidate.getMember().getDomain())
           && Candidates.pinsCheckpoint(candidate)) {
@@ -268,74 +273,13 @@ public final class PlacementReconciler {
           && !Penalties.isIneligible(state, group, domain)) {
         List<Integer> hosts = findHosts(group, domain, /* lastResort= */ false);
         if (!hosts.isEmpty()) {
-          addRequest(
-              getBackgroundPriority(group), demand.quorumMargin(), group, State.AWAITED, hosts);
+          addRequest(getMovePriority(group), demand.quorumMargin(), group, State.AWAITED, hosts);
           occupiedCount++;
           requestCount++;
         }
       }
     }
     return requestCount;
-  }
-
-  /**
-   * Requests the missing spares, and returns those of {@code lowerDomains} whose candidate stays.
-   * Spares follow the ranking too, or they would accumulate in the domains that never fail.
-   */
-  private BitSet planSpares(
-      GroupState group, Demand demand, List<Integer> lowerDomains, boolean transferring) {
-    int configuredCount = state.cluster.getParameters().getSpareCount();
-    int earlyCount = configuredCount == 0 ? 0 : demand.unresponsiveCount();
-    int spareCount = Math.max(configuredCount, earlyCount + demand.suspectedCount());
-    List<CandidateRecord.Builder> usable =
-        group.candidates.stream()
-            .filter(other -> other.getState() != State.EXPIRED)
-            .filter(
-                other ->
-                    earlyCount == 0 || !Demand.isUnresponsive(state, other.getMember().getDomain()))
-            .toList();
-    BitSet spareDomains = new BitSet();
-    int requestCount = 0;
-    int foundCount = 0;
-    int loadedCount = 0;
-    for (int domain : lowerDomains) {
-      if (foundCount + requestCount == spareCount) {
-        break;
-      }
-      if (group.findCandidateInDomain(domain) instanceof CandidateRecord.Builder candidate) {
-        spareDomains.set(domain);
-        if (usable.stream().anyMatch(other -> other.getMember().getDomain() == domain)) {
-          foundCount++;
-          loadedCount += candidate.getLoaded() ? 1 : 0;
-        }
-        continue;
-      }
-      List<Integer> hosts = findSpareHosts(group, domain);
-      if (hosts.isEmpty()) {
-        continue;
-      }
-      int uncoveredCount = earlyCount - usable.size() - requestCount;
-      if (uncoveredCount > 0) {
-        addRequest(
-            Priority.EARLY_SPARE,
-            demand.quorumMargin() - uncoveredCount,
-            group,
-            State.SPARE,
-            hosts);
-      } else if (!transferring && requestCount == 0) {
-        addRequest(getBackgroundPriority(group), demand.quorumMargin(), group, State.SPARE, hosts);
-      }
-      requestCount++;
-    }
-    // A worse-ranked spare stays until its successor has the state.
-    usable.stream()
-        .filter(other -> other.getState() == State.SPARE)
-        .sorted(Comparator.comparing(other -> !other.getLoaded()))
-        .map(other -> other.getMember().getDomain())
-        .filter(domain -> !spareDomains.get(domain))
-        .limit((long) spareCount - loadedCount)
-        .forEach(spareDomains::set);
-    return spareDomains;
   }
 
   private void addRequest(
@@ -348,8 +292,13 @@ public final class PlacementReconciler {
         new Request(priority, quorumMargin, group, initialState, hosts, /* lastResort= */ false));
   }
 
-  private static Priority getBackgroundPriority(GroupState group) {
-    return group.candidates.isEmpty() ? Priority.FIRST_CANDIDATE : Priority.FURTHER_CANDIDATE;
+  /**
+   * A move restores the ranking of the members, so it precedes the transfers of further learners.
+   */
+  private Priority getMovePriority(GroupState group) {
+    return state.isEnabled(ProtocolFeature.LEARNERS)
+        ? Priority.FIRST_CANDIDATE
+        : TransferQueue.getBackgroundPriority(group);
   }
 
   /** Hosts order and pace their downloads by these flags. */
@@ -360,6 +309,7 @@ public final class PlacementReconciler {
             || (demand.unresponsiveCount() > 0
                 && group.candidates.stream().anyMatch(other -> !other.getLoaded()));
     boolean atRisk = urgent && demand.quorumMargin() < demand.unresponsiveCount();
+    urgent |= learners.countMissingCopies(group) > 0;
     if (urgent != group.placement.getUrgent() || atRisk != group.placement.getQuorumAtRisk()) {
       group.placement.setUrgent(urgent).setQuorumAtRisk(atRisk);
       state.changes.markGroupChanged(group);
@@ -393,13 +343,5 @@ public final class PlacementReconciler {
             || Penalties.isIneligible(state, group, domain)
         ? List.of()
         : findHosts(group, domain, /* lastResort= */ false);
-  }
-
-  private List<Integer> findSpareHosts(GroupState group, int domain) {
-    return Demand.isUnresponsive(state, domain) || Penalties.isIneligible(state, group, domain)
-        ? List.of()
-        : findHosts(group, domain, /* lastResort= */ false).stream()
-            .filter(hostSelector::hasSpareCapacity)
-            .toList();
   }
 }

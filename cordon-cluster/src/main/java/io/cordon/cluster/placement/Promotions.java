@@ -8,9 +8,11 @@ import io.cordon.cluster.state.GroupState;
 import io.cordon.cluster.state.MemberState;
 import io.cordon.protocol.ProtocolFeature;
 import io.cordon.protocol.proto.Cause;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -47,10 +49,13 @@ final class Promotions {
       return;
     }
     List<Integer> ranking = Penalties.rankDomains(state, group);
-    List<CandidateRecord.Builder> candidates =
-        group.candidates.stream()
-            .sorted(Comparator.comparingInt(item -> ranking.indexOf(item.getMember().getDomain())))
-            .toList();
+    if (isAtGoal(group, ranking)) {
+      return;
+    }
+    if (state.isEnabled(ProtocolFeature.LEARNERS)) {
+      promoteLearners(group, ranking);
+    }
+    List<CandidateRecord.Builder> candidates = listByRank(group, ranking);
     activateSpares(group, candidates, ranking);
     int awaitedCount = 0;
     for (CandidateRecord.Builder candidate : candidates) {
@@ -71,12 +76,69 @@ final class Promotions {
     }
   }
 
+  /** Returns whether the members stay, and every candidate ranks after them and only follows. */
+  private boolean isAtGoal(GroupState group, List<Integer> ranking) {
+    if (Demand.computeDemand(state, group).vacancyCount() > 0) {
+      return false;
+    }
+    for (int domain : ranking.subList(0, ranking.indexOf(findWorstMember(group, ranking).domain))) {
+      if (group.findCandidateInDomain(domain) != null) {
+        return false;
+      }
+    }
+    return group.candidates.stream().noneMatch(Candidates::pinsCheckpoint);
+  }
+
+  private static List<CandidateRecord.Builder> listByRank(GroupState group, List<Integer> ranking) {
+    return ranking.stream().map(group::findCandidateInDomain).filter(Objects::nonNull).toList();
+  }
+
+  /**
+   * A learner that reports the checkpoints in time is already voting, so it joins in the commit
+   * that opens the vacancy.
+   */
+  private void promoteLearners(GroupState group, List<Integer> ranking) {
+    List<CandidateRecord.Builder> filling = new ArrayList<>();
+    for (CandidateRecord.Builder learner : listByRank(group, ranking)) {
+      if (!Candidates.isComplete(learner)) {
+        filling.add(learner);
+      } else if (learner.getState() == State.SPARE
+          && isCurrent(group, learner)
+          && filling.stream().noneMatch(better -> mayHaveOvertaken(learner, better))
+          && mayJoin(group, learner, Demand.computeDemand(state, group), /* awaitedCount= */ 0)) {
+        promoteCandidate(group, learner, ranking);
+      }
+    }
+  }
+
+  private boolean isCurrent(GroupState group, CandidateRecord.Builder learner) {
+    int domain = learner.getMember().getDomain();
+    long oldestMs = state.getActiveMs() - joins.getMaxLagMs();
+    return learner.getCaughtUpMs() >= oldestMs
+        && state.domains.get(domain).getLastHeardMs() >= oldestMs
+        && !Penalties.isIneligible(state, group, domain);
+  }
+
+  /**
+   * Returns whether a false claim to be complete could be all that puts {@code learner} before
+   * {@code better}.
+   */
+  private boolean mayHaveOvertaken(
+      CandidateRecord.Builder learner, CandidateRecord.Builder better) {
+    return better.getState() != State.EXPIRED
+        && !Demand.isUnresponsive(state, better.getMember().getDomain())
+        && better.getPlacedMs() <= learner.getPlacedMs() + state.timeouts.attemptMs;
+  }
+
   static MemberState findWorstMember(GroupState group, List<Integer> ranking) {
     return Collections.max(
         group.members, Comparator.comparingInt(member -> ranking.indexOf(member.domain)));
   }
 
-  /** A spare was chosen by rank before the vacancy, so one for each vacancy waits for nobody. */
+  /**
+   * Asks the learners that the group needs for a join. Without {@link ProtocolFeature#LEARNERS},
+   * one for each vacancy waits for nobody.
+   */
   private void activateSpares(
       GroupState group, List<CandidateRecord.Builder> candidates, List<Integer> ranking) {
     int vacancyCount = Demand.computeDemand(state, group).vacancyCount();
@@ -92,7 +154,10 @@ final class Promotions {
                     .thenComparing(spare -> !spare.getLoaded()))
             .toList();
     for (CandidateRecord.Builder spare : spares) {
-      State next = activatedCount++ < vacancyCount ? State.ACTIVATED : State.AWAITED;
+      State next =
+          activatedCount++ < vacancyCount && !state.isEnabled(ProtocolFeature.LEARNERS)
+              ? State.ACTIVATED
+              : State.AWAITED;
       Candidates.transitionTo(next, state, group, spare);
     }
   }

@@ -38,6 +38,8 @@ final class TransferQueue {
      * against false progress reports, and needs an idle host so that it delays no transfer.
      */
     REDUNDANT,
+    /** A learner of an object that has too few copies to settle a checkpoint. */
+    MISSING_COPY,
     /** A move or spare of a group that has no candidate. */
     FIRST_CANDIDATE,
     /** Any other move or spare. */
@@ -83,6 +85,10 @@ final class TransferQueue {
     this.state = state;
     this.viewChanges = viewChanges;
     this.hostSelector = hostSelector;
+  }
+
+  static Priority getBackgroundPriority(GroupState group) {
+    return group.candidates.isEmpty() ? Priority.FIRST_CANDIDATE : Priority.FURTHER_CANDIDATE;
   }
 
   void addRequest(Request request) {
@@ -135,7 +141,7 @@ final class TransferQueue {
     CandidateRecord.Builder candidate = viewChanges.addCandidate(request.group(), host);
     Candidates.transitionTo(request.initialState(), state, request.group(), candidate);
     hostSelector.recordCandidate(
-        candidate, /* urgent= */ request.priority().compareTo(Priority.REDUNDANT) <= 0);
+        candidate, /* urgent= */ request.priority().compareTo(Priority.MISSING_COPY) <= 0);
     return true;
   }
 
@@ -176,7 +182,7 @@ final class TransferQueue {
     }
     return switch (request.priority()) {
       case QUORUM -> hostSelector.selectUrgentHost(hosts, Integer.MAX_VALUE);
-      case VACANCY, OVERFLOW, EARLY_SPARE -> hostSelector.selectVacancyHost(hosts);
+      case VACANCY, OVERFLOW, EARLY_SPARE, MISSING_COPY -> hostSelector.selectVacancyHost(hosts);
       case ALTERNATIVE -> hostSelector.selectAlternativeHost(request.group(), hosts);
       case REDUNDANT -> hostSelector.selectUrgentHost(hosts, /* maxTransferCount= */ 1);
       case FIRST_CANDIDATE, FURTHER_CANDIDATE ->

@@ -3,8 +3,10 @@ package io.cordon.cluster.placement;
 import static io.cordon.protocol.Invariants.checkInvariant;
 
 import io.cordon.cluster.proto.CandidateRecord;
+import io.cordon.cluster.proto.FormerLearner;
 import io.cordon.cluster.proto.FormerMember;
 import io.cordon.cluster.proto.ReplicaRecord;
+import io.cordon.cluster.state.Candidates;
 import io.cordon.cluster.state.ClusterState;
 import io.cordon.cluster.state.GroupState;
 import io.cordon.cluster.state.MemberState;
@@ -18,8 +20,8 @@ import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.Removal;
 import io.cordon.protocol.proto.View;
 import io.cordon.protocol.proto.ViewChange;
-import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 
@@ -54,12 +56,7 @@ public final class ViewChanges {
     for (long replicaId : state.changes.resignedReplicaIds) {
       GroupState group = state.groups.get(ReplicaIds.getObject(replicaId));
       removeMembers(group, member -> member.id == replicaId, Cause.CAUSE_RESIGNED);
-      for (CandidateRecord.Builder candidate : group.candidates) {
-        if (candidate.getMember().getReplicaId() == replicaId) {
-          Penalties.addOffences(state, group, candidate.getMember().getDomain(), 1);
-        }
-      }
-      cancelCandidates(group, candidate -> candidate.getMember().getReplicaId() == replicaId);
+      cancelOffenders(group, Set.of(replicaId), /* offenceCount= */ 1);
     }
   }
 
@@ -71,6 +68,10 @@ public final class ViewChanges {
 
   void removeMember(GroupState group, MemberState member, Cause cause) {
     group.tallies.removeVoter(member.voterMask);
+    if (state.isEnabled(ProtocolFeature.LEARNERS)) {
+      // These are from before its promotion.
+      group.tallies.removeStorageVotes(member.domain);
+    }
     Penalties.recordRemoval(state, group, member, cause);
     group.chain.removeVoter(member.voterMask);
     group.members.remove(member);
@@ -111,9 +112,7 @@ public final class ViewChanges {
             .setPlacedMs(state.getActiveMs())
             .setState(CandidateRecord.State.SPARE)
             .setDeadlineMs(state.getActiveMs() + state.timeouts.candidateLifetimeMs);
-    group.candidates.add(added);
-    group.candidates.sort(
-        Comparator.comparingInt(candidate -> group.getRank(candidate.getMember().getDomain())));
+    group.addCandidate(added);
     state.hostLoads[host]++;
     recordCandidate(group, member, false);
     return added;
@@ -121,11 +120,47 @@ public final class ViewChanges {
 
   public void cancelCandidates(GroupState group, Predicate<CandidateRecord.Builder> filter) {
     for (CandidateRecord.Builder candidate : group.candidates.stream().filter(filter).toList()) {
-      group.candidates.removeIf(other -> other.getMember().equals(candidate.getMember()));
+      group.removeCandidate(candidate.getMember().getDomain());
       state.hostLoads[candidate.getMember().getHost()]--;
       recordCandidate(group, candidate.getMember(), true);
       markTried(group, candidate.getMember().getDomain());
+      if (state.isEnabled(ProtocolFeature.LEARNERS)) {
+        retireLearner(group, candidate);
+      }
     }
+  }
+
+  /** The host keeps its copy until a checkpoint that is ordered after this has settled. */
+  private static void retireLearner(GroupState group, CandidateRecord.Builder learner) {
+    Member member = learner.getMember();
+    group.tallies.removeStorageVotes(member.getDomain());
+    group.chain.checkpointRequired = true;
+    if (Candidates.isComplete(learner)) {
+      // One for each domain, so that hostile domains can neither grow the list nor evict others.
+      group.formerLearners.removeIf(former -> former.getMember().getDomain() == member.getDomain());
+      group.formerLearners.add(
+          FormerLearner.newBuilder().setMember(member).setHeight(group.chain.getHeight()).build());
+    }
+  }
+
+  /**
+   * Removes the members and learners that have lost a dispute, and makes their domains ineligible.
+   */
+  public void removeDissenters(GroupState group, Set<Long> replicaIds) {
+    removeMembers(group, member -> replicaIds.contains(member.id), Cause.CAUSE_EXPIRED);
+    cancelOffenders(group, replicaIds, Penalties.INELIGIBLE_OFFENCE_COUNT);
+  }
+
+  private void cancelOffenders(GroupState group, Set<Long> replicaIds, int offenceCount) {
+    Predicate<CandidateRecord.Builder> isOffender =
+        candidate -> replicaIds.contains(candidate.getMember().getReplicaId());
+    group.candidates.stream()
+        .filter(isOffender)
+        .forEach(
+            offender ->
+                Penalties.addOffences(
+                    state, group, offender.getMember().getDomain(), offenceCount));
+    cancelCandidates(group, isOffender);
   }
 
   /** Makes a ready candidate a member. The caller has made room for it. */
@@ -144,14 +179,16 @@ public final class ViewChanges {
     for (MemberState other : group.members) {
       usedBits |= other.voterMask;
     }
-    group.candidates.removeIf(other -> other.getMember().equals(candidate.getMember()));
+    group.removeCandidate(candidate.getMember().getDomain());
     group.members.add(
         new MemberState(
             ReplicaRecord.newBuilder()
                 .setMember(member.toBuilder().setJoinHeight(group.chain.getHeight()))
                 .setVoterBit(Long.numberOfTrailingZeros(~usedBits))
                 .setCopyId(candidate.getCopyId())
-                .setReportedHeight(candidate.getJoin().getCheckpointHeight())
+                .setReportedHeight(
+                    Math.max(
+                        candidate.getReportedHeight(), candidate.getJoin().getCheckpointHeight()))
                 .build()));
     markTried(group, member.getDomain());
     state.changes.markViewChanged(group);

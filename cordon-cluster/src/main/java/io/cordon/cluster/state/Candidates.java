@@ -13,8 +13,8 @@ import io.cordon.protocol.ProtocolFeature;
  * ACTIVATED -> OVERDUE             at the end of its attempt
  * AWAITED   -> OVERDUE             at the end of its attempt
  * OVERDUE   -> EXPIRED             after candidateLifetimeMs
- * SPARE     -> EXPIRED             after candidateLifetimeMs without a join
- * EXPIRED   -> OVERDUE             at a join
+ * SPARE     -> EXPIRED             after candidateLifetimeMs without a join or a timely report
+ * EXPIRED   -> OVERDUE             at a join or a timely report
  * ACTIVATED, AWAITED, OVERDUE -> member, SPARE
  * </pre>
  */
@@ -39,6 +39,36 @@ public final class Candidates {
       candidate.setDeadlineMs(state.getActiveMs() + state.timeouts.candidateLifetimeMs);
     } else if (candidate.getState() == State.EXPIRED) {
       transitionTo(State.OVERDUE, state, group, candidate);
+    }
+  }
+
+  /** Returns whether a join of the candidate's own copy has named a listed checkpoint. */
+  public static boolean isComplete(CandidateRecord.Builder candidate) {
+    return candidate.hasCaughtUpMs();
+  }
+
+  /**
+   * From its last join's checkpoint on, the candidate reports every checkpoint, as a member does.
+   */
+  public static void recordCompleteCopy(
+      ClusterState state, GroupState group, CandidateRecord.Builder candidate) {
+    long height = candidate.getJoin().getCheckpointHeight();
+    if (!isComplete(candidate) || height > candidate.getReportedHeight()) {
+      candidate.setReportedHeight(height);
+      state.changes.markGroupChanged(group);
+    }
+    candidate.setCaughtUpMs(state.getActiveMs());
+  }
+
+  /** Renews the deadline of a learner that has reported the latest certified checkpoint. */
+  public static void checkReports(
+      ClusterState state, GroupState group, CandidateRecord.Builder candidate) {
+    if (isComplete(candidate)
+        && candidate.getReportedHeight() >= group.checkpoints.getLatestHeight()) {
+      candidate.setCaughtUpMs(state.getActiveMs());
+      if (!pinsCheckpoint(candidate)) {
+        recordJoin(state, group, candidate);
+      }
     }
   }
 

@@ -25,14 +25,18 @@ public final class CheckpointSet {
   /** Never empty. It includes recent checkpoints that are no longer listed but valid in a join. */
   public final TreeMap<Long, CertifiedCheckpoint.Builder> certified = new TreeMap<>();
 
-  /** Every checkpoint height above the settled one, whether it is certified or not. */
+  /** Every checkpoint height above the final one, whether it is certified or not. */
   public final TreeMap<Long, PendingCheckpoint.Builder> pending = new TreeMap<>();
 
   /** Every checkpoint height from here on is certified or pending. */
-  long contiguousHeight;
+  private long contiguousHeight;
+
+  /** Null if the final checkpoint is settled. */
+  private @Nullable Long settledHeight;
 
   public CheckpointSet(GroupRecord record) {
     contiguousHeight = record.getContiguousHeight();
+    settledHeight = record.hasSettledHeight() ? record.getSettledHeight() : null;
     record
         .getCheckpointsList()
         .forEach(item -> certified.put(item.getCheckpoint().getHeight(), item.toBuilder()));
@@ -41,12 +45,41 @@ public final class CheckpointSet {
         .forEach(item -> pending.put(item.getCheckpoint().getHeight(), item.toBuilder()));
   }
 
+  void addToRecord(GroupRecord.Builder record) {
+    record.setContiguousHeight(contiguousHeight);
+    if (settledHeight != null) {
+      record.setSettledHeight(settledHeight);
+    }
+    certified.values().forEach(record::addCheckpoints);
+    pending.values().forEach(record::addPendingCheckpoints);
+  }
+
+  /** Returns the newest final checkpoint of which enough domains have reported a complete copy. */
+  public Checkpoint getSettled() {
+    Checkpoint last = getFinal();
+    return settledHeight != null
+            && settledHeight < last.getHeight()
+            && certified.get(settledHeight) instanceof CertifiedCheckpoint.Builder settled
+        ? settled.getCheckpoint()
+        : last;
+  }
+
+  /** Returns whether a final checkpoint waits for copies in order to settle. */
+  public boolean awaitsCopies() {
+    return settledHeight != null;
+  }
+
+  /** {@code height} is that of a certified checkpoint, up to the final one. */
+  public void setSettledHeight(long height) {
+    settledHeight = height < getFinal().getHeight() ? height : null;
+  }
+
   public long getLatestHeight() {
     return certified.lastKey();
   }
 
   /** Returns the newest checkpoint that no member can still dispute. */
-  public Checkpoint getSettled() {
+  public Checkpoint getFinal() {
     var entry =
         pending.isEmpty() ? certified.lastEntry() : certified.lowerEntry(pending.firstKey());
     return (entry == null ? certified.firstEntry() : entry).getValue().getCheckpoint();
@@ -54,8 +87,8 @@ public final class CheckpointSet {
 
   /** Returns the height from which every certified checkpoint is listed. */
   public long getFirstRecentHeight() {
-    long settledHeight = getSettled().getHeight();
-    return Objects.requireNonNullElse(certified.lowerKey(settledHeight), settledHeight);
+    long finalHeight = getFinal().getHeight();
+    return Objects.requireNonNullElse(certified.lowerKey(finalHeight), finalHeight);
   }
 
   /** Returns the heights from {@code firstHeight} on that are recent enough for a join. */
@@ -113,7 +146,7 @@ public final class CheckpointSet {
             : isCertified(startHeight, report.getStartStateRoot()));
   }
 
-  public void settleThrough(long height) {
+  public void finalizeThrough(long height) {
     Set<Long> heights = pending.headMap(height, true).keySet();
     heights.stream().filter(other -> !certified.containsKey(other)).forEach(this::recordDiscarded);
     heights.clear();
@@ -128,9 +161,9 @@ public final class CheckpointSet {
     return certified.tailMap(certified.tailMap(contiguousHeight).firstKey(), false).values();
   }
 
-  /** Returns the last checkpoint height below {@code height}, which is above the settled one. */
+  /** Returns the last checkpoint height below {@code height}, which is above the final one. */
   public long getStartHeight(long height) {
-    return Objects.requireNonNullElse(pending.lowerKey(height), getSettled().getHeight());
+    return Objects.requireNonNullElse(pending.lowerKey(height), getFinal().getHeight());
   }
 
   /** Returns the checkpoint whose reporters owe a step to {@code height}, or null. */

@@ -10,12 +10,15 @@ import io.cordon.cluster.proto.OperatorRecord;
 import io.cordon.cluster.proto.ProgressRecord;
 import io.cordon.cluster.proto.StateRecord;
 import io.cordon.protocol.ClusterIdentity;
+import io.cordon.protocol.Copies;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.MessageDigests;
+import io.cordon.protocol.PayloadLimits;
 import io.cordon.protocol.ProtocolFeature;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.Genesis;
 import io.cordon.protocol.proto.ManagementRecord;
+import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.Standing;
 import io.cordon.protocol.proto.View;
 import java.util.ArrayList;
@@ -81,13 +84,18 @@ public final class ClusterState {
                     .setPolicy(genesis.getOperators())
                     .setProtocolVersion(cluster.getInitialProtocolVersion()))
             .addConfigs(cluster.getInitialConfig());
+    long learnerDeadlineMs = new Timeouts(genesis.getParameters()).candidateLifetimeMs;
     for (View view : placement.getInitialViews()) {
       ByteString orderHash = cluster.computeInitialOrderHash(view.getObject());
+      List<Member> learners = placement.getInitialLearners(view.getObject());
       GroupRecord.Builder group = state.addGroupsBuilder();
+      for (Member learner : learners) {
+        group.addCandidatesBuilder().setMember(learner).setDeadlineMs(learnerDeadlineMs);
+      }
       group
           .getPlacementBuilder()
           .setTargetCount(view.getReplicaCount())
-          .setLastSerial(view.getMembersCount());
+          .setLastSerial((long) view.getMembersCount() + learners.size());
       group.getViewsBuilder().addViews(view);
       group.getChainBuilder().setFirstHeight(1).setPreviousOrderHash(orderHash);
       group
@@ -112,6 +120,20 @@ public final class ClusterState {
   /** Returns whether the active protocol version has {@code feature}. */
   public boolean isEnabled(ProtocolFeature feature) {
     return feature.isEnabled(operators.getProtocolVersion());
+  }
+
+  public PayloadLimits getPayloadLimits() {
+    return isEnabled(ProtocolFeature.LEARNERS)
+        ? cluster.getPayloadLimits()
+        : new PayloadLimits(cluster.getGenesis(), operators.getProtocolVersion());
+  }
+
+  /** Returns the number of members and learners that {@code group} should have. */
+  public int getCopyCount(GroupState group) {
+    int replicaCount = group.placement.getTargetCount();
+    return isEnabled(ProtocolFeature.LEARNERS)
+        ? Copies.getCopyCount(cluster.getParameters(), roster, replicaCount)
+        : replicaCount + cluster.getParameters().getSpareCount();
   }
 
   public StateRecord toRecord() {
@@ -185,6 +207,15 @@ public final class ClusterState {
    */
   public boolean isSlowDomain(int domain) {
     return getActiveMs() < domains.get(domain).getSlowEndMs();
+  }
+
+  /** Adds the learners, which hosts know from their groups and clients do not. */
+  public Standing buildCertifiedStanding() {
+    Standing.Builder standing = buildStanding().toBuilder();
+    if (isEnabled(ProtocolFeature.LEARNERS)) {
+      groups.forEach(group -> standing.addLearners(group.buildLearners()));
+    }
+    return standing.build();
   }
 
   public Standing buildStanding() {

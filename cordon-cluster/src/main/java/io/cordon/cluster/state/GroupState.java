@@ -1,22 +1,31 @@
 package io.cordon.cluster.state;
 
+import static io.cordon.protocol.Invariants.checkInvariant;
+
 import io.cordon.cluster.proto.CandidateRecord;
 import io.cordon.cluster.proto.CertifiedCheckpoint;
 import io.cordon.cluster.proto.DomainPenalty;
+import io.cordon.cluster.proto.FormerLearner;
 import io.cordon.cluster.proto.FormerMember;
 import io.cordon.cluster.proto.GroupRecord;
 import io.cordon.cluster.proto.LostBatchRecord;
 import io.cordon.cluster.proto.PlacementRecord;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Checkpoint;
 import io.cordon.protocol.proto.Group;
+import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.ObjectLearners;
 import io.cordon.protocol.proto.ObjectViews;
 import io.cordon.protocol.proto.View;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated state of one object. */
@@ -27,7 +36,13 @@ public final class GroupState {
   /** Differs from the current view only within a commit, until {@code ViewChanges} publishes it. */
   public final List<MemberState> members = new ArrayList<>();
 
-  public final List<CandidateRecord.Builder> candidates = new ArrayList<>();
+  private final List<CandidateRecord.Builder> mutableCandidates = new ArrayList<>();
+
+  /** The learners, in order of rank, and at most one in a domain. */
+  public final List<CandidateRecord.Builder> candidates =
+      Collections.unmodifiableList(mutableCandidates);
+
+  public final List<FormerLearner> formerLearners;
   public final List<FormerMember> formerMembers;
   public final TreeMap<Integer, DomainPenalty> penalties = new TreeMap<>();
   public final LostBatchRecord.Builder lostBatch;
@@ -42,6 +57,11 @@ public final class GroupState {
   private int quorum;
   private long viewNumber;
 
+  // An index of the candidates by domain, which each learner's vote reads.
+  private final CandidateRecord.@Nullable Builder[] candidatesByDomain =
+      new CandidateRecord.Builder[Limits.MAX_DOMAINS];
+  private final long[] candidateIdsByDomain = new long[Limits.MAX_DOMAINS];
+
   private List<Integer> ranking = List.of();
   private int[] ranks = new int[0];
 
@@ -51,11 +71,12 @@ public final class GroupState {
     setViews(record.getViews());
     lostBatch = record.getLostBatch().toBuilder();
     record.getMembersList().forEach(member -> members.add(new MemberState(member)));
-    record.getCandidatesList().forEach(candidate -> candidates.add(candidate.toBuilder()));
+    record.getCandidatesList().forEach(candidate -> appendCandidate(candidate.toBuilder()));
+    formerLearners = new ArrayList<>(record.getFormerLearnersList());
     formerMembers = new ArrayList<>(record.getFormerMembersList());
     record.getPenaltiesList().forEach(penalty -> penalties.put(penalty.getDomain(), penalty));
     chain = new OrderChain(object, record.getChain(), configs);
-    tallies = new VoteTallies(record.getTallies(), record.getStorageVoteMasksList());
+    tallies = new VoteTallies(record);
     checkpoints = new CheckpointSet(record);
   }
 
@@ -64,17 +85,15 @@ public final class GroupState {
         GroupRecord.newBuilder()
             .setPlacement(placement)
             .setLostBatch(lostBatch)
-            .setContiguousHeight(checkpoints.contiguousHeight)
             .setViews(views)
             .setChain(chain.toRecord())
-            .setTallies(tallies.encodeTallies())
-            .addAllStorageVoteMasks(tallies.listStorageMasks())
+            .addAllFormerLearners(formerLearners)
             .addAllFormerMembers(formerMembers)
             .addAllPenalties(penalties.values());
     members.forEach(member -> record.addMembers(member.toRecord()));
     candidates.forEach(record::addCandidates);
-    checkpoints.certified.values().forEach(record::addCheckpoints);
-    checkpoints.pending.values().forEach(record::addPendingCheckpoints);
+    tallies.addToRecord(record);
+    checkpoints.addToRecord(record);
     return record.build();
   }
 
@@ -86,6 +105,7 @@ public final class GroupState {
         + tallies.getTallyCount()
         + candidates.size()
         + formerMembers.size()
+        + formerLearners.size()
         + views.getViewsCount()
         + checkpoints.certified.size()
         + checkpoints.pending.size();
@@ -163,19 +183,65 @@ public final class GroupState {
   }
 
   public CandidateRecord.@Nullable Builder findCandidate(long replicaId, int domain) {
-    CandidateRecord.Builder candidate = findCandidateInDomain(domain);
-    return candidate != null && candidate.getMember().getReplicaId() == replicaId
-        ? candidate
-        : null;
+    return candidateIdsByDomain[domain] == replicaId ? candidatesByDomain[domain] : null;
   }
 
   public CandidateRecord.@Nullable Builder findCandidateInDomain(int domain) {
+    return candidatesByDomain[domain];
+  }
+
+  public void addCandidate(CandidateRecord.Builder candidate) {
+    appendCandidate(candidate);
+    mutableCandidates.sort(
+        Comparator.comparingInt(other -> getRank(other.getMember().getDomain())));
+  }
+
+  public void removeCandidate(int domain) {
+    mutableCandidates.removeIf(candidate -> candidate.getMember().getDomain() == domain);
+    candidatesByDomain[domain] = null;
+    candidateIdsByDomain[domain] = 0;
+  }
+
+  private void appendCandidate(CandidateRecord.Builder candidate) {
+    int domain = candidate.getMember().getDomain();
+    checkInvariant(
+        candidatesByDomain[domain] == null,
+        "object %d already has a candidate in domain %d",
+        object,
+        domain);
+    mutableCandidates.add(candidate);
+    candidatesByDomain[domain] = candidate;
+    candidateIdsByDomain[domain] = candidate.getMember().getReplicaId();
+  }
+
+  /**
+   * Returns the number of domains whose member or learner has reported a complete copy at {@code
+   * height} or later.
+   */
+  public int countHolders(long height) {
+    BitSet domains = new BitSet();
+    for (MemberState member : members) {
+      domains.set(member.domain, member.reportedHeight >= height);
+    }
     for (CandidateRecord.Builder candidate : candidates) {
-      if (candidate.getMember().getDomain() == domain) {
-        return candidate;
+      if (Candidates.isComplete(candidate) && candidate.getReportedHeight() >= height) {
+        domains.set(candidate.getMember().getDomain());
       }
     }
-    return null;
+    return domains.cardinality();
+  }
+
+  ObjectLearners buildLearners() {
+    ObjectLearners.Builder learners = ObjectLearners.newBuilder();
+    for (CandidateRecord.Builder candidate : candidates) {
+      if (Candidates.isComplete(candidate)
+          && candidate.getState() != CandidateRecord.State.EXPIRED) {
+        learners.addCompleteHosts(candidate.getMember().getHost());
+      } else {
+        learners.addIncompleteHosts(candidate.getMember().getHost());
+      }
+    }
+    return learners.build();
   }
 
   /** Returns the checkpoints that members must serve, oldest first. */
@@ -196,7 +262,7 @@ public final class GroupState {
     return height;
   }
 
-  /** Returns the checkpoints that candidates keep listed, with repeats. */
+  /** Returns the settled checkpoint and those that candidates keep listed, with repeats. */
   public List<Long> listPinnedHeights() {
     List<Long> heights = new ArrayList<>();
     for (CandidateRecord.Builder candidate : candidates) {
@@ -207,6 +273,7 @@ public final class GroupState {
     if (!heights.isEmpty()) {
       heights.addAll(checkpoints.listJoinableHeights(Collections.min(heights)));
     }
+    heights.add(checkpoints.getSettled().getHeight());
 
     return heights;
   }
@@ -228,6 +295,12 @@ public final class GroupState {
         .forEach(spare -> group.addSpareReplicaIds(spare.getMember().getReplicaId()));
     for (CandidateRecord.Builder candidate : candidates) {
       group.addCandidates(candidate.getMember());
+      if (Candidates.isComplete(candidate)) {
+        group
+            .addCompleteLearnersBuilder()
+            .setReplicaId(candidate.getMember().getReplicaId())
+            .setReportedHeight(candidate.getReportedHeight());
+      }
       if (candidate.getCopyId() != 0) {
         group
             .addCopyBindingsBuilder()
@@ -241,11 +314,16 @@ public final class GroupState {
         group.addCopyBindingsBuilder().setReplicaId(member.id).setCopyId(member.copyId);
       }
     }
-    for (FormerMember former : formerMembers) {
-      if (roster.isActiveHost(former.getMember().getHost())) {
-        group.addFormerMembers(former.getMember());
-      }
-    }
+    streamFormerHolders()
+        .filter(former -> roster.isActiveHost(former.getHost()))
+        .forEach(group::addFormerMembers);
     return group.build();
+  }
+
+  /** Returns the members and learners that were removed since the settled checkpoint. */
+  public Stream<Member> streamFormerHolders() {
+    return Stream.concat(
+        formerMembers.stream().map(FormerMember::getMember),
+        formerLearners.stream().map(FormerLearner::getMember));
   }
 }

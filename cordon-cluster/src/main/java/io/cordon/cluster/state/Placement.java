@@ -1,19 +1,27 @@
 package io.cordon.cluster.state;
 
+import io.cordon.protocol.Copies;
 import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.ProtocolFeature;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Purpose;
+import io.cordon.protocol.proto.CandidateChange;
 import io.cordon.protocol.proto.Genesis;
+import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.ObjectSpec;
 import io.cordon.protocol.proto.View;
+import io.cordon.protocol.proto.ViewChange;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Every object's ranking of domains and its initial view, as a function of the genesis alone. */
 public final class Placement {
@@ -25,12 +33,21 @@ public final class Placement {
   private final int[] domainLoads;
   private final List<List<Integer>> leadingDomains = new ArrayList<>();
   private final List<View> initialViews = new ArrayList<>();
+  private final List<List<Member>> initialLearners = new ArrayList<>();
+  private final boolean hasLearners;
+  private final Copysets copysets;
 
   private Placement(Genesis genesis) {
     this.genesis = genesis;
     this.roster = new Roster(genesis.getMembership());
     this.hostLoads = new int[roster.getHostCount()];
     this.domainLoads = new int[roster.getDomainCount()];
+    hasLearners = ProtocolFeature.LEARNERS.isEnabled(genesis.getFormatVersion());
+    copysets =
+        hasLearners
+            ? Copysets.createCopysets(
+                genesis, roster, copyset -> shuffleDomains(copyset, roster.getDomainCount()))
+            : Copysets.NONE;
   }
 
   /**
@@ -59,15 +76,49 @@ public final class Placement {
     for (View.Builder view : views) {
       placement.completeView(view);
     }
-    for (int object = 0; object < views.size(); object++) {
-      placement.rankSpareDomain(object);
-    }
+    placement.rankLearnerDomains();
+    placement.initialViews.forEach(placement::placeLearners);
     return placement;
   }
 
   /** Returns view 0 of every object. */
   public List<View> getInitialViews() {
     return List.copyOf(initialViews);
+  }
+
+  /** Returns the learners with which {@code object} starts, in order of rank. */
+  public List<Member> getInitialLearners(int object) {
+    return initialLearners.get(object);
+  }
+
+  /** Returns the initial members and learners of {@code object}. */
+  public List<Member> listInitialHolders(int object) {
+    return Stream.concat(
+            initialViews.get(object).getMembersList().stream(), getInitialLearners(object).stream())
+        .toList();
+  }
+
+  /** Returns the start of the management history: each object's view, and then the learners. */
+  public List<ManagementRecord> listInitialRecords() {
+    List<ManagementRecord> records = new ArrayList<>();
+    for (View view : initialViews) {
+      records.add(
+          ManagementRecord.newBuilder()
+              .setSequence(records.size())
+              .setViewChange(ViewChange.newBuilder().setView(view))
+              .build());
+    }
+    for (int object = 0; object < initialLearners.size(); object++) {
+      for (Member learner : getInitialLearners(object)) {
+        records.add(
+            ManagementRecord.newBuilder()
+                .setSequence(records.size())
+                .setCandidateChange(
+                    CandidateChange.newBuilder().setObject(object).setCandidate(learner))
+                .build());
+      }
+    }
+    return records;
   }
 
   /** Returns the object's ranking of the genesis domains, best first. */
@@ -121,11 +172,16 @@ public final class Placement {
         >= MIN_HOSTS_PER_DEDICATED_STANDBY * roster.getStandbys(domain).size();
   }
 
+  public static boolean isDedicatedStandby(Roster roster, int host) {
+    return roster.isStandby(host) && hasDedicatedStandbys(roster, roster.getDomainOf(host));
+  }
+
   private void completeView(View.Builder view) throws InvalidMessageException {
     int object = view.getObject();
     Set<Integer> leaders = new LinkedHashSet<>(genesis.getObjects(object).getPinnedDomainsList());
     List<Integer> domains = shuffleDomains(object, roster.getDomainCount());
     domains.sort(Comparator.comparingInt(domain -> domainLoads[domain]));
+    domains.addAll(0, copysets.listDomains(object));
     for (int domain : domains) {
       if (view.getMembersCount() < view.getReplicaCount()
           && !leaders.contains(domain)
@@ -142,37 +198,97 @@ public final class Placement {
     initialViews.add(view.build());
   }
 
-  /** Gives the rank after the members to the least loaded domain, so that spares spread evenly. */
-  private void rankSpareDomain(int object) {
-    List<Integer> leaders = leadingDomains.get(object);
-    if (leaders.size() == genesis.getObjects(object).getReplicaCount()) {
-      shuffleDomains(object, roster.getDomainCount()).stream()
+  /**
+   * Gives each rank after the members to the object's copyset, or else to the least loaded domain.
+   */
+  private void rankLearnerDomains() {
+    List<List<Integer>> freeDomains = new ArrayList<>();
+    for (int object = 0; object < initialViews.size(); object++) {
+      List<Integer> leaders = leadingDomains.get(object);
+      copysets.listDomains(object).stream()
           .filter(domain -> !leaders.contains(domain))
-          .min(Comparator.comparingInt(domain -> domainLoads[domain]))
-          .ifPresent(
-              domain -> {
-                leaders.add(domain);
-                domainLoads[domain]++;
-              });
+          .forEach(leaders::add);
+      freeDomains.add(shuffleDomains(object, roster.getDomainCount()));
+      freeDomains.getLast().removeAll(leaders);
     }
+    for (int index = 0; index < roster.getDomainCount(); index++) {
+      for (View view : initialViews) {
+        List<Integer> leaders = leadingDomains.get(view.getObject());
+        List<Integer> domains = freeDomains.get(view.getObject());
+        if (index < Math.max(1, countLearners(view))
+            && leaders.size() == view.getReplicaCount() + index
+            && !domains.isEmpty()) {
+          Integer domain =
+              Collections.min(domains, Comparator.comparingInt(other -> domainLoads[other]));
+          domains.remove(domain);
+          leaders.add(domain);
+          domainLoads[domain]++;
+        }
+      }
+    }
+  }
+
+  private int countLearners(View view) {
+    return hasLearners
+        ? Copies.getCopyCount(genesis.getParameters(), roster, view.getReplicaCount())
+            - view.getReplicaCount()
+        : 0;
+  }
+
+  /** A learner leaves its host room for a member. The log places those that do not fit here. */
+  private void placeLearners(View view) {
+    int object = view.getObject();
+    List<Member> learners = new ArrayList<>();
+    for (int domain :
+        leadingDomains
+            .get(object)
+            .subList(view.getMembersCount(), view.getMembersCount() + countLearners(view))) {
+      selectHost(
+              object,
+              domain,
+              host ->
+                  hostLoads[host] + 1 < roster.getHost(host).getCapacity()
+                      && !isDedicatedStandby(roster, host))
+          .ifPresent(
+              host ->
+                  learners.add(
+                      addReplica(object, view.getMembersCount() + learners.size() + 1, host)));
+    }
+    initialLearners.add(List.copyOf(learners));
   }
 
   private boolean tryAddMember(View.Builder view, int domain) {
     Optional<Integer> host =
-        roster.getActiveHosts(domain).stream()
-            .filter(index -> hostLoads[index] < roster.getHost(index).getCapacity())
-            .min(createHostOrder(roster, domain, hostLoads));
+        selectHost(
+            view.getObject(),
+            domain,
+            index -> hostLoads[index] < roster.getHost(index).getCapacity());
     if (host.isEmpty()) {
       return false;
     }
-    hostLoads[host.get()]++;
     domainLoads[domain]++;
-    view.addMembers(
-        Member.newBuilder()
-            .setReplicaId(ReplicaIds.createReplicaId(view.getObject(), view.getMembersCount() + 1L))
-            .setHost(host.get())
-            .setDomain(domain));
+    view.addMembers(addReplica(view.getObject(), view.getMembersCount() + 1, host.get()));
     return true;
+  }
+
+  private Optional<Integer> selectHost(int object, int domain, Predicate<Integer> hostFilter) {
+    return copysets
+        .findHost(object, domain)
+        .filter(hostFilter)
+        .or(
+            () ->
+                roster.getActiveHosts(domain).stream()
+                    .filter(hostFilter)
+                    .min(createHostOrder(roster, domain, hostLoads)));
+  }
+
+  private Member addReplica(int object, int serial, int host) {
+    hostLoads[host]++;
+    return Member.newBuilder()
+        .setReplicaId(ReplicaIds.createReplicaId(object, serial))
+        .setHost(host)
+        .setDomain(roster.getDomainOf(host))
+        .build();
   }
 
   private List<Integer> shuffleDomains(int object, int domainCount) {

@@ -3,6 +3,7 @@ package io.cordon.cluster.state;
 import static io.cordon.cluster.state.DigestTable.NO_ROW;
 
 import com.google.protobuf.ByteString;
+import io.cordon.cluster.proto.GroupRecord;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.Vote;
 import java.util.ArrayList;
@@ -10,6 +11,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +27,10 @@ public final class VoteTallies {
   /** For each member, once for its own batches and once for those of others. */
   public static final int MAX_HELD_TALLIES = 32;
 
-  /** For each domain, the storage votes in tallies without a member's vote. */
+  /** For each learner, the tallies of its own batches. */
+  public static final int MAX_LEARNER_TALLIES = Limits.MAX_UNORDERED_LEARNER_BATCHES + 2;
+
+  /** For each domain, the storage votes in tallies that nobody holds. */
   public static final int MAX_EARLY_STORAGE_VOTES = 4;
 
   /** Expiry and size are part of the key, so a member that misstates one cannot spoil a tally. */
@@ -60,6 +65,9 @@ public final class VoteTallies {
 
   private static final int STORAGE_WORDS = Limits.MAX_DOMAINS / Long.SIZE;
 
+  /** Likewise, the domains whose learner holds the tally as that of its own batch. */
+  private static final int LEARNER_PROPOSER_MASK = STORAGE_MASK + STORAGE_WORDS;
+
   private static final Comparator<Key> SMALLEST_FIRST =
       Comparator.comparingInt(Key::batchKib)
           .thenComparingLong(Key::expiryMs)
@@ -75,12 +83,11 @@ public final class VoteTallies {
   /** No row is due after this commit. */
   private long lastDueCommitIndex;
 
-  public VoteTallies(ByteString encoding, List<Long> storageMasks) {
-    rows = DigestTable.decodeRows(encoding, FIELD_COUNT, FIELD_COUNT + STORAGE_WORDS);
-    for (int index = 0; index < storageMasks.size(); index++) {
-      rows.setField(
-          index / STORAGE_WORDS, STORAGE_MASK + index % STORAGE_WORDS, storageMasks.get(index));
-    }
+  public VoteTallies(GroupRecord record) {
+    rows =
+        DigestTable.decodeRows(record.getTallies(), FIELD_COUNT, FIELD_COUNT + 2 * STORAGE_WORDS);
+    decodeDomains(STORAGE_MASK, record.getStorageVoteMasksList());
+    decodeDomains(LEARNER_PROPOSER_MASK, record.getLearnerProposerMasksList());
     for (int row = 0; row < rows.getRowCount(); row++) {
       lastDueCommitIndex = Math.max(lastDueCommitIndex, rows.getField(row, DUE_COMMIT_INDEX));
       adjustCounts(HOLDER_MASK, rows.getField(row, HOLDER_MASK), 1);
@@ -88,14 +95,23 @@ public final class VoteTallies {
     }
   }
 
-  ByteString encodeTallies() {
-    return rows.encodeRows(FIELD_COUNT);
+  public void addToRecord(GroupRecord.Builder record) {
+    record
+        .setTallies(rows.encodeRows(FIELD_COUNT))
+        .addAllStorageVoteMasks(encodeDomains(STORAGE_MASK))
+        .addAllLearnerProposerMasks(encodeDomains(LEARNER_PROPOSER_MASK));
   }
 
-  List<Long> listStorageMasks() {
+  private void decodeDomains(int firstField, List<Long> masks) {
+    for (int index = 0; index < masks.size(); index++) {
+      rows.setField(index / STORAGE_WORDS, firstField + index % STORAGE_WORDS, masks.get(index));
+    }
+  }
+
+  private List<Long> encodeDomains(int firstField) {
     List<Long> masks = new ArrayList<>();
     for (int index = 0; index < rows.getRowCount() * STORAGE_WORDS; index++) {
-      masks.add(rows.getField(index / STORAGE_WORDS, STORAGE_MASK + index % STORAGE_WORDS));
+      masks.add(rows.getField(index / STORAGE_WORDS, firstField + index % STORAGE_WORDS));
     }
     while (!masks.isEmpty() && masks.getLast() == 0) {
       masks.removeLast();
@@ -109,7 +125,7 @@ public final class VoteTallies {
 
   public @Nullable Tally findTally(Key key) {
     int row = findRow(key);
-    return row == NO_ROW || rows.getField(row, VOTER_MASK) == 0
+    return row == NO_ROW || hasNoHolder(row)
         ? null
         : new Tally(rows.getField(row, VOTER_MASK), rows.getField(row, FIRST_COMMIT_INDEX));
   }
@@ -121,7 +137,7 @@ public final class VoteTallies {
   /** {@code proposerMask} has those of the voters that say that they proposed the batch. */
   public void addVotes(Key key, long voterMask, long proposerMask, long commitIndex) {
     int row = findOrAddRow(key);
-    if (rows.getField(row, VOTER_MASK) == 0) {
+    if (hasNoHolder(row)) {
       rows.setField(row, FIRST_COMMIT_INDEX, commitIndex);
     }
     long newVoterMask = voterMask & ~rows.getField(row, VOTER_MASK);
@@ -130,26 +146,68 @@ public final class VoteTallies {
     addHolders(row, PROPOSER_MASK, newVoterMask & proposerMask);
   }
 
-  /** Counts the statement of an endorser in {@code domain} that it stores the batch. */
-  public void addStorageVote(Key key, int domain) {
-    int field = STORAGE_MASK + domain / Long.SIZE;
-    long domainMask = 1L << (domain % Long.SIZE);
-    int votedRow = findOrAddRow(key);
-    rows.setBits(votedRow, field, domainMask);
-    if (rows.getField(votedRow, VOTER_MASK) != 0) {
-      return;
+  /**
+   * Counts the statements of learners or endorsers in {@code domains} that they store the batch.
+   */
+  public void addStorageVotes(Key key, BitSet domains) {
+    int row = findOrAddRow(key);
+    long[] words = domains.toLongArray();
+    for (int index = 0; index < words.length; index++) {
+      rows.setBits(row, STORAGE_MASK + index, words[index]);
     }
-    int earlyCount = 0;
+    if (hasNoHolder(row)) {
+      domains.stream()
+          .forEach(
+              domain ->
+                  releaseOldest(STORAGE_MASK, domain, this::hasNoHolder, MAX_EARLY_STORAGE_VOTES));
+    }
+  }
+
+  /**
+   * Makes the learner of {@code domain} hold the tally, so that witnesses can see which members
+   * have not voted.
+   */
+  public void addLearnerProposer(Key key, int domain, long commitIndex) {
+    int row = findOrAddRow(key);
+    if (hasNoHolder(row)) {
+      rows.setField(row, FIRST_COMMIT_INDEX, commitIndex);
+    }
+    rows.setBits(row, LEARNER_PROPOSER_MASK + domain / Long.SIZE, 1L << domain);
+    releaseOldest(LEARNER_PROPOSER_MASK, domain, _ -> true, MAX_LEARNER_TALLIES);
+  }
+
+  /** Removes the votes of a domain whose copy is retired, because it may delete their batches. */
+  public void removeStorageVotes(int domain) {
     for (int row = rows.getRowCount() - 1; row >= 0; row--) {
-      if (rows.getField(row, VOTER_MASK) == 0
-          && (rows.getField(row, field) & domainMask) != 0
-          && ++earlyCount > MAX_EARLY_STORAGE_VOTES) {
-        rows.clearBits(row, field, domainMask);
-        if (readStorageDomains(row).isEmpty()) {
-          rows.removeRow(row);
-        }
+      boolean wasHeld = !hasNoHolder(row);
+      rows.clearBits(row, STORAGE_MASK + domain / Long.SIZE, 1L << domain);
+      rows.clearBits(row, LEARNER_PROPOSER_MASK + domain / Long.SIZE, 1L << domain);
+      removeIfReleased(row, wasHeld);
+    }
+  }
+
+  /**
+   * Keeps {@code domain} in the set at {@code firstField} of only the newest {@code maxCount}
+   * matching rows.
+   */
+  private void releaseOldest(int firstField, int domain, IntPredicate rowFilter, int maxCount) {
+    int field = firstField + domain / Long.SIZE;
+    int count = 0;
+    for (int row = rows.getRowCount() - 1; row >= 0; row--) {
+      if ((rows.getField(row, field) & (1L << domain)) != 0
+          && rowFilter.test(row)
+          && ++count > maxCount) {
+        boolean wasHeld = !hasNoHolder(row);
+        rows.clearBits(row, field, 1L << domain);
+        removeIfReleased(row, wasHeld);
         return;
       }
+    }
+  }
+
+  private void removeIfReleased(int row, boolean wasHeld) {
+    if (hasNoHolder(row) && (wasHeld || readStorageDomains(row).isEmpty())) {
+      rows.removeRow(row);
     }
   }
 
@@ -262,7 +320,11 @@ public final class VoteTallies {
   }
 
   private boolean hasNoHolder(int row) {
-    return (rows.getField(row, HOLDER_MASK) | rows.getField(row, PROPOSER_MASK)) == 0;
+    long mask = rows.getField(row, HOLDER_MASK) | rows.getField(row, PROPOSER_MASK);
+    for (int index = 0; index < STORAGE_WORDS; index++) {
+      mask |= rows.getField(row, LEARNER_PROPOSER_MASK + index);
+    }
+    return mask == 0;
   }
 
   /** A voter at its limit releases its oldest tally. Returns the new index of {@code row}. */

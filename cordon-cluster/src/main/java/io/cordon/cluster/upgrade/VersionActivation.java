@@ -65,6 +65,7 @@ public final class VersionActivation {
       return false;
     }
     ClusterState.checkProtocolVersion(version);
+    state.progress.setCapacityUpgradePending(!state.isEnabled(ProtocolFeature.LEARNERS));
     state.operators.setProtocolVersion(version);
     state.progress.setFirstUpgradedRound(highestRound + DESCENT_ROUNDS);
     state.groups.forEach(group -> group.tallies.removeExpired(Long.MAX_VALUE));
@@ -88,7 +89,7 @@ public final class VersionActivation {
       Payload payload =
           ReleasedSchemas.parseMessage(
               Payload.parser(), block.payload(), state.operators.getProtocolVersion());
-      state.cluster.getPayloadLimits().checkPayload(payload, state.roster);
+      state.getPayloadLimits().checkPayload(payload, state.roster);
       if (block.round() < state.progress.getFirstUpgradedRound()) {
         return Payload.newBuilder()
             .addAllClockAheadReports(payload.getClockAheadReportsList())

@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps one copy's checkpoint reports, and submits a member's in order until the log has them. */
+/** Keeps one copy's checkpoint reports, and submits them in order until the log has them. */
 public final class CheckpointReporter {
   private static final long REPEAT_INTERVAL_MS = 500;
 
@@ -77,7 +77,7 @@ public final class CheckpointReporter {
   }
 
   public void handleTick() {
-    if (role.isMember()
+    if (role.isHolder()
         && role.getGroup().getStepDemand().getReplicaIdsList().contains(role.getReplicaId())
         && context.getNowMs() >= nextStepsMs) {
       nextStepsMs = context.getNowMs() + STEP_REPEAT_INTERVAL_MS;
@@ -96,7 +96,7 @@ public final class CheckpointReporter {
   }
 
   private void submitReports() {
-    if (!role.isMember()) {
+    if (!role.isHolder()) {
       return;
     }
     long reportedHeight = Views.getReportedHeight(role.getGroup(), role.getReplicaId());

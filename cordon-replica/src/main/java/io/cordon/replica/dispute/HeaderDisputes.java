@@ -161,8 +161,7 @@ public final class HeaderDisputes {
     } else if (height == 1 || header.getPreviousStateRoot().equals(own.getPreviousStateRoot())) {
       return Kind.WRONG_RESULT;
     }
-    return role.findSigner(order.getPosition(height).entry, signed.getSignature().getReplicaId())
-                instanceof Member signer
+    return role.findRecentReplica(signed.getSignature().getReplicaId()) instanceof Member signer
             && signer.getHost() == signed.getSignature().getHost()
         ? Kind.WRONG_START
         : null;

@@ -24,7 +24,8 @@ public final class OverdueReports {
   }
 
   public List<Long> findOverdueMembers(ReplicaRole role, LocalClusterState clusterState) {
-    if (!role.isMember()) {
+    // Learners ask only while the members certify nothing, because all of them may be hostile.
+    if (!role.isMember() && !isAheadOfCertification(role)) {
       ownHeights.clear();
       return List.of();
     }
@@ -47,5 +48,11 @@ public final class OverdueReports {
       }
     }
     return replicaIds;
+  }
+
+  private static boolean isAheadOfCertification(ReplicaRole role) {
+    return role.isHolder()
+        && Views.getReportedHeight(role.getGroup(), role.getReplicaId())
+            > role.getLatestCheckpoint().getHeight();
   }
 }

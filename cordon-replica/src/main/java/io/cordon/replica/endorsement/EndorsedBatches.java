@@ -6,6 +6,7 @@ import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.runtime.Storage;
 import io.cordon.protocol.runtime.StorageKey;
 import io.cordon.protocol.runtime.Table;
@@ -25,6 +26,7 @@ import java.util.Set;
 final class EndorsedBatches {
   static final int MAX_REQUESTED_HEIGHTS = 64;
   private static final int MAX_REPLY_BYTES = 256 << 10;
+  private static final int MAX_REPLY_ENTRIES = 1024;
 
   private final ReplicaContext context;
   private final Storage storage;
@@ -65,8 +67,13 @@ final class EndorsedBatches {
     lastHeight = Math.max(lastHeight, height);
   }
 
-  void storeBatch(long height, Batch batch) {
+  /**
+   * The cluster state forgets an entry once its checkpoint is final, which can precede settling.
+   */
+  void storeBatch(OrderEntry entry, Batch batch) {
+    long height = entry.getHeight();
     if (height > settledHeight) {
+      storage.put(new StorageKey(Table.ENDORSED_ENTRIES, object, height), entry.toByteString());
       storage.put(createKey(height), batch.toByteString());
       recordStored(height);
     }
@@ -77,6 +84,7 @@ final class EndorsedBatches {
       settledHeight = newSettledHeight;
       lastProgressMs = context.getNowMs();
       if (!isEmpty()) {
+        storage.deleteRange(Table.ENDORSED_ENTRIES, object, 0, settledHeight);
         storage.deleteRange(Table.ENDORSED_BATCHES, object, 0, settledHeight);
         lastHeight = lastHeight > settledHeight ? lastHeight : 0;
       }
@@ -113,6 +121,7 @@ final class EndorsedBatches {
       recipients.addAll(group.getCandidatesList());
     } else if (context.getNowMs() - lastProgressMs > overdueMs
         && group.getReportedHeightsCount() == recipients.size()) {
+      recipients = Views.listHolders(group);
       recipients.removeIf(
           member -> Views.getReportedHeight(group, member.getReplicaId()) > settledHeight);
     } else {
@@ -129,6 +138,7 @@ final class EndorsedBatches {
     if (request.getHeightsCount() > MAX_REQUESTED_HEIGHTS || !offeredHosts.remove(host)) {
       return;
     }
+    sendEntries(host, request.getLastEntryHeight());
     int byteCount = 0;
     for (long height : request.getHeightsList()) {
       if (height > 0
@@ -140,6 +150,21 @@ final class EndorsedBatches {
             EndorsementMessage.newBuilder()
                 .addBatches(Messages.parseTrusted(Batch.parser(), bytes)));
       }
+    }
+  }
+
+  private void sendEntries(int host, long lastHeight) {
+    EndorsementMessage.Builder reply = EndorsementMessage.newBuilder();
+    for (long height = lastHeight;
+        height > 0
+            && reply.getEntriesCount() < MAX_REPLY_ENTRIES
+            && storage.get(new StorageKey(Table.ENDORSED_ENTRIES, object, height))
+                instanceof ByteString bytes;
+        height--) {
+      reply.addEntries(Messages.parseTrusted(OrderEntry.parser(), bytes));
+    }
+    if (reply.getEntriesCount() > 0) {
+      context.outbox.sendEndorsement(host, reply);
     }
   }
 

@@ -34,8 +34,8 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Obtains the endorsements that one member needs: for the receipts of its own batches, and for a
- * checkpoint that q members have reported and the log has not certified.
+ * Obtains endorsements from proofs, while too few members and learners answer: for the receipts of
+ * its own batches, and for a checkpoint that q members have reported and the log has not certified.
  */
 public final class EndorsementRequester {
   private static final long MIN_TIMEOUT_MS = 100;
@@ -95,6 +95,7 @@ public final class EndorsementRequester {
   private final Map<Long, SignatureCollector> collectors = new HashMap<>();
   private final Map<Integer, Peer> peersByHost = new HashMap<>();
   private @Nullable Demand checkpointDemand;
+  private long lastProofMs = Long.MIN_VALUE / 2;
 
   public EndorsementRequester(
       ReplicaContext context,
@@ -110,7 +111,7 @@ public final class EndorsementRequester {
     this.batches = batches;
     this.proposer = proposer;
     proofs = new ProofSender(context, execution, checkpoints);
-    selector = new EndorserSelector(context);
+    selector = new EndorserSelector(context, role);
   }
 
   /** Call it after {@link Proposer#recordExecuted}. */
@@ -118,24 +119,23 @@ public final class EndorsementRequester {
     if (!Endorsements.isRequired(context.clusterState, role.findViewAt(entry))) {
       return;
     }
-    proofs.addState(entry.getHeight(), state);
-    if (proposer.findCollector(entry) instanceof SignatureCollector collector) {
+    SignatureCollector collector = proposer.findCollector(entry);
+    int missingCount = collector == null ? 0 : selector.countMissingHolders();
+    if (missingCount > 0 || context.getNowMs() - lastProofMs < RESEND_INTERVAL_MS) {
+      proofs.addState(entry.getHeight(), state);
+    }
+    if (collector != null) {
       Demand demand = new Demand(entry.getHeight(), context.getNowMs());
       receiptDemands.put(demand.height, demand);
       collectors.put(demand.height, collector);
-      long expectedCount =
-          getView().getMembersList().stream()
-              .filter(member -> role.findSigner(entry, member.getReplicaId()) != null)
-              .filter(member -> !selector.isSlow(member.getHost()))
-              .count();
-      askEndorsers(demand, countMissingDomains((int) expectedCount));
+      askEndorsers(demand, missingCount);
     }
   }
 
   public void handleTick() {
     for (Demand demand : List.copyOf(receiptDemands.values())) {
       SignatureCollector collector = Objects.requireNonNull(collectors.get(demand.height));
-      collector.completeIfSufficient();
+      collector.handleTick();
       if (order.findPosition(demand.height) instanceof OrderLog.Position position
           && proposer.findCollector(position.entry) != null) {
         checkReceiptTimeout(demand, collector);
@@ -188,8 +188,12 @@ public final class EndorsementRequester {
 
   /** Asks an endorser that has offered its batches for those that this copy lacks. */
   public void acceptOffer(int host) {
-    if (!batches.getMissingHeights().isEmpty()) {
-      BatchRequest.Builder request = BatchRequest.newBuilder().setObject(role.getObject());
+    OrderLog.Gap gap = order.findGap();
+    if (gap != null || !batches.getMissingHeights().isEmpty()) {
+      BatchRequest.Builder request =
+          BatchRequest.newBuilder()
+              .setObject(role.getObject())
+              .setLastEntryHeight(gap == null ? 0 : gap.lastHeight());
       batches.getMissingHeights().values().stream()
           .limit(EndorsedBatches.MAX_REQUESTED_HEIGHTS)
           .forEach(request::addHeights);
@@ -222,7 +226,7 @@ public final class EndorsementRequester {
       int missingCount = collector.countMissingEndorsements();
       if (missingCount > 0) {
         demand.overdueHosts.addAll(demand.askedHosts);
-        getView().getMembersList().forEach(member -> demand.overdueHosts.add(member.getHost()));
+        role.getHolders().forEach(holder -> demand.overdueHosts.add(holder.getHost()));
         signerHosts.forEach(demand.overdueHosts::remove);
         repeatRequests(demand, missingCount);
       }
@@ -233,12 +237,12 @@ public final class EndorsementRequester {
   private void finishDemand(Demand demand, SignatureCollector collector) {
     receiptDemands.remove(demand.height);
     collectors.remove(demand.height);
-    if (collector.isComplete()) {
-      for (int host : collector.listSignerHosts()) {
-        if (!demand.overdueHosts.remove(host)) {
-          context.slowSigners.recordTimely(host);
-        }
+    for (int host : collector.listSignerHosts()) {
+      if (!demand.overdueHosts.remove(host)) {
+        context.slowSigners.recordTimely(host);
       }
+    }
+    if (collector.hasUsedEndorser()) {
       demand.overdueHosts.forEach(host -> context.slowSigners.recordSlow(host, context.getNowMs()));
     }
   }
@@ -258,7 +262,7 @@ public final class EndorsementRequester {
       checkpointDemand = new Demand(height, context.getNowMs());
     }
     List<Integer> reporterHosts =
-        getView().getMembersList().stream()
+        role.getHolders().stream()
             .filter(member -> Views.getReportedHeight(group, member.getReplicaId()) >= height)
             .map(Member::getHost)
             .toList();
@@ -266,8 +270,7 @@ public final class EndorsementRequester {
         computeTimeoutMs(checkpointDemand, MIN_CHECKPOINT_TIMEOUT_MS, FeedMonitor.MIN_STALL_ROUNDS);
     // The remaining members, or the endorsers of the height's receipts, may be about to report.
     boolean expectsReports =
-        order.getPosition(height).entry.getBatchKib() > 0
-            || countMissingDomains(getView().getMembersCount()) == 0;
+        order.getPosition(height).entry.getBatchKib() > 0 || selector.countMissingHolders() == 0;
     long delayMs =
         checkpointDemand.timeoutCount == 0
             ? timeoutMs * (reporterHosts.indexOf(context.localHost) + (expectsReports ? 1 : 0))
@@ -281,7 +284,7 @@ public final class EndorsementRequester {
   /** Returns the last uncertified checkpoint that this member and q in all have reported, or 0. */
   private long findUnendorsedCheckpoint() {
     View view = getView();
-    if (!role.isMember()
+    if (!role.isHolder()
         || !Endorsements.isRequired(context.clusterState, view)
         || context.feed.isStale()) {
       return 0;
@@ -303,7 +306,11 @@ public final class EndorsementRequester {
   }
 
   private long computeTimeoutMs(Demand demand, long minimumMs, int roundCount) {
-    return Math.max(minimumMs, roundCount * context.feed.getRoundIntervalMs())
+    long timeoutMs = Math.max(minimumMs, roundCount * context.feed.getRoundIntervalMs());
+    if (demand.askedHosts.isEmpty() && selector.countMissingHolders() == 0) {
+      timeoutMs = Math.max(timeoutMs, EndorserSelector.HOLDER_TIMEOUT_MS);
+    }
+    return timeoutMs
         * (1 + Math.min(MAX_DOUBLINGS, demand.timeoutCount))
         * (context.probes.saturation().getAsDouble() >= 1 ? SATURATED_TIMEOUT_FACTOR : 1);
   }
@@ -321,7 +328,8 @@ public final class EndorsementRequester {
     demand.askedAtMs = context.getNowMs();
     demand.progressAtMs = demand.askedAtMs;
     if (missingCount > 0) {
-      for (int host : selector.selectHosts(getView(), demand.askedHosts, missingCount + 1)) {
+      lastProofMs = demand.askedAtMs;
+      for (int host : selector.selectHosts(demand.askedHosts, missingCount + 1)) {
         demand.askedHosts.add(host);
         proofs.sendProofs(host, height, height, _ -> sendRequest(host, height));
       }

@@ -21,11 +21,11 @@ import io.cordon.replica.proto.EndorsementMessage;
 import io.cordon.replica.proto.HeightProof;
 import io.cordon.replica.proto.ObjectHeight;
 import java.util.BitSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 
 /** Endorses the objects for which this host is its domain's witness, when their members ask. */
@@ -36,13 +36,16 @@ public final class Endorser {
   private static final long OFFER_INTERVAL_MS = 500;
 
   private final ReplicaContext context;
+  private final BiPredicate<Integer, Long> copyHasBatch;
   private final ProofBudget budget = new ProofBudget();
   private final ProposalBudget proposalBudget = new ProposalBudget();
   private final Map<Integer, ObjectEndorser> objects = new TreeMap<>();
   private final BitSet expectedSenders = new BitSet();
   private boolean placementChanged;
 
-  public Endorser(ReplicaContext context) {
+  /** {@code copyHasBatch} tells whether a local copy of an object has the batch of a height. */
+  public Endorser(ReplicaContext context, BiPredicate<Integer, Long> copyHasBatch) {
+    this.copyHasBatch = copyHasBatch;
     this.context = context;
   }
 
@@ -135,6 +138,7 @@ public final class Endorser {
   private void answerLostBatchQuery(int object) {
     Group group = context.clusterState.getGroup(object);
     if (Endorsements.hasOpenQuery(context.clusterState, object)
+        && !copyHasBatch.test(object, group.getLostBatchQuery().getHeight())
         && !(objects.get(object) instanceof ObjectEndorser endorser
             && endorser.batches.hasBatch(group.getLostBatchQuery().getHeight()))) {
       context
@@ -144,10 +148,13 @@ public final class Endorser {
     }
   }
 
-  /** Returns the member of {@code object} on {@code host}, if this host endorses that object. */
+  /**
+   * Returns the member or learner of {@code object} on {@code host}, if this host endorses that
+   * object.
+   */
   private Optional<Member> findSender(int host, int object) {
     return context.cluster.isKnownObject(object) && isEndorserOf(object)
-        ? Optional.ofNullable(Views.findByHost(getView(object).getMembersList(), host))
+        ? Optional.ofNullable(Views.findReplicaOn(context.clusterState.getGroup(object), host))
         : Optional.empty();
   }
 
@@ -181,12 +188,12 @@ public final class Endorser {
 
   private void addExpectedSenders(int object) {
     LocalClusterState state = context.clusterState;
-    List<Member> members = getView(object).getMembersList();
+    Group group = state.getGroup(object);
     if (!isEndorserOf(object)) {
       return;
     }
-    if (Views.findByHost(members, context.localHost) == null) {
-      members.stream()
+    if (Views.findByHost(group.getView().getMembersList(), context.localHost) == null) {
+      group.getView().getMembersList().stream()
           .map(Member::getHost)
           .filter(state.getRoster()::isActiveHost)
           .forEach(expectedSenders::set);

@@ -1,16 +1,19 @@
 package io.cordon.replica.endorsement;
 
+import io.cordon.protocol.Endorsements;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.View;
 import io.cordon.replica.host.ReplicaContext;
 import io.cordon.replica.probe.WitnessSelection;
+import io.cordon.replica.store.ReplicaRole;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Ranks the endorsers of one object. All members rank them alike, so they share the endorsers'
@@ -18,32 +21,54 @@ import java.util.Set;
  * frames.
  */
 final class EndorserSelector {
+  /** Proofs cost far more than a wait, so holders that may only be busy get this long. */
+  static final long HOLDER_TIMEOUT_MS = 500;
+
   private final ReplicaContext context;
+  private final ReplicaRole role;
   private List<Integer> rankedDomains = List.of();
   private long rankedView = -1;
   private long rankedEpoch = -1;
 
-  EndorserSelector(ReplicaContext context) {
+  EndorserSelector(ReplicaContext context, ReplicaRole role) {
     this.context = context;
+    this.role = role;
   }
 
-  /** Returns up to {@code count} endorsers besides {@code askedHosts}. Slow ones rank last. */
-  List<Integer> selectHosts(View view, Set<Integer> askedHosts, int count) {
+  /** Returns how many domains the members and complete learners that are not slow leave missing. */
+  int countMissingHolders() {
+    int missingCount = Endorsements.getRequiredDomainCount(context.clusterState.getRoster());
+    for (Member holder : role.getHolders()) {
+      missingCount -= context.slowSigners.isSlow(holder.getHost(), context.getNowMs()) ? 0 : 1;
+    }
+    return Math.max(0, missingCount);
+  }
+
+  /**
+   * Returns up to {@code count} endorsers besides {@code askedHosts}. Slow ones rank after the
+   * others, and those whose domain has a complete learner last.
+   */
+  List<Integer> selectHosts(Set<Integer> askedHosts, int count) {
     List<Integer> hosts = new ArrayList<>();
     List<Integer> slowHosts = new ArrayList<>();
-    for (Iterator<Integer> domains = rankDomains(view).iterator();
+    List<Integer> learnerDomainHosts = new ArrayList<>();
+    for (Iterator<Integer> domains = rankDomains(role.getGroup().getView()).iterator();
         domains.hasNext() && hosts.size() < count; ) {
-      int host =
-          WitnessSelection.selectWitness(context.clusterState, domains.next(), view.getObject());
+      int domain = domains.next();
+      int host = WitnessSelection.selectWitness(context.clusterState, domain, role.getObject());
       if (!askedHosts.contains(host)) {
-        (isSlow(host) ? slowHosts : hosts).add(host);
+        boolean hasLearner =
+            role.getHolders().stream().anyMatch(holder -> holder.getDomain() == domain);
+        (hasLearner ? learnerDomainHosts : isSlow(host) ? slowHosts : hosts).add(host);
       }
     }
-    slowHosts.stream().limit(count - hosts.size()).forEach(hosts::add);
+    Stream.concat(slowHosts.stream(), learnerDomainHosts.stream())
+        .limit(count - hosts.size())
+        .forEach(hosts::add);
     return hosts;
   }
 
-  boolean isSlow(int host) {
+  private boolean isSlow(int host) {
     return context.slowSigners.isSlow(host, context.getNowMs())
         || context.clusterState.getStanding().getPurgatoryList().stream()
             .anyMatch(entry -> entry.getHost() == host);

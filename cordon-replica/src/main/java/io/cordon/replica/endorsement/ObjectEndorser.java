@@ -337,7 +337,7 @@ final class ObjectEndorser {
   private void acceptExecution(Execution execution) {
     long height = execution.header().getHeight();
     context.metrics.endorsedHeights.accept(1);
-    batches.storeBatch(height, execution.batch());
+    batches.storeBatch(Objects.requireNonNull(chain.findEntry(height)), execution.batch());
     while (findProofKey(height) instanceof Key duplicate) {
       removeProof(duplicate);
     }

@@ -15,15 +15,12 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Asks endorsers to store one proposer's batches, where the log cannot order them because a member
- * has not voted. It sends nothing while all n members vote.
+ * Asks endorsers to store one proposer's batches, where the log cannot order them because too few
+ * members and learners have voted.
  */
 public final class StorageRequester {
   private static final long MIN_EAGER_PERIOD_MS = 2_000;
   private static final long MAX_EAGER_PERIOD_MS = 32_000;
-
-  /** On a host that is short of processor time, the last vote is more likely slow than missing. */
-  private static final long SATURATED_DELAY_MS = 500;
 
   /** Takes two endorsers to every domain. */
   private static final int MAX_DOUBLINGS = 6;
@@ -56,7 +53,7 @@ public final class StorageRequester {
   public StorageRequester(ReplicaContext context, ReplicaRole role) {
     this.context = context;
     this.role = role;
-    selector = new EndorserSelector(context);
+    selector = new EndorserSelector(context, role);
   }
 
   public void addProposal(ByteString digest, Batch batch) {
@@ -64,7 +61,7 @@ public final class StorageRequester {
     proposalsByDigest.put(digest, proposal);
     View view = role.getGroup().getView();
     if (Endorsements.isRequired(context.clusterState, view)
-        && (context.getNowMs() < eagerEndMs || view.getMembersCount() < view.getReplicaCount())) {
+        && (context.getNowMs() < eagerEndMs || selector.countMissingHolders() > 0)) {
       sendBatch(proposal);
     }
   }
@@ -84,8 +81,8 @@ public final class StorageRequester {
     long nowMs = context.getNowMs();
     proposal.firstNoticeMs = Math.min(proposal.firstNoticeMs, nowMs);
     if (context.clusterState.getCommitIndex() < proposal.nextSendCommitIndex
-        || (context.probes.saturation().getAsDouble() >= 1
-            && nowMs - proposal.firstNoticeMs < SATURATED_DELAY_MS)) {
+        || ((proposal.sendCount == 0 || context.probes.saturation().getAsDouble() >= 1)
+            && nowMs - proposal.firstNoticeMs < EndorserSelector.HOLDER_TIMEOUT_MS)) {
       return;
     }
     if (nowMs >= eagerEndMs) {
@@ -110,7 +107,9 @@ public final class StorageRequester {
   /** Asks one endorser more than q voters leave missing. A repeat also replaces lost votes. */
   private void sendBatch(Proposal proposal) {
     View view = role.getGroup().getView();
-    int missingCount = context.clusterState.getRoster().getMaxFaulty() + 1 - Views.getQuorum(view);
+    int missingCount =
+        Endorsements.getRequiredDomainCount(context.clusterState.getRoster())
+            - Views.getQuorum(view);
     proposal.doublingCount = isFaultRecent() ? doublingCount : 0;
     proposal.sendCount++;
     proposal.firstNoticeMs = Long.MAX_VALUE;
@@ -118,8 +117,7 @@ public final class StorageRequester {
         context.clusterState.getCommitIndex()
             + (long) proposal.sendCount * FeedMonitor.MIN_STALL_ROUNDS;
     for (int host :
-        selector.selectHosts(
-            view, Set.of(), Math.max(0, missingCount + 1) << proposal.doublingCount)) {
+        selector.selectHosts(Set.of(), Math.max(0, missingCount + 1) << proposal.doublingCount)) {
       context.outbox.sendEndorsement(
           host, EndorsementMessage.newBuilder().addProposals(proposal.batch));
     }

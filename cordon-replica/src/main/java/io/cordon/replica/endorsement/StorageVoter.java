@@ -2,6 +2,7 @@ package io.cordon.replica.endorsement;
 
 import com.google.protobuf.ByteString;
 import io.cordon.protocol.Batches;
+import io.cordon.protocol.ClientDirectory;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Messages;
@@ -18,8 +19,9 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
- * Stores the batches that one object's proposers send to this endorser, and tells the log so. A
- * batch stays until it has expired and the host has seen every entry that could name it.
+ * Stores and authenticates the batches that one object's proposers send to this endorser, and tells
+ * the log so. A batch stays until it has expired and the host has seen every entry that could name
+ * it.
  */
 final class StorageVoter {
   private static final long REPEAT_INTERVAL_MS = 500;
@@ -28,6 +30,7 @@ final class StorageVoter {
     final StorageKey key;
     final long expiryMs;
     long nextVoteMs = Long.MIN_VALUE;
+    boolean authenticated;
 
     /** The first commit that the host has seen after {@link #expiryMs}. */
     long expiredCommitIndex = Long.MAX_VALUE;
@@ -98,15 +101,37 @@ final class StorageVoter {
           Batches.createVote(batch, digest)
               .setReplicaId(batch.getObject())
               .setQueueKey((long) Limits.MAX_DOMAINS + sender.getDomain());
-      storage.sync(() -> submitVote(vote));
+      authenticateBatch(sender, proposal, batch, () -> storage.sync(() -> submitVote(vote)));
     }
+  }
+
+  /** The log relies on the clients being those at the check of the batch's expiry. */
+  private void authenticateBatch(
+      Member sender, Proposal proposal, Batch batch, Runnable onAuthentic) {
+    if (proposal.authenticated) {
+      onAuthentic.run();
+      return;
+    }
+    ClientDirectory clients = context.clusterState.getClients();
+    context.batchQueue.addJob(
+        sender.getHost(),
+        () -> context.sessions.findInvalidRequest(batch, clients),
+        invalidIndex -> {
+          if (invalidIndex >= 0) {
+            proposal.nextVoteMs = Long.MAX_VALUE;
+            context.metrics.rejectedItems.accept(1);
+          } else {
+            proposal.authenticated = true;
+            onAuthentic.run();
+          }
+        });
   }
 
   void recordOrdered(OrderEntry entry) {
     if (proposalsByDigest.get(entry.getBatchDigest()) instanceof Proposal proposal) {
       budget.refundCharge(entry.getBatchDigest());
       if (!orderedBatches.hasBatch(entry.getHeight())) {
-        orderedBatches.storeBatch(entry.getHeight(), readBatch(proposal.key));
+        orderedBatches.storeBatch(entry, readBatch(proposal.key));
       }
     }
   }

@@ -45,7 +45,7 @@ public final class ReplicaContext {
   public final ReplicaMetrics metrics;
   public final DomainLimiter disputeLimiter =
       new DomainLimiter(/* tokensPerSecond= */ 8, /* burstTokens= */ 16);
-  public final VoteWaitPolicy.HostRate executionRate = new VoteWaitPolicy.HostRate();
+
   public final RequestAuthenticator authenticator;
   public final SessionAuthenticator sessions;
   public final BatchExecutor executor;

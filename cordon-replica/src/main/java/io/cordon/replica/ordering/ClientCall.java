@@ -51,7 +51,7 @@ public final class ClientCall {
     this.callId = callId;
     this.request = request;
     boolean wellFormed =
-        tags.getHostsCount() <= Limits.MAX_REPLICA_COUNT
+        tags.getHostsCount() <= Limits.MAX_DOMAINS
             && tags.getTags().size() == tags.getHostsCount() * TAG_BYTES;
     this.tags = wellFormed ? tags : RequestTags.getDefaultInstance();
   }

@@ -2,7 +2,6 @@ package io.cordon.replica.ordering;
 
 import com.google.protobuf.ByteString;
 import io.cordon.execution.ExecutedBatch;
-import io.cordon.protocol.Batches;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Views;
@@ -15,7 +14,6 @@ import io.cordon.protocol.proto.RefusalReason;
 import io.cordon.replica.execution.ExecutionPipeline;
 import io.cordon.replica.host.ReplicaContext;
 import io.cordon.replica.host.RoundSchedule;
-import io.cordon.replica.host.VoteWaitPolicy;
 import io.cordon.replica.ordering.ClientCall.Rejection;
 import io.cordon.replica.store.BatchStore;
 import io.cordon.replica.store.BatchStore.StoredBatch;
@@ -79,7 +77,7 @@ public final class Proposer {
   private final ExecutionPipeline execution;
   private final Voter voter;
   private final BiConsumer<ByteString, Batch> proposalListener;
-  private final VoteWaitPolicy voteWaits;
+
   private final RedundancyCharges redundancy = new RedundancyCharges();
   private final RecentRepeats repeats = new RecentRepeats();
   private final CallQueue calls = new CallQueue();
@@ -118,7 +116,6 @@ public final class Proposer {
     this.execution = execution;
     this.voter = voter;
     this.proposalListener = proposalListener;
-    voteWaits = new VoteWaitPolicy(context.executionRate);
   }
 
   /** Returns why {@code call} would be refused now, or null if it would be queued. */
@@ -166,8 +163,7 @@ public final class Proposer {
   public void recordExecuted(OrderEntry entry, ExecutedBatch executed) {
     recordOrdered(entry);
     lastUsefulBytes = repeats.countUsefulBytes(executed, entry.getLogTimeMs());
-    voteWaits.recordExecuted(
-        entry.getAuthenticated(), executed.results().size(), context.getNowMs());
+
     if (pendingBatches.get(entry.getBatchDigest()) instanceof PendingBatch pending) {
       PendingBatch.Outcome outcome = new PendingBatch.Outcome(executed);
       pending.outcome = outcome;
@@ -306,7 +302,7 @@ public final class Proposer {
   }
 
   private @Nullable Rejection findRejection() {
-    if (!role.isMember()) {
+    if (!role.isHolder()) {
       return NOT_MEMBER;
     }
     if (!Views.hasQuorum(role.getGroup().getView())) {
@@ -357,7 +353,8 @@ public final class Proposer {
       refuseWaitingCalls(rejection);
     }
     while (calls.hasWaitingCalls()
-        && unorderedBatches.size() < MAX_UNORDERED_BATCHES
+        && unorderedBatches.size()
+            < (role.isMember() ? MAX_UNORDERED_BATCHES : Limits.MAX_UNORDERED_LEARNER_BATCHES)
         && proposalTokens.getTokenCount(context.clusterState.getCommitIndex()) > 0) {
       List<ClientCall> batchCalls = calls.takeBatch();
       // While votes wait for room in blocks, small batches, such as those of hedges, are merged.
@@ -375,10 +372,7 @@ public final class Proposer {
     // whose log time lags accept it too. Distinct expiries give repeated requests distinct digests.
     long lifetimeMs = context.cluster.getParameters().getBatchLifetimeMs() * 3L / 2;
     lastExpiryMs = Math.max(lastExpiryMs + 1, context.clusterState.getLogTimeMs() + lifetimeMs);
-    if (Batches.awaitsAllVotes(lastExpiryMs)
-        != voteWaits.shouldAwaitAllVotes(batchCalls.size(), context.getNowMs())) {
-      lastExpiryMs++;
-    }
+
     Batch.Builder builder =
         Batch.newBuilder()
             .setObject(role.getObject())

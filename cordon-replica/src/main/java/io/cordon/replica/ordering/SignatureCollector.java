@@ -12,23 +12,26 @@ import io.cordon.replica.host.ReplicaContext;
 import io.cordon.replica.store.ReplicaRole;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * Collects valid signatures of one header, and verifies no more than it needs: those of q members
- * and, where {@link Endorsements} are required, of f + 2 domains in all.
+ * Collects valid signatures of one header, and verifies no more than it needs: those of q members,
+ * and of f + 2 domains in all. Any signature other than that of a member of the entry's view is an
+ * endorsement.
  */
 public final class SignatureCollector {
-  /** Each host that delivers headers has one attempt for each signer. */
-  private record Attempt(long replicaId, int source) {}
+  /** Each host that delivers headers has one attempt for each signing host. */
+  private record Attempt(int signerHost, int source) {}
 
   private final ReplicaContext context;
   private final ReplicaRole role;
   private final OrderEntry entry;
   private final int quorum;
+  private final boolean requiresEndorsements;
 
   /** Receives a receipt that has only the signatures and endorsements. */
   private final Consumer<Receipt> onComplete;
@@ -38,6 +41,7 @@ public final class SignatureCollector {
   private final List<HeaderSignature> signatures = new ArrayList<>();
   private final ArrayDeque<SignedHeader> unverifiedEndorsements = new ArrayDeque<>();
   private final List<HeaderSignature> endorsements = new ArrayList<>();
+  private final BitSet signerDomains = new BitSet();
   private int verifyingCount;
   private int verifyingEndorsementCount;
   private boolean complete;
@@ -48,36 +52,45 @@ public final class SignatureCollector {
     this.role = role;
     this.entry = entry;
     this.quorum = Views.getQuorum(role.findViewAt(entry));
+    requiresEndorsements = Endorsements.isRequired(context.clusterState, role.findViewAt(entry));
     this.onComplete = onComplete;
   }
 
-  /** Takes a header that equals this host's, with a signature that is not verified yet. */
+  /**
+   * Takes a replica's header that equals this host's, with a signature that is not verified yet.
+   */
   public void addUnverified(SignedHeader header, int source) {
-    HeaderSignature signature = header.getSignature();
-    Member signer = role.findSigner(entry, signature.getReplicaId());
-    if (signer != null
-        && signer.getHost() == signature.getHost()
-        && attempts.add(new Attempt(signer.getReplicaId(), source))) {
-      unverifiedHeaders.addLast(header);
+    int host = header.getSignature().getHost();
+    boolean isMember = isMemberSignature(header.getSignature());
+    // Witnesses relay only the headers of members.
+    if ((isMember || source == host) && attempts.add(new Attempt(host, source))) {
+      (isMember ? unverifiedHeaders : unverifiedEndorsements).addLast(header);
       verifyNeeded();
     }
   }
 
   public void addVerified(HeaderSignature signature) {
-    if (!complete && !hasSigner(signature.getReplicaId())) {
-      signatures.add(signature);
-      completeIfSufficient();
+    int domain = context.clusterState.getRoster().getDomainOf(signature.getHost());
+    if (isMemberSignature(signature)) {
+      if (!hasSigner(signature.getReplicaId())) {
+        signatures.add(signature);
+      }
+    } else if (!signerDomains.get(domain)) {
+      endorsements.add(signature);
     }
+    signerDomains.set(domain);
+    completeIfSufficient();
   }
 
-  /** Takes an endorsement of this host's header, with a signature that is not verified yet. */
+  /** Takes an endorser's signature of this host's header, which is not verified yet. */
   public void addEndorsement(SignedHeader endorsement) {
     unverifiedEndorsements.addLast(endorsement);
     verifyNeeded();
   }
 
-  public boolean isComplete() {
-    return complete;
+  /** Returns whether the receipt is complete, and needed an endorser without a copy. */
+  public boolean hasUsedEndorser() {
+    return complete && endorsements.stream().anyMatch(signature -> signature.getReplicaId() == 0);
   }
 
   /** Returns the hosts of the verified signatures and endorsements. */
@@ -101,57 +114,60 @@ public final class SignatureCollector {
         .toList();
   }
 
+  /** An exclusion can lower f, or void a signature that another must replace. */
+  public void handleTick() {
+    verifyNeeded();
+    completeIfSufficient();
+  }
+
+  private boolean isMemberSignature(HeaderSignature signature) {
+    return role.findSigner(entry, signature.getReplicaId()) instanceof Member signer
+        && signer.getHost() == signature.getHost();
+  }
+
   private void verifyNeeded() {
-    Roster roster = context.clusterState.getRoster();
     while ((signatures.size() + verifyingCount < quorum || needsFurtherDomain())
         && unverifiedHeaders.pollFirst() instanceof SignedHeader header) {
-      if (hasSigner(header.getSignature().getReplicaId())) {
-        continue;
+      if (!hasSigner(header.getSignature().getReplicaId())) {
+        verifyingCount++;
+        startVerification(header, () -> verifyingCount--);
       }
-      verifyingCount++;
-      context.headerQueue.addJob(
-          header.getSignature().getHost(),
-          () -> context.isValidHeader(roster, header),
-          valid -> {
-            verifyingCount--;
-            if (valid) {
-              addVerified(header.getSignature());
-            } else {
-              context.metrics.rejectedItems.accept(1);
-            }
-            verifyNeeded();
-          },
-          () -> verifyingCount--);
     }
     while (needsFurtherDomain()
         && unverifiedEndorsements.pollFirst() instanceof SignedHeader endorsement) {
       verifyingEndorsementCount++;
-      context.headerQueue.addJob(
-          endorsement.getSignature().getHost(),
-          () -> context.isValidEndorsement(roster, endorsement),
-          valid -> {
-            verifyingEndorsementCount--;
-            if (valid) {
-              endorsements.add(endorsement.getSignature());
-              completeIfSufficient();
-            } else {
-              context.metrics.rejectedItems.accept(1);
-            }
-            verifyNeeded();
-          },
-          () -> verifyingEndorsementCount--);
+      startVerification(endorsement, () -> verifyingEndorsementCount--);
     }
   }
 
+  private void startVerification(SignedHeader header, Runnable onEnd) {
+    Roster roster = context.clusterState.getRoster();
+    context.headerQueue.addJob(
+        header.getSignature().getHost(),
+        () -> context.isValidEndorsement(roster, header),
+        valid -> {
+          onEnd.run();
+          if (valid) {
+            addVerified(header.getSignature());
+          } else {
+            context.metrics.rejectedItems.accept(1);
+          }
+          verifyNeeded();
+        },
+        onEnd);
+  }
+
+  /** The members that the quorum still lacks will add their domains. */
   private boolean needsFurtherDomain() {
-    return !complete && countMissingDomains() > verifyingCount + verifyingEndorsementCount;
+    return !complete
+        && countMissingDomains()
+            > Math.max(verifyingCount, quorum - signatures.size()) + verifyingEndorsementCount;
   }
 
   private int countMissingDomains() {
     Roster roster = context.clusterState.getRoster();
-    return Endorsements.isRequired(context.clusterState, role.findViewAt(entry))
-        ? Endorsements.getRequiredDomainCount(roster)
-            - Endorsements.collectDomains(roster, listVerified()).cardinality()
+    return requiresEndorsements
+        ? Endorsements.getRequiredDomainCount(roster) - roster.countActiveDomains(signerDomains)
         : 0;
   }
 
@@ -161,8 +177,7 @@ public final class SignatureCollector {
     return verified;
   }
 
-  /** Call it periodically too, because an exclusion can lower f. */
-  public void completeIfSufficient() {
+  private void completeIfSufficient() {
     if (!complete && signatures.size() >= quorum && countMissingDomains() <= 0) {
       complete = true;
       List<HeaderSignature> verified = listVerified();

@@ -62,7 +62,7 @@ public final class Voter {
     this.execution = execution;
   }
 
-  /** Handles a batch that is not known to be ordered. A candidate only keeps it. */
+  /** Handles a batch that is not known to be ordered. An incomplete learner only keeps it. */
   public void acceptProposal(int host, ByteString digest, Batch batch, ByteString tags) {
     if (batches.findBatch(digest) != null || !(role.isMember() || role.isCandidate())) {
       return;
@@ -72,7 +72,7 @@ public final class Voter {
       return;
     }
     StoredBatch stored = batches.addBatch(digest, batch);
-    if (role.isMember()) {
+    if (role.isHolder()) {
       context.schedule.syncBeforeSubmission(batches, () -> startVoting(stored));
       context.batchQueue.addJob(host, new AuthenticationJob(host, stored, batch, tags));
     }
@@ -113,7 +113,7 @@ public final class Voter {
   /** A copy that is catching up executes many rounds' batches in one, so it charges nothing. */
   void chargeProposer(StoredBatch stored, int tokenCount) {
     if (execution.isCaughtUp()
-        && role.findRecentMember(stored.proposerReplicaId) instanceof Member proposer) {
+        && role.findRecentReplica(stored.proposerReplicaId) instanceof Member proposer) {
       getTokens(proposer.getDomain()).takeTokens(tokenCount, context.clusterState.getCommitIndex());
     }
   }
@@ -137,7 +137,7 @@ public final class Voter {
   }
 
   private boolean isValidProposal(int host, Batch batch) {
-    Member proposer = Views.findByHost(role.getGroup().getView().getMembersList(), host);
+    Member proposer = Views.findReplicaOn(role.getGroup(), host);
     return proposer != null
         && proposer.getReplicaId() == batch.getProposerReplicaId()
         && batch.getRequestsCount() > 0
@@ -149,7 +149,7 @@ public final class Voter {
   }
 
   private boolean isSettled(StoredBatch stored) {
-    return stored.isOrdered() || isExpired(stored) || !role.isMember();
+    return stored.isOrdered() || isExpired(stored) || !role.isHolder();
   }
 
   private RoundBucket getTokens(int domain) {
@@ -167,7 +167,7 @@ public final class Voter {
   /** A replica that is behind withholds the vote until it catches up. */
   private boolean trySubmitVote(StoredBatch stored, int reservedTokenCount) {
     int domain =
-        role.findRecentMember(stored.proposerReplicaId) instanceof Member proposer
+        role.findRecentReplica(stored.proposerReplicaId) instanceof Member proposer
             ? proposer.getDomain()
             : 0;
     RoundBucket tokens = getTokens(domain);

@@ -61,8 +61,6 @@ final class DemandRules {
     Vote key = Probe.createTallyKey(batch);
     return reservation.getFirstRound() <= round
         && reservation.getFirstRound() > round - Reservations.LIFETIME_ROUNDS
-        && status.getMembersList().stream()
-            .anyMatch(other -> other.getMember().getReplicaId() == reservation.getReplicaId())
         && status.getTalliesList().stream()
             .anyMatch(
                 tally ->

@@ -103,7 +103,7 @@ public record ProbeContext(
 
   boolean isValidReservation(int object, SignedReservation signed) {
     return isSignedBy(
-        findMember(object, signed.getReservation().getReplicaId()),
+        findReplica(object, signed.getReservation().getReplicaId()),
         Purpose.PROBE_RESERVATION,
         signed.getReservation(),
         signed.getSignature());

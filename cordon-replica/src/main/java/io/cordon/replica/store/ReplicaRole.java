@@ -45,15 +45,27 @@ public final class ReplicaRole {
   private long joinHeight = Long.MAX_VALUE;
   private long lastViewAsMember = -1;
   private long firstRetiredView = -1;
+  private long headHeight;
+  private long retirementHeight;
+  private List<Member> holders = List.of();
   private @Nullable Checkpoint firstSuccessor;
 
   public ReplicaRole(ReplicaStore store) {
     this.store = store;
   }
 
-  public void updateGroup(Group newGroup) {
+  /** {@code newHeadHeight} is the object's height in the commit that has {@code newGroup}. */
+  public void updateGroup(Group newGroup, long newHeadHeight) {
+    headHeight = newHeadHeight;
+    if (!newGroup.equals(group)) {
+      applyGroup(newGroup);
+    }
+  }
+
+  private void applyGroup(Group newGroup) {
     List<Member> previousCandidates = group.getCandidatesList();
     group = newGroup;
+    holders = Views.listHolders(group);
     View view = group.getView();
     recentViews.put(view.getNumber(), view);
     if (recentViews.size() > MAX_RECENT_VIEWS) {
@@ -78,6 +90,7 @@ public final class ReplicaRole {
     }
     if (listedState == RoleState.RETIRED && !isRetired()) {
       firstRetiredView = view.getNumber();
+      retirementHeight = headHeight;
     }
     if (state != RoleState.RESIGNED || listedState == RoleState.RETIRED) {
       transitionTo(listedState);
@@ -97,8 +110,8 @@ public final class ReplicaRole {
     if (Views.findByReplicaId(group.getCandidatesList(), getReplicaId()) == null) {
       return RoleState.RETIRED;
     }
-    return group.getSpareReplicaIdsList().contains(getReplicaId())
-        ? RoleState.SPARE
+    return store.maySign() && Views.findCompleteLearner(group, getReplicaId()) != null && isBound()
+        ? RoleState.LEARNER
         : RoleState.CANDIDATE;
   }
 
@@ -143,7 +156,7 @@ public final class ReplicaRole {
     store.replaceId(replicaId, commitIndex);
     joinHeight = Long.MAX_VALUE;
     lastViewAsMember = -1;
-    updateGroup(group);
+    applyGroup(group);
   }
 
   /** Ends the id's service. The copy stays, to serve candidates. */
@@ -161,13 +174,24 @@ public final class ReplicaRole {
     return state == RoleState.MEMBER;
   }
 
-  /** Returns true for a spare too. */
+  /** Returns whether the id is a learner, complete or not. */
   public boolean isCandidate() {
-    return state == RoleState.CANDIDATE || state == RoleState.SPARE;
+    return state == RoleState.CANDIDATE || state == RoleState.LEARNER;
   }
 
+  /** Returns whether the id votes, signs and reports: it is a member or a complete learner. */
+  public boolean isHolder() {
+    return state == RoleState.MEMBER || state == RoleState.LEARNER;
+  }
+
+  /** Returns whether the id is a learner for which no vacancy waits. */
   public boolean isSpare() {
-    return state == RoleState.SPARE;
+    return isCandidate() && group.getSpareReplicaIdsList().contains(getReplicaId());
+  }
+
+  /** Returns the group's members, followed by its complete learners. */
+  public List<Member> getHolders() {
+    return holders;
   }
 
   public boolean isRetired() {
@@ -183,9 +207,14 @@ public final class ReplicaRole {
     return joinHeight;
   }
 
-  /** Returns whether the copy is retired, and a view without it certified {@code checkpoint}. */
+  /**
+   * Returns whether the copy is retired, and a view without it certified {@code checkpoint}, which
+   * covers all that the id has signed.
+   */
   public boolean isSuccessor(Checkpoint checkpoint) {
-    return isRetired() && checkpoint.getHeight() > 0 && checkpoint.getView() >= firstRetiredView;
+    return isRetired()
+        && checkpoint.getHeight() >= Math.max(1, retirementHeight)
+        && checkpoint.getView() >= firstRetiredView;
   }
 
   /** Returns the first checkpoint that satisfied {@link #isSuccessor}. It may be unlisted now. */
@@ -193,9 +222,11 @@ public final class ReplicaRole {
     return firstSuccessor;
   }
 
-  /** Returns whether the entry's view has this id, which is a member from its join to its end. */
+  /**
+   * A learner's signature is an endorsement. A former member still signs the heights of its views.
+   */
   public boolean canSign(OrderEntry entry) {
-    return entry.getHeight() > joinHeight && entry.getView() <= lastViewAsMember;
+    return isHolder() || (entry.getHeight() > joinHeight && entry.getView() <= lastViewAsMember);
   }
 
   /** Returns the member with this id that may sign {@code entry}, or null if none is known. */
@@ -211,13 +242,14 @@ public final class ReplicaRole {
     return known == null ? group.getView() : known.getValue();
   }
 
-  public @Nullable Member findRecentMember(long replicaId) {
+  /** Returns the learner, or the member of a recent view, with {@code replicaId}. */
+  public @Nullable Member findRecentReplica(long replicaId) {
     for (View view : recentViews.descendingMap().values()) {
       if (Views.findByReplicaId(view.getMembersList(), replicaId) instanceof Member found) {
         return found;
       }
     }
-    return null;
+    return Views.findByReplicaId(group.getCandidatesList(), replicaId);
   }
 
   /** Returns whether {@code host} has or recently had a member or a candidate. */
@@ -252,9 +284,8 @@ public final class ReplicaRole {
 
   /** Returns the other hosts that should have the object's data, members first. */
   public List<Integer> listSourceHosts(int localHost) {
-    List<Member> holders = new ArrayList<>(group.getView().getMembersList());
-    holders.addAll(group.getFormerMembersList());
     List<Integer> hosts = listOtherHosts(holders, localHost);
+    hosts.addAll(listOtherHosts(group.getFormerMembersList(), localHost));
     hosts.addAll(offeredSources.listHosts());
     return hosts.stream().distinct().toList();
   }

@@ -5,11 +5,11 @@ package io.cordon.replica.store;
  * towards {@link #RETIRED}. The feed can skip commits, and with them any intermediate state.
  *
  * <pre>
- * UNKNOWN          to any other
- * CANDIDATE, SPARE to each other, MEMBER, UNBOUND_MEMBER, RESIGNED, RETIRED
- * MEMBER           to UNBOUND_MEMBER, RESIGNED, RETIRED
- * UNBOUND_MEMBER   to MEMBER, RESIGNED, RETIRED
- * RESIGNED         to RETIRED
+ * UNKNOWN            to any other
+ * CANDIDATE, LEARNER to each other, MEMBER, UNBOUND_MEMBER, RESIGNED, RETIRED
+ * MEMBER             to UNBOUND_MEMBER, RESIGNED, RETIRED
+ * UNBOUND_MEMBER     to MEMBER, RESIGNED, RETIRED
+ * RESIGNED           to RETIRED
  * </pre>
  *
  * A copy that takes another id starts again at {@link #UNKNOWN}. A member's copy takes none.
@@ -18,11 +18,11 @@ public enum RoleState {
   /** The feed has not shown the group since the copy was opened or took its id. */
   UNKNOWN,
 
-  /** Builds its copy, and joins the view when it has caught up. */
+  /** A learner whose copy the log does not know to be complete. It only follows the object. */
   CANDIDATE,
 
-  /** A candidate that follows the object, and joins only when a member leaves. */
-  SPARE,
+  /** A learner that is bound to this complete copy. It votes, endorses and reports. */
+  LEARNER,
 
   /** In the current view. It proposes, votes and signs. */
   MEMBER,
@@ -38,9 +38,9 @@ public enum RoleState {
 
   boolean canTransitionTo(RoleState next) {
     return switch (this) {
-      case UNKNOWN, CANDIDATE, SPARE -> true;
+      case UNKNOWN, CANDIDATE, LEARNER -> true;
       case MEMBER -> next == UNBOUND_MEMBER || next == RESIGNED || next == RETIRED;
-      case UNBOUND_MEMBER -> next != CANDIDATE && next != SPARE;
+      case UNBOUND_MEMBER -> next != CANDIDATE && next != LEARNER;
       case RESIGNED -> next == RETIRED || next == UNKNOWN;
       case RETIRED -> next == UNKNOWN;
     };

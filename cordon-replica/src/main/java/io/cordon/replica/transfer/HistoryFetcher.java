@@ -20,8 +20,8 @@ import java.util.function.LongConsumer;
 
 /**
  * Fetches the entries and ordered batches that one copy lacks. Each request goes to the peer that
- * last helped and to the next in rotation, or to all peers while there is no progress. A batch that
- * no peer supplies is named in the log, which abandons it if its voters are excluded.
+ * last helped and to the next in rotation, and to two more for each tick without progress. A batch
+ * that no peer supplies is named in the log, which abandons it if its voters are excluded.
  */
 public final class HistoryFetcher {
   public static final int MAX_DIGESTS_PER_REQUEST = 256;
@@ -202,11 +202,10 @@ public final class HistoryFetcher {
       targets.add(preferredHost);
     }
     if (stalledTicks > 0) {
-      targets.addAll(sources);
       // A retired copy of this host can be the only holder.
       targets.add(context.localHost);
     }
-    for (int i = 0; i < sources.size() && targets.size() < 2; i++) {
+    for (int i = 0; i < sources.size() && targets.size() < 2L * (1 + stalledTicks); i++) {
       targets.add(sources.get(Math.floorMod(rotation++, sources.size())));
     }
     for (int host : targets) {

@@ -9,7 +9,8 @@ import io.cordon.replica.store.ReplicaRole;
 import io.cordon.replica.store.ReplicaStore;
 
 /**
- * Asks for a candidate to join once it has caught up and a crash would not lose its copy.
+ * Tells the log that a learner has caught up, and that a crash would not lose its copy. A complete
+ * learner repeats that only if a vacancy waits for it.
  *
  * <p>The first request binds the id to the copy, and only later ones have the checkpoint's order
  * hash. Otherwise one copy's join and another copy's results could be evidence against a correct
@@ -17,9 +18,6 @@ import io.cordon.replica.store.ReplicaStore;
  */
 public final class JoinRequester {
   private static final long REPEAT_INTERVAL_MS = 200;
-
-  /** A spare asks only to show that it is alive, well within the lifetime of a candidate. */
-  private static final long SPARE_REPEAT_INTERVAL_MS = 5_000;
 
   public static final long MAX_JOIN_LAG_MS = 300;
 
@@ -30,7 +28,7 @@ public final class JoinRequester {
   private final CheckpointTracker checkpoints;
   private final BaseStateLoader loader;
   private long nextRequestMs = Long.MIN_VALUE;
-  private boolean requestedAsSpare;
+
   private boolean requestedAsBound;
 
   public JoinRequester(
@@ -51,22 +49,25 @@ public final class JoinRequester {
 
   public void requestJoin() {
     if (!role.isCandidate()
-        || (context.getNowMs() < nextRequestMs
-            && requestedAsSpare == role.isSpare()
-            && requestedAsBound == role.isBound())
+        || (role.isHolder() && role.isSpare())
+        || (context.getNowMs() < nextRequestMs && requestedAsBound == role.isBound())
         || loader.getState() != DataState.LOADED
         || !execution.isCaughtUp()
         || execution.getLagMs() > MAX_JOIN_LAG_MS
         || !canReportOwnRoots()
         || !(checkpoints.getLastAgreed() instanceof Checkpoint checkpoint)
+        || checkpoint.getHeight() > execution.getReleasedHeight()
         || !store.isWritable()) {
       return;
     }
     if (store.isBindingDurable()) {
-      requestedAsSpare = role.isSpare();
+
       requestedAsBound = role.isBound();
       nextRequestMs =
-          context.getNowMs() + (requestedAsSpare ? SPARE_REPEAT_INTERVAL_MS : REPEAT_INTERVAL_MS);
+          context.getNowMs()
+              + (role.isSpare()
+                  ? context.feed.getRepeatIntervalMs(REPEAT_INTERVAL_MS)
+                  : REPEAT_INTERVAL_MS);
       submitJoin(checkpoint);
     } else {
       store.bindId(this::requestJoin);

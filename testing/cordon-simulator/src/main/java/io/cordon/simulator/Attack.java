@@ -125,7 +125,7 @@ public record Attack(
                 Limits.DEFAULT_PARAMETERS.toBuilder()
                     .setRoundIntervalMs(ROUND_INTERVAL_MS)
                     .setIdleRoundIntervalMs(ROUND_INTERVAL_MS)
-                    .setSpareCount(seed % 2 == 0 ? 1 : 0)
+                    .setCopyCount(seed % 2 == 0 ? 0 : 1)
                     .build())
             .customizeGenesis(
                 genesis -> {

@@ -67,7 +67,7 @@ final class DurabilitySimulation {
             Limits.DEFAULT_PARAMETERS.toBuilder()
                 .setRoundIntervalMs(100)
                 .setPurgatoryMs(random.nextInt(1_000, 4_000))
-                .setSpareCount(random.nextInt(2))
+                .setCopyCount(1 - random.nextInt(2))
                 .build())
         .customizeGenesis(
             genesis -> {

@@ -110,7 +110,8 @@ public final class ScenarioGenerator {
         .setPurgatoryMs(random.nextInt(1_000, 4_000))
         .setCheckpointIntervalMs(RandomChoices.drawElement(random, List.of(500, 1_000, 1_000)))
         // It is derived, not drawn, so that each seed keeps its cluster and its faults.
-        .setSpareCount(roundIntervalMs % 2)
+        // A count of 0 selects the default learners, and 1 none.
+        .setCopyCount(1 - roundIntervalMs % 2)
         .build();
   }
 }

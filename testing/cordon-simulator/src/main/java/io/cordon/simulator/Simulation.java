@@ -16,7 +16,6 @@ import io.cordon.prescriptions.PrescriptionService;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Roster;
-import io.cordon.protocol.proto.CandidateChange;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.Membership;
 import io.cordon.protocol.proto.OperatorAction;
@@ -29,10 +28,8 @@ import io.cordon.simulator.checks.InvariantViolation;
 import io.cordon.simulator.faults.FaultInjector;
 import io.cordon.simulator.faults.FaultyServices;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -75,7 +72,7 @@ public final class Simulation {
   private final Coalition coalition;
   final AttackCounters attackCounters = new AttackCounters();
   final SortedMap<String, Long> counts = new TreeMap<>();
-  private final Set<Integer> objectsWithSpare = new HashSet<>();
+
   private final List<Function<HostContext, Behavior>> behaviorFactories = new ArrayList<>();
   private boolean healed;
   InitialStateSource initialStates;
@@ -301,17 +298,6 @@ public final class Simulation {
     }
   }
 
-  private boolean isFirstSpare(ManagementRecord record) {
-    CandidateChange change = record.getCandidateChange();
-    return record.hasCandidateChange()
-        && scenario.cluster().getGenesis().getParameters().getSpareCount() > 0
-        && getClusterState()
-            .getGroup(change.getObject())
-            .getSpareReplicaIdsList()
-            .contains(change.getCandidate().getReplicaId())
-        && objectsWithSpare.add(change.getObject());
-  }
-
   private void observeRecord(ManagementRecord record) {
     trace.printRecord(record);
     provisionHosts(record.getMembershipChange().getMembership());
@@ -319,7 +305,7 @@ public final class Simulation {
     if (record.getCommitIndex() > 0) {
       counts.merge(record.getEventCase().name().toLowerCase(Locale.ROOT), 1L, Long::sum);
       Invariant.STABLE_WITHOUT_FAULTS.checkCondition(
-          !scenario.isFaultFree() || isFirstSpare(record),
+          !scenario.isFaultFree(),
           "commit %d has a %s",
           record.getCommitIndex(),
           record.getEventCase());

@@ -21,7 +21,7 @@ class DroppedVersionTest {
                 FailureCaseTest.PARAMETERS.toBuilder()
                     .setSuspicionTimeoutMs(4_000)
                     .setGracePeriodMs(4_000)
-                    .setSpareCount(0)
+                    .setCopyCount(1)
                     .build())
             .build();
     FailureCaseTest.runUnderLoad(

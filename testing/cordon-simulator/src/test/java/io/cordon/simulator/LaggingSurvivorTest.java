@@ -21,7 +21,7 @@ class LaggingSurvivorTest {
                 FailureCaseTest.PARAMETERS.toBuilder()
                     .setRoundIntervalMs(40)
                     .setSuspicionTimeoutMs(10_000)
-                    .setSpareCount(0)
+                    .setCopyCount(1)
                     .build())
             .customizeGenesis(
                 genesis -> genesis.getObjectsBuilder(0).addAllPinnedDomains(List.of(0, 1, 2, 3)))
@@ -46,7 +46,7 @@ class LaggingSurvivorTest {
             .setParameters(
                 FailureCaseTest.PARAMETERS.toBuilder()
                     .setSuspicionTimeoutMs(15_000)
-                    .setSpareCount(0)
+                    .setCopyCount(1)
                     .build())
             .customizeGenesis(
                 genesis ->

@@ -37,7 +37,7 @@ final class StagedAttack {
             Limits.DEFAULT_PARAMETERS.toBuilder()
                 .setRoundIntervalMs(ROUND_INTERVAL_MS)
                 .setIdleRoundIntervalMs(ROUND_INTERVAL_MS)
-                .setSpareCount(0)
+                .setCopyCount(1)
                 .build())
         .customizeGenesis(
             genesis ->

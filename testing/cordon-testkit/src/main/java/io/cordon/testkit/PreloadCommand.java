@@ -39,10 +39,13 @@ final class PreloadCommand implements Callable<Integer> {
     HostDirectory directory = HostDirectory.readDirectory(hostDirectory);
     Preload preload = Preload.readPreload(preloadDirectory, directory.getGenesis());
     int host = directory.getConfig().host();
+    Placement placement = Placement.createPlacement(directory.getGenesis());
     List<Integer> objects =
-        Placement.createPlacement(directory.getGenesis()).getInitialViews().stream()
+        placement.getInitialViews().stream()
             .filter(
-                view -> view.getMembersList().stream().anyMatch(member -> member.getHost() == host))
+                view ->
+                    placement.listInitialHolders(view.getObject()).stream()
+                        .anyMatch(member -> member.getHost() == host))
             .map(View::getObject)
             .toList();
     preload.writeStates(preloadDirectory, objects, directory.getInitialStateDirectory());

@@ -1,0 +1,161 @@
+package io.cordon.cluster.placement;
+
+import io.cordon.cluster.placement.TransferQueue.Priority;
+import io.cordon.cluster.placement.TransferQueue.Request;
+import io.cordon.cluster.proto.CandidateRecord;
+import io.cordon.cluster.proto.CandidateRecord.State;
+import io.cordon.cluster.state.Candidates;
+import io.cordon.cluster.state.ClusterState;
+import io.cordon.cluster.state.GroupState;
+import io.cordon.protocol.Endorsements;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.BiFunction;
+
+/**
+ * Gives a full group its learners, in the eligible domains that rank next after its members.
+ * Learners follow the ranking, or they would accumulate in the domains that never fail.
+ *
+ * <p>A learner that does not report is never displaced, because others can starve it. It expires,
+ * and the next domain gets a learner too.
+ */
+final class LearnerPlanner {
+  private final ClusterState state;
+  private final HostSelector hostSelector;
+  private final TransferQueue queue;
+  private final BiFunction<GroupState, Integer, List<Integer>> hostFinder;
+
+  /** {@code hostFinder} gives the hosts of a domain that can take a candidate of a group. */
+  LearnerPlanner(
+      ClusterState state,
+      HostSelector hostSelector,
+      TransferQueue queue,
+      BiFunction<GroupState, Integer, List<Integer>> hostFinder) {
+    this.state = state;
+    this.hostSelector = hostSelector;
+    this.queue = queue;
+    this.hostFinder = hostFinder;
+  }
+
+  /** Learners that keep a checkpoint from settling expire after the suspicion timeout. */
+  void checkDeadlines(GroupState group) {
+    long nowMs = state.getActiveMs();
+    for (CandidateRecord.Builder candidate : group.candidates) {
+      Candidates.checkReports(state, group, candidate);
+      Candidates.checkDeadline(state, group, candidate);
+      if (group.checkpoints.awaitsCopies()
+          && candidate.getState() == State.SPARE
+          && Candidates.isComplete(candidate)
+          && nowMs - candidate.getCaughtUpMs() > state.timeouts.suspicionMs) {
+        Candidates.transitionTo(State.EXPIRED, state, group, candidate);
+        // Otherwise learners could cause transfers without end by reporting now and then.
+        group.placement.setNextTrimMs(nowMs + state.timeouts.decayMs);
+      }
+    }
+  }
+
+  /** Returns how many more complete copies the group needs before a checkpoint can settle. */
+  int countMissingCopies(GroupState group) {
+    int holderCount = group.members.size();
+    for (CandidateRecord.Builder candidate : group.candidates) {
+      holderCount +=
+          Candidates.isComplete(candidate) && candidate.getState() != State.EXPIRED ? 1 : 0;
+    }
+    return holderCount >= Endorsements.getRequiredDomainCount(state.roster)
+        ? 0
+        : hostSelector.countRequiredHolders(group) - holderCount;
+  }
+
+  /**
+   * Requests the missing learners, and returns those of {@code lowerDomains} whose candidate stays.
+   */
+  BitSet planLearners(
+      GroupState group, Demand demand, List<Integer> lowerDomains, boolean transferring) {
+    int configuredCount = state.getCopyCount(group) - group.placement.getTargetCount();
+    int earlyCount = configuredCount == 0 ? 0 : demand.unresponsiveCount();
+    int learnerCount = Math.max(configuredCount, earlyCount + demand.suspectedCount());
+    // Where the responsive learners can replace the unresponsive members, a silence starts no
+    // transfer.
+    boolean needsResponsive =
+        earlyCount > 0
+            && (configuredCount <= 1
+                || findUsableDomains(group, /* responsiveOnly= */ true).cardinality() < earlyCount);
+    BitSet usableDomains = findUsableDomains(group, needsResponsive);
+    BitSet keptDomains = new BitSet();
+    int requestCount = 0;
+    int foundCount = 0;
+    int loadedCount = 0;
+    for (int domain : lowerDomains) {
+      if (foundCount + requestCount == learnerCount) {
+        break;
+      }
+      if (group.findCandidateInDomain(domain) instanceof CandidateRecord.Builder candidate) {
+        keptDomains.set(domain);
+        foundCount += usableDomains.get(domain) ? 1 : 0;
+        loadedCount += usableDomains.get(domain) && candidate.getLoaded() ? 1 : 0;
+        continue;
+      }
+      List<Integer> hosts = findLearnerHosts(group, domain);
+      if (hosts.isEmpty()) {
+        continue;
+      }
+      int uncoveredCount = earlyCount - usableDomains.cardinality() - requestCount;
+      if (uncoveredCount > 0) {
+        requestLearner(Priority.EARLY_SPARE, demand.quorumMargin() - uncoveredCount, group, hosts);
+      } else if (countMissingCopies(group) > 0) {
+        requestLearner(
+            Priority.MISSING_COPY, usableDomains.cardinality() + requestCount, group, hosts);
+      } else if (!transferring && requestCount == 0) {
+        requestLearner(
+            TransferQueue.getBackgroundPriority(group), demand.quorumMargin(), group, hosts);
+      }
+      requestCount++;
+    }
+    // A worse-ranked learner stays until its successor has the state.
+    int surplusCount =
+        state.getActiveMs() < group.placement.getNextTrimMs()
+            ? Integer.MAX_VALUE
+            : learnerCount - loadedCount;
+    usableDomains.andNot(keptDomains);
+    keepSurplus(group, usableDomains, surplusCount, keptDomains);
+    return keptDomains;
+  }
+
+  private static void keepSurplus(
+      GroupState group, BitSet surplusDomains, int maxCount, BitSet keptDomains) {
+    if (!surplusDomains.isEmpty()) {
+      group.candidates.stream()
+          .filter(other -> other.getState() == State.SPARE)
+          .sorted(Comparator.comparing(other -> !other.getLoaded()))
+          .map(other -> other.getMember().getDomain())
+          .filter(surplusDomains::get)
+          .limit(maxCount)
+          .forEach(keptDomains::set);
+    }
+  }
+
+  private BitSet findUsableDomains(GroupState group, boolean responsiveOnly) {
+    BitSet domains = new BitSet();
+    for (CandidateRecord.Builder candidate : group.candidates) {
+      int domain = candidate.getMember().getDomain();
+      domains.set(
+          domain,
+          candidate.getState() != State.EXPIRED
+              && !(responsiveOnly && Demand.isUnresponsive(state, domain)));
+    }
+    return domains;
+  }
+
+  private void requestLearner(
+      Priority priority, int margin, GroupState group, List<Integer> hosts) {
+    queue.addRequest(
+        new Request(priority, margin, group, State.SPARE, hosts, /* lastResort= */ false));
+  }
+
+  private List<Integer> findLearnerHosts(GroupState group, int domain) {
+    return Demand.isUnresponsive(state, domain) || Penalties.isIneligible(state, group, domain)
+        ? List.of()
+        : hostFinder.apply(group, domain).stream().filter(hostSelector::hasSpareCapacity).toList();
+  }
+}

@@ -1,0 +1,37 @@
+package io.cordon.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cordon.protocol.LocalClusterState;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+
+/** Checks P2 and the capacities after each commit of a {@link LogDriver}. */
+final class PlacementInvariants {
+  private PlacementInvariants() {}
+
+  static void checkPlacement(LogDriver driver, BitSet hostsThatKeepMembers) {
+    LocalClusterState clusterState = driver.clusterState;
+    int[] loads = new int[clusterState.getRoster().getHostCount()];
+    List<Integer> purgatoryHosts = driver.getPurgatoryHosts();
+    for (int object = 0; object < driver.cluster.getIdentity().getObjectCount(); object++) {
+      assertThat(new HashSet<>(driver.getMemberDomains(object)))
+          .hasSize(driver.getMembers(object).size());
+      driver.getMembers(object).forEach(member -> loads[member.getHost()]++);
+      assertThat(clusterState.getGroup(object).getCandidatesList())
+          .noneMatch(candidate -> purgatoryHosts.contains(candidate.getHost()));
+      clusterState
+          .getGroup(object)
+          .getCandidatesList()
+          .forEach(member -> loads[member.getHost()]++);
+    }
+    for (int host = 0; host < loads.length; host++) {
+      boolean eligible =
+          clusterState.getRoster().isActiveHost(host)
+              && (!purgatoryHosts.contains(host) || hostsThatKeepMembers.get(host));
+      assertThat(loads[host])
+          .isLessThanOrEqualTo(eligible ? clusterState.getRoster().getHost(host).getCapacity() : 0);
+    }
+  }
+}

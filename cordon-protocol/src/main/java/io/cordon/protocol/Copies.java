@@ -1,0 +1,27 @@
+package io.cordon.protocol;
+
+import io.cordon.protocol.proto.Parameters;
+
+/** How many domains hold a complete copy of an object, as its members or its learners. */
+public final class Copies {
+  /** With f + 2 required domains, at least three copies can be slow without delaying a request. */
+  private static final int MIN_CORRECT_COPIES = 5;
+
+  private Copies() {}
+
+  /**
+   * Returns the members and learners of an object with {@code replicaCount} members. By default,
+   * any f domains leave enough copies to fill the group without a transfer.
+   */
+  public static int getCopyCount(Parameters parameters, int domainCount, int replicaCount) {
+    int copyCount =
+        parameters.getCopyCount() != 0
+            ? parameters.getCopyCount()
+            : Quorums.getMaxFaulty(domainCount) + Math.max(MIN_CORRECT_COPIES, replicaCount);
+    return Math.max(replicaCount, Math.min(domainCount, copyCount));
+  }
+
+  public static int getCopyCount(Parameters parameters, Roster roster, int replicaCount) {
+    return getCopyCount(parameters, roster.getActiveDomains().size(), replicaCount);
+  }
+}
