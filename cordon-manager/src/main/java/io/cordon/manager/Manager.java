@@ -16,6 +16,7 @@ import io.cordon.protocol.runtime.HostContext;
 import io.cordon.protocol.runtime.Storage;
 import io.cordon.protocol.runtime.TrafficClass;
 import io.cordon.storage.DataDirectory;
+import io.cordon.storage.DetachedStoreException;
 import io.cordon.transport.HostTransport;
 import io.cordon.transport.IoLoop;
 import java.io.IOException;
@@ -108,6 +109,10 @@ public final class Manager implements AutoCloseable {
                 "action",
                 "keep the data directory, and see Conflicting histories in docs/runbook.md")
             .log("manager halted: conflicting histories");
+      } else if (cause instanceof DetachedStoreException) {
+        LOG.atError()
+            .addKeyValue("reason", cause.getMessage())
+            .log("manager halted: the data directory is detached");
       } else {
         LOG.error("manager crashed", cause);
       }

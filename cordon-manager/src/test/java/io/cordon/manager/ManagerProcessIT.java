@@ -57,6 +57,19 @@ class ManagerProcessIT {
   }
 
   @Test
+  void aRenamedDataDirectoryHaltsAnIdleProcessAndTheNextStartReportsTheLoss() throws Exception {
+    Process process = startLiveProcess();
+    assertThat(hosts.sendCommand(0, "put lost")).isEqualTo("synced");
+    Files.move(hosts.getDirectory(0).resolve("data"), root.resolve("renamed"));
+
+    assertThat(waitForExit(process)).isEqualTo(1);
+    assertThat(readLastLogLine().get("reason").getAsString()).contains("renamed or unmounted");
+    assertThat(hosts.takeReply()).isEqualTo("disconnected");
+    startLiveProcess();
+    assertThat(hosts.sendCommand(0, "get")).isEqualTo("LOST ");
+  }
+
+  @Test
   void secondProcessOnOneDirectoryIsRefused() throws Exception {
     startLiveProcess();
     assertThat(waitForExit(startProcess(ManagerMain.class))).isEqualTo(1);

@@ -50,7 +50,7 @@ final class Compactor {
     }
   }
 
-  /** Throws only if a stored value cannot be read. */
+  /** Throws only if a stored value cannot be read, or the store is detached. */
   void compactUntilClosed() throws IOException, InterruptedException {
     while (!queue.isClosed()) {
       maintainFiles();
@@ -125,6 +125,12 @@ final class Compactor {
 
   /** A failure, such as a full disk, is retried later. The active segment grows meanwhile. */
   private void maintainFiles() {
+    // Files are changed by path, which must not reach a directory that has replaced this store's.
+    for (Segment segment : chain.listSegments()) {
+      if (!segment.equals(releasedSegment)) {
+        segment.checkAttached();
+      }
+    }
     try {
       if (releasedSegment != null) {
         files.removeSegment(releasedSegment, reserve.isReleased() ? 0 : 2L * getSegmentBytes());

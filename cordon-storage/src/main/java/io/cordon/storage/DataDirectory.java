@@ -45,11 +45,15 @@ public final class DataDirectory implements Closeable {
 
   public record Stores(Storage log, Storage snapshots) {}
 
+  /** Keeps its symbolic links, so that the stores check the path that the next start resolves. */
   private final Path directory;
+
+  private final Path realDirectory;
   private final FileChannel lockFile;
   private final List<WriteAheadLog> openLogs = new ArrayList<>();
 
-  private DataDirectory(Path directory, FileChannel lockFile) {
+  private DataDirectory(Path directory, Path realDirectory, FileChannel lockFile) {
+    this.realDirectory = realDirectory;
     this.directory = directory;
     this.lockFile = lockFile;
   }
@@ -83,7 +87,7 @@ public final class DataDirectory implements Closeable {
         }
       }
       if (lockFile != null) {
-        return new DataDirectory(directory, lockFile);
+        return new DataDirectory(path.toAbsolutePath(), directory, lockFile);
       }
     }
     throw new IOException(path + " is in use by another manager");
@@ -166,7 +170,7 @@ public final class DataDirectory implements Closeable {
       try (lockFile) {
         closeLogs();
       } finally {
-        LOCKED_DIRECTORIES.remove(directory);
+        LOCKED_DIRECTORIES.remove(realDirectory);
       }
     }
   }

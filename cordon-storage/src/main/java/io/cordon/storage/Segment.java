@@ -4,7 +4,10 @@ import io.cordon.protocol.files.InvalidFileException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.security.SecureRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -19,13 +22,18 @@ final class Segment implements Closeable {
 
   private final Path path;
   private final DiskFile file;
+  private final Object fileKey;
   private final long id;
   private final long salt;
 
   /** The offset of the next group. One thread at a time advances it. */
   private volatile long endOffset = HEADER_BYTES;
 
-  private Segment(Path path, DiskFile file, long id, long salt) {
+  /** The header of the last durable group. */
+  private @Nullable GroupHeader lastHeader;
+
+  private Segment(Path path, DiskFile file, long id, long salt) throws IOException {
+    this.fileKey = readFileKey(path);
     this.path = path;
     this.file = file;
     this.id = id;
@@ -92,7 +100,26 @@ final class Segment implements Closeable {
   }
 
   void advancePast(GroupHeader header) {
+    lastHeader = header;
     endOffset = endOffset + header.getGroupBytes();
+  }
+
+  /** Throws {@link DetachedStoreException} unless the path still resolves to the open file. */
+  void checkAttached() {
+    try {
+      if (!fileKey.equals(readFileKey(path))) {
+        throw new DetachedStoreException(path, "was replaced by another file");
+      }
+    } catch (NoSuchFileException e) {
+      throw new DetachedStoreException(path, "was deleted, renamed or unmounted");
+    } catch (IOException e) {
+      throw new DetachedStoreException(path, "is not accessible: " + e);
+    }
+  }
+
+  /** The key is the device and the inode number, which is not reused while the file is open. */
+  private static Object readFileKey(Path path) throws IOException {
+    return Files.readAttributes(path, BasicFileAttributes.class).fileKey();
   }
 
   /** Returns the bytes at {@code offset}, or null if they are incomplete or fail the checksum. */
@@ -104,7 +131,11 @@ final class Segment implements Closeable {
   }
 
   @Nullable GroupHeader readHeaderAtEnd() throws IOException {
-    return GroupHeader.decodeHeader(file.readBytes(endOffset, GroupHeader.BYTES), salt, endOffset);
+    return readHeader(endOffset);
+  }
+
+  private @Nullable GroupHeader readHeader(long offset) throws IOException {
+    return GroupHeader.decodeHeader(file.readBytes(offset, GroupHeader.BYTES), salt, offset);
   }
 
   /** Returns whether a valid header starts at or after {@code firstOffset}, which is aligned. */
@@ -132,6 +163,12 @@ final class Segment implements Closeable {
     group.put(0, header.encodeHeader(salt, endOffset), 0, GroupHeader.BYTES);
     file.writeBytes(endOffset, group);
     file.syncData();
+    // Copying an older version over the file keeps its key.
+    if (lastHeader != null
+        && !lastHeader.equals(readHeader(endOffset - lastHeader.getGroupBytes()))) {
+      throw new DetachedStoreException(
+          path, "was truncated or overwritten before offset " + endOffset);
+    }
   }
 
   /**

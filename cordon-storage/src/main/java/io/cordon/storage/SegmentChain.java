@@ -6,7 +6,9 @@ import static java.util.Objects.requireNonNull;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +27,20 @@ final class SegmentChain implements Closeable {
 
   synchronized Segment getActiveSegment() {
     return activeSegment;
+  }
+
+  /** The lock keeps the segment active, so the compactor cannot remove it during the check. */
+  synchronized void checkActiveSegmentAttached() {
+    activeSegment.checkAttached();
+  }
+
+  synchronized List<Segment> listSegments() {
+    List<Segment> segments = new ArrayList<>(completeSegments);
+    segments.add(activeSegment);
+    if (nextSegment != null) {
+      segments.add(nextSegment);
+    }
+    return segments;
   }
 
   synchronized boolean hasNextSegment() {
@@ -66,12 +82,8 @@ final class SegmentChain implements Closeable {
 
   @Override
   public synchronized void close() throws IOException {
-    for (Segment segment : completeSegments) {
+    for (Segment segment : listSegments()) {
       segment.close();
-    }
-    activeSegment.close();
-    if (nextSegment != null) {
-      nextSegment.close();
     }
   }
 }

@@ -176,6 +176,9 @@ final class WriteAheadLog implements Storage, Closeable {
 
   private void runCompletedCallbacks() {
     long durableSequence = queue.getDurableSequence();
+    if (!syncCalls.isEmpty() && syncCalls.element().sequence() <= durableSequence) {
+      chain.checkActiveSegmentAttached();
+    }
     for (int count = syncCalls.size();
         count > 0 && syncCalls.element().sequence() <= durableSequence;
         count--) {
@@ -196,7 +199,9 @@ final class WriteAheadLog implements Storage, Closeable {
           .eventLoop()
           .execute(
               () -> {
-                throw new IllegalStateException("thread " + threadName + " failed", e);
+                throw e instanceof DetachedStoreException detached
+                    ? detached
+                    : new IllegalStateException("thread " + threadName + " failed", e);
               });
     }
   }
