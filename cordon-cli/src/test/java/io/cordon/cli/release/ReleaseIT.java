@@ -139,11 +139,7 @@ class ReleaseIT {
   @Test
   void systemdAcceptsTheUnitAndRatesItsExposureAtMostTwo() throws Exception {
     Path analyzer = findProgram("systemd-analyze");
-    Path unit =
-        Files.writeString(
-            directory.resolve("cordon.service"),
-            Files.readString(installation.resolve("systemd/cordon.service"))
-                .replace("/opt/cordon/bin/cordon", launcher.toString()));
+    Path unit = installUnits();
     assertThat(
             findMatches(
                 "(?m)^((?:StateDirectory|ReadWritePaths|ProtectSystem)=.*)",
@@ -151,8 +147,55 @@ class ReleaseIT {
         .as("the only writable directory, which must not hold the configuration")
         .containsExactly(
             "StateDirectory=cordon/host/data cordon/host/epochs", "ProtectSystem=strict");
-    assertThat(runProgram(directory, analyzer, "verify", unit)).doesNotContain("cordon.service");
+    assertThat(runProgram(directory, analyzer, "verify", unit))
+        .doesNotContain("cordon.service", "cordon-time-sync.service");
     runProgram(directory, analyzer, "security", "--offline=true", "--threshold=20", unit);
+  }
+
+  @Test
+  void systemdStartsTheManagerAfterTheWaitForNtp() throws Exception {
+    Path analyzer = findProgram("systemd-analyze");
+    assertThat(
+            runProgram(
+                directory, "env", "SYSTEMD_LOG_LEVEL=debug", analyzer, "verify", installUnits()))
+        .contains(
+            "job cordon-time-sync.service/start",
+            "Requires: cordon-time-sync.service",
+            "After: cordon-time-sync.service");
+  }
+
+  @Test
+  void theWaitForNtpEndsOnlyAtSynchronizationOrWithTheOverrideFile() throws Exception {
+    Path calls = Files.createFile(directory.resolve("calls"));
+    Path mock =
+        Files.writeString(
+            directory.resolve("timedatectl"),
+            """
+            #!/bin/sh
+            echo >> calls
+            case $(wc -l < calls) in 1) exit 1 ;; 3) echo yes ;; *) echo no ;; esac
+            """);
+    assertThat(mock.toFile().setExecutable(true)).isTrue();
+    Path script = installation.resolve("bin/wait-for-time-sync");
+    String searchPath = "PATH=" + directory + ":" + System.getenv("PATH");
+
+    assertThat(runProgram(directory, "env", searchPath, "timeout", 60, script, "override"))
+        .contains("touch override");
+    assertThat(Files.readAllLines(calls)).hasSize(3);
+    Files.createFile(directory.resolve("override"));
+    runProgram(directory, "env", searchPath, "timeout", 60, script, "override");
+  }
+
+  /** Returns the manager's unit. */
+  private Path installUnits() throws IOException {
+    Path programs = Files.createSymbolicLink(directory.resolve("bin"), installation.resolve("bin"));
+    for (String name : List.of("cordon.service", "cordon-time-sync.service")) {
+      Files.writeString(
+          directory.resolve(name),
+          Files.readString(installation.resolve("systemd").resolve(name))
+              .replace("/opt/cordon/bin", programs.toString()));
+    }
+    return directory.resolve("cordon.service");
   }
 
   @Test
