@@ -107,7 +107,8 @@ public final class CordonCommand {
       Exception exception, CommandLine commandLine, CommandLine.ParseResult parseResult)
       throws Exception {
     boolean wrongInput =
-        exception instanceof InvalidFileException || exception instanceof IllegalArgumentException;
+        (exception instanceof InvalidFileException invalid && !invalid.isIoError())
+            || exception instanceof IllegalArgumentException;
     if (!wrongInput && !(exception instanceof IOException)) {
       throw exception;
     }

@@ -2,7 +2,6 @@ package io.cordon.cli;
 
 import io.cordon.manager.HostDirectory;
 import io.cordon.manager.Manager;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -35,12 +34,7 @@ final class ManagerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
-    HostDirectory directory;
-    try {
-      directory = HostDirectory.readDirectory(hostDirectory);
-    } catch (IOException e) {
-      throw new IllegalArgumentException(e.getMessage(), e);
-    }
+    HostDirectory directory = HostDirectory.readDirectory(hostDirectory);
     if (dataDirectory != null) {
       directory = directory.withDataDirectory(dataDirectory);
     }

@@ -29,12 +29,18 @@ final class EpochRecorder {
     this.directory = directory;
   }
 
-  /** An unusable file counts as a lost one, and {@link #startRecording} replaces it. */
-  ClusterIdentity loadEpochs(ClusterIdentity cluster) {
+  /**
+   * A damaged file counts as a lost one, and {@link #startRecording} replaces it. An I/O error is
+   * thrown.
+   */
+  ClusterIdentity loadEpochs(ClusterIdentity cluster) throws IOException {
     ClusterIdentity recorded;
     try {
       recorded = EpochFile.loadEpochs(cluster, directory.resolve(EpochFile.FILE_NAME));
-    } catch (InvalidFileException _) {
+    } catch (InvalidFileException e) {
+      if (e.isIoError()) {
+        throw e;
+      }
       LOG.atWarn().addKeyValue("directory", directory).log("the saved epoch chain is unusable");
       return cluster;
     }

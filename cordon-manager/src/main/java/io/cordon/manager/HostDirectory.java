@@ -8,6 +8,7 @@ import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.crypto.Signer;
 import io.cordon.protocol.files.DurableFiles;
 import io.cordon.protocol.files.EpochFile;
+import io.cordon.protocol.files.FileChecks;
 import io.cordon.protocol.files.GenesisFile;
 import io.cordon.protocol.files.InvalidFileException;
 import io.cordon.protocol.files.KeyFile;
@@ -88,7 +89,7 @@ public final class HostDirectory {
 
   /** Reads and cross-checks the three files. It does not touch the data directory. */
   public static HostDirectory readDirectory(Path directory) throws IOException {
-    if (!Files.isDirectory(directory)) {
+    if (!FileChecks.isDirectory(directory)) {
       throw new InvalidFileException(
           directory, "is not a directory; expected a host directory written by cordon init");
     }

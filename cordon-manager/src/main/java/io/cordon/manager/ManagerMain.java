@@ -20,7 +20,7 @@ public final class ManagerMain {
           HostDirectory.readDirectory(Path.of(arguments[0])), /* resumeAfterStateLoss= */ false);
     } catch (IOException e) {
       System.err.println("error: " + e.getMessage());
-      System.exit(e instanceof InvalidFileException ? 2 : 1);
+      System.exit(e instanceof InvalidFileException invalid && !invalid.isIoError() ? 2 : 1);
     } catch (NativeProvider.LoadingError e) {
       System.err.println("error: " + e.getMessage());
       System.exit(1);

@@ -5,6 +5,7 @@ import io.cordon.api.Service;
 import io.cordon.api.ServiceCodec;
 import io.cordon.execution.ClassPathServiceResolver;
 import io.cordon.execution.ServiceResolver;
+import io.cordon.protocol.files.InvalidFileException;
 import io.cordon.protocol.proto.ServiceVersion;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -127,6 +128,9 @@ public final class ServiceCatalog implements ServiceResolver {
         addJar(ServiceJar.openJar(file));
       }
     } catch (IOException e) {
+      if (e instanceof InvalidFileException invalid && invalid.isIoError()) {
+        scannedFiles.remove(file);
+      }
       LOG.atWarn().addKeyValue("reason", e.getMessage()).log("ignoring a service jar");
     }
   }

@@ -10,6 +10,7 @@ import io.cordon.manager.containment.ClassInstrumenter;
 import io.cordon.manager.containment.MeteredService;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.files.DurableFiles;
+import io.cordon.protocol.files.FileChecks;
 import io.cordon.protocol.files.InvalidFileException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -66,15 +67,14 @@ public final class ServiceJar {
 
   /** Reads the jar, and runs none of its code. */
   public static ServiceJar openJar(Path file) throws InvalidFileException {
-    if (!Files.isRegularFile(file)) {
+    if (!FileChecks.isRegularFile(file)) {
       throw new InvalidFileException(file, "does not exist or is not a regular file");
     }
     ServiceJar jar;
     try {
-      if (Files.size(file) > MAX_BYTES) {
-        throw new IOException("it is larger than " + MAX_BYTES + " bytes");
-      }
-      jar = new ServiceJar(file, Files.readAllBytes(file));
+      jar = new ServiceJar(file, readContent(file));
+    } catch (InvalidFileException e) {
+      throw e;
     } catch (IOException | OutOfMemoryError | RuntimeException e) {
       throw JarLoad.createError(file, e.toString());
     }
@@ -86,6 +86,17 @@ public final class ServiceJar {
               .formatted(serviceCount, Service.class.getName()));
     }
     return jar;
+  }
+
+  private static byte[] readContent(Path file) throws InvalidFileException {
+    try {
+      if (Files.size(file) > MAX_BYTES) {
+        throw JarLoad.createError(file, "it is larger than " + MAX_BYTES + " bytes");
+      }
+      return Files.readAllBytes(file);
+    } catch (IOException e) {
+      throw InvalidFileException.wrapReadFailure(file, e);
+    }
   }
 
   public Path getFile() {

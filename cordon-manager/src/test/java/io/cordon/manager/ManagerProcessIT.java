@@ -1,6 +1,7 @@
 package io.cordon.manager;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
@@ -10,6 +11,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -77,14 +80,75 @@ class ManagerProcessIT {
     assertThat(hosts.sendCommand(0, "get")).isEqualTo("FIRST_START ");
   }
 
+  @Test
+  void anIoErrorDuringTheStartGivesTheRestartableStatusAndLosesNothing() throws Exception {
+    Process first = startLiveProcess();
+    assertThat(hosts.sendCommand(0, "put kept")).isEqualTo("synced");
+    first.destroyForcibly().waitFor();
+    assertThat(hosts.takeReply()).isEqualTo("disconnected");
+
+    for (String path :
+        List.of("", "genesis.json", "epochs/epochs.json", "data/stores/lost", "data/stores/log")) {
+      Files.delete(getLogFile());
+      String calls = path.equals("genesis.json") ? "read" : "%%stat";
+      assertThat(waitForExit(startWithIoError(ManagerMain.class, path, calls)))
+          .as(path)
+          .isEqualTo(1);
+      assertThat(getLogFile()).content().contains("Input/output error");
+    }
+
+    startLiveProcess();
+    assertThat(hosts.sendCommand(0, "get")).isEqualTo("EXISTING kept");
+  }
+
+  @Test
+  void aServiceJarIsReadAgainAfterAnIoError() throws Exception {
+    Path jar = Files.createDirectory(hosts.getDirectory(0).resolve("services")).resolve("a.jar");
+    try (ZipOutputStream output = new ZipOutputStream(Files.newOutputStream(jar))) {
+      output.putNextEntry(new ZipEntry("META-INF/services/io.cordon.api.Service"));
+      output.write('A');
+    }
+
+    assertThat(waitForExit(startWithIoError(JarWaiter.class, "services/a.jar", "read"))).isZero();
+    assertThat(getLogFile()).content().contains("Input/output error");
+  }
+
+  /** Exits once the catalog of a host directory has a jar. */
+  static final class JarWaiter {
+    public static void main(String[] arguments) throws InterruptedException {
+      ServiceCatalog catalog = new ServiceCatalog(Path.of(arguments[0], "services"));
+      while (catalog.listJars().isEmpty()) {
+        Thread.sleep(50);
+      }
+    }
+  }
+
+  /** The first of the system {@code calls} on {@code path} fails with EIO. */
+  private Process startWithIoError(Class<?> mainClass, String path, String calls)
+      throws IOException {
+    try {
+      return startProcess(
+          mainClass,
+          "strace",
+          "--daemonize",
+          "--follow-forks",
+          "--output=" + root.resolve("strace.log"),
+          "--trace-path=" + hosts.getDirectory(0).resolve(path),
+          "--inject=" + calls + ":error=EIO:when=1");
+    } catch (IOException e) {
+      assumeTrue(System.getenv("CORDON_REQUIRE_TOOLS") != null, "strace is not on PATH");
+      throw e;
+    }
+  }
+
   private Process startLiveProcess() throws Exception {
     Process process = startProcess(CommandHandler.class);
     hosts.waitForPage(0, "/readyz", "no command yet");
     return process;
   }
 
-  private Process startProcess(Class<?> mainClass) throws IOException {
-    List<String> command = new ArrayList<>();
+  private Process startProcess(Class<?> mainClass, String... wrapperCommand) throws IOException {
+    List<String> command = new ArrayList<>(List.of(wrapperCommand));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(JvmOptions.getManagerOptions(4));
     command.addAll(

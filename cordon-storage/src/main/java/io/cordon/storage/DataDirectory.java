@@ -4,6 +4,7 @@ import static io.cordon.protocol.Invariants.checkInvariant;
 
 import com.google.protobuf.ByteString;
 import io.cordon.protocol.files.DurableFiles;
+import io.cordon.protocol.files.FileChecks;
 import io.cordon.protocol.files.InvalidFileException;
 import io.cordon.protocol.runtime.Metrics;
 import io.cordon.protocol.runtime.Storage;
@@ -104,13 +105,13 @@ public final class DataDirectory implements Closeable {
     checkInvariant(openLogs.isEmpty(), "the stores of %s are already open", directory);
     WriteAheadLog.Context context = new WriteAheadLog.Context(ChannelFile::new, eventLoop, metrics);
     Storage.Origin origin = Storage.Origin.EXISTING;
-    if (!Files.exists(directory.resolve(STORES_DIRECTORY))) {
+    if (!FileChecks.isPresent(directory.resolve(STORES_DIRECTORY))) {
       origin =
-          Files.exists(directory.resolve(FIRST_START_FILE))
+          FileChecks.isPresent(directory.resolve(FIRST_START_FILE))
               ? Storage.Origin.FIRST_START
               : Storage.Origin.LOST;
       createStores(origin);
-    } else if (Files.exists(directory.resolve(STORES_DIRECTORY).resolve(LOSS_FILE))) {
+    } else if (FileChecks.isPresent(directory.resolve(STORES_DIRECTORY).resolve(LOSS_FILE))) {
       origin = Storage.Origin.LOST;
     }
     Files.deleteIfExists(directory.resolve(FIRST_START_FILE));

@@ -1,6 +1,7 @@
 package io.cordon.storage;
 
 import io.cordon.protocol.files.DurableFiles;
+import io.cordon.protocol.files.FileChecks;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -42,7 +43,7 @@ final class SegmentFiles {
    * Returns the segment ids in ascending order, and takes over the free files of an earlier run.
    */
   List<Long> scanDirectory() throws IOException {
-    if (!Files.isDirectory(directory)) {
+    if (!FileChecks.isDirectory(directory)) {
       throw new DamagedStoreException(directory, "the directory is missing");
     }
     // The previous process can have died between a rename and its sync.

@@ -9,7 +9,6 @@ import io.cordon.protocol.proto.EpochDelta;
 import io.cordon.protocol.proto.Membership;
 import io.cordon.protocol.proto.StoredEpochs;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,7 +30,7 @@ public final class EpochFile {
   public static ClusterIdentity loadEpochs(ClusterIdentity cluster, Path genesisFile)
       throws InvalidFileException {
     Path file = genesisFile.resolveSibling(FILE_NAME);
-    return Files.exists(file) ? readEpochs(cluster, file) : cluster;
+    return FileChecks.isPresent(file) ? readEpochs(cluster, file) : cluster;
   }
 
   /** Returns {@code cluster} with the verified epochs of {@code file}. */
@@ -70,7 +69,10 @@ public final class EpochFile {
     StoredEpochs stored;
     try {
       stored = JsonFiles.readMessage(file, MAX_FILE_BYTES, StoredEpochs.newBuilder()).build();
-    } catch (InvalidFileException _) {
+    } catch (InvalidFileException e) {
+      if (e.isIoError()) {
+        throw e;
+      }
       stored = StoredEpochs.getDefaultInstance();
     }
     boolean hasNewEpochs = chain.getChanges().size() > stored.getDeltasCount();
