@@ -5,9 +5,6 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.MemoryLayout;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
 
@@ -34,10 +31,11 @@ final class PageCache {
       return;
     }
     try (Arena arena = Arena.ofConfined()) {
-      int descriptor = (int) Libc.OPEN.invokeExact(arena.allocateFrom(file.toString()), O_RDONLY);
+      int descriptor =
+          (int) Functions.OPEN.invokeExact(arena.allocateFrom(file.toString()), O_RDONLY);
       if (descriptor >= 0) {
-        int _ = (int) Libc.FADVISE.invokeExact(descriptor, 0L, byteCount, POSIX_FADV_DONTNEED);
-        int _ = (int) Libc.CLOSE.invokeExact(descriptor);
+        int _ = (int) Functions.FADVISE.invokeExact(descriptor, 0L, byteCount, POSIX_FADV_DONTNEED);
+        int _ = (int) Functions.CLOSE.invokeExact(descriptor);
       }
     } catch (Throwable e) {
       throw new IllegalStateException("posix_fadvise cannot be called for " + file, e);
@@ -45,17 +43,10 @@ final class PageCache {
   }
 
   /** Initialized on first use, and so only on Linux. */
-  private static final class Libc {
-    static final MethodHandle OPEN = findFunction("open", ADDRESS, JAVA_INT);
+  private static final class Functions {
+    static final MethodHandle OPEN = Libc.findFunction("open", ADDRESS, JAVA_INT).orElseThrow();
     static final MethodHandle FADVISE =
-        findFunction("posix_fadvise", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
-    static final MethodHandle CLOSE = findFunction("close", JAVA_INT);
-
-    @SuppressWarnings("restricted")
-    private static MethodHandle findFunction(String name, MemoryLayout... parameters) {
-      Linker linker = Linker.nativeLinker();
-      return linker.downcallHandle(
-          linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(JAVA_INT, parameters));
-    }
+        Libc.findFunction("posix_fadvise", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT).orElseThrow();
+    static final MethodHandle CLOSE = Libc.findFunction("close", JAVA_INT).orElseThrow();
   }
 }

@@ -4,10 +4,8 @@ import io.cordon.protocol.files.InvalidFileException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.security.SecureRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +20,7 @@ final class Segment implements Closeable {
 
   private final Path path;
   private final DiskFile file;
-  private final Object fileKey;
+  private final FileKey fileKey;
   private final long id;
   private final long salt;
 
@@ -33,7 +31,7 @@ final class Segment implements Closeable {
   private @Nullable GroupHeader lastHeader;
 
   private Segment(Path path, DiskFile file, long id, long salt) throws IOException {
-    this.fileKey = readFileKey(path);
+    this.fileKey = FileKey.readKey(path);
     this.path = path;
     this.file = file;
     this.id = id;
@@ -107,7 +105,7 @@ final class Segment implements Closeable {
   /** Throws {@link DetachedStoreException} unless the path still resolves to the open file. */
   void checkAttached() {
     try {
-      if (!fileKey.equals(readFileKey(path))) {
+      if (!fileKey.equals(FileKey.readKey(path))) {
         throw new DetachedStoreException(path, "was replaced by another file");
       }
     } catch (NoSuchFileException e) {
@@ -115,11 +113,6 @@ final class Segment implements Closeable {
     } catch (IOException e) {
       throw new DetachedStoreException(path, "is not accessible: " + e);
     }
-  }
-
-  /** The key is the device and the inode number, which is not reused while the file is open. */
-  private static Object readFileKey(Path path) throws IOException {
-    return Files.readAttributes(path, BasicFileAttributes.class).fileKey();
   }
 
   /** Returns the bytes at {@code offset}, or null if they are incomplete or fail the checksum. */

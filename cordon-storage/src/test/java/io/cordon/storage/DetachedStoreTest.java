@@ -2,6 +2,7 @@ package io.cordon.storage;
 
 import static io.cordon.storage.TestLoop.createKey;
 import static io.cordon.storage.TestLoop.createValue;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cordon.protocol.runtime.Storage;
@@ -82,6 +83,16 @@ class DetachedStoreTest {
     assertThatThrownBy(() -> loop.runUntil(() -> false))
         .isInstanceOf(DetachedStoreException.class)
         .hasMessageContaining("0000000000000001.log: was deleted");
+  }
+
+  @Test
+  void aFileKeyEqualsTheAttributesThatTheJdkReads() throws IOException {
+    Path file = root.resolve(FIRST_SEGMENT);
+    assertThat(FileKey.readKey(file))
+        .isEqualTo(
+            new FileKey(
+                (long) Files.getAttribute(file, "unix:dev"),
+                (long) Files.getAttribute(file, "unix:ino")));
   }
 
   private void writeAndSync(long sequence, int byteCount) throws InterruptedException {
