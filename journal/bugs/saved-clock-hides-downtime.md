@@ -34,3 +34,20 @@ The case moved from the known issues to the threat model, for three reasons:
 - No rule prevents it, as shown above.
 - The documented installation no longer reaches it. `cordon.service` requires `cordon-time-sync.service`, which waits until the kernel's clock is synchronized. What remains is an operator who overrides that wait
   or uses another supervisor, or wrong NTP sources in more than f domains.
+
+## The unit did not wait for NTP
+
+`After=time-sync.target` waits only if a wait service is enabled, and by default none is. So the documented installation had this bug after any power loss of machines without a hardware clock.
+
+| option | verdict |
+|---|---|
+| Want `systemd-time-wait-sync.service` | Its manual calls it unreliable with any client but `systemd-timesyncd`, and it is skipped in containers |
+| An installation step that enables the client's own wait service | Omitting it goes unnoticed |
+| `ExecStartPre` that asks `timedatectl` | A manager that crashes during a long outage of NTP would not restart |
+| `cordon-time-sync.service`, which asks `timedatectl` once a boot | Chosen. The answer is the kernel's, so it holds for every client. |
+
+The wait has no timeout, and an error of `timedatectl` counts as unsynchronized. The cost is that a host that boots without NTP needs an operator.
+`ReleaseIT` checks systemd's job list and the script against a mock. No real boot was tested.
+
+What remains needs more than f domains whose time sources or operators vouch for a wrong clock. Crashes, pauses, restarts, partitions and f compromised domains do not cause that:
+a partition from the time sources only delays the start.
