@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import javax.security.auth.x500.X500Principal;
 import org.jspecify.annotations.Nullable;
 
 /** The files of one caller. An absent {@code tokenFile} is created when it is read. */
@@ -88,9 +89,21 @@ public record CallerFiles(Path keyFile, @Nullable Path tokenFile, @Nullable Path
       if (certificates.isEmpty()) {
         throw new InvalidFileException(file, "has no certificate");
       }
-      return certificates;
+      return certificates.stream()
+          .filter(certificate -> !isIssuer(certificate, certificates))
+          .toList();
     } catch (CertificateException e) {
       throw new InvalidFileException(file, "is not an X.509 certificate in PEM format");
     }
+  }
+
+  /** A file may hold a whole chain, whose issuers must not authenticate as the caller. */
+  private static boolean isIssuer(X509Certificate certificate, List<X509Certificate> certificates) {
+    X500Principal subject = certificate.getSubjectX500Principal();
+    return certificates.stream()
+        .anyMatch(
+            other ->
+                other.getIssuerX500Principal().equals(subject)
+                    && !other.getSubjectX500Principal().equals(subject));
   }
 }

@@ -222,6 +222,7 @@ public final class Gateway implements AutoCloseable {
       return action.apply(trace.key);
     }
     return CompletableFuture.supplyAsync(backend::refreshClients, Thread::startVirtualThread)
+        .completeOnTimeout(false, settings.timeoutMs(), TimeUnit.MILLISECONDS)
         .thenCompose(
             refreshed -> {
               trace.key = caller.findKey(backend).orElse(null);
@@ -367,7 +368,15 @@ public final class Gateway implements AutoCloseable {
       return completeWithProblem(Problem.INVALID_REQUEST, String.valueOf(e.getMessage()));
     }
     boolean minimal = RequestHeaders.prefersMinimalResponse(headers);
-    return runIfEnrolled(caller, trace, key -> submitBody(key, exchange, trace, options, minimal));
+    return trace.key != null
+        ? submitBody(trace.key, exchange, trace, options, minimal)
+        : runIfEnrolled(
+            caller,
+            trace,
+            key -> {
+              long elapsedMs = TimeUnit.NANOSECONDS.toMillis(trace.getElapsedNs());
+              return submitBody(key, exchange, trace, options.subtractTimeout(elapsedMs), minimal);
+            });
   }
 
   /** Waits within the request's timeout until the active version is known. */

@@ -172,6 +172,38 @@ class SharedGatewayTest extends GatewayFixture {
   }
 
   @Test
+  void theIssuerInACertificateChainIsNoCredential() throws Exception {
+    writeKeys(1);
+    KeyStore issuer = createCertificate("issuer", "+0d");
+    Path chainFile = keyDirectory.resolve("0.crt");
+    for (String arguments :
+        List.of("-genkeypair -keyalg EC -dname CN=shop -signer mykey", "-list -rfc")) {
+      List<String> command =
+          new ArrayList<>(
+              List.of(
+                  (arguments + " -alias shop -keystore issuer.p12 -storepass:file password")
+                      .split(" ")));
+      command.addFirst(System.getProperty("java.home") + "/bin/keytool");
+      assertThat(
+              new ProcessBuilder(command)
+                  .directory(keyDirectory.toFile())
+                  .redirectOutput(chainFile.toFile())
+                  .start()
+                  .waitFor())
+          .isZero();
+    }
+
+    assertThat(Files.readString(chainFile)).containsSubsequence("BEGIN CERT", "BEGIN CERT");
+    assertThat(
+            CallerFiles.listDirectory(keyDirectory)
+                .getFirst()
+                .readContent(cluster.getIdentity())
+                .certificates())
+        .singleElement()
+        .isNotEqualTo(issuer.getCertificate("mykey"));
+  }
+
+  @Test
   void aCallerListsOnlyItsOwnRevokedReceiptsAlsoAfterACrashDuringAWrite() throws Exception {
     String path = "/v1/revoked-receipts";
     String requestId = parseBody(sendPost(BODY), 200).at("/receipt/request_id").asText();
