@@ -427,4 +427,4 @@ A model that wrote none of these changes read their diffs, up to 54a76c84. It ra
 | All others | New cases |
 
 The reviewer added a case each to `OperationsIT` and `LostObjectTest`, and moved the setup and final checks of `anObjectWithAFailedServiceIsRecovered…` into shared methods, with the same values. Another model read the change to `OperationsIT`, and found the existing case as strict.
-`aReceiptThatACapturedGroupBackdates…` stays as it is: that it cannot pass is the [proof that no fix is possible](bugs/forged-stored-receipts.md#open).
+`aReceiptThatACapturedGroupBackdates…` stays as it is: that it cannot pass is the [proof that no fix is possible](bugs/forged-stored-receipts.md#receipts-from-before-the-activation).

@@ -39,3 +39,4 @@ A client, verifier or emptied host with only that file gets the same messages as
 Only erasing each epoch's keys would help, which needs forward-secure signatures and no backups of keys; that was not tried.
 
 `RecordVectorsTest.aForkFromBeforeAnIncreaseOfFIsRejectedWithoutAnEpochFile` is an expected failure. By reading, the client and `verify` of a backup accept such a fork too.
+[The trust anchor](../trust-anchor.md) narrows this case, and has the proof for the rest.

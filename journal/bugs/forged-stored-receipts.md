@@ -49,13 +49,13 @@ it extends the costs of endorsements to every group with q = f + 1, and needs an
 
 A withheld batch still cannot be abandoned while a host is silent. The [threat model](../../docs/threat-model.md#what-remains) has the argument.
 
-## Open
+## Receipts from before the activation
 
-A forgery under a certificate from before the activation has the same form as a genuine receipt of that time, so no fix is possible in an offline verifier:
+A forgery under a certificate from before the activation has the same form as a genuine receipt of that time, so no offline verifier can separate them:
 
 1. Such a verifier reads only the record, the genesis file and the known epochs. Under protocol version 2, only q members' signatures vouch for a record's result.
 2. Take two runs with the same certificate and epochs. In one, the group executes a request, and its client stores the receipt. In the other, the request never executes, and an attacker with those q keys later signs the same header.
-3. The verifier's inputs are the same bytes in both runs. So it accepts the forgery, or rejects a genuine receipt of 0.2.0, which must keep verifying.
+3. The verifier's inputs are the same bytes in both runs. So it accepts the forgery, or rejects a genuine receipt of 0.2.0.
 
-`RecordVectorsTest.aReceiptThatACapturedGroupBackdatesToProtocolVersion2IsRejected` is the second run, and the vector `unendorsed receipt of protocol version 2` is the first.
-They use the same bytes and require opposite verdicts, so the test stays an expected failure for as long as those receipts verify.
+Release 0.3.0 accepted both with a warning, which a script that reads the exit code never sees. Rule R15 now rejects both, and `--allow-unendorsed` accepts them: only the user knows whether a receipt
+has been in trusted storage. `RecordVectorsTest.aReceiptThatACapturedGroupBackdatesToProtocolVersion2IsRejected` passes.

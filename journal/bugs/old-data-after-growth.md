@@ -14,3 +14,4 @@ The halt and the receipt's verification were fixed with the [forged certificates
 
 **Open.** A snapshot of the whole machine includes `epochs/`. While such hosts are cut off, they have the inputs of a cluster that never grew, so no rule prevents the fork; `HistoryConflictTest.oldDisksOfFDomainsDoNotContinueAnEarlierEpoch` is an expected failure.
 Newer hosts could end it if the transport accepted an epoch chain from unknown peers. That was not tried.
+[The trust anchor](../trust-anchor.md) narrows this case, and has the proof for the rest.

@@ -103,13 +103,11 @@ export class EpochChain {
       const [first, second] = [this, other].map(({ changes }) =>
         getEncoding(changes[epoch].certificate.statement),
       );
-      if (first.equals(second)) continue;
       checkRule(
         "E3",
-        !this.isForgeable(other.changes[epoch].certificate.statement),
-        `the record and the epoch file end epoch ${epoch} differently, and f has risen since`,
+        first.equals(second),
+        `the record and the epoch file end epoch ${epoch} differently`,
       );
-      return epoch;
     }
     return maxEpoch;
   }

@@ -1,5 +1,6 @@
 import { existsSync, readFileSync } from "node:fs";
 import { dirname, join } from "node:path";
+import { parseArgs } from "node:util";
 import { parseGenesis } from "./codec.js";
 import { parseEpochs } from "./epochs.js";
 import { verifyRecord } from "./record.js";
@@ -20,9 +21,14 @@ function readRecord(path) {
 }
 
 try {
-  const paths = process.argv.slice(2);
+  const { values: options, positionals: paths } = parseArgs({
+    options: { "allow-unendorsed": { type: "boolean" } },
+    allowPositionals: true,
+  });
   if (paths.length < 2 || paths.length > 3)
-    throw new Error("usage: node cli.js GENESIS_FILE RECORD_FILE [EPOCH_FILE]");
+    throw new Error(
+      "usage: node cli.js [--allow-unendorsed] GENESIS_FILE RECORD_FILE [EPOCH_FILE]",
+    );
   const genesis = parseGenesis(readFileSync(paths[0], "utf8"));
   const epochFile = paths[2] ?? join(dirname(paths[0]), "epochs.json");
   const report = verifyRecord(
@@ -32,11 +38,7 @@ try {
       paths.length === 3 || existsSync(epochFile)
         ? parseEpochs(genesis, readFileSync(epochFile, "utf8"))
         : { epochs: [] },
-    (error) => {
-      const message = `${epochFile} is unusable: ${error}`;
-      if (paths.length === 3) throw new Error(message);
-      console.error(`warning: the record is not compared with later epochs: ${message}`);
-    },
+    { allowsUnendorsed: options["allow-unendorsed"] },
   );
   console.log(JSON.stringify({ valid: true, ...report }));
 } catch (error) {

@@ -91,18 +91,25 @@ export function verifyReceipt(
       "the receipt has endorsements, but q exceeds f",
     );
   }
-  // A forged view can list one host many times, so the domains come from the membership.
-  const domainCount = new Set(
-    [...receipt.signatures, ...receipt.endorsements].map(
-      ({ host }) => chain.last.hosts[host].domain,
-    ),
-  ).size;
+  const hosts = [...receipt.signatures, ...receipt.endorsements].map(({ host }) => host);
+  const domainCount = countDomains(chain.last, hosts);
   const lifetimeMs = BigInt(max_request_lifetime_ms);
   if (domainCount < getWitnessCount(chain.last)) {
     checkResultTime("R12", result.log_time_ms, request.deadline_ms + lifetimeMs);
   }
   const endTimeMs = knownChain.changes[commonEpoch]?.certificate.statement.log_time_ms;
-  if (endTimeMs !== undefined && domainCount <= knownChain.getMaxFaultySince(commonEpoch)) {
+  const currentHosts = hosts.filter((host) => {
+    const latest = knownChain.last.hosts[host];
+    return (
+      latest &&
+      isActiveHostOf(knownChain.last, host, latest.domain) &&
+      latest.public_key.equals(chain.last.hosts[host].public_key)
+    );
+  });
+  if (
+    endTimeMs !== undefined &&
+    countDomains(chain.last, currentHosts) <= knownChain.getMaxFaultySince(commonEpoch)
+  ) {
     checkResultTime(
       "R13",
       result.log_time_ms,
@@ -127,6 +134,16 @@ export function verifyReceipt(
     forgeable_by_group: isForgeable,
     ...(isForgeable && { warning: FORGEABLE_WARNING }),
   };
+}
+
+/**
+ * A forged view can list one host many times, so the domains come from the membership.
+ *
+ * @param {import("./messages.js").Membership} membership
+ * @param {number[]} hosts
+ */
+function countDomains(membership, hosts) {
+  return new Set(hosts.map((host) => membership.hosts[host].domain)).size;
 }
 
 /**

@@ -4,7 +4,7 @@ import { hashMessage } from "./digests.js";
 import { findEnrolledName } from "./epochs.js";
 import { verifyExclusion } from "./exclusion.js";
 import { verifyReceipt } from "./receipt.js";
-import { checkRule } from "./rules.js";
+import { checkRule, RuleViolation } from "./rules.js";
 
 /**
  * Returns what a valid record states, with 64-bit numbers as strings.
@@ -12,15 +12,14 @@ import { checkRule } from "./rules.js";
  * @param {import("./messages.js").Genesis} genesis
  * @param {Buffer} file
  * @param {() => import("./messages.js").EpochFile} readEpochs Reads the epoch file.
- * @param {(error: unknown) => void} onUnusableEpochs Called if a record that contains its epochs
- *   cannot be compared with the epoch file.
+ * @param {{allowsUnendorsed?: boolean}} options `allowsUnendorsed` waives rule R15.
  * @throws {import("./rules.js").RuleViolation}
  */
 export function verifyRecord(
   genesis,
   file,
   readEpochs = () => ({ epochs: [] }),
-  onUnusableEpochs = () => {},
+  { allowsUnendorsed = false } = {},
 ) {
   const { format_version, epochs, receipt, exclusion } = decodeRecord(file);
   const hasEndorsements = receipt.receipt.endorsements.length > 0;
@@ -33,34 +32,43 @@ export function verifyRecord(
   );
   checkRule("F4", isPresent(receipt) || isPresent(exclusion), "the record has no kind");
   const usesEpochFile = isPresent(receipt) && format_version >= 2;
-  const epochFile = usesEpochFile ? readEpochs() : { epochs };
+  const { epochFile, knownChain } = loadEpochs(genesis, readEpochs);
   const chain = new EpochChain(
     genesis,
     usesEpochFile ? selectEpochs(genesis, epochFile.epochs, receipt.certificate) : epochs,
   );
-  const knownChain = usesEpochFile
-    ? new EpochChain(genesis, epochFile.epochs)
-    : readOptionalChain(genesis, readEpochs, onUnusableEpochs);
   const commonEpoch = knownChain.verifyCommonPrefix(chain);
-  if (!isPresent(receipt)) return verifyExclusion(chain, exclusion);
+  const known_epoch = String(knownChain.last.epoch);
+  if (!isPresent(receipt)) return { ...verifyExclusion(chain, exclusion), known_epoch };
   const report = verifyReceipt(chain, receipt, knownChain, commonEpoch);
+  checkRule(
+    "R15",
+    allowsUnendorsed || !report.forgeable_by_group,
+    "at most f domains signed or endorsed the receipt, so they can have forged it. If it has been in trusted storage, --allow-unendorsed accepts it",
+  );
   report.client_name ??= findEnrolledName(knownChain, epochFile, report.client);
-  return report;
+  return { ...report, known_epoch };
+}
+
+/** It is no RuleViolation, because it says nothing about the record. */
+class UnusableEpochFile extends Error {
+  /** @param {unknown} cause */
+  constructor(cause) {
+    super(`the epoch file is unusable: ${cause}`);
+    this.rule = cause instanceof RuleViolation ? cause.rule : undefined;
+  }
 }
 
 /**
- * A record that contains its epochs needs no epoch file, so an unusable one counts as empty.
- *
  * @param {import("./messages.js").Genesis} genesis
  * @param {() => import("./messages.js").EpochFile} readEpochs
- * @param {(error: unknown) => void} onUnusableEpochs
  */
-function readOptionalChain(genesis, readEpochs, onUnusableEpochs) {
+function loadEpochs(genesis, readEpochs) {
   try {
-    return new EpochChain(genesis, readEpochs().epochs);
+    const epochFile = readEpochs();
+    return { epochFile, knownChain: new EpochChain(genesis, epochFile.epochs) };
   } catch (error) {
-    onUnusableEpochs(error);
-    return new EpochChain(genesis, []);
+    throw new UnusableEpochFile(error);
   }
 }
 

@@ -25,22 +25,25 @@ function readVectors(name) {
 }
 
 const generated = readVectors("generated");
+const ownEpochs = readVectors("generated/own-epochs");
 const cluster = readVectors("real-receipt");
 const epochText = readFileSync(join(generated.genesisFile, "../epochs.json"), "utf8");
 const readEpochs = () => parseEpochs(generated.genesis, epochText);
 
-for (const { genesis, vectors } of [generated, cluster, readVectors("real-exclusion")]) {
+for (const { genesis, vectors } of [generated, ownEpochs, cluster, readVectors("real-exclusion")]) {
+  const readKnownEpochs = vectors === generated.vectors ? readEpochs : undefined;
   for (const { name, broken_rule, record } of vectors) {
     const file = Buffer.from(record, "base64");
     if (broken_rule === "" || broken_rule === "W4") {
       test(`${name} is accepted${broken_rule && " without a replay"}`, () => {
-        const report = verifyRecord(genesis, file, readEpochs);
+        const report = verifyRecord(genesis, file, readKnownEpochs);
         assert.equal(report.kind, name.includes("receipt") ? "receipt" : "exclusion");
         assert.equal("execution_replayed" in report, name.includes("execution"));
+        assert.ok(!("warning" in report));
       });
     } else {
       test(`${name} breaks ${broken_rule}`, () => {
-        assert.throws(() => verifyRecord(genesis, file, readEpochs), { rule: broken_rule });
+        assert.throws(() => verifyRecord(genesis, file, readKnownEpochs), { rule: broken_rule });
       });
     }
   }
@@ -48,8 +51,10 @@ for (const { genesis, vectors } of [generated, cluster, readVectors("real-exclus
 
 test("only a receipt of at most f domains is reported as forgeable", () => {
   for (const { name, broken_rule, record } of generated.vectors) {
-    if (broken_rule !== "" || !name.includes("receipt")) continue;
-    const report = verifyRecord(generated.genesis, Buffer.from(record, "base64"), readEpochs);
+    if (!["", "R15"].includes(broken_rule) || !name.includes("receipt")) continue;
+    const report = verifyRecord(generated.genesis, Buffer.from(record, "base64"), readEpochs, {
+      allowsUnendorsed: true,
+    });
     const expected = name === "unendorsed receipt of protocol version 2";
     assert.ok("forgeable_by_group" in report);
     assert.equal(report.forgeable_by_group, expected, name);
@@ -59,21 +64,36 @@ test("only a receipt of at most f domains is reported as forgeable", () => {
 
 const grown = readVectors("generated/grown");
 const grownEpochText = readFileSync(join(grown.genesisFile, "../epochs.json"), "utf8");
-for (const { name, broken_rule, record } of grown.vectors) {
-  test(`after an increase of f, ${name} breaks ${broken_rule || "no rule"}`, () => {
-    const verifyVector = () =>
-      verifyRecord(grown.genesis, Buffer.from(record, "base64"), () =>
-        parseEpochs(grown.genesis, grownEpochText),
-      );
-    if (broken_rule !== "") return assert.throws(verifyVector, { rule: broken_rule });
-    assert.equal("warning" in verifyVector(), name.startsWith("forgeable"));
-  });
+for (const { genesis, genesisFile, vectors } of [grown, readVectors("generated/retired")]) {
+  const epochFile = parseEpochs(genesis, readFileSync(join(genesisFile, "../epochs.json"), "utf8"));
+  for (const { name, broken_rule, record } of vectors) {
+    test(`with later epochs, ${name} breaks ${broken_rule || "no rule"}`, () => {
+      const verifyVector = (allowsUnendorsed = false) =>
+        verifyRecord(genesis, Buffer.from(record, "base64"), () => epochFile, { allowsUnendorsed });
+      if (broken_rule === "") return assert.ok(!("warning" in verifyVector()));
+      assert.throws(verifyVector, { rule: broken_rule });
+      if (broken_rule === "R15") assert.ok("warning" in verifyVector(true));
+      else assert.throws(() => verifyVector(true), { rule: broken_rule });
+    });
+  }
 }
+
+test("the command accepts an unendorsed receipt only with --allow-unendorsed", (context) => {
+  const directory = mkdtempSync(join(tmpdir(), "cordon-verifier-"));
+  context.after(() => rmSync(directory, { recursive: true }));
+  const vector = generated.vectors.find(({ broken_rule }) => broken_rule === "R15");
+  writeFileSync(join(directory, "record"), Buffer.from(vector?.record ?? "", "base64"));
+  const script = fileURLToPath(new URL("../src/cli.js", import.meta.url));
+  const command = [script, generated.genesisFile, join(directory, "record")];
+  assert.equal(spawnSync(process.execPath, command).status, 1);
+  assert.equal(spawnSync(process.execPath, [...command, "--allow-unendorsed"]).status, 0);
+});
 
 test("a record with any one byte changed is rejected", () => {
   for (const name of ["receipt in epoch 0", "endorsed receipt", "twin blocks"]) {
     const file = Buffer.from(
-      generated.vectors.find((vector) => vector.name === name)?.record ?? "",
+      [...generated.vectors, ...ownEpochs.vectors].find((vector) => vector.name === name)?.record ??
+        "",
       "base64",
     );
     verifyRecord(generated.genesis, file);

@@ -3,6 +3,7 @@ package io.cordon.cli;
 import com.google.protobuf.ByteString;
 import io.cordon.client.CordonClient;
 import io.cordon.client.History;
+import io.cordon.client.VerifiedState;
 import io.cordon.gateway.Json;
 import io.cordon.protocol.ChangeLedgers;
 import io.cordon.protocol.ClusterIdentity;
@@ -113,7 +114,11 @@ final class ChangeSubmitCommand implements Callable<Integer> {
   private void saveNewEpochs(CordonClient client) {
     EpochFileUpdater updater = new EpochFileUpdater(client, genesis.file, output::printProgress);
     try {
-      if (updater.updateFile(client.fetchStatus(timeoutMs))) {
+      VerifiedState state = client.fetchStatus(timeoutMs);
+      boolean hasNewEpoch =
+          state.getRoster().getEpoch() > client.getCluster().getKnownChain().getRoster().getEpoch();
+      // The client may have saved the new epoch first.
+      if (updater.updateFile(state) || (hasNewEpoch && !updater.isFailing())) {
         output.printProgress(
             "Updated "
                 + genesis.file.resolveSibling(EpochFile.FILE_NAME)

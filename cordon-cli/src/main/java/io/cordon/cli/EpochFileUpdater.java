@@ -67,6 +67,10 @@ final class EpochFileUpdater {
     return written;
   }
 
+  boolean isFailing() {
+    return failing;
+  }
+
   private EpochChain fetchChain(VerifiedState state) throws IOException {
     try {
       return client.fetchEpochChain(state, QUERY_TIMEOUT_MS);

@@ -31,6 +31,6 @@ final class GenesisOptions {
   }
 
   CordonClient connectClient(ClientOptions options) throws InvalidFileException {
-    return CordonClient.connect(readIdentityWithEpochs(), options);
+    return CordonClient.connect(readIdentityWithEpochs(), file, options);
   }
 }

@@ -21,6 +21,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Verifies every kind of record offline. */
@@ -98,34 +99,50 @@ public final class RecordChecker {
 
   /** Verifies an exclusion record, a receipt record or a gateway response, and describes it. */
   public ObjectNode verifyFile(ByteString file) throws InvalidMessageException {
+    return verifyFile(file, /* allowsUnendorsed= */ false);
+  }
+
+  /** As {@link #verifyFile(ByteString)}, with the option of {@link ReceiptRecords#verifyRecord}. */
+  public ObjectNode verifyFile(ByteString file, boolean allowsUnendorsed)
+      throws InvalidMessageException {
+    long knownEpoch = cluster.getKnownChain().getRoster().getEpoch();
     ObjectNode response = parseResponse(file);
     VerifiableRecord record = parseRecord(file, response);
     if (response == null && record.hasExclusion()) {
-      return describeExclusion(verifier.verifyExclusion(file));
+      return describeExclusion(verifier.verifyExclusion(file)).put("known_epoch", knownEpoch);
     }
-    Roster roster = ReceiptRecords.verifyRecord(cluster, record);
+    Roster roster = ReceiptRecords.verifyRecord(cluster, record, allowsUnendorsed);
     ObjectNode report =
         new ReceiptDecoder(cluster, record, roster, response)
             .describeReceipt(ActiveCodec.listCodecs(services, cluster.getGenesis().getService()));
-    return report.put(
-        "forgeable_by_group",
-        ReceiptRecords.isForgeable(cluster, record.getReceipt().getReceipt(), roster));
+    return report
+        .put("known_epoch", knownEpoch)
+        .put(
+            "forgeable_by_group",
+            ReceiptRecords.isForgeable(cluster, record.getReceipt().getReceipt(), roster));
   }
 
   /** Returns the lines of text for a report of {@link #verifyFile}. */
   public static List<String> describeReport(ObjectNode report) {
     if (report.path("kind").asText().equals("exclusion")) {
-      return List.of(
-          "Valid exclusion record: domain %s is excluded from epoch %s on, since %s."
-              .formatted(
-                  report.path("domain").asText(),
-                  report.path("epoch"),
-                  Instant.ofEpochMilli(report.path("log_time_ms").asLong())),
-          "Evidence: %s, signed by host %s and corroborated by %s domains."
-              .formatted(
-                  report.path("evidence").asText(),
-                  report.path("accused_host").asText(),
-                  report.path("corroborator_count")));
+      List<String> lines =
+          List.of(
+              "Valid exclusion record: domain %s is excluded from epoch %s on, since %s."
+                  .formatted(
+                      report.path("domain").asText(),
+                      report.path("epoch"),
+                      Instant.ofEpochMilli(report.path("log_time_ms").asLong())),
+              "Evidence: %s, signed by host %s and corroborated by %s domains."
+                  .formatted(
+                      report.path("evidence").asText(),
+                      report.path("accused_host").asText(),
+                      report.path("corroborator_count")));
+      String note =
+          "The known epochs end at %s. To rule out a fork by retired keys, pass the operators' latest epochs.json."
+              .formatted(report.path("known_epoch"));
+      return report.path("epoch").asLong() > report.path("known_epoch").asLong()
+          ? Stream.concat(lines.stream(), Stream.of(note)).toList()
+          : lines;
     }
     String clientName =
         report
@@ -180,11 +197,6 @@ public final class RecordChecker {
       errors.add(String.valueOf(e.getMessage()));
       return false;
     }
-  }
-
-  /** Returns whether {@link #verifyFile} needs an identity that has the epoch file's epochs. */
-  static boolean usesEpochFile(ByteString file) throws InvalidMessageException {
-    return ReceiptRecords.usesEpochFile(parseRecord(file, parseResponse(file)));
   }
 
   private static VerifiableRecord parseRecord(ByteString file, @Nullable ObjectNode response)

@@ -76,7 +76,7 @@ final class RestoreObjectsCommand implements Callable<Integer> {
     }
   }
 
-  /** After an increase of f, the known epochs reject a discarded history's epochs as a forgery. */
+  /** The known epochs reject a discarded history's epochs as a forgery. */
   BackupDirectory openBackup(ClusterIdentity cluster) {
     return uncertifiedOptions.openBackup(
         readsDiscardedHistory

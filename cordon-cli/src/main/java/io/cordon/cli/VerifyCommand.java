@@ -42,6 +42,12 @@ final class VerifyCommand implements Callable<Integer> {
           "The operators' latest epoch file. Default: epochs.json next to the genesis file.")
   @Nullable Path epochFile;
 
+  @CommandLine.Option(
+      names = "--allow-unendorsed",
+      description =
+          "Accept a receipt that at most f domains signed or endorsed, and so can have forged. Only for one from trusted storage.")
+  boolean allowsUnendorsed;
+
   @Mixin ObjectOptions objects;
   @Mixin UncertifiedOptions uncertifiedOptions;
   @Mixin OutputOptions output;
@@ -58,11 +64,11 @@ final class VerifyCommand implements Callable<Integer> {
       throw new InvalidFileException(recordFile, "is larger than " + MAX_FILE_BYTES + " bytes");
     }
     ByteString file = ByteString.copyFrom(Files.readAllBytes(recordFile));
-    ClusterIdentity cluster = genesis.readIdentity();
+    ClusterIdentity cluster = readTrustAnchor();
     try {
-      cluster = loadEpochs(cluster, RecordChecker.usesEpochFile(file));
       ObjectNode report =
-          new RecordChecker(cluster, services.createCatalog(genesis.file)).verifyFile(file);
+          new RecordChecker(cluster, services.createCatalog(genesis.file))
+              .verifyFile(file, allowsUnendorsed);
       output.printReport(report, RecordChecker.describeReport(report));
       return CordonCommand.EXIT_SUCCESS;
     } catch (InvalidMessageException e) {
@@ -70,25 +76,14 @@ final class VerifyCommand implements Callable<Integer> {
     }
   }
 
-  /** A record that contains its epochs is only compared with the epoch file, so it needs none. */
-  private ClusterIdentity loadEpochs(ClusterIdentity cluster, boolean isRequired)
-      throws InvalidFileException {
-    try {
-      return epochFile == null
-          ? EpochFile.loadEpochs(cluster, genesis.file)
-          : EpochFile.readEpochs(cluster, epochFile);
-    } catch (InvalidFileException e) {
-      if (isRequired || epochFile != null) {
-        throw e;
-      }
-      output.printProgress(
-          "warning: the record is not compared with later epochs: " + e.getMessage());
-      return cluster;
-    }
+  private ClusterIdentity readTrustAnchor() throws InvalidFileException {
+    return epochFile == null
+        ? genesis.readIdentityWithEpochs()
+        : EpochFile.readEpochs(genesis.readIdentity(), epochFile);
   }
 
   private int verifyBackup() throws IOException {
-    ClusterIdentity cluster = loadEpochs(genesis.readIdentity(), /* isRequired= */ true);
+    ClusterIdentity cluster = readTrustAnchor();
     BackupDirectory backup = uncertifiedOptions.openBackup(cluster, recordFile);
     BackupReport report = new BackupReport(output, objects.listObjects(cluster));
     try {

@@ -9,6 +9,7 @@ import io.cordon.cluster.ClusterStateMachine;
 import io.cordon.execution.ObjectState;
 import io.cordon.fixtures.ScriptedAuthority;
 import io.cordon.fixtures.TestCluster;
+import io.cordon.gateway.Json;
 import io.cordon.manager.StateFile;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.EpochChain;
@@ -21,6 +22,7 @@ import io.cordon.protocol.proto.CertifiedNames;
 import io.cordon.protocol.proto.CertifiedState;
 import io.cordon.protocol.proto.StateProof;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
@@ -129,8 +131,46 @@ class GrownClusterTest {
     runCommand("verify --epochs %s --genesis %s %s", epochFile, genesisFile, record)
         .assertExitCode(2);
     runCommand("verify --genesis %s %s", genesisFile, vectors.resolve("backup")).assertExitCode(2);
-    assertThat(runCommand("verify --genesis %s %s", genesisFile, record).assertExitCode(0).error())
-        .contains("warning", EpochFile.FILE_NAME);
+    assertThat(runCommand("verify --genesis %s %s", genesisFile, record).assertExitCode(2).error())
+        .contains(EpochFile.FILE_NAME);
+  }
+
+  @Test
+  void aReceiptOfAtMostTheLaterFDomainsNeedsConsent() throws IOException {
+    Path vectors = Path.of("../test-vectors/generated/grown");
+    String line = Files.readAllLines(vectors.resolve("vectors.jsonl")).getFirst();
+    Path record =
+        Files.write(
+            directory.resolve("receipt"),
+            Json.parseObject(line.getBytes(StandardCharsets.UTF_8)).path("record").binaryValue());
+    Path genesis = vectors.resolve(GenesisFile.FILE_NAME);
+
+    assertThat(runCommand("verify --genesis %s %s", genesis, record).assertExitCode(1).output())
+        .contains("--allow-unendorsed");
+    assertThat(
+            runCommand("verify --allow-unendorsed --genesis %s %s", genesis, record)
+                .assertExitCode(0)
+                .output())
+        .contains("WARNING");
+  }
+
+  @Test
+  void aLongerForkWithTheSameFReplacesNoEpochFileAndCertifiesNoBackup() throws Exception {
+    authority.moveHost(0, 1_000, 2);
+    EpochFile.writeEpochs(createChain(), genesisFile);
+    forger.moveHost(0, 1_001, 2);
+    forger.moveHost(0, 1_002, 3);
+    writeBackup(forger);
+    EpochChain fork =
+        new EpochChain(cluster.getIdentity()).extendChain(forger.certifyState(4).getEpochsList());
+
+    assertThatThrownBy(() -> EpochFile.mergeEpochs(fork, genesisFile))
+        .hasMessageContaining("conflicts");
+    assertThat(
+            runCommand("verify --genesis %s %s", genesisFile, backupDirectory)
+                .assertExitCode(1)
+                .output())
+        .contains("epoch 1 is not in the known chain");
   }
 
   @Test

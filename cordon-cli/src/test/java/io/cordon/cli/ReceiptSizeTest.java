@@ -108,7 +108,8 @@ class ReceiptSizeTest {
 
     assertThat(Files.size(recordFile)).isLessThan(4_000);
     assertThat(
-            runCommand("verify --genesis %s/genesis.json %s", directory, recordFile)
+            runCommand(
+                    "verify --allow-unendorsed --genesis %s/genesis.json %s", directory, recordFile)
                 .assertExitCode(0)
                 .output())
         .contains(cluster.getGenesis().getClients(1).getName(), id, "FOUND");
@@ -199,7 +200,9 @@ class ReceiptSizeTest {
 
   private CommandResult runVerify(String options) {
     return runCommand(
-        "verify --json --genesis %s/genesis.json %s/response.json" + options, directory, directory);
+        "verify --allow-unendorsed --json --genesis %s/genesis.json %s/response.json" + options,
+        directory,
+        directory);
   }
 
   private VerifiedState writeResponse(int changeCount, int clientId) throws Exception {

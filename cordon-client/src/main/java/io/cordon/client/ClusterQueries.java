@@ -2,6 +2,7 @@ package io.cordon.client;
 
 import io.cordon.client.core.LogTimeEstimator;
 import io.cordon.protocol.ClusterIdentity;
+import io.cordon.protocol.EpochChain;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.ClientMessage;
@@ -33,6 +34,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -74,6 +76,7 @@ final class ClusterQueries {
   private final LogTimeEstimator logTime;
   private final HostCaller caller;
   private final IntToLongFunction receivedBytes;
+  private Consumer<EpochChain> chainListener = _ -> {};
   private volatile @Nullable VerifiedState newestState;
   private volatile @Nullable VerifiedState newestDetailedState;
   private volatile @Nullable History knownOperatorChanges;
@@ -92,6 +95,11 @@ final class ClusterQueries {
     this.logTime = logTime;
     this.cluster = cluster;
     this.caller = caller;
+  }
+
+  /** {@code listener} gets the chain of each verified state, and must not block. */
+  synchronized void setChainListener(Consumer<EpochChain> listener) {
+    chainListener = listener;
   }
 
   Parameters getParameters() {
@@ -379,6 +387,7 @@ final class ClusterQueries {
 
   synchronized void adoptState(VerifiedState state) {
     newestState = selectNewerState(newestState, state);
+    chainListener.accept(state.getChain());
     if (state.hasDetails()) {
       newestDetailedState = selectNewerState(newestDetailedState, state);
     }

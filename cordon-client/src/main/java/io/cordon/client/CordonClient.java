@@ -38,6 +38,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -74,6 +75,7 @@ public final class CordonClient implements AutoCloseable {
   private final byte[] requestIdPrefix = new byte[RANDOM_ID_PREFIX_BYTES];
   private final AtomicLong requestCount = new AtomicLong();
   private final AtomicBoolean closed = new AtomicBoolean();
+  private volatile @Nullable EpochSaver epochSaver;
   private volatile Consumer<RevokedReceipt> revocationListener = CordonClient::logRevocation;
 
   private CordonClient(ClusterIdentity cluster, ClientOptions options) {
@@ -126,7 +128,8 @@ public final class CordonClient implements AutoCloseable {
   }
 
   /**
-   * Starts from the membership in the {@link EpochFile} next to {@code genesisFile}, if it exists.
+   * Starts from the membership in the {@link EpochFile} next to {@code genesisFile}, if it exists,
+   * and adds later epochs to that file.
    */
   public static CordonClient connect(Path genesisFile, ClientOptions options)
       throws InvalidFileException {
@@ -134,7 +137,18 @@ public final class CordonClient implements AutoCloseable {
         EpochFile.loadEpochs(
             new ClusterIdentity(GenesisFile.readGenesis(genesisFile), Ed25519.INSTANCE),
             genesisFile),
+        genesisFile,
         options);
+  }
+
+  /** As {@link #connect(Path, ClientOptions)}, where {@code cluster} has both files' content. */
+  public static CordonClient connect(
+      ClusterIdentity cluster, Path genesisFile, ClientOptions options) {
+    CordonClient client = new CordonClient(cluster, options);
+    EpochSaver saver = new EpochSaver(genesisFile, cluster.getKnownChain());
+    client.epochSaver = saver;
+    client.queries.setChainListener(saver::offerChain);
+    return client;
   }
 
   public static CordonClient connect(ClusterIdentity cluster, ClientOptions options) {
@@ -408,6 +422,9 @@ public final class CordonClient implements AutoCloseable {
     if (closed.compareAndSet(false, true)) {
       loops.forEach(ClientLoop::close);
       workers.forEach(ExecutorService::close);
+      if (epochSaver instanceof EpochSaver saver) {
+        saver.close();
+      }
     }
   }
 

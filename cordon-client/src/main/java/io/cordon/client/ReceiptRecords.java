@@ -9,11 +9,13 @@ import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.crypto.MerkleTree;
 import io.cordon.protocol.proto.CommitStatement;
+import io.cordon.protocol.proto.HeaderSignature;
 import io.cordon.protocol.proto.Receipt;
 import io.cordon.protocol.proto.ReceiptRecord;
 import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.ResultStatus;
 import io.cordon.protocol.proto.VerifiableRecord;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -43,6 +45,27 @@ public final class ReceiptRecords {
    * keys then in force, which the genesis file alone does not give.
    */
   public static Roster verifyRecord(ClusterIdentity cluster, VerifiableRecord record)
+      throws InvalidMessageException {
+    return verifyRecord(cluster, record, /* allowsUnendorsed= */ false);
+  }
+
+  /**
+   * As {@link #verifyRecord(ClusterIdentity, VerifiableRecord)}.
+   *
+   * @param allowsUnendorsed whether to accept a receipt that {@link #isForgeable}
+   */
+  public static Roster verifyRecord(
+      ClusterIdentity cluster, VerifiableRecord record, boolean allowsUnendorsed)
+      throws InvalidMessageException {
+    Roster roster = verifyContent(cluster, record);
+    if (!allowsUnendorsed && isForgeable(cluster, record.getReceipt().getReceipt(), roster)) {
+      throw new InvalidMessageException(
+          "at most f domains signed or endorsed the receipt, so they can have forged it; it claims to precede protocol version 3 or an increase of f. If it has been in trusted storage since then, --allow-unendorsed accepts it");
+    }
+    return roster;
+  }
+
+  private static Roster verifyContent(ClusterIdentity cluster, VerifiableRecord record)
       throws InvalidMessageException {
     if (!record.hasReceipt()) {
       throw new InvalidMessageException("record is not a receipt");
@@ -90,7 +113,7 @@ public final class ReceiptRecords {
     }
     // The certificate bounds the deadline, and so the time that a captured group can claim.
     long maxLogTimeMs = verifier.getMaxResultTimeMs(request);
-    int domainCount = countSigningDomains(receipt, chain.getRoster());
+    int domainCount = countSigningDomains(receipt, chain.getRoster(), _ -> true);
     if (domainCount <= chain.getRoster().getMaxFaulty()
         && resultTimeMs - request.getDeadlineMs()
             > cluster.getParameters().getMaxRequestLifetimeMs()) {
@@ -98,22 +121,29 @@ public final class ReceiptRecords {
           "result has log_time_ms %d, expected at most %d for the request's deadline_ms",
           resultTimeMs, maxLogTimeMs);
     }
-    checkEpochEnd(cluster, chain, domainCount, resultTimeMs);
+    checkEpochEnd(cluster, chain, receipt);
     return chain.getRoster();
   }
 
   /**
-   * Signers within a later f can forge the certificate too, so only the known chain bounds the
-   * time.
+   * Retired keys, and signers within a later f, can forge the certificate too. Only the known chain
+   * then bounds the time.
    */
-  private static void checkEpochEnd(
-      ClusterIdentity cluster, EpochChain chain, int domainCount, long resultTimeMs)
+  private static void checkEpochEnd(ClusterIdentity cluster, EpochChain chain, Receipt receipt)
       throws InvalidMessageException {
     EpochChain known = cluster.getKnownChain();
     int epoch = known.verifyCommonPrefix(chain);
-    if (epoch == known.getRoster().getEpoch() || domainCount > known.getMaxFaultySince(epoch)) {
+    Roster roster = chain.getRoster();
+    Roster latest = known.getRoster();
+    IntPredicate hasCurrentKey =
+        host ->
+            latest.isActiveHost(host)
+                && latest.getHost(host).getPublicKey().equals(roster.getHost(host).getPublicKey());
+    if (epoch == latest.getEpoch()
+        || countSigningDomains(receipt, roster, hasCurrentKey) > known.getMaxFaultySince(epoch)) {
       return;
     }
+    long resultTimeMs = receipt.getResult().getLogTimeMs();
     long maxLogTimeMs =
         known.getFinalStatement(epoch).getLogTimeMs()
             + cluster.getParameters().getViewWindowMs()
@@ -135,14 +165,17 @@ public final class ReceiptRecords {
         roster.getEpoch() < known.getRoster().getEpoch()
             ? known.getMaxFaultySince(roster.getEpoch() + 1)
             : 0;
-    return countSigningDomains(receipt, roster) <= Math.max(roster.getMaxFaulty(), laterMaxFaulty);
+    return countSigningDomains(receipt, roster, _ -> true)
+        <= Math.max(roster.getMaxFaulty(), laterMaxFaulty);
   }
 
   /** Takes the domains from {@code roster}, because a forged view can list one host many times. */
-  private static int countSigningDomains(Receipt receipt, Roster roster) {
+  private static int countSigningDomains(Receipt receipt, Roster roster, IntPredicate hostFilter) {
     return (int)
         Stream.concat(receipt.getSignaturesList().stream(), receipt.getEndorsementsList().stream())
-            .map(signature -> roster.getDomainOf(signature.getHost()))
+            .mapToInt(HeaderSignature::getHost)
+            .filter(hostFilter)
+            .map(roster::getDomainOf)
             .distinct()
             .count();
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.crypto.Ed25519;
+import io.cordon.protocol.files.GenesisFile;
 import io.cordon.protocol.files.KeyFile;
 import io.cordon.protocol.proto.Client;
 import java.io.IOException;
@@ -41,6 +42,22 @@ class CordonClientTest {
   void closeClient() {
     client.close();
     managers.close();
+  }
+
+  @Test
+  void aClientSavesTheEpochsThatItLearnsNextToItsGenesisFile(@TempDir Path directory)
+      throws IOException {
+    Path genesisFile = directory.resolve(GenesisFile.FILE_NAME);
+    GenesisFile.writeGenesis(genesisFile, managers.cluster.getGenesis());
+    managers.moveHost(3);
+
+    try (CordonClient first = CordonClient.connect(genesisFile, ClientOptions.DEFAULTS)) {
+      first.fetchStatus(TIMEOUT_MS);
+    }
+
+    try (CordonClient second = CordonClient.connect(genesisFile, ClientOptions.DEFAULTS)) {
+      assertThat(second.getCluster().getKnownChain().getRoster().getEpoch()).isOne();
+    }
   }
 
   @Test

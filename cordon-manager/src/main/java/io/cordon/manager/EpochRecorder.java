@@ -2,6 +2,7 @@ package io.cordon.manager;
 
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.EpochChain;
+import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.files.EpochFile;
 import io.cordon.protocol.files.InvalidFileException;
 import io.cordon.protocol.runtime.Environment;
@@ -37,9 +38,10 @@ final class EpochRecorder {
     ClusterIdentity recorded;
     try {
       recorded = EpochFile.loadEpochs(cluster, directory.resolve(EpochFile.FILE_NAME));
-    } catch (InvalidFileException e) {
-      if (e.isIoError()) {
-        throw e;
+      cluster.getKnownChain().verifyCommonPrefix(recorded.getKnownChain());
+    } catch (InvalidFileException | InvalidMessageException e) {
+      if (e instanceof InvalidFileException fileError && fileError.isIoError()) {
+        throw fileError;
       }
       LOG.atWarn().addKeyValue("directory", directory).log("the saved epoch chain is unusable");
       return cluster;

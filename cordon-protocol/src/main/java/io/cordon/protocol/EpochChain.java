@@ -213,18 +213,24 @@ public final class EpochChain {
   /**
    * Returns the last epoch that both chains have.
    *
-   * @throws InvalidMessageException if {@code other} diverges with a forgeable statement
+   * @throws InvalidMessageException if {@code other} ends an epoch with another statement
    */
   public int verifyCommonPrefix(EpochChain other) throws InvalidMessageException {
-    int maxEpoch = Math.min(changes.size(), other.changes.size());
-    int epoch = 0;
-    while (epoch < maxEpoch && getFinalStatement(epoch).equals(other.getFinalStatement(epoch))) {
-      epoch++;
+    return verifyCommonPrefix(other.deltas);
+  }
+
+  /** As {@link #verifyCommonPrefix(EpochChain)}, for the deltas of a chain, verified or not. */
+  public int verifyCommonPrefix(List<EpochDelta> otherDeltas) throws InvalidMessageException {
+    int commonEpoch = Math.min(deltas.size(), otherDeltas.size());
+    for (int epoch = 0; epoch < commonEpoch; epoch++) {
+      if (!getFinalStatement(epoch)
+          .equals(otherDeltas.get(epoch).getCertificate().getStatement())) {
+        throw new InvalidMessageException(
+            "the certificate that ends epoch %d is not in the known chain, so it is forged or of another history",
+            epoch);
+      }
     }
-    if (epoch < maxEpoch) {
-      checkUnforgeable(other.getFinalStatement(epoch));
-    }
-    return epoch;
+    return commonEpoch;
   }
 
   private void checkUnforgeable(CommitStatement statement) throws InvalidMessageException {

@@ -115,9 +115,11 @@ public final class LocalLog implements BlockIntake.Listener {
     } while (tryEnterNextEpoch() || tryReplayRecord());
     updateProgress();
     try {
+      context.cluster().getKnownChain().verifyCommonPrefix(chain);
       offerEpochChanges(context.cluster().getKnownChain().getChanges(), context.domain());
     } catch (InvalidMessageException e) {
-      throw new IllegalStateException("the known epochs contradict the stored ones", e);
+      throw new HistoryConflictException(
+          "the stored log contradicts epochs.json: " + e.getMessage());
     }
   }
 

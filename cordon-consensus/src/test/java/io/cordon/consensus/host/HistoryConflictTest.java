@@ -10,12 +10,16 @@ import io.cordon.consensus.proto.SnapshotManifest;
 import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.HostFailureException;
 import io.cordon.fixtures.SimulatedHost;
+import io.cordon.protocol.ClusterIdentity;
+import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.CommitStatement;
+import io.cordon.protocol.proto.EpochChange;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.HistoryConflictException;
+import io.cordon.protocol.runtime.HostContext;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -94,6 +98,56 @@ final class HistoryConflictTest {
     assertThatCode(() -> cluster.runForMs(3_000))
         .as("fork of the earlier epoch")
         .doesNotThrowAnyException();
+  }
+
+  @Test
+  void oldDisksOfFDomainsWithTheLatestEpochFileDoNotContinueAnEarlierEpoch()
+      throws InvalidMessageException {
+    setLaterDomainsRemoved(true);
+    List<SimulatedHost> machines = List.of(cluster.getMachine(0), cluster.getMachine(1));
+    List<SimulatedHost.DiskImage> images = machines.stream().map(SimulatedHost::copyDisk).toList();
+    cluster.runForMs(1_000);
+    setLaterDomainsRemoved(false);
+    List<EpochChange> epochs = cluster.getHost(0).log.getEpochChain().getChanges();
+    cluster.network.partition(List.of(0, 1));
+    for (SimulatedHost machine : machines) {
+      machine.restoreDisk(images.get(machine.getIndex()));
+      restartWithEpochs(machine, epochs);
+    }
+
+    assertThatCode(() -> cluster.runForMs(3_000)).doesNotThrowAnyException();
+    cluster.network.removePartitions();
+    cluster.waitForCluster(10_000);
+  }
+
+  @Test
+  void aHostWhoseStoredEpochsForkFromTheEpochFileHalts() {
+    LogCluster other = new LogCluster(7, 1, 2).startCluster();
+    other.scheduleEpochChange(membership -> membership.getDomainsBuilder(5).setRemoved(true));
+    other.runForMs(2_000);
+    cluster.scheduleEpochChange(membership -> membership.getDomainsBuilder(6).setRemoved(true));
+    cluster.runForMs(2_000);
+    List<EpochChange> epochs = other.getHost(0).log.getEpochChain().getChanges();
+
+    assertThatCode(() -> restartWithEpochs(cluster.getMachine(0), epochs))
+        .hasCauseInstanceOf(HistoryConflictException.class)
+        .hasMessageContaining("epochs.json");
+  }
+
+  private void restartWithEpochs(SimulatedHost machine, List<EpochChange> epochs)
+      throws InvalidMessageException {
+    ClusterIdentity identity = cluster.keys.getIdentity().withKnownEpochs(epochs);
+    machine.crash();
+    machine.start(
+        context ->
+            new TestHost(
+                new HostContext(
+                    identity,
+                    context.host(),
+                    context.domain(),
+                    context.signer(),
+                    context.environment()),
+                cluster));
   }
 
   private void setLaterDomainsRemoved(boolean removed) {

@@ -17,7 +17,8 @@ import java.util.List;
  * The optional {@code epochs.json} next to a genesis file. Connections are pinned to host keys, so
  * without it nobody could reach a cluster whose genesis standbys are all replaced. It is also the
  * proof of membership and of client names that all receipts share. It is verified from the genesis
- * file, so it can come from anywhere.
+ * file, but its last epoch is part of the trust anchor: the keys of an ended epoch can certify a
+ * fork.
  */
 public final class EpochFile {
   public static final String FILE_NAME = "epochs.json";
@@ -63,8 +64,11 @@ public final class EpochFile {
   /**
    * Adds to the file the epochs and client names of {@code chain} that it lacks, and keeps newer
    * ones. Returns whether it wrote the file.
+   *
+   * @throws InvalidFileException if the file and {@code chain} end an epoch differently
    */
-  public static boolean mergeEpochs(EpochChain chain, Path genesisFile) throws IOException {
+  public static synchronized boolean mergeEpochs(EpochChain chain, Path genesisFile)
+      throws IOException {
     Path file = genesisFile.resolveSibling(FILE_NAME);
     StoredEpochs stored;
     try {
@@ -74,6 +78,12 @@ public final class EpochFile {
         throw e;
       }
       stored = StoredEpochs.getDefaultInstance();
+    }
+    try {
+      chain.verifyCommonPrefix(stored.getDeltasList());
+    } catch (InvalidMessageException e) {
+      throw new InvalidFileException(
+          file, "conflicts with the cluster's epochs: " + e.getMessage());
     }
     boolean hasNewEpochs = chain.getChanges().size() > stored.getDeltasCount();
     // No client is ever removed or renamed, so the longer list is the newer one.

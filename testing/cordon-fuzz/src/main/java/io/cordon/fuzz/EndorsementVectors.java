@@ -42,7 +42,7 @@ final class EndorsementVectors {
     }
     addVector(
         "omitted endorsements in version 3", "F3", "format_version", createReceipt(List.of()));
-    addVector(FORGEABLE_VECTOR_NAME, "", "", createUnendorsedReceipt(30_000));
+    addVector(FORGEABLE_VECTOR_NAME, "R15", "--allow-unendorsed", createUnendorsedReceipt(30_000));
     addVector(
         "later result under a certificate of protocol version 2",
         "R12",

@@ -17,8 +17,8 @@ import java.util.List;
 final class GrowthVectors {
   static final String DIRECTORY_NAME = "grown";
 
-  /** The end of epoch 1, plus view_window_ms and twice max_request_lifetime_ms. */
-  private static final long MAX_TIME_MS = SampleRecords.TIME_MS + 70_000;
+  /** The end of each epoch, plus view_window_ms and twice max_request_lifetime_ms. */
+  static final long MAX_TIME_MS = SampleRecords.TIME_MS + 70_000;
 
   final List<RecordVectors.Vector> vectors = new ArrayList<>();
   final ClusterIdentity identity;
@@ -26,10 +26,7 @@ final class GrowthVectors {
   /** Ends with epoch 1, and has client names of that epoch. */
   final EpochChain earlierChain;
 
-  private final SampleRecords samples;
-
   GrowthVectors(SampleRecords samples) throws InvalidMessageException {
-    this.samples = samples;
     List<EpochChange> epochs =
         samples.appendEpoch(List.of(), next -> next.getDomainsBuilder(6).setRemoved(true));
     identity =
@@ -46,43 +43,50 @@ final class GrowthVectors {
     for (int version : List.of(1, 2)) {
       addVector(
           "forgeable receipt of version " + version,
-          "",
-          "",
-          createReceipt(version, epochs, MAX_TIME_MS, 0, 1));
+          "R15",
+          "--allow-unendorsed",
+          createReceipt(samples, version, epochs, MAX_TIME_MS, 0, 1));
       addVector(
           "receipt of version " + version + " after its epoch",
           "R13",
           "end of epoch 1",
-          createReceipt(version, epochs, MAX_TIME_MS + 1, 0, 1));
+          createReceipt(samples, version, epochs, MAX_TIME_MS + 1, 0, 1));
     }
     addVector(
-        "receipt of three domains", "", "", createReceipt(2, epochs, MAX_TIME_MS + 1, 0, 1, 5));
+        "receipt of three domains",
+        "",
+        "",
+        createReceipt(samples, 2, epochs, MAX_TIME_MS + 1, 0, 1, 5));
     addVector(
         "forgeable receipt whose view misstates a domain",
-        "",
-        "",
-        createReceipt(2, epochs, MAX_TIME_MS, 0, 1, 2));
+        "R15",
+        "--allow-unendorsed",
+        createReceipt(samples, 2, epochs, MAX_TIME_MS, 0, 1, 2));
     addVector(
         "receipt with a negative time",
         "R14",
         "negative",
-        createReceipt(2, epochs, Long.MIN_VALUE, 0, 1));
+        createReceipt(samples, 2, epochs, Long.MIN_VALUE, 0, 1));
     addVector(
         "receipt of a forked epoch",
         "E3",
-        "risen to 2",
-        createReceipt(1, samples.appendEpoch(epochs, _ -> {}), MAX_TIME_MS, 0, 1, 5));
+        "ends epoch 1 is not in the known chain",
+        createReceipt(samples, 1, samples.appendEpoch(epochs, _ -> {}), MAX_TIME_MS, 0, 1, 5));
     addVector(
         "exclusion in a forked epoch",
         "E3",
-        "risen to 2",
+        "ends epoch 1 is not in the known chain",
         samples.createExclusion(
             epochs, samples.proveConflict(SampleRecords.ACCUSED_HOST), List.of(0, 2)));
   }
 
   /** The view's quorum is the number of {@code signerHosts}, which is 2 or 3. */
-  private VerifiableRecord.Builder createReceipt(
-      int formatVersion, List<EpochChange> epochs, long logTimeMs, int... signerHosts) {
+  static VerifiableRecord.Builder createReceipt(
+      SampleRecords samples,
+      int formatVersion,
+      List<EpochChange> epochs,
+      long logTimeMs,
+      int... signerHosts) {
     VerifiableRecord.Builder record =
         samples.createReceipt(
             epochs,

@@ -28,10 +28,12 @@ final class JavaScriptVerifier {
   }
 
   /** Returns the verdict under the genesis file and the epoch file of {@code directory}. */
-  ObjectNode verifyRecord(Path directory, ByteString record) throws IOException {
+  ObjectNode verifyRecord(Path directory, ByteString record, boolean allowsUnendorsed)
+      throws IOException {
     ObjectNode line =
         Json.createObject()
             .put("directory", directory.toString())
+            .put("allow_unendorsed", allowsUnendorsed)
             .put("record", record.toByteArray());
     process.outputWriter(StandardCharsets.UTF_8).append(line + "\n").flush();
     String verdict = process.inputReader(StandardCharsets.UTF_8).readLine();

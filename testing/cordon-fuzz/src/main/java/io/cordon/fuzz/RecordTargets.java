@@ -44,10 +44,9 @@ final class RecordTargets {
       throws InvalidMessageException {
     VerifiableRecord original = ByteMutator.drawElement(random, records);
     ByteString mutant = new MessageMutator(random, pool, message -> message).encodeMutant(original);
-    RecordChecker checker = new RecordChecker(identityWithEpochs);
     ObjectNode report;
     try {
-      report = checker.verifyFile(mutant);
+      report = createChecker(original).verifyFile(mutant);
     } catch (InvalidMessageException e) {
       counters.accept("rejected");
       return;
@@ -55,11 +54,16 @@ final class RecordTargets {
     counters.accept("accepted");
     for (VerifiableRecord record : records) {
       if (describeReport(report)
-          .equals(describeReport(checker.verifyFile(record.toByteString())))) {
+          .equals(describeReport(createChecker(record).verifyFile(record.toByteString())))) {
         return;
       }
     }
     throw new IllegalStateException("a mutant verified as " + report);
+  }
+
+  private RecordChecker createChecker(VerifiableRecord record) {
+    return new RecordChecker(
+        record.getEpochsCount() > 0 ? samples.keys.getIdentity() : identityWithEpochs);
   }
 
   /** The accuser has every key but that of the accused host, which signed only correct headers. */
@@ -112,6 +116,6 @@ final class RecordTargets {
     if (report.get("receipt") instanceof ObjectNode receipt) {
       receipt.remove("signers");
     }
-    return report;
+    return report.without("known_epoch");
   }
 }

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
 import io.cordon.gateway.Json;
 import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.Messages;
 import io.cordon.protocol.proto.CommitCertificate;
 import io.cordon.protocol.proto.EpochChange;
 import io.cordon.protocol.proto.Evidence;
@@ -31,6 +32,12 @@ final class RecordVectors {
    * @param error a part of the Java verifier's message
    */
   record Vector(String name, String rule, String error, ByteString record) {
+    /** The vectors with epochs of their own are of different histories, and share no epoch file. */
+    boolean containsEpochs() {
+      return !rule.equals("F1")
+          && Messages.parseTrusted(VerifiableRecord.parser(), record).getEpochsCount() > 0;
+    }
+
     String formatLine() {
       ObjectNode line = Json.createObject().put("name", name).put("broken_rule", rule);
       return line.put("record", record.toByteArray()).toString();

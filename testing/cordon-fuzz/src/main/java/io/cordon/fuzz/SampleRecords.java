@@ -84,7 +84,10 @@ final class SampleRecords {
                   .build())
           .setScheme(Ed25519.INSTANCE)
           .customizeGenesis(
-              genesis -> genesis.setName("vectors é€").getClientsBuilder(1).setRateLimit(300))
+              genesis -> {
+                genesis.setName("vectors é€").getClientsBuilder(1).setRateLimit(300);
+                genesis.getParametersBuilder().clearSpareCount();
+              })
           .build();
   final MessageSigner signer = new MessageSigner(keys, _ -> true);
   final BatchExecutor executor =

@@ -35,9 +35,8 @@ final class VerifiersTarget implements FuzzTarget {
   private record Corpus(Path directory, ClusterIdentity cluster, List<VerifiableRecord> records) {}
 
   private final RecordSigner signer;
-  private final Corpus mainCorpus;
   private final List<Corpus> corpora = new ArrayList<>();
-  private final List<VerifiableRecord> recordsWithBlocks;
+  private final Corpus blockCorpus;
   private final ValuePool pool = new ValuePool();
   private final Queue<JavaScriptVerifier> idleVerifiers = new ConcurrentLinkedQueue<>();
 
@@ -45,20 +44,25 @@ final class VerifiersTarget implements FuzzTarget {
     RecordVectors generator = new RecordVectors();
     GrowthVectors growth = new GrowthVectors(generator.samples);
     signer = new RecordSigner(generator.samples);
-    List<RecordVectors.Vector> valid =
-        generator.vectors.stream().filter(vector -> vector.rule().isEmpty()).toList();
-    mainCorpus = addCorpus("", generator.epochFile.identity, valid);
-    addCorpus("", generator.epochFile.identity, generator.vectors);
-    addCorpus(GrowthVectors.DIRECTORY_NAME, growth.identity, growth.vectors);
-    recordsWithBlocks =
-        mainCorpus.records().stream()
-            .filter(
-                record -> {
-                  WrongExecution execution =
-                      record.getExclusion().getEvidence().getWrongExecution();
-                  return execution.hasStartRecord() || execution.hasDisputedReport();
-                })
-            .toList();
+    List<RecordVectors.Vector> withEpochs =
+        generator.vectors.stream().filter(RecordVectors.Vector::containsEpochs).toList();
+    Corpus validWithEpochs =
+        addCorpora(
+            VectorFiles.OWN_EPOCHS_DIRECTORY_NAME,
+            generator.samples.keys.getIdentity(),
+            withEpochs);
+    addCorpora(
+        "",
+        generator.epochFile.identity,
+        generator.vectors.stream().filter(vector -> !vector.containsEpochs()).toList());
+    addCorpora(GrowthVectors.DIRECTORY_NAME, growth.identity, growth.vectors);
+    RetiredKeyVectors retired = new RetiredKeyVectors(generator.samples);
+    addCorpora(RetiredKeyVectors.DIRECTORY_NAME, retired.identity, retired.vectors);
+    blockCorpus =
+        new Corpus(
+            validWithEpochs.directory(),
+            validWithEpochs.cluster(),
+            validWithEpochs.records().stream().filter(VerifiersTarget::quotesBlock).toList());
     // Text decoders differ on a byte-order mark, a zero byte and supplementary characters.
     for (int codePoint : List.of(0xfeff, 0, 0xfffd, 0x10ffff)) {
       for (int count : List.of(1, 300)) {
@@ -68,34 +72,40 @@ final class VerifiersTarget implements FuzzTarget {
     }
   }
 
-  private Corpus addCorpus(
+  /** Adds a corpus of all {@code vectors} and one of the valid ones, and returns the latter. */
+  private Corpus addCorpora(
       String directoryName, ClusterIdentity cluster, List<RecordVectors.Vector> vectors) {
-    List<VerifiableRecord> records =
-        vectors.stream()
-            .filter(vector -> !vector.rule().equals("F1"))
-            .map(vector -> Messages.parseTrusted(VerifiableRecord.parser(), vector.record()))
-            .toList();
-    records.forEach(pool::addMessage);
     Path directory = JavaScriptVerifier.ROOT_DIRECTORY.resolve("test-vectors/generated");
-    corpora.add(new Corpus(directory.resolve(directoryName), cluster, records));
+    for (boolean validOnly : List.of(false, true)) {
+      List<VerifiableRecord> records =
+          vectors.stream()
+              .filter(vector -> validOnly ? vector.rule().isEmpty() : !vector.rule().equals("F1"))
+              .map(vector -> Messages.parseTrusted(VerifiableRecord.parser(), vector.record()))
+              .toList();
+      records.forEach(pool::addMessage);
+      corpora.add(new Corpus(directory.resolve(directoryName), cluster, records));
+    }
     return corpora.getLast();
+  }
+
+  private static boolean quotesBlock(VerifiableRecord record) {
+    WrongExecution execution = record.getExclusion().getEvidence().getWrongExecution();
+    return execution.hasStartRecord() || execution.hasDisputedReport();
   }
 
   @Override
   public void runCase(RandomGenerator random, Consumer<String> counters) throws IOException {
     boolean mutatesBlock = random.nextInt(4) == 0;
-    Corpus corpus =
-        mutatesBlock || random.nextBoolean()
-            ? mainCorpus
-            : ByteMutator.drawElement(random, corpora);
+    Corpus corpus = mutatesBlock ? blockCorpus : ByteMutator.drawElement(random, corpora);
     ByteString mutant =
         mutatesBlock
             ? mutateBlockEncoding(random)
             : mutateRecord(random, ByteMutator.drawElement(random, corpus.records()));
-    String javaError = findJavaError(corpus.cluster(), mutant);
+    boolean allowsUnendorsed = random.nextBoolean();
+    String javaError = findJavaError(corpus.cluster(), mutant, allowsUnendorsed);
     JavaScriptVerifier verifier =
         idleVerifiers.poll() instanceof JavaScriptVerifier idle ? idle : new JavaScriptVerifier();
-    ObjectNode verdict = verifier.verifyRecord(corpus.directory(), mutant);
+    ObjectNode verdict = verifier.verifyRecord(corpus.directory(), mutant, allowsUnendorsed);
     idleVerifiers.add(verifier);
 
     boolean valid = verdict.path("valid").asBoolean();
@@ -142,7 +152,7 @@ final class VerifiersTarget implements FuzzTarget {
   /** The accused chooses the encoding of the block that the evidence quotes. */
   private ByteString mutateBlockEncoding(RandomGenerator random) {
     VerifiableRecord.Builder record =
-        ByteMutator.drawElement(random, recordsWithBlocks).toBuilder();
+        ByteMutator.drawElement(random, blockCorpus.records()).toBuilder();
     WrongExecution.Builder execution =
         record.getExclusionBuilder().getEvidenceBuilder().getWrongExecutionBuilder();
     BlockRecord.Builder block =
@@ -169,7 +179,8 @@ final class VerifiersTarget implements FuzzTarget {
   }
 
   /** Returns "" if the record is valid. */
-  private static String findJavaError(ClusterIdentity cluster, ByteString file) {
+  private static String findJavaError(
+      ClusterIdentity cluster, ByteString file, boolean allowsUnendorsed) {
     try {
       VerifiableRecord record = RecordVerifier.parseRecord(file);
       if (record.hasExclusion()) {
@@ -177,7 +188,7 @@ final class VerifiersTarget implements FuzzTarget {
             new RecordVerifier(cluster, _ -> Optional.of(new PrescriptionService()))
                 .verifyExclusion(file);
       } else {
-        var _ = ReceiptRecords.verifyRecord(cluster, record);
+        var _ = ReceiptRecords.verifyRecord(cluster, record, allowsUnendorsed);
       }
       return "";
     } catch (InvalidMessageException e) {

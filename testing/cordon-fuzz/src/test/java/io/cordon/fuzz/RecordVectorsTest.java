@@ -45,10 +45,12 @@ class RecordVectorsTest {
   @Test
   void theCodeStillWritesTheCommittedBytes(@TempDir Path directory) throws Exception {
     VectorFiles.writeFiles(directory);
-    for (String name :
-        Stream.of(GenesisFile.FILE_NAME, EpochFile.FILE_NAME, RecordVectors.FILE_NAME)
-            .flatMap(file -> Stream.of(file, GrowthVectors.DIRECTORY_NAME + "/" + file))
-            .toList()) {
+    List<Path> names;
+    try (Stream<Path> files = Files.walk(directory)) {
+      names = files.filter(Files::isRegularFile).map(directory::relativize).toList();
+    }
+    assertThat(names).hasSize(11);
+    for (Path name : names) {
       assertThat(
               Files.mismatch(directory.resolve(name), VECTORS.resolve("generated").resolve(name)))
           .as("first changed byte of %s", name)
@@ -59,19 +61,27 @@ class RecordVectorsTest {
   @ParameterizedTest(name = "{0}")
   @MethodSource("listVectors")
   void aVectorIsValidOrFailsForItsOwnReason(RecordVectors.Vector vector) throws Exception {
-    RecordChecker checker = createChecker("generated");
-    if (vector.rule().isEmpty()) {
-      ObjectNode report = checker.verifyFile(vector.record());
-      assertThat(report.path("valid").asBoolean()).isTrue();
-      boolean forgeable = vector.name().equals(EndorsementVectors.FORGEABLE_VECTOR_NAME);
-      assertThat(report.path("forgeable_by_group").asBoolean()).isEqualTo(forgeable);
-      assertThat(RecordChecker.describeReport(report).getLast().contains("captured group"))
-          .isEqualTo(forgeable);
-    } else {
-      assertThatThrownBy(() -> checker.verifyFile(vector.record()))
-          .as(vector.name())
-          .isInstanceOf(InvalidMessageException.class)
-          .hasMessageContaining(vector.error());
+    String directory = vector.containsEpochs() ? VectorFiles.OWN_EPOCHS_DIRECTORY_NAME : "";
+    assertVerdict(createChecker("generated/" + directory), vector);
+  }
+
+  /** {@code allowsUnendorsed} waives rule R15 and no other. */
+  private static void assertVerdict(RecordChecker checker, RecordVectors.Vector vector)
+      throws InvalidMessageException {
+    for (boolean allowsUnendorsed : List.of(false, true)) {
+      boolean forgeable = vector.rule().equals("R15");
+      if (vector.rule().isEmpty() || (forgeable && allowsUnendorsed)) {
+        ObjectNode report = checker.verifyFile(vector.record(), allowsUnendorsed);
+        assertThat(report.path("valid").asBoolean()).isTrue();
+        assertThat(report.path("forgeable_by_group").asBoolean()).isEqualTo(forgeable);
+        assertThat(RecordChecker.describeReport(report).getLast().contains("captured group"))
+            .isEqualTo(forgeable);
+      } else {
+        assertThatThrownBy(() -> checker.verifyFile(vector.record(), allowsUnendorsed))
+            .as(vector.name())
+            .isInstanceOf(InvalidMessageException.class)
+            .hasMessageContaining(vector.error());
+      }
     }
   }
 
@@ -91,13 +101,13 @@ class RecordVectorsTest {
   @ParameterizedTest(name = "{0}")
   @MethodSource("listGrowthVectors")
   void aRecordIsJudgedByTheLargestLaterF(RecordVectors.Vector vector) throws Exception {
-    RecordChecker checker = createChecker("generated/" + GrowthVectors.DIRECTORY_NAME);
-    if (vector.rule().isEmpty()) {
-      assertThat(checker.verifyFile(vector.record()).path("forgeable_by_group").asBoolean())
-          .isEqualTo(vector.name().startsWith("forgeable"));
-    } else {
-      assertThatThrownBy(() -> checker.verifyFile(vector.record()))
-          .hasMessageContaining(vector.error());
+    assertVerdict(createChecker("generated/" + GrowthVectors.DIRECTORY_NAME), vector);
+  }
+
+  @Test
+  void retiredKeysNeitherForkTheirEpochNorSignForALaterTime() throws Exception {
+    for (RecordVectors.Vector vector : new RetiredKeyVectors(new SampleRecords()).vectors) {
+      assertVerdict(createChecker("generated/" + RetiredKeyVectors.DIRECTORY_NAME), vector);
     }
   }
 
@@ -115,9 +125,6 @@ class RecordVectorsTest {
 
   /** Domains 0 to 2 are compromised and removed in turn, so only one is hostile at any time. */
   @Test
-  @ExpectedFailure(
-      reason = "The keys of removed domains still certify the epochs in which they were active",
-      messagePattern = "rejection of a fork by removed domains")
   void aForkByDomainsThatWereRemovedInTurnIsRejected() throws Exception {
     SampleRecords samples = new SampleRecords();
     List<EpochChange> epochs = List.of();
@@ -137,9 +144,6 @@ class RecordVectorsTest {
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "A forgery under a certificate of protocol version 2 looks like a genuine receipt",
-      messagePattern = "rejection of an unendorsed receipt")
   void aReceiptThatACapturedGroupBackdatesToProtocolVersion2IsRejected() throws Exception {
     ByteString record =
         listVectors().stream()

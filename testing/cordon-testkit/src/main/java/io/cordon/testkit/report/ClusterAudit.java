@@ -9,6 +9,8 @@ import io.cordon.client.History;
 import io.cordon.client.audit.Finding;
 import io.cordon.client.audit.HistoryAuditor;
 import io.cordon.manager.ServiceCatalog;
+import io.cordon.protocol.files.EpochFile;
+import io.cordon.protocol.files.GenesisFile;
 import io.cordon.protocol.proto.Genesis;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.setup.ClusterDirectory;
@@ -54,6 +56,8 @@ public final class ClusterAudit {
           .add(new Violation("P2-P4", null, "no management history: " + e.getMessage()));
       return null;
     }
+    EpochFile.writeEpochs(
+        downloaded.state().getChain(), outputDirectory.resolve(GenesisFile.FILE_NAME));
     List<ManagementRecord> records = downloaded.records();
     TextFormat.Printer printer = TextFormat.printer().emittingSingleLine(true);
     Files.write(

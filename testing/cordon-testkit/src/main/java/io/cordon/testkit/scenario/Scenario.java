@@ -267,6 +267,7 @@ public final class Scenario {
     for (String name :
         List.of(
             "cluster",
+            "epochs.json",
             "exclusions",
             "genesis.json",
             "history.jsonl",

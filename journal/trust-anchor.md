@@ -1,0 +1,51 @@
+# The latest epoch is part of the trust anchor
+
+## Problem
+
+A certificate is checked against its own epoch's keys, and those keys outlive the epoch. Three tests showed forks that were accepted: [after growth](bugs/certificates-before-growth.md),
+[by retired keys](bugs/retired-keys-fork-epoch.md), and [by restored machines](bugs/old-data-after-growth.md). A fork was rejected only if f had risen, and only some commands saved `epochs.json`.
+So a Java client or `cordon status` that had seen the true chain started from the genesis file again the next day.
+
+## Options
+
+| option | outcome |
+|---|---|
+| Reject every fork from the known chain | Chosen, for records, backups, merges into `epochs.json` and a manager's stored log. The records of a history that a rollback lost then need that history's epoch file. |
+| Every client saves each epoch that it learns | Chosen |
+| An unusable default epoch file is an error | Chosen. A warning let a damaged file switch the check off. |
+| Retired keys do not count toward a receipt's time limit (R13) | Chosen. Before, they could sign for any later date. Clients already enforce a limit that implies it, so it rejects no receipt of theirs. |
+| Reject a receipt whose signers are within a later f (R15) | Chosen, with the option of [unendorsed receipts](bugs/forged-stored-receipts.md). Genuine receipts of f + 1 domains need it once f has risen, also through a readmission. |
+| Reject a receipt that has too few signers without the retired ones | Receipts have exactly f + 1 domains, so one exclusion or replaced host would invalidate every receipt that it signed |
+| Reject an exclusion record whose epochs the epoch file lacks | An outsider could verify an exclusion only after the operators vouch for it, against P3. Records of the three releases that were stored with only a genesis file would fail. The verifiers print `known_epoch` instead. |
+| Anchors expire after a period | Growth within the period leaves the same gap, and every client that was offline for longer needs an operator |
+| Keys for each epoch, erased at its end | Not built. It helps only if no copy of an old key survives anywhere in a domain. Hosts must be able to return with an old disk, and the attacker holds every disk of its domains. It would protect no earlier record. |
+
+## What remains
+
+Let a be the last epoch of a party's anchor, and f(e) the bound of epoch e.
+
+**Claim 1.** Suppose that, for each e ≥ a, the attacker has epoch e's keys of at most f(e) domains. Then the party accepts no fork, whatever happened to earlier keys.
+
+Up to a, rule E3 fixes every epoch's last statement. By induction, each later one needs f(e) + 1 domains of the true epoch e, so a correct one attested it. An exclusion is part of a membership, so no forged exclusion verifies.
+A client takes views only from a certificate of its chain's last epoch, or the statement that started it (`VerifiedState.checkLatestEpoch`), so P1 holds for it.
+
+**Claim 2: an outdated anchor has no fix.** Let four domains grow to thirteen, and consider a party that has only the genesis file.
+
+- In run A the cluster never grew, and all four domains are correct. The party must accept their receipts and exclusion records, or the service answers nobody.
+- In run B it grew. The four are hostile, which is within f = 4, and run the correct program from their disks of epoch 0. The network delays the other domains' messages.
+
+The party's files, clock and messages are the same in both runs, so it decides the same, and in B it accepts a fork. The run uses only the correct program and old disks, so the argument holds for every protocol that lets f rise.
+
+**Claim 3: restored machines have no fix.** In run C the four are correct, return to whole-machine snapshots of epoch 0, and are cut off. Each has the inputs of run A after a power cut, where it must continue. So it continues in C.
+A client whose anchor is later rejects them, and a machine that gets the later `epochs.json` does not continue (`HistoryConflictTest.oldDisksOfFDomainsWithTheLatestEpochFileDoNotContinueAnEarlierEpoch`).
+If the transport accepted epochs from unknown peers, the fork would end sooner without a partition. That was not tried, and prevents nothing in run C.
+
+**Claim 4: a forgery within an ended epoch needs too many domains.** With the latest anchor and no option, let F be the largest f from epoch e on.
+A receipt of epoch e needs keys of more than F domains (R15). A backup or a list of client names is refused unless f(e) = F, and then needs the same. So the attacker has compromised at least a third of the cluster
+at its largest size since then, although perhaps one domain after another. Removing a domain does not take its keys from the attacker.
+Such a receipt claims a time at most 70 s after the epoch's end (R13), and by claim 1 no client returns it. This is the one case that erased keys could narrow.
+
+## Tests
+
+The vectors in `test-vectors/generated/retired` run in both verifiers. `RecordVectorsTest.aForkByDomainsThatWereRemovedInTurnIsRejected` now passes.
+`RecordVectorsTest.aForkFromBeforeAnIncreaseOfFIsRejectedWithoutAnEpochFile` and `HistoryConflictTest.oldDisksOfFDomainsDoNotContinueAnEarlierEpoch` are runs B and C, and stay expected failures.
