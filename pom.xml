@@ -23,6 +23,7 @@
     <module>cordon-node</module>
     <module>cordon-transport</module>
     <module>cordon-storage</module>
+    <module>cordon-pages</module>
     <module>cordon-manager</module>
     <module>cordon-client</module>
     <module>cordon-gateway</module>
@@ -115,6 +116,11 @@
       <dependency>
         <groupId>io.cordon</groupId>
         <artifactId>cordon-storage</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.cordon</groupId>
+        <artifactId>cordon-pages</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

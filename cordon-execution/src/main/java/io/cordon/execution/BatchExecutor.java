@@ -49,6 +49,7 @@ public final class BatchExecutor {
    * @param clients the configuration that {@code entry} names
    * @param service the code of that configuration's service version
    * @throws MissingStateException if {@code state} comes from a proof that is insufficient
+   * @throws StateReadException if {@code state} is stored and this host cannot read it
    */
   public ExecutedBatch executeBatch(
       ObjectState state, OrderEntry entry, Batch batch, ClientDirectory clients, Service service) {
@@ -93,6 +94,28 @@ public final class BatchExecutor {
         List.copyOf(run.repeats),
         List.copyOf(run.retainedResults),
         List.copyOf(run.failures));
+  }
+
+  /**
+   * Loads the nodes that {@code request} would read in a stored {@code state} into the cache, so
+   * that its execution need not wait for the disk. Only the service knows the keys, so this calls
+   * it, and discards the outcome. The caller has authenticated the request.
+   */
+  public void prefetchRequest(
+      ObjectState state,
+      SignedRequest request,
+      long logTimeMs,
+      ClientDirectory clients,
+      Service service) {
+    OrderEntry entry =
+        OrderEntry.newBuilder()
+            .setObject(request.getRequest().getObject())
+            .setLogTimeMs(logTimeMs)
+            .setAuthenticated(true)
+            .build();
+    BatchRun run = new BatchRun(state, entry, clients, service);
+    run.applyRetention();
+    run.executeRequest(request, /* digest= */ ByteString.EMPTY, /* index= */ 0);
   }
 
   /** The mutable part of one call of {@link #executeBatch}. */

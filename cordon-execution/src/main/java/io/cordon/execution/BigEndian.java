@@ -4,7 +4,10 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
-/** Reads numbers from arrays. A wrapping buffer would be allocated for each entry of a page. */
+/**
+ * Reads and writes numbers in arrays. A wrapping buffer would be allocated for each entry of a
+ * page.
+ */
 final class BigEndian {
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
@@ -13,6 +16,10 @@ final class BigEndian {
 
   static long readLong(byte[] bytes, int offset) {
     return (long) LONGS.get(bytes, offset);
+  }
+
+  static void writeLong(byte[] bytes, int offset, long value) {
+    LONGS.set(bytes, offset, value);
   }
 
   static char readChar(byte[] bytes, int offset) {

@@ -1,15 +1,16 @@
 package io.cordon.execution;
 
-import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Divides its entries by the bit of the key hash whose index is the branch's depth. */
 final class Branch extends TrieNode {
-  final TrieNode left;
-  final TrieNode right;
+  volatile @Nullable TrieNode left;
+  volatile @Nullable TrieNode right;
 
   Branch(TrieNode left, TrieNode right) {
     super(
         StateHashes.computeHash(StateHashes.BRANCH_TAG, encodeSummaries(left, right)),
+        /* hashOffset= */ 0,
         left.entryCount + right.entryCount,
         left.byteCount + right.byteCount,
         Math.min(left.minExpiryMs, right.minExpiryMs));
@@ -17,10 +18,35 @@ final class Branch extends TrieNode {
     this.right = right;
   }
 
+  Branch(byte[] summaries, int hashOffset, long entryCount, long byteCount, long minExpiryMs) {
+    super(summaries, hashOffset, entryCount, byteCount, minExpiryMs);
+  }
+
+  @Nullable TrieNode getChild(boolean isRight) {
+    return isRight ? right : left;
+  }
+
+  @Override
+  boolean isLoaded() {
+    return left != null;
+  }
+
+  @Override
+  void copyContent(TrieNode loadedCopy) {
+    left = ((Branch) loadedCopy).left;
+    right = ((Branch) loadedCopy).right;
+  }
+
+  @Override
+  void dropContent() {
+    left = null;
+    right = null;
+  }
+
   static byte[] encodeSummaries(TrieNode left, TrieNode right) {
-    ByteBuffer summaries = ByteBuffer.allocate(2 * SUMMARY_BYTES);
-    left.writeSummary(summaries);
-    right.writeSummary(summaries);
-    return summaries.array();
+    byte[] summaries = new byte[2 * SUMMARY_BYTES];
+    left.writeSummary(summaries, 0);
+    right.writeSummary(summaries, SUMMARY_BYTES);
+    return summaries;
   }
 }

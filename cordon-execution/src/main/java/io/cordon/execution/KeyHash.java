@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 record KeyHash(long word0, long word1, long word2, long word3) implements Comparable<KeyHash> {
   static final int BYTES = 32;
   static final int BITS = 256;
+  static final KeyHash ZERO = new KeyHash(0, 0, 0, 0);
 
   static KeyHash hashServiceKey(byte[] key) {
     KeyHash hash = readHash(StateHashes.computeHash(StateHashes.SERVICE_KEY_TAG, key), 0);
@@ -48,6 +49,29 @@ record KeyHash(long word0, long word1, long word2, long word3) implements Compar
   boolean isBitSet(int depth) {
     long word = depth < 128 ? (depth < 64 ? word0 : word1) : (depth < 192 ? word2 : word3);
     return (word << (depth % Long.SIZE)) < 0;
+  }
+
+  KeyHash setBit(int index) {
+    long bit = Long.MIN_VALUE >>> (index % Long.SIZE);
+    return switch (index / Long.SIZE) {
+      case 0 -> new KeyHash(word0 | bit, word1, word2, word3);
+      case 1 -> new KeyHash(word0, word1 | bit, word2, word3);
+      case 2 -> new KeyHash(word0, word1, word2 | bit, word3);
+      default -> new KeyHash(word0, word1, word2, word3 | bit);
+    };
+  }
+
+  /** Returns the first {@code bitCount} bits, followed by zeros. */
+  KeyHash keepPrefix(int bitCount) {
+    return new KeyHash(
+        keepHighBits(word0, bitCount),
+        keepHighBits(word1, bitCount - Long.SIZE),
+        keepHighBits(word2, bitCount - 2 * Long.SIZE),
+        keepHighBits(word3, bitCount - 3 * Long.SIZE));
+  }
+
+  private static long keepHighBits(long word, int bitCount) {
+    return bitCount >= Long.SIZE ? word : word & ~(-1L >>> Math.max(0, bitCount));
   }
 
   /** Compares with the hash at {@code offset}, of which the first word nearly always decides. */

@@ -3,17 +3,25 @@ package io.cordon.execution;
 import com.google.protobuf.ByteString;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.proto.Request;
+import java.util.Collection;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One version of an object's data and deduplication table. It is immutable, so a reference is a
  * snapshot that any thread can read, and it shares unchanged pages with other versions. States with
  * the same entries have the same root.
+ *
+ * <p>A state that derives from {@link StoredStates} reads its store on demand. Lookups, exports and
+ * execution can then block, and throw {@link StateReadException}. The root and the sizes never do.
  */
 public final class ObjectState {
   public static final ObjectState EMPTY = new ObjectState(Page.EMPTY, TrieReader.UNRECORDED);
+
+  private static final int EXPORTED_LEVELS = 4;
 
   final TrieNode rootNode;
   final TrieReader reader;
@@ -57,25 +65,28 @@ public final class ObjectState {
 
   /**
    * Returns the size of the pages that this version keeps in memory beside {@code newer}. It visits
-   * only the nodes that differ.
+   * only the nodes that differ, and omits stored pages, which the {@link NodeCache} counts.
    */
   public long countUnsharedBytes(ObjectState newer) {
     return countUnsharedBytes(rootNode, newer.rootNode);
   }
 
-  private static long countUnsharedBytes(TrieNode older, TrieNode newer) {
-    if (older == newer) {
+  @SuppressWarnings("ReferenceEquality") // Equal nodes share memory only if they are one object.
+  private static long countUnsharedBytes(@Nullable TrieNode older, @Nullable TrieNode newer) {
+    if (older == null || older == newer || older.isStored()) {
       return 0;
     }
-    return older instanceof Branch olderBranch && newer instanceof Branch newerBranch
-        ? countUnsharedBytes(olderBranch.left, newerBranch.left)
-            + countUnsharedBytes(olderBranch.right, newerBranch.right)
+    return older instanceof Branch branch
+        ? countUnsharedBytes(branch.left, newer instanceof Branch other ? other.left : null)
+            + countUnsharedBytes(branch.right, newer instanceof Branch other ? other.right : null)
         : older.byteCount;
   }
 
   /** Returns the size of the deduplication table, or 0 if the whole state is one page. */
   public long getStoredResultBytes() {
-    return rootNode instanceof Branch root ? root.right.byteCount : 0;
+    return rootNode instanceof Branch root && root.right instanceof TrieNode results
+        ? results.byteCount
+        : 0;
   }
 
   /** Returns whether a stored result answers {@code request} at {@code logTimeMs}. */
@@ -87,7 +98,8 @@ public final class ObjectState {
   /** Returns whether a batch at {@code logTimeMs} would find a stored result to purge. */
   public boolean hasPurgeableResult(long logTimeMs) {
     return rootNode instanceof Branch root
-        && root.right.minExpiryMs < logTimeMs - BatchState.PURGE_DELAY_MS;
+        && root.right instanceof TrieNode results
+        && results.minExpiryMs < logTimeMs - BatchState.PURGE_DELAY_MS;
   }
 
   /**
@@ -108,7 +120,29 @@ public final class ObjectState {
   public ByteString exportChunk(int index) {
     Objects.checkIndex(index, getChunkCount());
     return TrieCodec.encodeTrie(
-        rootNode, (node, offset) -> StateChunk.overlapsChunk(node, offset, index));
+        getRootSubtree(),
+        (subtree, offset) -> StateChunk.overlapsChunk(subtree.node, offset, index));
+  }
+
+  /**
+   * Returns the input of {@link #decodeProof} that has the paths to {@code positions}, the page at
+   * each that is one, and a few levels of branches below the others. The caller limits the number
+   * of untrusted positions.
+   */
+  public ByteString exportSubtrees(Collection<NodePosition> positions) {
+    TreeSet<NodePosition> requested = new TreeSet<>(positions);
+    return TrieCodec.encodeTrie(
+        getRootSubtree(),
+        (subtree, offset) ->
+            subtree.getPosition().containsAny(requested)
+                || (subtree.node instanceof Branch
+                    && requested.floor(subtree.getPosition()) instanceof NodePosition ancestor
+                    && ancestor.containsPosition(subtree.getPosition())
+                    && subtree.getPosition().depth < ancestor.depth + EXPORTED_LEVELS));
+  }
+
+  Subtree getRootSubtree() {
+    return new Subtree(rootNode, NodePosition.ROOT, reader);
   }
 
   ObjectState applyWrites(

@@ -4,6 +4,7 @@ import io.cordon.protocol.Limits;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A leaf: entries sorted by key hash and packed into one array. Each is the key hash, an 8-byte
@@ -20,15 +21,35 @@ final class Page extends TrieNode {
 
   private static final int CACHE_LINE_BYTES = 64;
 
-  final byte[] bytes;
+  volatile byte @Nullable [] bytes;
 
   private Page(byte[] bytes, int entryCount, long minExpiryMs) {
     super(
         StateHashes.computeHash(StateHashes.PAGE_TAG, bytes),
+        /* hashOffset= */ 0,
         entryCount,
         bytes.length,
         minExpiryMs);
     this.bytes = bytes;
+  }
+
+  Page(byte[] summaries, int hashOffset, long entryCount, long byteCount, long minExpiryMs) {
+    super(summaries, hashOffset, entryCount, byteCount, minExpiryMs);
+  }
+
+  @Override
+  boolean isLoaded() {
+    return bytes != null;
+  }
+
+  @Override
+  void copyContent(TrieNode loadedCopy) {
+    bytes = ((Page) loadedCopy).bytes;
+  }
+
+  @Override
+  void dropContent() {
+    bytes = null;
   }
 
   /** Takes ownership of {@code bytes}, which must be well-formed entries. */
@@ -57,8 +78,8 @@ final class Page extends TrieNode {
   }
 
   /** Returns a copy of the entry, which may have expired, or {@link Entry#ABSENT}. */
-  Entry findEntry(KeyHash key) {
-    loadCacheLines();
+  static Entry findEntry(byte[] bytes, KeyHash key) {
+    loadCacheLines(bytes);
     for (int offset = 0; offset < bytes.length; offset = getEntryEnd(bytes, offset)) {
       int order = key.compareToEncoded(bytes, offset);
       if (order < 0) {
@@ -77,7 +98,7 @@ final class Page extends TrieNode {
    * A scan learns each entry's offset from the one before, so its cache misses come one at a time.
    * These reads are independent and overlap. The fence keeps the compiler from removing them.
    */
-  private void loadCacheLines() {
+  private static void loadCacheLines(byte[] bytes) {
     int sum = 0;
     for (int offset = 0; offset < bytes.length; offset += CACHE_LINE_BYTES) {
       sum += bytes[offset];

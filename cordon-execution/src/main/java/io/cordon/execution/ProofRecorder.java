@@ -1,17 +1,18 @@
 package io.cordon.execution;
 
 import com.google.protobuf.ByteString;
-import java.util.Collections;
-import java.util.IdentityHashMap;
+import java.util.HashSet;
 import java.util.Set;
 
 /** Records the parts of a state that execution touches, and encodes them. It is for one thread. */
 public final class ProofRecorder {
-  private final Set<TrieNode> openedNodes = Collections.newSetFromMap(new IdentityHashMap<>());
+  private final Set<TrieNode> openedNodes = new HashSet<>();
   private final ObjectState recordedState;
 
   public ProofRecorder(ObjectState startState) {
-    recordedState = new ObjectState(startState.rootNode, new TrieReader(openedNodes::add));
+    recordedState =
+        new ObjectState(
+            startState.rootNode, new TrieReader(startState.reader.store, openedNodes::add));
   }
 
   /** Returns the start state to execute on. States derived from it record too; do not keep them. */
@@ -22,6 +23,6 @@ public final class ProofRecorder {
   /** Returns the input of {@link ObjectState#decodeProof} that suffices to repeat the execution. */
   public ByteString encodeProof() {
     return TrieCodec.encodeTrie(
-        recordedState.rootNode, (node, offset) -> openedNodes.contains(node));
+        recordedState.getRootSubtree(), (subtree, offset) -> openedNodes.contains(subtree.node));
   }
 }

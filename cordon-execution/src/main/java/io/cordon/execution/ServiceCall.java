@@ -52,6 +52,9 @@ final class ServiceCall implements ServiceContext {
   private @Nullable Throwable failure;
   private @Nullable Throwable thrownByService;
 
+  /** What a read of the state threw. It describes this host or this proof, so nothing clears it. */
+  private @Nullable Throwable stateFailure;
+
   ServiceCall(
       BatchState state,
       OrderEntry orderEntry,
@@ -74,6 +77,7 @@ final class ServiceCall implements ServiceContext {
   Result.Builder invokeService(Service service, ByteString payload) {
     try {
       byte[] output = executeService(service, payload);
+      rethrowStateFailure();
       checkSize("result", output.length, Limits.MAX_RESULT_PAYLOAD_BYTES);
       if (failure == null) {
         writes.forEach(state::putEntry);
@@ -82,6 +86,7 @@ final class ServiceCall implements ServiceContext {
             .setPayload(ByteString.copyFrom(output));
       }
     } catch (CachingService.LimitExceededException e) {
+      rethrowStateFailure();
       rethrowLocalFailure(failure);
       thrownByService = e.getCause();
       // Hosts stop at different points, and some make two attempts, so the charge is fixed.
@@ -92,6 +97,7 @@ final class ServiceCall implements ServiceContext {
                   ? ResultStatus.RESULT_STATUS_SERVICE_FAILED
                   : ResultStatus.RESULT_STATUS_BUDGET_EXCEEDED);
     } catch (Throwable thrown) {
+      rethrowStateFailure();
       rethrowLocalFailure(thrown);
       thrownByService = thrown;
       if (failure == null) {
@@ -116,7 +122,19 @@ final class ServiceCall implements ServiceContext {
         : service.execute(this, payload.toByteArray());
   }
 
+  private void rethrowStateFailure() {
+    if (stateFailure instanceof RuntimeException exception) {
+      throw exception;
+    }
+    if (stateFailure instanceof Error error) {
+      throw error;
+    }
+  }
+
   private boolean prepareRetry(RuntimeException firstOutcome) {
+    if (stateFailure != null) {
+      return false;
+    }
     // Beyond the limit, the attempt can have read a key that a valid proof lacks.
     if (firstOutcome instanceof CachingService.LimitExceededException && failure == null) {
       return false;
@@ -143,12 +161,9 @@ final class ServiceCall implements ServiceContext {
     return usedUnits;
   }
 
-  /** Throws what describes this host or this proof, and not the request, even if it is wrapped. */
+  /** Throws what describes this host, and not the request, even if it is wrapped. */
   static void rethrowLocalFailure(@Nullable Throwable thrown) {
     for (Throwable cause : ServiceFailures.listCauses(thrown)) {
-      if (cause instanceof MissingStateException missingState) {
-        throw missingState;
-      }
       if (cause instanceof LinkageError
           || (cause instanceof VirtualMachineError && !(cause instanceof StackOverflowError))) {
         throw (Error) cause;
@@ -257,7 +272,13 @@ final class ServiceCall implements ServiceContext {
     addUnits(OPERATION_UNITS + key.length);
     KeyHash hash = KeyHash.hashServiceKey(key);
     if (!reads.containsKey(hash)) {
-      TrieReader.Lookup lookup = state.findEntry(hash);
+      TrieReader.Lookup lookup;
+      try {
+        lookup = state.findEntry(hash);
+      } catch (RuntimeException | Error e) {
+        stateFailure = e;
+        throw e;
+      }
       addUnits(lookup.proofBytes());
       reads.put(hash, lookup.entry());
     }

@@ -61,16 +61,17 @@ public final class ServiceEntries {
 
   /** Visits the entries in order of key hash. */
   public void visitEntries(Consumer<HashedEntry> visitor) {
-    visitNode(state.rootNode, visitor);
+    visitNode(state.getRootSubtree(), visitor);
   }
 
-  private void visitNode(TrieNode node, Consumer<HashedEntry> visitor) {
-    if (node instanceof Branch branch) {
-      visitNode(branch.left, visitor);
-      visitNode(branch.right, visitor);
+  private void visitNode(Subtree subtree, Consumer<HashedEntry> visitor) {
+    if (subtree.node instanceof Branch) {
+      Subtree.Children children = subtree.readChildren();
+      visitNode(children.left(), visitor);
+      visitNode(children.right(), visitor);
       return;
     }
-    byte[] bytes = ((Page) node).bytes;
+    byte[] bytes = subtree.readEntries();
     for (int offset = 0; offset < bytes.length; offset = Page.getEntryEnd(bytes, offset)) {
       long expiresAtMs = Page.getExpiryMs(bytes, offset);
       if (KeyHash.isServiceKey(bytes, offset) && horizonMs < expiresAtMs) {
@@ -85,17 +86,20 @@ public final class ServiceEntries {
    * @param deletesExpired whether the other service entries become invisible under every retention
    */
   public ObjectState replaceExpiries(ToLongFunction<HashedEntry> mapper, boolean deletesExpired) {
-    return new ObjectState(replaceInNode(state.rootNode, mapper, deletesExpired), state.reader);
+    return new ObjectState(
+        replaceInNode(state.getRootSubtree(), mapper, deletesExpired), state.reader);
   }
 
   private TrieNode replaceInNode(
-      TrieNode node, ToLongFunction<HashedEntry> mapper, boolean deletesExpired) {
-    if (node instanceof Branch branch) {
+      Subtree subtree, ToLongFunction<HashedEntry> mapper, boolean deletesExpired) {
+    if (subtree.node instanceof Branch) {
+      Subtree.Children children = subtree.readChildren();
       return new Branch(
-          replaceInNode(branch.left, mapper, deletesExpired),
-          replaceInNode(branch.right, mapper, deletesExpired));
+          replaceInNode(children.left(), mapper, deletesExpired),
+          replaceInNode(children.right(), mapper, deletesExpired));
     }
-    byte[] bytes = ((Page) node).bytes.clone();
+    byte[] oldBytes = subtree.readEntries();
+    byte[] bytes = oldBytes.clone();
     for (int offset = 0; offset < bytes.length; offset = Page.getEntryEnd(bytes, offset)) {
       boolean visible = horizonMs < Page.getExpiryMs(bytes, offset);
       if (KeyHash.isServiceKey(bytes, offset) && (visible || deletesExpired)) {
@@ -107,7 +111,7 @@ public final class ServiceEntries {
                     : Entry.ABSENT.expiresAtMs());
       }
     }
-    return Arrays.equals(bytes, ((Page) node).bytes) ? node : Page.wrapEntries(bytes);
+    return Arrays.equals(bytes, oldBytes) ? subtree.node : Page.wrapEntries(bytes);
   }
 
   private static HashedEntry readEntry(byte[] bytes, int offset) {

@@ -48,9 +48,14 @@ public final class StateAssembler {
   }
 
   private static TrieNode mergeNodes(TrieNode first, TrieNode second) {
-    if (first instanceof Branch a && second instanceof Branch b) {
-      return new Branch(mergeNodes(a.left, b.left), mergeNodes(a.right, b.right));
+    if (first instanceof Branch a
+        && a.left instanceof TrieNode firstLeft
+        && a.right instanceof TrieNode firstRight
+        && second instanceof Branch b
+        && b.left instanceof TrieNode secondLeft
+        && b.right instanceof TrieNode secondRight) {
+      return new Branch(mergeNodes(firstLeft, secondLeft), mergeNodes(firstRight, secondRight));
     }
-    return first instanceof Stub ? second : first;
+    return first.isLoaded() ? first : second;
   }
 }

@@ -54,12 +54,11 @@ public final class StateChunk {
   }
 
   private static boolean coversChunk(TrieNode node, long offset, int index) {
-    return switch (node) {
-      case Page _ -> true;
-      case Stub _ -> !overlapsChunk(node, offset, index);
-      case Branch branch ->
-          coversChunk(branch.left, offset, index)
-              && coversChunk(branch.right, offset + branch.left.byteCount, index);
-    };
+    if (node instanceof Branch branch
+        && branch.left instanceof TrieNode left
+        && branch.right instanceof TrieNode right) {
+      return coversChunk(left, offset, index) && coversChunk(right, offset + left.byteCount, index);
+    }
+    return node.isLoaded() || !overlapsChunk(node, offset, index);
   }
 }

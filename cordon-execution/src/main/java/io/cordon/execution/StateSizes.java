@@ -13,7 +13,9 @@ public record StateSizes(long totalBytes, long storedResultBytes) {
 
   public static ByteString createProof(ObjectState state) {
     return state.rootNode instanceof Branch root
-        ? ByteString.copyFrom(Branch.encodeSummaries(root.left, root.right))
+            && root.left instanceof TrieNode left
+            && root.right instanceof TrieNode right
+        ? ByteString.copyFrom(Branch.encodeSummaries(left, right))
         : ByteString.EMPTY;
   }
 

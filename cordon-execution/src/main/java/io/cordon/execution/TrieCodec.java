@@ -3,9 +3,11 @@ package io.cordon.execution;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.cordon.protocol.InvalidMessageException;
-import io.cordon.protocol.crypto.Digests;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The pre-order encoding of a part of a trie, which proofs and chunks share. */
 final class TrieCodec {
@@ -26,11 +28,15 @@ final class TrieCodec {
 
   /** Chooses the nodes to expand. {@code offset} counts the state's bytes to the left of a node. */
   interface Selection {
-    boolean isSelected(TrieNode node, long offset);
+    boolean isSelected(Subtree subtree, long offset);
   }
+
+  @SuppressWarnings("ArrayRecordComponent") // Items are never compared.
+  private record Item(byte marker, TrieNode node, byte @Nullable [] entries) {}
 
   private final ByteBuffer input;
   private final long[] path = new long[KeyHash.BITS / Long.SIZE];
+  private final byte[] summaryBuffer = new byte[TrieNode.SUMMARY_BYTES];
   private int branchCount;
 
   private TrieCodec(ByteBuffer input) {
@@ -38,10 +44,19 @@ final class TrieCodec {
   }
 
   /** The root is always expanded, because no parent authenticates its totals. */
-  static ByteString encodeTrie(TrieNode root, Selection selection) {
-    Selection withRoot = (node, offset) -> node == root || selection.isSelected(node, offset);
-    ByteBuffer output = ByteBuffer.allocate(1 + countEncodedBytes(root, 0, withRoot));
-    encodeNode(root, 0, withRoot, output.put(FORMAT_VERSION));
+  static ByteString encodeTrie(Subtree root, Selection selection) {
+    List<Item> items = new ArrayList<>();
+    ByteBuffer output = ByteBuffer.allocate(1 + collectItems(root, 0, selection, items));
+    output.put(FORMAT_VERSION);
+    for (Item item : items) {
+      output.put(item.marker);
+      if (item.entries instanceof byte[] entries) {
+        output.putChar((char) entries.length).put(entries);
+      } else if (item.marker == STUB_MARKER) {
+        item.node.writeSummary(output.array(), output.position());
+        output.position(output.position() + TrieNode.SUMMARY_BYTES);
+      }
+    }
     return UnsafeByteOperations.unsafeWrap(output.array());
   }
 
@@ -55,7 +70,7 @@ final class TrieCodec {
             "state format version is %d, expected %d", version, FORMAT_VERSION);
       }
       TrieNode root = new TrieCodec(input).decodeNode(0);
-      if (root instanceof Stub || input.hasRemaining()) {
+      if (!root.isLoaded() || input.hasRemaining()) {
         throw new InvalidMessageException("state encoding omits the root or has trailing bytes");
       }
       return root;
@@ -64,34 +79,25 @@ final class TrieCodec {
     }
   }
 
-  /** A second pass over the nodes costs less than the copies of a growing buffer. */
-  private static int countEncodedBytes(TrieNode node, long offset, Selection selection) {
+  /** Returns the encoded size. A list of items costs less than the copies of a growing buffer. */
+  private static int collectItems(
+      Subtree subtree, long offset, Selection selection, List<Item> items) {
+    TrieNode node = subtree.node;
     if (node.entryCount == 0) {
+      items.add(new Item(EMPTY_MARKER, node, null));
       return 1;
-    } else if (!selection.isSelected(node, offset)) {
+    } else if (subtree.getPosition().depth > 0 && !selection.isSelected(subtree, offset)) {
+      items.add(new Item(STUB_MARKER, node, null));
       return 1 + TrieNode.SUMMARY_BYTES;
-    } else if (TrieReader.UNRECORDED.openNode(node) instanceof Branch branch) {
-      return Math.addExact(
-          1 + countEncodedBytes(branch.left, offset, selection),
-          countEncodedBytes(branch.right, offset + branch.left.byteCount, selection));
+    } else if (node instanceof Page) {
+      items.add(new Item(PAGE_MARKER, node, subtree.readEntries()));
+      return 1 + Character.BYTES + (int) node.byteCount;
     }
-    return 1 + Character.BYTES + (int) node.byteCount;
-  }
-
-  private static void encodeNode(
-      TrieNode node, long offset, Selection selection, ByteBuffer output) {
-    if (node.entryCount == 0) {
-      output.put(EMPTY_MARKER);
-    } else if (!selection.isSelected(node, offset)) {
-      node.writeSummary(output.put(STUB_MARKER));
-    } else if (node instanceof Branch branch) {
-      output.put(BRANCH_MARKER);
-      encodeNode(branch.left, offset, selection, output);
-      encodeNode(branch.right, offset + branch.left.byteCount, selection, output);
-    } else {
-      byte[] bytes = ((Page) node).bytes;
-      output.put(PAGE_MARKER).putChar((char) bytes.length).put(bytes);
-    }
+    items.add(new Item(BRANCH_MARKER, node, null));
+    Subtree.Children children = subtree.readChildren();
+    return Math.addExact(
+        1 + collectItems(children.left(), offset, selection, items),
+        collectItems(children.right(), offset + children.left().node.byteCount, selection, items));
   }
 
   private TrieNode decodeNode(int depth) throws InvalidMessageException {
@@ -122,9 +128,8 @@ final class TrieCodec {
   }
 
   private TrieNode decodeStub() throws InvalidMessageException {
-    byte[] hash = new byte[Digests.DIGEST_BYTES];
-    input.get(hash);
-    Stub stub = new Stub(hash, input.getLong(), input.getLong(), input.getLong());
+    input.get(summaryBuffer);
+    TrieNode stub = TrieNode.readSummary(summaryBuffer, 0);
     if (stub.entryCount <= 0
         || stub.entryCount > stub.byteCount
         || stub.byteCount > MAX_STUB_BYTES) {

@@ -3,15 +3,20 @@ package io.cordon.execution;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.cordon.protocol.crypto.Digests;
-import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable subtree of the state trie. Its summary is the hash, the totals and the earliest
  * expiry. A branch hashes the summaries of its children, so the root authenticates all of them.
  *
  * <p>The shape is canonical: a subtree is a {@link Page} exactly if {@link #fitsPage} holds.
+ *
+ * <p>A node is <em>loaded</em> while its content, the children or the entries, is in memory. A
+ * proof omits the content of some nodes, and {@link NodeCache} drops and restores that of stored
+ * nodes at any time, so a reader must read a content field once. Nodes with the same hash are
+ * equal.
  */
-abstract sealed class TrieNode permits Branch, Page, Stub {
+abstract sealed class TrieNode permits Branch, Page {
   static final int SUMMARY_BYTES = Digests.DIGEST_BYTES + 3 * Long.BYTES;
   static final int PAGE_BYTES = 2048;
 
@@ -25,11 +30,20 @@ abstract sealed class TrieNode permits Branch, Page, Stub {
   private final long hash2;
   private final long hash3;
 
-  TrieNode(byte[] hash, long entryCount, long byteCount, long minExpiryMs) {
-    this.hash0 = BigEndian.readLong(hash, 0);
-    this.hash1 = BigEndian.readLong(hash, Long.BYTES);
-    this.hash2 = BigEndian.readLong(hash, 2 * Long.BYTES);
-    this.hash3 = BigEndian.readLong(hash, 3 * Long.BYTES);
+  /** What the {@link NodeCache} has charged for the content, or 0. Its lock guards writes. */
+  char cachedBytes;
+
+  /** Whether the cache's queue has this node. The cache's lock guards it. */
+  boolean queued;
+
+  /** Whether the node was read since the cache last examined it. A lost update is harmless. */
+  boolean referenced;
+
+  TrieNode(byte[] bytes, int hashOffset, long entryCount, long byteCount, long minExpiryMs) {
+    this.hash0 = BigEndian.readLong(bytes, hashOffset);
+    this.hash1 = BigEndian.readLong(bytes, hashOffset + Long.BYTES);
+    this.hash2 = BigEndian.readLong(bytes, hashOffset + 2 * Long.BYTES);
+    this.hash3 = BigEndian.readLong(bytes, hashOffset + 3 * Long.BYTES);
     this.entryCount = entryCount;
     this.byteCount = byteCount;
     this.minExpiryMs = minExpiryMs;
@@ -39,16 +53,62 @@ abstract sealed class TrieNode permits Branch, Page, Stub {
     return entryCount <= 1 || byteCount <= PAGE_BYTES;
   }
 
+  /** Returns the empty page, or a node that is not loaded. */
+  static TrieNode readSummary(byte[] bytes, int offset) {
+    long entryCount = BigEndian.readLong(bytes, offset + 4 * Long.BYTES);
+    long byteCount = BigEndian.readLong(bytes, offset + 5 * Long.BYTES);
+    long minExpiryMs = BigEndian.readLong(bytes, offset + 6 * Long.BYTES);
+    if (entryCount == 0) {
+      return Page.EMPTY;
+    }
+    return fitsPage(entryCount, byteCount)
+        ? new Page(bytes, offset, entryCount, byteCount, minExpiryMs)
+        : new Branch(bytes, offset, entryCount, byteCount, minExpiryMs);
+  }
+
+  abstract boolean isLoaded();
+
+  abstract void copyContent(TrieNode loadedCopy);
+
+  abstract void dropContent();
+
+  /** Returns whether the content is evictable or absent. */
+  final boolean isStored() {
+    return cachedBytes != 0 || !isLoaded();
+  }
+
+  @Override
+  public final boolean equals(@Nullable Object other) {
+    return this == other
+        || (other instanceof TrieNode node
+            && hash0 == node.hash0
+            && hash1 == node.hash1
+            && hash2 == node.hash2
+            && hash3 == node.hash3);
+  }
+
+  @Override
+  public final int hashCode() {
+    return Long.hashCode(hash0);
+  }
+
   final ByteString getHash() {
-    return UnsafeByteOperations.unsafeWrap(
-        writeHash(ByteBuffer.allocate(Digests.DIGEST_BYTES)).array());
+    byte[] hash = new byte[Digests.DIGEST_BYTES];
+    writeHash(hash, 0);
+    return UnsafeByteOperations.unsafeWrap(hash);
   }
 
-  final ByteBuffer writeSummary(ByteBuffer output) {
-    return writeHash(output).putLong(entryCount).putLong(byteCount).putLong(minExpiryMs);
+  final void writeSummary(byte[] output, int offset) {
+    writeHash(output, offset);
+    BigEndian.writeLong(output, offset + 4 * Long.BYTES, entryCount);
+    BigEndian.writeLong(output, offset + 5 * Long.BYTES, byteCount);
+    BigEndian.writeLong(output, offset + 6 * Long.BYTES, minExpiryMs);
   }
 
-  private ByteBuffer writeHash(ByteBuffer output) {
-    return output.putLong(hash0).putLong(hash1).putLong(hash2).putLong(hash3);
+  private void writeHash(byte[] output, int offset) {
+    BigEndian.writeLong(output, offset, hash0);
+    BigEndian.writeLong(output, offset + Long.BYTES, hash1);
+    BigEndian.writeLong(output, offset + 2 * Long.BYTES, hash2);
+    BigEndian.writeLong(output, offset + 3 * Long.BYTES, hash3);
   }
 }

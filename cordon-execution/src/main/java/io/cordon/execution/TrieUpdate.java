@@ -45,11 +45,12 @@ final class TrieUpdate {
   }
 
   TrieNode updateRoot(TrieNode root) {
-    return updateNode(root, 0, 0, keys.length, logTimeMs);
+    return updateNode(root, KeyHash.ZERO, 0, 0, keys.length, logTimeMs);
   }
 
   /** Applies the writes from index {@code start} up to, and excluding, {@code end}. */
-  private TrieNode updateNode(TrieNode node, int depth, int start, int end, long expiredUntilMs) {
+  private TrieNode updateNode(
+      TrieNode node, KeyHash path, int depth, int start, int end, long expiredUntilMs) {
     if (start == end) {
       if (node.entryCount == 0
           || purgeUnits <= 0
@@ -61,39 +62,51 @@ final class TrieUpdate {
         purgeUnits -= node.byteCount + TrieNode.PAGE_BYTES;
       }
     }
-    if (reader.openNode(node) instanceof Branch branch) {
-      return updateChildren(branch.left, branch.right, depth, start, end, expiredUntilMs);
+    if (node instanceof Branch branch) {
+      TrieNode left = reader.openChild(branch, /* isRight= */ false, path, depth);
+      TrieNode right = reader.openChild(branch, /* isRight= */ true, path, depth);
+      return updateChildren(left, right, path, depth, start, end, expiredUntilMs);
     }
     if (node.entryCount == 0 && end - start > MAX_PACKED_WRITES) {
-      return updateChildren(Page.EMPTY, Page.EMPTY, depth, start, end, expiredUntilMs);
+      return updateChildren(Page.EMPTY, Page.EMPTY, path, depth, start, end, expiredUntilMs);
     }
-    int mergedBytes = mergeEntries(((Page) node).bytes, start, end);
+    int mergedBytes = mergeEntries(reader.openPage((Page) node, path, depth), start, end);
     return buildSubtree(mergeBuffer, depth, 0, mergedBytes);
   }
 
   private TrieNode updateChildren(
-      TrieNode left, TrieNode right, int depth, int start, int end, long expiredUntilMs) {
+      TrieNode left,
+      TrieNode right,
+      KeyHash path,
+      int depth,
+      int start,
+      int end,
+      long expiredUntilMs) {
     int middle = start;
     while (middle < end && !keys[middle].isBitSet(depth)) {
       middle++;
     }
     TrieNode newLeft =
-        updateNode(left, depth + 1, start, middle, depth == 0 ? horizonMs : expiredUntilMs);
-    return joinChildren(newLeft, updateNode(right, depth + 1, middle, end, expiredUntilMs));
+        updateNode(left, path, depth + 1, start, middle, depth == 0 ? horizonMs : expiredUntilMs);
+    TrieNode newRight =
+        updateNode(right, path.setBit(depth), depth + 1, middle, end, expiredUntilMs);
+    return joinChildren(newLeft, newRight, path, depth);
   }
 
   /** Opens at most {@link TrieNode#PAGE_BYTES}: a page beside an empty one moves up unopened. */
-  private TrieNode joinChildren(TrieNode left, TrieNode right) {
+  private TrieNode joinChildren(TrieNode left, TrieNode right, KeyHash path, int depth) {
     if (!TrieNode.fitsPage(left.entryCount + right.entryCount, left.byteCount + right.byteCount)) {
       return new Branch(left, right);
     }
     if (left.entryCount == 0 || right.entryCount == 0) {
-      return left.entryCount == 0 ? right : left;
+      return left.entryCount == 0
+          ? reader.detachPage((Page) right, path.setBit(depth), depth + 1)
+          : reader.detachPage((Page) left, path, depth + 1);
     }
     return Page.wrapEntries(
         ByteBuffer.allocate((int) (left.byteCount + right.byteCount))
-            .put(((Page) reader.openNode(left)).bytes)
-            .put(((Page) reader.openNode(right)).bytes)
+            .put(reader.openPage((Page) left, path, depth + 1))
+            .put(reader.openPage((Page) right, path.setBit(depth), depth + 1))
             .array());
   }
 

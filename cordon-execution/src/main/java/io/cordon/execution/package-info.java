@@ -7,8 +7,10 @@
  *       ServiceCall}, {@code BatchState}, {@code ExecutedBatch}, {@code ExecutionLimits}, {@code
  *       OfflineObject}, {@code ServiceResolver}, {@code ClassPathServiceResolver}
  *   <li>The trie: {@code ObjectState}, {@code TrieNode}, {@code Branch}, {@code Page}, {@code
- *       Stub}, {@code Entry}, {@code KeyHash}, {@code TrieReader}, {@code TrieUpdate}, {@code
- *       StateBuilder}, {@code StateHashes}, {@code BigEndian}
+ *       Subtree}, {@code NodePosition}, {@code Entry}, {@code KeyHash}, {@code TrieReader}, {@code
+ *       TrieUpdate}, {@code StateBuilder}, {@code StateHashes}, {@code BigEndian}
+ *   <li>States on disk: {@code StoredStates}, {@code PageStore}, {@code NodeRecord}, {@code
+ *       NodeCache}, {@code StateScrubber}, {@code StateReadException}
  *   <li>Proofs and transfers: {@code ProofRecorder}, {@code MissingStateException}, {@code
  *       StateChunk}, {@code StateAssembler}, {@code TrieCodec}
  * </ul>

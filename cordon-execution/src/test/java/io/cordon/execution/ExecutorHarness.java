@@ -73,38 +73,40 @@ final class ExecutorHarness {
             .setBatchDigest(MessageDigests.hashBatch(batch))
             .setConfigDigest(clients.getConfigDigest())
             .build();
-    Service service =
-        new CachingService() {
-          @Override
-          public byte[] executeWithRetry(
-              ServiceContext context, byte[] payload, Predicate<RuntimeException> prepareRetry) {
-            try {
-              firstAttemptPrefix.accept(context);
-            } catch (DiscardedAttemptException e) {
-              if (!prepareRetry.test(e)) {
-                throw e;
-              }
-            }
-            return execute(context, payload);
-          }
-
-          @Override
-          public String getName() {
-            return "scripted";
-          }
-
-          @Override
-          public OptionalLong getRetentionMs(Map<String, String> settings) {
-            return retentionMs;
-          }
-
-          @Override
-          public byte[] execute(ServiceContext context, byte[] payload) {
-            return script.apply(context, payload);
-          }
-        };
     return new BatchExecutor(cluster.getIdentity(), authenticator)
-        .executeBatch(startState, entry, batch, clients, service);
+        .executeBatch(startState, entry, batch, clients, createService());
+  }
+
+  Service createService() {
+    return new CachingService() {
+      @Override
+      public byte[] executeWithRetry(
+          ServiceContext context, byte[] payload, Predicate<RuntimeException> prepareRetry) {
+        try {
+          firstAttemptPrefix.accept(context);
+        } catch (DiscardedAttemptException e) {
+          if (!prepareRetry.test(e)) {
+            throw e;
+          }
+        }
+        return execute(context, payload);
+      }
+
+      @Override
+      public String getName() {
+        return "scripted";
+      }
+
+      @Override
+      public OptionalLong getRetentionMs(Map<String, String> settings) {
+        return retentionMs;
+      }
+
+      @Override
+      public byte[] execute(ServiceContext context, byte[] payload) {
+        return script.apply(context, payload);
+      }
+    };
   }
 
   int getCounter() {

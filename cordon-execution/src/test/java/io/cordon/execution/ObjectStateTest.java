@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 class ObjectStateTest {
   private static final int UNLIMITED_PURGE = Integer.MAX_VALUE;
 
-  private static byte[] encodeKey(int key) {
+  static byte[] encodeKey(int key) {
     return ("key" + key).getBytes(UTF_8);
   }
 
@@ -31,7 +31,7 @@ class ObjectStateTest {
         value, random.nextBoolean() ? Entry.NEVER_EXPIRES : nowMs + random.nextInt(10));
   }
 
-  private static NavigableMap<KeyHash, Entry> drawWrites(
+  static NavigableMap<KeyHash, Entry> drawWrites(
       Random random, long nowMs, Map<Integer, Entry> model) {
     NavigableMap<KeyHash, Entry> writes = new TreeMap<>();
     for (int count = random.nextInt(random.nextBoolean() ? 5 : 150); count > 0; count--) {

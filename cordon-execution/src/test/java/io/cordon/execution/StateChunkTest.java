@@ -94,7 +94,10 @@ class StateChunkTest {
             assertThatThrownBy(
                     () ->
                         ObjectState.decodeProof(
-                            trie.getHash(), TrieCodec.encodeTrie(trie, (_, _) -> true)))
+                            trie.getHash(),
+                            TrieCodec.encodeTrie(
+                                new Subtree(trie, NodePosition.ROOT, TrieReader.UNRECORDED),
+                                (_, _) -> true)))
                 .hasMessageContaining(reason));
   }
 
@@ -132,7 +135,10 @@ class StateChunkTest {
     for (int level = 0; level < depth; level++) {
       trie = new Branch(trie, Page.EMPTY);
     }
-    ObjectState.decodeProof(trie.getHash(), TrieCodec.encodeTrie(trie, (_, _) -> true));
+    ObjectState.decodeProof(
+        trie.getHash(),
+        TrieCodec.encodeTrie(
+            new Subtree(trie, NodePosition.ROOT, TrieReader.UNRECORDED), (_, _) -> true));
   }
 
   @Test

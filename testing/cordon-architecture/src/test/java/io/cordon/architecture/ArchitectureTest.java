@@ -1,5 +1,8 @@
 package io.cordon.architecture;
 
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.concurrent.Future;
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
@@ -42,6 +45,7 @@ class ArchitectureTest {
           entry("node", List.of("consensus", "cluster", "replica")),
           entry("transport", List.of("protocol")),
           entry("storage", List.of("protocol")),
+          entry("pages", List.of("execution")),
           entry("manager", List.of("node", "transport", "storage")),
           entry("client", List.of("transport")),
           entry("gateway", List.of("client", "api")),

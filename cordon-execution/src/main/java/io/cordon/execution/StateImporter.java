@@ -1,0 +1,161 @@
+package io.cordon.execution;
+
+import static io.cordon.protocol.Invariants.checkInvariant;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes a state to a store from parts that arrive in any order: chunks, or the replies to {@link
+ * #listMissingPositions}. It keeps only incomplete subtrees in the heap, and takes every subtree
+ * that the store's last version has at the same position from there. So a copy that was away
+ * fetches what has changed, and a damaged one what is damaged.
+ *
+ * <p>It is for one thread at a time, and nothing else may write or delete a version of the store
+ * meanwhile. After an {@link IOException} or a {@link StateReadException}, which names a further
+ * damaged position, the import must start again.
+ */
+public final class StateImporter {
+  /** A smaller subtree waits for its parent, which saves calls of the store. */
+  private static final int MIN_STAGED_BYTES = 16 << 10;
+
+  private final StoredStates states;
+  private final ByteString root;
+  private final TreeSet<NodePosition> damagedPositions;
+
+  /** The roots of the largest subtrees that lack nothing. */
+  private final Set<NodePosition> completePositions = new HashSet<>();
+
+  private @Nullable TrieNode rootNode;
+
+  /** The store's subtrees at {@code damagedPositions} are fetched and written again. */
+  public StateImporter(
+      StoredStates states, ByteString root, Collection<NodePosition> damagedPositions) {
+    this.states = states;
+    this.root = root;
+    this.damagedPositions = new TreeSet<>(damagedPositions);
+    states.store.discardStagedSubtrees();
+  }
+
+  /** Adds a chunk that was verified against this root, and takes ownership of it. */
+  public void addChunk(StateChunk chunk) throws IOException {
+    addPart(chunk.partialState);
+  }
+
+  /** Adds a result of {@link ObjectState#decodeProof} for this root, and takes ownership of it. */
+  public void addPart(ObjectState part) throws IOException {
+    checkInvariant(part.hasRoot(root), "the part has another root");
+    if (rootNode == null) {
+      rootNode = part.rootNode;
+    }
+    mergeNode(rootNode, part.rootNode, NodePosition.ROOT, openLocalRoot());
+  }
+
+  public boolean isComplete() {
+    return completePositions.contains(NodePosition.ROOT);
+  }
+
+  /**
+   * Returns the leftmost subtrees that differ from the local ones and have not arrived, as the
+   * input of {@link ObjectState#exportSubtrees}.
+   */
+  public List<NodePosition> listMissingPositions(int maxCount) {
+    List<NodePosition> positions = new ArrayList<>();
+    collectMissingPositions(rootNode, NodePosition.ROOT, maxCount, positions);
+    return positions;
+  }
+
+  /** Makes the complete state durable, and opens it. */
+  public ObjectState commitState() throws IOException {
+    checkInvariant(isComplete(), "the state lacks %s", listMissingPositions(1));
+    return states.writeState(
+        new ObjectState(Objects.requireNonNull(rootNode), TrieReader.UNRECORDED));
+  }
+
+  private void collectMissingPositions(
+      @Nullable TrieNode node, NodePosition position, int maxCount, List<NodePosition> output) {
+    if (output.size() == maxCount || completePositions.contains(position)) {
+      return;
+    }
+    if (node instanceof Branch branch && branch.isLoaded()) {
+      collectMissingPositions(
+          branch.left, position.getChild(/* isRight= */ false), maxCount, output);
+      collectMissingPositions(
+          branch.right, position.getChild(/* isRight= */ true), maxCount, output);
+    } else {
+      output.add(position);
+    }
+  }
+
+  /** Adds the content of {@code part} to {@code node}, and returns whether that is complete. */
+  private boolean mergeNode(
+      TrieNode node, TrieNode part, NodePosition position, @Nullable Subtree local)
+      throws IOException {
+    if (completePositions.contains(position)) {
+      return true;
+    }
+    boolean isDamaged = damagedPositions.contains(position);
+    if (local != null && local.node.equals(node) && !position.containsAny(damagedPositions)) {
+      if (!NodeRecord.startsRecord(node, position.depth)) {
+        // The record of the enclosing group lists this branch's descendants.
+        node.copyContent(local.node);
+      }
+    } else if (node.entryCount != 0) {
+      if (!part.isLoaded()) {
+        return false;
+      }
+      if (!node.isLoaded()) {
+        node.copyContent(part);
+      }
+      if (node instanceof Branch branch
+          && !mergeChildren(branch, (Branch) part, position, isDamaged ? null : local)) {
+        return false;
+      }
+      if (NodeRecord.startsRecord(node, position.depth)
+          && (isDamaged || node.byteCount >= MIN_STAGED_BYTES)) {
+        states.store.stageSubtree(
+            new Subtree(node, position, TrieReader.UNRECORDED),
+            /* sharesRecords= */ local != null && !isDamaged);
+        node.dropContent();
+      }
+    }
+    completePositions.add(position);
+    return true;
+  }
+
+  private boolean mergeChildren(
+      Branch branch, Branch part, NodePosition position, @Nullable Subtree local)
+      throws IOException {
+    Subtree.Children localChildren =
+        local != null && local.node instanceof Branch ? local.readChildren() : null;
+    boolean isComplete = true;
+    for (boolean isRight : new boolean[] {false, true}) {
+      isComplete &=
+          mergeNode(
+              Objects.requireNonNull(branch.getChild(isRight)),
+              Objects.requireNonNull(part.getChild(isRight)),
+              position.getChild(isRight),
+              localChildren == null ? null : localChildren.getChild(isRight));
+    }
+    if (isComplete) {
+      completePositions.remove(position.getChild(/* isRight= */ false));
+      completePositions.remove(position.getChild(/* isRight= */ true));
+    }
+    return isComplete;
+  }
+
+  private @Nullable Subtree openLocalRoot() {
+    List<ByteString> roots = states.store.listRoots();
+    return roots.isEmpty() || damagedPositions.contains(NodePosition.ROOT)
+        ? null
+        : states.openState(roots.getLast()).getRootSubtree();
+  }
+}

@@ -1,0 +1,105 @@
+package io.cordon.execution;
+
+import com.google.protobuf.ByteString;
+import io.cordon.protocol.crypto.Digests;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One copy's states in a {@link PageStore}. They load their nodes on demand, through a {@link
+ * NodeCache}, and verify each against its parent. It is thread-safe, and every method can block.
+ *
+ * <p>A written state is readable until its version is deleted. A state that execution derived
+ * between two written ones is readable while both exist, and one derived from the last while that
+ * exists. A later read gives the right answer or throws {@link StateReadException}.
+ */
+public final class StoredStates {
+  final PageStore store;
+  private final NodeCache cache;
+  private final TrieReader reader = new TrieReader(this, node -> {});
+  private TrieNode lastWrittenRoot = Page.EMPTY;
+
+  public StoredStates(PageStore store, NodeCache cache) {
+    this.store = store;
+    this.cache = cache;
+  }
+
+  /**
+   * Returns a written state, or the empty one, after reading at most one record.
+   *
+   * @throws StateReadException if that record is unreadable or the store lacks the version
+   */
+  public ObjectState openState(ByteString root) {
+    return new ObjectState(
+        ObjectState.EMPTY.hasRoot(root) ? Page.EMPTY : readNode(NodePosition.ROOT, root), reader);
+  }
+
+  /**
+   * Makes {@code state} durable, and returns the state to continue with. That is {@code state}
+   * itself if it derives from {@link #openState}; its new nodes, which later states share, then
+   * become evictable. Any other state stays as it is.
+   */
+  public synchronized ObjectState writeState(ObjectState state) throws IOException {
+    store.writeVersion(state.getRootSubtree());
+    if (state.reader.store != this) {
+      return openState(state.getRoot());
+    }
+    removeReplacedNodes(lastWrittenRoot, state.rootNode);
+    addWrittenNodes(state.rootNode, 0);
+    lastWrittenRoot = state.rootNode;
+    return state;
+  }
+
+  /** Loads {@code node}, and returns a copy whose content no eviction removes. */
+  TrieNode loadNode(TrieNode node, NodePosition position) {
+    TrieNode loadedCopy = readNode(position, node.getHash());
+    cache.loadNode(node, loadedCopy, position.depth);
+    return loadedCopy;
+  }
+
+  /** Returns a loaded node that the cache does not list. */
+  TrieNode readNode(NodePosition position, ByteString hash) {
+    return readNode(position, hash, /* bypassesCaches= */ false);
+  }
+
+  TrieNode readNode(NodePosition position, ByteString hash, boolean bypassesCaches) {
+    try {
+      NodeRecord nodeRecord =
+          bypassesCaches
+              ? store.readUncachedRecord(position, hash)
+              : store.readRecord(position, hash);
+      TrieNode node = nodeRecord.decodeNode();
+      if (!node.getHash().equals(hash)) {
+        throw new IOException("the record does not have the hash " + Digests.formatHex(hash));
+      }
+      return node;
+    } catch (IOException | RuntimeException e) {
+      throw new StateReadException(position, e);
+    }
+  }
+
+  private void addWrittenNodes(@Nullable TrieNode node, int depth) {
+    if (node == null || node.entryCount == 0 || node.isStored()) {
+      return;
+    }
+    if (node instanceof Branch branch) {
+      addWrittenNodes(branch.left, depth + 1);
+      addWrittenNodes(branch.right, depth + 1);
+    }
+    if (depth > 0 && NodeRecord.startsRecord(node, depth)) {
+      cache.addNode(node, depth);
+    }
+  }
+
+  /** Otherwise old versions would fill the cache, and displace parts of a state that fits it. */
+  private void removeReplacedNodes(@Nullable TrieNode older, @Nullable TrieNode newer) {
+    if (older == null || newer == null || older.equals(newer)) {
+      return;
+    }
+    if (older instanceof Branch branch) {
+      removeReplacedNodes(branch.left, newer instanceof Branch other ? other.left : Page.EMPTY);
+      removeReplacedNodes(branch.right, newer instanceof Branch other ? other.right : Page.EMPTY);
+    }
+    cache.removeNode(older);
+  }
+}

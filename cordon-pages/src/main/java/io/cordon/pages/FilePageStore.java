@@ -1,0 +1,219 @@
+package io.cordon.pages;
+
+import com.google.protobuf.ByteString;
+import io.cordon.execution.NodePosition;
+import io.cordon.execution.NodeRecord;
+import io.cordon.execution.PageStore;
+import io.cordon.execution.Subtree;
+import io.cordon.protocol.crypto.Digests;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One copy's versions in append-only files. Writes take turns, and reads never wait for them. A
+ * write that fails changes no version and can be retried. It starts no thread and reads no clock,
+ * so it is deterministic if its {@link StoreFiles} are.
+ */
+public final class FilePageStore implements PageStore, Closeable {
+  private interface Transaction {
+    void applyChanges() throws IOException;
+  }
+
+  private final StoreFiles files;
+  private final SegmentLog log;
+  private final RecordTrees trees;
+
+  /** The versions that the next written version or compaction pass removes. */
+  private final Set<ByteString> deletedRoots = ConcurrentHashMap.newKeySet();
+
+  private final NavigableMap<NodePosition, StoredRoot> staged = new TreeMap<>();
+  private volatile @Nullable CompactionPass compaction;
+  private boolean closed;
+
+  /** Opens the store, or creates it if there are no files. */
+  public FilePageStore(StoreFiles files, GroupCache cache) throws IOException {
+    this.files = files;
+    log = new SegmentLog(files);
+    trees = new RecordTrees(log, cache);
+  }
+
+  /** Returns the size of the segment files. */
+  public long getFileBytes() {
+    return log.getCommittedFileBytes();
+  }
+
+  /** Returns the size of the records that a version reaches. */
+  public long getLiveBytes() {
+    return log.getCommittedLiveBytes();
+  }
+
+  @Override
+  public List<ByteString> listRoots() {
+    return listVersions().stream().map(StoredRoot::hash).toList();
+  }
+
+  @Override
+  public NodeRecord readRecord(NodePosition position, ByteString hash) throws IOException {
+    return readWithRetry(position, hash, /* bypassesCache= */ false);
+  }
+
+  @Override
+  public NodeRecord readUncachedRecord(NodePosition position, ByteString hash) throws IOException {
+    return readWithRetry(position, hash, /* bypassesCache= */ true);
+  }
+
+  @Override
+  public synchronized void writeVersion(Subtree root) throws IOException {
+    runTransaction(
+        () -> {
+          StoredRoot base = findBase(NodePosition.ROOT);
+          deletedRoots.remove(root.getHash());
+          RecordAddress address = trees.writeSubtree(root, base, staged);
+          List<StoredRoot> versions = new ArrayList<>(listVersions());
+          versions.removeIf(version -> version.hash().equals(root.getHash()));
+          versions.add(new StoredRoot(NodePosition.ROOT, root.getHash(), address));
+          commitVersions(versions);
+        });
+  }
+
+  @Override
+  public void deleteVersion(ByteString root) {
+    if (listRoots().contains(root)) {
+      deletedRoots.add(root);
+    }
+  }
+
+  @Override
+  public synchronized void stageSubtree(Subtree subtree, boolean sharesRecords) throws IOException {
+    NodePosition position = subtree.getPosition();
+    runTransaction(
+        () -> {
+          RecordAddress address =
+              trees.writeSubtree(subtree, sharesRecords ? findBase(position) : null, staged);
+          List<StoredRoot> replaced =
+              staged.tailMap(position).values().stream()
+                  .takeWhile(root -> position.containsPosition(root.position()))
+                  .toList();
+          replaced.forEach(root -> staged.remove(root.position()));
+          staged.put(position, new StoredRoot(position, subtree.getHash(), address));
+          List<StoredRoot> retained = new ArrayList<>(log.getCommittedManifest().versions());
+          retained.add(staged.get(position));
+          trees.releaseTrees(replaced, retained);
+        });
+  }
+
+  @Override
+  public synchronized void discardStagedSubtrees() {
+    if (!staged.isEmpty() && !closed) {
+      rollBackChanges();
+    }
+  }
+
+  /**
+   * Continues or starts a {@link CompactionPass}, and returns true. While subtrees are staged it
+   * returns false.
+   */
+  public synchronized boolean runCompactionStep() throws IOException {
+    if (closed || !staged.isEmpty()) {
+      return false;
+    }
+    runTransaction(this::advanceCompaction);
+    return true;
+  }
+
+  boolean isCompacting() {
+    return compaction != null;
+  }
+
+  /** Waits for a running write, and commits the deletions since. */
+  @Override
+  public synchronized void close() throws IOException {
+    try (files) {
+      if (!closed && !deletedRoots.isEmpty()) {
+        commitVersions(listVersions());
+      }
+    } finally {
+      closed = true;
+    }
+  }
+
+  private void advanceCompaction() throws IOException {
+    if (compaction == null && !deletedRoots.isEmpty()) {
+      commitVersions(listVersions());
+    }
+    CompactionPass pass = compaction == null ? new CompactionPass(log, trees) : compaction;
+    log.commitChanges(pass.runStep(log.getCommittedManifest().versions()));
+    compaction = pass.isFinished() ? null : pass;
+  }
+
+  private void commitVersions(List<StoredRoot> versions) throws IOException {
+    List<StoredRoot> removed = new ArrayList<>(log.getCommittedManifest().versions());
+    removed.removeAll(versions);
+    List<ByteString> removedRoots = removed.stream().map(StoredRoot::hash).toList();
+    removed.addAll(staged.values());
+    staged.clear();
+    trees.releaseTrees(removed, versions);
+    log.commitChanges(versions);
+    removedRoots.forEach(deletedRoots::remove);
+  }
+
+  private void runTransaction(Transaction transaction) throws IOException {
+    if (closed) {
+      throw new IOException("the page store is closed");
+    }
+    try {
+      transaction.applyChanges();
+    } catch (IOException | RuntimeException | Error e) {
+      rollBackChanges();
+      throw e;
+    }
+  }
+
+  private void rollBackChanges() {
+    staged.clear();
+    compaction = null;
+    log.rollBackChanges();
+  }
+
+  private List<StoredRoot> listVersions() {
+    // A commit replaces the manifest before it clears the set, so this reads them in reverse order.
+    Set<ByteString> deleted = Set.copyOf(deletedRoots);
+    return log.getCommittedManifest().versions().stream()
+        .filter(version -> !deleted.contains(version.hash()))
+        .toList();
+  }
+
+  private @Nullable StoredRoot findBase(NodePosition position) throws IOException {
+    List<StoredRoot> versions = listVersions();
+    return versions.isEmpty() ? null : trees.findSubtree(versions.getLast(), position);
+  }
+
+  /** A commit can delete a segment during a read, which then starts again from the new roots. */
+  @SuppressWarnings("ReferenceEquality")
+  private NodeRecord readWithRetry(NodePosition position, ByteString hash, boolean bypassesCache)
+      throws IOException {
+    while (true) {
+      Manifest manifest = log.getCommittedManifest();
+      try {
+        for (StoredRoot version : manifest.versions().reversed()) {
+          if (trees.findSubtree(version, position) instanceof StoredRoot found
+              && found.hash().equals(hash)) {
+            return trees.readRecord(found.address(), bypassesCache);
+          }
+        }
+        throw new IOException("no stored version has the hash " + Digests.formatHex(hash));
+      } catch (IOException e) {
+        if (manifest == log.getCommittedManifest()) {
+          throw e;
+        }
+      }
+    }
+  }
+}

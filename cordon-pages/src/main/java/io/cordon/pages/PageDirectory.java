@@ -1,0 +1,151 @@
+package io.cordon.pages;
+
+import io.cordon.protocol.files.DurableFiles;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+
+/**
+ * A host's page stores, each in a subdirectory that is named by its id, and the choice of which one
+ * to compact. It is thread-safe.
+ */
+public final class PageDirectory implements Closeable {
+  /**
+   * Compaction keeps the files of all stores together near this multiple of their live records. One
+   * store then reaches about twice the mean garbage before its turn, which halves the copying.
+   */
+  private static final double MAX_FILE_BYTES_PER_LIVE_BYTE = 1.3;
+
+  private static final long MIN_GARBAGE_BYTES = 256 << 10;
+
+  private final Path directory;
+  private final GroupCache cache;
+  private final Map<Long, FilePageStore> storesById = new ConcurrentHashMap<>();
+
+  /** The stores whose last step failed. They are tried again once no other store has work. */
+  private final Set<FilePageStore> failedStores = ConcurrentHashMap.newKeySet();
+
+  public PageDirectory(Path directory, long groupCacheBytes) throws IOException {
+    this.directory = DurableFiles.createDirectories(directory);
+    cache = new GroupCache(groupCacheBytes);
+  }
+
+  public List<Long> listStoreIds() throws IOException {
+    try (Stream<Path> paths = Files.list(directory)) {
+      return paths
+          .map(path -> path.getFileName().toString())
+          .filter(name -> name.matches("[0-9a-f]{16}"))
+          .map(HexFormat::fromHexDigitsToLong)
+          .sorted()
+          .toList();
+    }
+  }
+
+  /** Returns the store, and creates it if it is missing. */
+  public synchronized FilePageStore openStore(long id) throws IOException {
+    FilePageStore store = storesById.get(id);
+    if (store == null) {
+      StoreFiles files = new DirectoryFiles(DurableFiles.createDirectories(getPath(id)));
+      try {
+        store = new FilePageStore(files, cache);
+      } catch (IOException e) {
+        files.close();
+        throw new IOException(getPath(id) + " cannot be opened: " + e.getMessage(), e);
+      }
+      storesById.put(id, store);
+    }
+    return store;
+  }
+
+  /** Deletes the store, even a damaged one. After a crash the caller must repeat this. */
+  public synchronized void deleteStore(long id) throws IOException {
+    if (storesById.remove(id) instanceof FilePageStore store) {
+      try {
+        store.close();
+      } catch (IOException _) {
+        // A full disk must not prevent a deletion.
+      }
+    }
+    if (Files.exists(getPath(id))) {
+      try (StoreFiles files = new DirectoryFiles(getPath(id))) {
+        // Without its manifest, a partly deleted store cannot be opened.
+        files.deleteFile(Manifest.FILE_NAME);
+        files.syncDirectory();
+        for (String name : files.listFiles().keySet()) {
+          files.deleteFile(name);
+        }
+      }
+      Files.delete(getPath(id));
+    }
+  }
+
+  /** Returns the size of the open stores' segment files. */
+  public long getFileBytes() {
+    return storesById.values().stream().mapToLong(FilePageStore::getFileBytes).sum();
+  }
+
+  /** Returns the size of the records that the open stores' versions reach. */
+  public long getLiveBytes() {
+    return storesById.values().stream().mapToLong(FilePageStore::getLiveBytes).sum();
+  }
+
+  /** Reclaims a bounded amount of garbage, and returns false if none is due. */
+  public boolean runCompactionStep() throws IOException {
+    List<FilePageStore> stores = new ArrayList<>(storesById.values());
+    stores.removeAll(failedStores);
+    for (FilePageStore store : listDueStores(stores)) {
+      try {
+        if (store.runCompactionStep()) {
+          return true;
+        }
+      } catch (IOException e) {
+        failedStores.add(store);
+        throw e;
+      }
+    }
+    failedStores.clear();
+    return false;
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    for (FilePageStore store : storesById.values()) {
+      store.close();
+    }
+  }
+
+  /**
+   * Returns the stores with unfinished work, and then the one with the largest share of garbage.
+   */
+  private static List<FilePageStore> listDueStores(List<FilePageStore> stores) {
+    List<FilePageStore> dueStores = new ArrayList<>(stores);
+    dueStores.removeIf(store -> !store.isCompacting());
+    if (stores.stream().mapToDouble(PageDirectory::countExcessBytes).sum() > 0) {
+      stores.stream()
+          .filter(store -> countExcessBytes(store) > 0)
+          .max(Comparator.comparingDouble(store -> countExcessBytes(store) / store.getFileBytes()))
+          .ifPresent(dueStores::add);
+    }
+    return dueStores;
+  }
+
+  private static double countExcessBytes(FilePageStore store) {
+    long liveBytes = store.getLiveBytes();
+    return store.getFileBytes()
+        - Math.max(
+            liveBytes * MAX_FILE_BYTES_PER_LIVE_BYTE, (double) (liveBytes + MIN_GARBAGE_BYTES));
+  }
+
+  private Path getPath(long id) {
+    return directory.resolve(HexFormat.of().toHexDigits(id));
+  }
+}

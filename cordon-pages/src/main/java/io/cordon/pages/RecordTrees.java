@@ -1,0 +1,217 @@
+package io.cordon.pages;
+
+import io.cordon.execution.NodePosition;
+import io.cordon.execution.NodeRecord;
+import io.cordon.execution.Subtree;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copy-on-write trees of records in a {@link SegmentLog}. Trees share a record only at the same
+ * position, so comparing addresses at one position tells whether another tree reaches it.
+ */
+final class RecordTrees {
+  private final SegmentLog log;
+  private final GroupCache cache;
+  private final int storeNumber;
+
+  RecordTrees(SegmentLog log, GroupCache cache) {
+    this.log = log;
+    this.cache = cache;
+    storeNumber = cache.registerStore();
+  }
+
+  /** Returns the subtree of {@code root} whose record starts at {@code target}, or null. */
+  @Nullable StoredRoot findSubtree(StoredRoot root, NodePosition target) throws IOException {
+    if (!root.position().containsPosition(target)) {
+      return null;
+    }
+    int depth = root.position().getDepth();
+    if (depth == target.getDepth()) {
+      return root;
+    }
+    for (RecordAddress address = root.address(); address.isGroup(); ) {
+      StoredGroup group = readGroup(address);
+      int index = group.nodeRecord.findChildAbove(depth, target);
+      if (index < 0) {
+        break;
+      }
+      address = group.getChildAddress(index);
+      depth += group.nodeRecord.getChildLevel(index);
+      if (depth == target.getDepth()) {
+        return new StoredRoot(target, group.nodeRecord.getChildHash(index), address);
+      }
+    }
+    return null;
+  }
+
+  NodeRecord readRecord(RecordAddress address, boolean bypassesCache) throws IOException {
+    if (!address.isGroup()) {
+      return new NodeRecord(log.readRecord(address));
+    }
+    return (bypassesCache ? readGroupFromDisk(address) : readGroup(address)).nodeRecord;
+  }
+
+  /** Reads a group without adding it to the cache. */
+  StoredGroup peekGroup(RecordAddress address) throws IOException {
+    return cache.findGroup(storeNumber, address) instanceof StoredGroup group
+        ? group
+        : readGroupFromDisk(address);
+  }
+
+  /**
+   * Appends the records of {@code subtree} that differ from those of {@code base}, which has the
+   * same position. A {@code staged} subtree replaces that part of the base.
+   */
+  RecordAddress writeSubtree(
+      Subtree subtree, @Nullable StoredRoot base, NavigableMap<NodePosition, StoredRoot> staged)
+      throws IOException {
+    if (subtree.isEmpty()) {
+      return RecordAddress.NONE;
+    }
+    if (staged.get(subtree.getPosition()) instanceof StoredRoot replacement) {
+      return replacement.hash().equals(subtree.getHash())
+          ? replacement.address()
+          : writeRecord(subtree, replacement, staged);
+    }
+    return base != null
+            && base.hash().equals(subtree.getHash())
+            && !subtree.getPosition().containsAny(staged.navigableKeySet())
+        ? base.address()
+        : writeRecord(subtree, base, staged);
+  }
+
+  private RecordAddress writeRecord(
+      Subtree subtree, @Nullable StoredRoot base, NavigableMap<NodePosition, StoredRoot> staged)
+      throws IOException {
+    Subtree.Content content = subtree.readContent();
+    NodeRecord nodeRecord = content.getRecord();
+    if (nodeRecord.getChildCount() == 0) {
+      return log.appendRecord(
+          SegmentLog.Generation.NEW, nodeRecord.getBytes(), /* isGroup= */ false);
+    }
+    StoredGroup baseGroup =
+        base != null && base.address().isGroup() ? peekGroup(base.address()) : null;
+    StoredGroup group = StoredGroup.createDraft(nodeRecord);
+    for (int index = 0; index < nodeRecord.getChildCount(); index++) {
+      int baseIndex =
+          baseGroup == null ? -1 : baseGroup.nodeRecord.findMatchingChild(nodeRecord, index);
+      if (baseGroup == null || baseIndex < 0) {
+        group.setChildAddress(
+            index, writeSubtree(content.getChild(index), /* base= */ null, staged));
+      } else if (staged.isEmpty()
+          && nodeRecord.hasSameChildHash(index, baseGroup.nodeRecord, baseIndex)) {
+        group.copyChildAddress(index, baseGroup, baseIndex);
+      } else {
+        Subtree child = content.getChild(index);
+        StoredRoot baseChild =
+            new StoredRoot(
+                child.getPosition(),
+                baseGroup.nodeRecord.getChildHash(baseIndex),
+                baseGroup.getChildAddress(baseIndex));
+        group.setChildAddress(index, writeSubtree(child, baseChild, staged));
+      }
+    }
+    RecordAddress address =
+        log.appendRecord(SegmentLog.Generation.NEW, group.encodeGroup(), /* isGroup= */ true);
+    cache.offerGroup(storeNumber, address, group);
+    return address;
+  }
+
+  /**
+   * Releases the records of the {@code removed} trees that no {@code retained} tree reaches. What
+   * an unreadable group hides stays counted as live until its segment is compacted.
+   */
+  void releaseTrees(List<StoredRoot> removed, List<StoredRoot> retained) throws IOException {
+    log.flushRecords();
+    List<StoredRoot> remaining = new ArrayList<>(retained);
+    remaining.addAll(removed);
+    while (remaining.size() > retained.size()) {
+      StoredRoot root = remaining.removeLast();
+      try {
+        List<RecordAddress> others = new ArrayList<>();
+        for (StoredRoot other : remaining) {
+          if (findSubtree(other, root.position()) instanceof StoredRoot subtree) {
+            others.add(subtree.address());
+          }
+        }
+        releaseSubtree(root.address(), others);
+      } catch (IOException _) {
+        // Counting too much as live is safe.
+      }
+    }
+  }
+
+  private void releaseSubtree(RecordAddress address, List<RecordAddress> others) {
+    if (address.equals(RecordAddress.NONE) || others.contains(address)) {
+      return;
+    }
+    if (findReadableGroup(address) instanceof StoredGroup group) {
+      releaseChildren(group, others);
+    }
+    log.releaseRecord(address);
+  }
+
+  private void releaseChildren(StoredGroup group, List<RecordAddress> others) {
+    List<StoredGroup> otherGroups = new ArrayList<>();
+    for (RecordAddress other : others) {
+      if (findReadableGroup(other) instanceof StoredGroup otherGroup) {
+        otherGroups.add(otherGroup);
+      } else if (other.isGroup()) {
+        return;
+      }
+    }
+    for (int index = 0; index < group.nodeRecord.getChildCount(); index++) {
+      if (!isChildShared(group, index, otherGroups)) {
+        releaseSubtree(
+            group.getChildAddress(index), listMatchingChildren(group, index, otherGroups));
+      }
+    }
+  }
+
+  private static boolean isChildShared(StoredGroup group, int index, List<StoredGroup> others) {
+    for (StoredGroup other : others) {
+      int otherIndex = other.nodeRecord.findMatchingChild(group.nodeRecord, index);
+      if (otherIndex >= 0 && group.hasSameChildAddress(index, other, otherIndex)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static List<RecordAddress> listMatchingChildren(
+      StoredGroup group, int index, List<StoredGroup> others) {
+    List<RecordAddress> addresses = new ArrayList<>();
+    for (StoredGroup other : others) {
+      int otherIndex = other.nodeRecord.findMatchingChild(group.nodeRecord, index);
+      if (otherIndex >= 0 && !addresses.contains(other.getChildAddress(otherIndex))) {
+        addresses.add(other.getChildAddress(otherIndex));
+      }
+    }
+    return addresses;
+  }
+
+  private @Nullable StoredGroup findReadableGroup(RecordAddress address) {
+    try {
+      return address.isGroup() ? peekGroup(address) : null;
+    } catch (IOException _) {
+      return null;
+    }
+  }
+
+  private StoredGroup readGroup(RecordAddress address) throws IOException {
+    StoredGroup group = cache.findGroup(storeNumber, address);
+    if (group == null) {
+      group = readGroupFromDisk(address);
+      cache.offerGroup(storeNumber, address, group);
+    }
+    return group;
+  }
+
+  private StoredGroup readGroupFromDisk(RecordAddress address) throws IOException {
+    return StoredGroup.decodeGroup(address, log.readRecord(address));
+  }
+}

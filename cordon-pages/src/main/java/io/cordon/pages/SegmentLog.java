@@ -1,0 +1,234 @@
+package io.cordon.pages;
+
+import static io.cordon.protocol.Invariants.checkInvariant;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The segment files of one store and the live bytes in each. Appends and releases form a
+ * transaction, which {@link #commitChanges} or {@link #rollBackChanges} ends. One thread at a time
+ * changes it, and any thread can read records and the committed values.
+ */
+final class SegmentLog {
+  /** Records that have survived a compaction live longer than new ones, so they get other files. */
+  enum Generation {
+    NEW,
+    RELOCATED
+  }
+
+  /** A segment's size, and the size of its records that a version reaches. */
+  record Usage(int segmentId, long fileBytes, long liveBytes) {}
+
+  private static final String FILE_SUFFIX = ".pages";
+  private static final int MIN_SEGMENT_BYTES = 64 << 10;
+  private static final int MAX_SEGMENT_BYTES = 256 << 20;
+  private static final int SEGMENTS_PER_STATE = 32;
+  private static final int WRITE_BUFFER_BYTES = 64 << 10;
+
+  private static final class Segment {
+    final int id;
+    final String fileName;
+    int fileBytes;
+    int liveBytes;
+    boolean synced = true;
+
+    Segment(int id) {
+      this.id = id;
+      fileName = id + FILE_SUFFIX;
+    }
+  }
+
+  private final StoreFiles files;
+  private final Map<Integer, Segment> segmentsById = new ConcurrentHashMap<>();
+  private final Map<Generation, Segment> heads = new EnumMap<>(Generation.class);
+  private final ByteBuffer writeBuffer = ByteBuffer.allocate(WRITE_BUFFER_BYTES);
+  private @Nullable Segment bufferedSegment;
+  private int lastSegmentId;
+  private boolean hasNewFiles;
+
+  /** Whether a commit failed so late that the disk may have its manifest. */
+  private boolean manifestUncertain;
+
+  private volatile Manifest committed;
+  private volatile long committedFileBytes;
+  private volatile long committedLiveBytes;
+
+  /** Reads only the manifest. Appends go to new files, because the old ones can have torn ends. */
+  SegmentLog(StoreFiles files) throws IOException {
+    this.files = files;
+    Map<String, Long> sizesByName = files.listFiles();
+    sizesByName.forEach(this::addExistingFile);
+    if (sizesByName.get(Manifest.FILE_NAME) instanceof Long manifestBytes) {
+      // The previous process can have ended between the rename and its sync.
+      files.syncDirectory();
+      committed = Manifest.readManifest(files, manifestBytes);
+      committed.liveBytesBySegment().keySet().forEach(this::registerSegment);
+      rollBackChanges();
+    } else if (segmentsById.isEmpty()) {
+      committed = Manifest.EMPTY;
+      commitChanges(List.of());
+    } else {
+      throw new IOException("the page store has segments and no manifest");
+    }
+  }
+
+  Manifest getCommittedManifest() {
+    return committed;
+  }
+
+  long getCommittedFileBytes() {
+    return committedFileBytes;
+  }
+
+  long getCommittedLiveBytes() {
+    return committedLiveBytes;
+  }
+
+  /** An appended record is readable after {@link #flushRecords}. */
+  byte[] readRecord(RecordAddress address) throws IOException {
+    if (!(segmentsById.get(address.segmentId()) instanceof Segment segment)) {
+      throw new IOException("the segment of " + address + " is deleted");
+    }
+    return files.readBytes(segment.fileName, address.offset(), address.length());
+  }
+
+  RecordAddress appendRecord(Generation generation, byte[] bytes, boolean isGroup)
+      throws IOException {
+    Segment head = heads.get(generation);
+    if (head == null || !head.equals(bufferedSegment) || bytes.length > writeBuffer.remaining()) {
+      flushRecords();
+      if (head == null || head.fileBytes >= computeSegmentBytes()) {
+        head = registerSegment(Math.incrementExact(lastSegmentId));
+        heads.put(generation, head);
+        hasNewFiles = true;
+      }
+      bufferedSegment = head;
+    }
+    RecordAddress address = new RecordAddress(head.id, head.fileBytes, bytes.length, isGroup);
+    writeBuffer.put(bytes);
+    head.fileBytes += bytes.length;
+    head.liveBytes += bytes.length;
+    head.synced = false;
+    return address;
+  }
+
+  void flushRecords() throws IOException {
+    if (bufferedSegment instanceof Segment segment) {
+      files.writeBytes(
+          segment.fileName, segment.fileBytes - writeBuffer.position(), writeBuffer.flip());
+      writeBuffer.clear();
+      bufferedSegment = null;
+    }
+  }
+
+  /** The caller has established that nothing reaches the record any more. */
+  void releaseRecord(RecordAddress address) {
+    Segment segment = Objects.requireNonNull(segmentsById.get(address.segmentId()));
+    segment.liveBytes -= address.length();
+    checkInvariant(segment.liveBytes >= 0, "%s was released twice", address);
+  }
+
+  /** The caller has established that nothing reaches any record of the segment. */
+  void releaseSegment(int segmentId) {
+    if (segmentsById.get(segmentId) instanceof Segment segment) {
+      segment.liveBytes = 0;
+    }
+  }
+
+  /** Makes later appends avoid these segments. */
+  void sealSegments(Set<Integer> segmentIds) {
+    heads.values().removeIf(head -> segmentIds.contains(head.id));
+  }
+
+  List<Usage> listUsage() {
+    return segmentsById.values().stream()
+        .map(segment -> new Usage(segment.id, segment.fileBytes, segment.liveBytes))
+        .toList();
+  }
+
+  /** Makes the records durable, then a manifest with {@code versions}, then deletes dead files. */
+  void commitChanges(List<StoredRoot> versions) throws IOException {
+    flushRecords();
+    Map<Integer, Integer> liveBytesBySegment = new TreeMap<>();
+    for (Segment segment : segmentsById.values()) {
+      if (!segment.synced) {
+        files.syncFile(segment.fileName);
+        segment.synced = true;
+      }
+      if (segment.liveBytes > 0) {
+        liveBytesBySegment.put(segment.id, segment.liveBytes);
+      }
+    }
+    if (hasNewFiles) {
+      files.syncDirectory();
+      hasNewFiles = false;
+    }
+    Manifest manifest = new Manifest(List.copyOf(versions), liveBytesBySegment);
+    manifest.writeDraft(files);
+    manifestUncertain = true;
+    files.renameFile(Manifest.DRAFT_FILE_NAME, Manifest.FILE_NAME);
+    files.syncDirectory();
+    manifestUncertain = false;
+    committed = manifest;
+    deleteDeadSegments();
+  }
+
+  void rollBackChanges() {
+    heads.clear();
+    writeBuffer.clear();
+    bufferedSegment = null;
+    for (Segment segment : segmentsById.values()) {
+      segment.liveBytes = committed.liveBytesBySegment().getOrDefault(segment.id, 0);
+      segment.synced = true;
+    }
+    if (!manifestUncertain) {
+      deleteDeadSegments();
+    }
+  }
+
+  private void deleteDeadSegments() {
+    heads.values().removeIf(head -> head.liveBytes == 0);
+    for (Segment segment : List.copyOf(segmentsById.values())) {
+      try {
+        if (segment.liveBytes == 0) {
+          files.deleteFile(segment.fileName);
+          segmentsById.remove(segment.id);
+        }
+      } catch (IOException _) {
+        // The transaction has already ended, and the next one tries again.
+      }
+    }
+    committedFileBytes =
+        segmentsById.values().stream().mapToLong(segment -> segment.fileBytes).sum();
+    committedLiveBytes = countLiveBytes();
+  }
+
+  private long countLiveBytes() {
+    return segmentsById.values().stream().mapToLong(segment -> segment.liveBytes).sum();
+  }
+
+  private int computeSegmentBytes() {
+    return Math.clamp(countLiveBytes() / SEGMENTS_PER_STATE, MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES);
+  }
+
+  private void addExistingFile(String name, long fileBytes) {
+    if (name.matches("[1-9][0-9]*\\" + FILE_SUFFIX)) {
+      registerSegment(Integer.parseInt(name.replace(FILE_SUFFIX, ""))).fileBytes =
+          Math.toIntExact(fileBytes);
+    }
+  }
+
+  private Segment registerSegment(int id) {
+    lastSegmentId = Math.max(lastSegmentId, id);
+    return segmentsById.computeIfAbsent(id, Segment::new);
+  }
+}

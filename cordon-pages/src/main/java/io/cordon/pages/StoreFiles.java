@@ -1,0 +1,32 @@
+package io.cordon.pages;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Map;
+
+/**
+ * The files of one store. Tests substitute it to inject errors and power loss. It is thread-safe.
+ */
+public interface StoreFiles extends Closeable {
+  /** Returns the size of each file by its name. */
+  Map<String, Long> listFiles() throws IOException;
+
+  /** Throws if the file ends first. */
+  byte[] readBytes(String name, long offset, int length) throws IOException;
+
+  /** Writes the remaining bytes, and creates the file if it is missing. */
+  void writeBytes(String name, long offset, ByteBuffer bytes) throws IOException;
+
+  /** Makes the content and the size durable. */
+  void syncFile(String name) throws IOException;
+
+  /** Makes creations, renames and deletions durable. */
+  void syncDirectory() throws IOException;
+
+  /** Replaces {@code newName} atomically. */
+  void renameFile(String name, String newName) throws IOException;
+
+  /** Deletes the file if it exists. A concurrent read of it can fail. */
+  void deleteFile(String name) throws IOException;
+}

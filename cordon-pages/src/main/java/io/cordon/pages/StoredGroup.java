@@ -1,0 +1,75 @@
+package io.cordon.pages;
+
+import io.cordon.execution.NodeRecord;
+import java.io.IOException;
+import java.util.Arrays;
+
+/** A group as it is on disk: its record, the address of each child, and a checksum. */
+final class StoredGroup {
+  /** Shares {@link #bytes}, and ignores what follows the summaries. */
+  final NodeRecord nodeRecord;
+
+  private final byte[] bytes;
+
+  private StoredGroup(byte[] bytes) {
+    this.bytes = bytes;
+    nodeRecord = new NodeRecord(bytes);
+  }
+
+  /** Returns a group whose addresses the caller sets before {@link #encodeGroup}. */
+  static StoredGroup createDraft(NodeRecord nodeRecord) {
+    int addedBytes = nodeRecord.getChildCount() * RecordAddress.BYTES + TrailingChecksum.BYTES;
+    return new StoredGroup(
+        Arrays.copyOf(nodeRecord.getBytes(), nodeRecord.getBytes().length + addedBytes));
+  }
+
+  static StoredGroup decodeGroup(RecordAddress address, byte[] bytes) throws IOException {
+    if (!TrailingChecksum.hasValidChecksum(bytes)) {
+      throw new IOException("the group at " + address + " has a wrong checksum");
+    }
+    return new StoredGroup(bytes);
+  }
+
+  StoredGroup copyAsDraft() {
+    return new StoredGroup(bytes.clone());
+  }
+
+  byte[] encodeGroup() {
+    return TrailingChecksum.writeChecksum(bytes);
+  }
+
+  RecordAddress getChildAddress(int index) {
+    return RecordAddress.readAddress(bytes, getAddressOffset(index));
+  }
+
+  void setChildAddress(int index, RecordAddress address) {
+    address.writeAddress(bytes, getAddressOffset(index));
+  }
+
+  void copyChildAddress(int index, StoredGroup source, int sourceIndex) {
+    System.arraycopy(
+        source.bytes,
+        source.getAddressOffset(sourceIndex),
+        bytes,
+        getAddressOffset(index),
+        RecordAddress.BYTES);
+  }
+
+  boolean hasSameChildAddress(int index, StoredGroup other, int otherIndex) {
+    int start = getAddressOffset(index);
+    int otherStart = other.getAddressOffset(otherIndex);
+    return Arrays.equals(
+        bytes,
+        start,
+        start + RecordAddress.BYTES,
+        other.bytes,
+        otherStart,
+        otherStart + RecordAddress.BYTES);
+  }
+
+  private int getAddressOffset(int index) {
+    return bytes.length
+        - TrailingChecksum.BYTES
+        - (nodeRecord.getChildCount() - index) * RecordAddress.BYTES;
+  }
+}

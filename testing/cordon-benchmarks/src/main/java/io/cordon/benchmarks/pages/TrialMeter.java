@@ -1,0 +1,69 @@
+package io.cordon.benchmarks.pages;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Locale;
+import org.apache.commons.math3.stat.descriptive.DescriptiveStatistics;
+import org.apache.commons.math3.stat.descriptive.SynchronizedDescriptiveStatistics;
+
+/** What one interval of a {@link PageStoreTrial} costs. It needs Linux's /proc. */
+final class TrialMeter {
+  final DescriptiveStatistics readUs = new SynchronizedDescriptiveStatistics();
+  final DescriptiveStatistics writeUs = new SynchronizedDescriptiveStatistics();
+  final DescriptiveStatistics checkpointMs = new SynchronizedDescriptiveStatistics();
+  final DescriptiveStatistics diskRatios = new SynchronizedDescriptiveStatistics();
+
+  private final long startNs = System.nanoTime();
+  private final long startCpuNs = getCpuNs();
+  private final long startWrittenBytes = readProcessCounter("io", "wchar");
+  private final long startDiskReadBytes = readProcessCounter("io", "read_bytes");
+
+  TrialMeter() throws IOException {}
+
+  static long countFileBytes(File file) {
+    return file.listFiles() instanceof File[] children
+        ? Arrays.stream(children).mapToLong(TrialMeter::countFileBytes).sum()
+        : file.length();
+  }
+
+  String formatReport() throws IOException {
+    double requestCount = readUs.getN() + writeUs.getN();
+    double writtenKb = (readProcessCounter("io", "wchar") - startWrittenBytes) / 1e3;
+    return String.format(
+        Locale.ROOT,
+        "requests/s=%.0f cpu_us/request=%.1f read_us=%s write_us=%s checkpoint_ms=%s"
+            + " written_kb/request=%.1f written_kb/checkpoint=%.0f disk_read_kb/request=%.1f"
+            + " max_disk/state=%.2f peak_resident_mib=%d",
+        requestCount * 1e9 / (System.nanoTime() - startNs),
+        (getCpuNs() - startCpuNs) / 1e3 / requestCount,
+        formatPercentiles(readUs),
+        formatPercentiles(writeUs),
+        formatPercentiles(checkpointMs),
+        writtenKb / requestCount,
+        writtenKb / checkpointMs.getN(),
+        (readProcessCounter("io", "read_bytes") - startDiskReadBytes) / 1e3 / requestCount,
+        diskRatios.getMax(),
+        readProcessCounter("status", "VmHWM") >> 10);
+  }
+
+  /** Returns the median and the 99th percentile. */
+  private static String formatPercentiles(DescriptiveStatistics values) {
+    return String.format(
+        Locale.ROOT, "%.0f/%.0f", values.getPercentile(50), values.getPercentile(99));
+  }
+
+  private static long getCpuNs() {
+    return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
+  }
+
+  private static long readProcessCounter(String fileName, String name) throws IOException {
+    return Files.readAllLines(Path.of("/proc/self", fileName)).stream()
+        .filter(line -> line.startsWith(name + ":"))
+        .mapToLong(line -> Long.parseLong(line.split("\\s+")[1]))
+        .findFirst()
+        .orElseThrow();
+  }
+}
