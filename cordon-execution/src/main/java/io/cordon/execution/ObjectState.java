@@ -1,5 +1,7 @@
 package io.cordon.execution;
 
+import static io.cordon.protocol.Invariants.checkInvariant;
+
 import com.google.protobuf.ByteString;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.proto.Request;
@@ -37,7 +39,21 @@ public final class ObjectState {
    */
   public static ObjectState decodeProof(ByteString expectedRoot, ByteString proof)
       throws InvalidMessageException {
-    ObjectState state = new ObjectState(TrieCodec.decodeTrie(proof), TrieReader.UNRECORDED);
+    return verifyRoot(expectedRoot, TrieCodec.decodeTrie(proof, /* keptRoot= */ null));
+  }
+
+  /**
+   * Returns this partial state with the nodes of an untrusted proof from a {@link ProofStream}.
+   * This state stays as it is, so an insufficient proof spoils nothing.
+   */
+  public ObjectState extendWithProof(ByteString proof) throws InvalidMessageException {
+    checkInvariant(reader.store == null, "a stored state needs no proof");
+    return verifyRoot(getRoot(), TrieCodec.decodeTrie(proof, rootNode));
+  }
+
+  private static ObjectState verifyRoot(ByteString expectedRoot, TrieNode rootNode)
+      throws InvalidMessageException {
+    ObjectState state = new ObjectState(rootNode, TrieReader.UNRECORDED);
     if (!state.hasRoot(expectedRoot)) {
       throw new InvalidMessageException("state encoding does not hash to the expected root");
     }

@@ -15,9 +15,21 @@ public final class ProofRecorder {
             startState.rootNode, new TrieReader(startState.reader.store, openedNodes::add));
   }
 
-  /** Returns the start state to execute on. States derived from it record too; do not keep them. */
+  /**
+   * Returns the start state to execute on. States derived from it record too; see {@link
+   * #detachState}.
+   */
   public ObjectState getRecordedState() {
     return recordedState;
+  }
+
+  /** Returns a state that derives from the recorded one, for use without this recorder. */
+  public ObjectState detachState(ObjectState state) {
+    return new ObjectState(state.rootNode, new TrieReader(state.reader.store));
+  }
+
+  boolean hasOpened(TrieNode node) {
+    return openedNodes.contains(node);
   }
 
   /** Returns the input of {@link ObjectState#decodeProof} that suffices to repeat the execution. */

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class StoredStates {
   final PageStore store;
   private final NodeCache cache;
-  private final TrieReader reader = new TrieReader(this, node -> {});
+  private final TrieReader reader = new TrieReader(this);
   private TrieNode lastWrittenRoot = Page.EMPTY;
 
   public StoredStates(PageStore store, NodeCache cache) {

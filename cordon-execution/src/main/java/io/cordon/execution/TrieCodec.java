@@ -19,6 +19,7 @@ final class TrieCodec {
   private static final byte PAGE_MARKER = 1;
   private static final byte BRANCH_MARKER = 2;
   private static final byte STUB_MARKER = 3;
+  private static final byte KEPT_MARKER = 4;
 
   /** A branch can take two encoded bytes, so the size alone does not bound memory and hashing. */
   private static final int MAX_BRANCHES = 1 << 18;
@@ -29,6 +30,11 @@ final class TrieCodec {
   /** Chooses the nodes to expand. {@code offset} counts the state's bytes to the left of a node. */
   interface Selection {
     boolean isSelected(Subtree subtree, long offset);
+
+    /** Returns whether the receiver already has all that it needs of the subtree. */
+    default boolean isKept(Subtree subtree) {
+      return false;
+    }
   }
 
   @SuppressWarnings("ArrayRecordComponent") // Items are never compared.
@@ -60,8 +66,12 @@ final class TrieCodec {
     return UnsafeByteOperations.unsafeWrap(output.array());
   }
 
-  /** Decodes untrusted bytes, and checks that what they expand is canonical. */
-  static TrieNode decodeTrie(ByteString encoding) throws InvalidMessageException {
+  /**
+   * Decodes untrusted bytes, and checks that what they expand is canonical. They can refer to the
+   * nodes of {@code keptRoot} at the same positions.
+   */
+  static TrieNode decodeTrie(ByteString encoding, @Nullable TrieNode keptRoot)
+      throws InvalidMessageException {
     ByteBuffer input = encoding.asReadOnlyByteBuffer();
     try {
       byte version = input.get();
@@ -69,7 +79,7 @@ final class TrieCodec {
         throw new InvalidMessageException(
             "state format version is %d, expected %d", version, FORMAT_VERSION);
       }
-      TrieNode root = new TrieCodec(input).decodeNode(0);
+      TrieNode root = new TrieCodec(input).decodeNode(0, keptRoot);
       if (!root.isLoaded() || input.hasRemaining()) {
         throw new InvalidMessageException("state encoding omits the root or has trailing bytes");
       }
@@ -86,6 +96,9 @@ final class TrieCodec {
     if (node.entryCount == 0) {
       items.add(new Item(EMPTY_MARKER, node, null));
       return 1;
+    } else if (selection.isKept(subtree)) {
+      items.add(new Item(KEPT_MARKER, node, null));
+      return 1;
     } else if (subtree.getPosition().depth > 0 && !selection.isSelected(subtree, offset)) {
       items.add(new Item(STUB_MARKER, node, null));
       return 1 + TrieNode.SUMMARY_BYTES;
@@ -100,27 +113,30 @@ final class TrieCodec {
         collectItems(children.right(), offset + children.left().node.byteCount, selection, items));
   }
 
-  private TrieNode decodeNode(int depth) throws InvalidMessageException {
+  private TrieNode decodeNode(int depth, @Nullable TrieNode kept) throws InvalidMessageException {
     byte marker = input.get();
+    if (marker == KEPT_MARKER && kept != null) {
+      return kept;
+    }
     return switch (marker) {
       case EMPTY_MARKER -> Page.EMPTY;
       case PAGE_MARKER -> decodePage(depth);
-      case BRANCH_MARKER -> decodeBranch(depth);
+      case BRANCH_MARKER -> decodeBranch(depth, kept instanceof Branch branch ? branch : null);
       case STUB_MARKER -> decodeStub();
       default -> throw new InvalidMessageException("state node marker %d is unknown", marker);
     };
   }
 
-  private TrieNode decodeBranch(int depth) throws InvalidMessageException {
+  private TrieNode decodeBranch(int depth, @Nullable Branch kept) throws InvalidMessageException {
     if (depth == KeyHash.BITS || ++branchCount > MAX_BRANCHES) {
       throw new InvalidMessageException(
           "state encoding exceeds depth %d or %d branches", KeyHash.BITS, MAX_BRANCHES);
     }
     long bit = Long.MIN_VALUE >>> (depth % Long.SIZE);
     path[depth / Long.SIZE] &= ~bit;
-    TrieNode left = decodeNode(depth + 1);
+    TrieNode left = decodeNode(depth + 1, kept == null ? null : kept.left);
     path[depth / Long.SIZE] |= bit;
-    Branch branch = new Branch(left, decodeNode(depth + 1));
+    Branch branch = new Branch(left, decodeNode(depth + 1, kept == null ? null : kept.right));
     if (TrieNode.fitsPage(branch.entryCount, branch.byteCount)) {
       throw new InvalidMessageException("branch at depth %d fits one page", depth);
     }

@@ -9,13 +9,17 @@ import org.jspecify.annotations.Nullable;
  * so that a stored state loads what it lacks.
  */
 final class TrieReader {
-  static final TrieReader UNRECORDED = new TrieReader(null, node -> {});
+  static final TrieReader UNRECORDED = new TrieReader(/* store= */ null);
 
   /** An entry, and an upper bound of the bytes that finding it adds to a proof. */
   record Lookup(Entry entry, int proofBytes) {}
 
   final @Nullable StoredStates store;
   private final Consumer<TrieNode> recorder;
+
+  TrieReader(@Nullable StoredStates store) {
+    this(store, node -> {});
+  }
 
   TrieReader(@Nullable StoredStates store, Consumer<TrieNode> recorder) {
     this.store = store;

@@ -41,7 +41,7 @@ public final class StateTarget implements FuzzTarget {
         ByteMutator.mutateBytes(
             random, random.nextInt(4) == 0 ? state.exportChunk(0) : recorder.encodeProof());
     try {
-      ByteString root = TrieCodec.decodeTrie(mutant).getHash();
+      ByteString root = TrieCodec.decodeTrie(mutant, /* keptRoot= */ null).getHash();
       counters.accept("accepted");
       ObjectState partial = ObjectState.decodeProof(root, mutant);
       Optional<byte[]> actual = partial.findValue(key, 0);
