@@ -26,10 +26,6 @@ public final class NodePosition implements Comparable<NodePosition> {
     return new NodePosition(isRight ? path.setBit(depth) : path, depth + 1);
   }
 
-  public int getPathPrefix() {
-    return (int) (path.word0() >>> Integer.SIZE);
-  }
-
   public int getDepth() {
     return depth;
   }

@@ -17,7 +17,7 @@ import java.util.List;
  */
 public final class NodeRecord {
   /** See journal/page-store.md for the other values that were measured. */
-  static final int GROUP_LEVELS = Integer.getInteger("levels", 4);
+  static final int GROUP_LEVELS = 4;
 
   public static final int MAX_CHILD_COUNT = 1 << GROUP_LEVELS;
   public static final int CHILD_BYTES = 1 + TrieNode.SUMMARY_BYTES;
@@ -76,12 +76,6 @@ public final class NodeRecord {
         other.bytes,
         otherStart,
         otherStart + Digests.DIGEST_BYTES);
-  }
-
-  public boolean isChildGroup(int index) {
-    int offset = getSummaryOffset(index) + Digests.DIGEST_BYTES;
-    return !TrieNode.fitsPage(
-        BigEndian.readLong(bytes, offset), BigEndian.readLong(bytes, offset + Long.BYTES));
   }
 
   /** Returns by how many levels a child is below this group's top branch. */

@@ -3,9 +3,12 @@ package io.cordon.benchmarks;
 import com.google.protobuf.ByteString;
 import io.cordon.execution.BatchExecutor;
 import io.cordon.execution.ExecutedBatch;
+import io.cordon.execution.NodeCache;
 import io.cordon.execution.ObjectState;
 import io.cordon.execution.RequestAuthenticator;
+import io.cordon.execution.StoredStates;
 import io.cordon.fixtures.TestCluster;
+import io.cordon.pages.PageDirectory;
 import io.cordon.prescriptions.PrescriptionRequest;
 import io.cordon.prescriptions.PrescriptionResult;
 import io.cordon.prescriptions.PrescriptionService;
@@ -17,6 +20,9 @@ import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.SignedRequest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -24,6 +30,7 @@ import org.openjdk.jmh.annotations.Benchmark;
 import org.openjdk.jmh.annotations.OperationsPerInvocation;
 import org.openjdk.jmh.annotations.Param;
 import org.openjdk.jmh.annotations.Setup;
+import org.openjdk.jmh.annotations.TearDown;
 
 /** Approvals of uniformly drawn prescriptions, whose signatures were verified before the vote. */
 public class ExecutionBenchmark extends BenchmarkDefaults {
@@ -36,6 +43,10 @@ public class ExecutionBenchmark extends BenchmarkDefaults {
   @Param({"2", "64"})
   public int batchSize;
 
+  /** Whether the state is in a page store, whose cache can hold all of it. */
+  @Param({"false", "true"})
+  public boolean stored;
+
   private final TestCluster cluster = TestCluster.newBuilder().build();
   private final ClusterIdentity identity = cluster.getIdentity();
   private final ClientDirectory clients =
@@ -45,13 +56,15 @@ public class ExecutionBenchmark extends BenchmarkDefaults {
   private final PrescriptionService service = new PrescriptionService();
   private final List<Step> steps = new ArrayList<>();
   private ObjectState startState = ObjectState.EMPTY;
+  private Path pageDirectoryPath;
+  private PageDirectory pages;
   private long height;
   private long requestCount;
 
   private record Step(OrderEntry entry, Batch batch) {}
 
   @Setup
-  public void createBatches() {
+  public void createBatches() throws IOException {
     List<PrescriptionRequest> requests = new ArrayList<>();
     for (int index = 0; index < PRESCRIPTION_COUNT; index++) {
       requests.add(
@@ -60,6 +73,12 @@ public class ExecutionBenchmark extends BenchmarkDefaults {
         startState = executeStep(startState, createStep(requests)).state();
         requests.clear();
       }
+    }
+    if (stored) {
+      pageDirectoryPath = Files.createTempDirectory("cordon-pages");
+      pages = new PageDirectory(pageDirectoryPath, 1 << 20);
+      startState =
+          new StoredStates(pages.openStore(0), new NodeCache(1 << 30)).writeState(startState);
     }
     SplittableRandom random = new SplittableRandom(1);
     for (int index = 0; index < REQUEST_COUNT; index++) {
@@ -73,6 +92,14 @@ public class ExecutionBenchmark extends BenchmarkDefaults {
     ByteString result = executeStep(startState, steps.getFirst()).results().getFirst().getPayload();
     if (PrescriptionResult.decode(result.toByteArray()).getStatus() != Status.APPROVED) {
       throw new IllegalStateException("the first claim is not approved");
+    }
+  }
+
+  @TearDown
+  public void deleteStore() throws IOException {
+    if (stored) {
+      pages.deleteStore(0);
+      Files.delete(pageDirectoryPath);
     }
   }
 

@@ -1,9 +1,13 @@
 package io.cordon.benchmarks.pages;
 
+import static io.cordon.protocol.Invariants.checkInvariant;
+
 import io.cordon.execution.NodeCache;
 import io.cordon.execution.ObjectState;
 import io.cordon.execution.PageStore;
+import io.cordon.execution.StateScrubber;
 import io.cordon.execution.StoredStates;
+import io.cordon.pages.PageDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -13,8 +17,8 @@ import java.util.concurrent.locks.LockSupport;
 
 /**
  * One host's copies under steady load, with checkpoints and compaction. The arguments are {@code
- * load} or {@code run}, and a directory; the settings are system properties. A run halts without
- * closing anything, so the next one opens what a kill leaves. See docs/page-store.md.
+ * load}, {@code run} or {@code scrub}, and a directory; the settings are system properties. A run
+ * halts without closing anything, so the next one opens what a kill leaves. See docs/page-store.md.
  */
 public final class PageStoreTrial {
   private static final int COPY_COUNT = Integer.getInteger("copies", 21);
@@ -50,19 +54,33 @@ public final class PageStoreTrial {
     switch (arguments[0]) {
       case "load" -> loadStates(directory);
       case "run" -> new PageStoreTrial().runTrial(directory);
-      default -> throw new IllegalArgumentException("the first argument must be load or run");
+      case "scrub" -> scrubStates(directory);
+      default ->
+          throw new IllegalArgumentException("the first argument must be load, run or scrub");
     }
   }
 
-  private static StoreBackend openPages(Path directory) throws IOException {
-    return StoreBackend.openBackend(
-        System.getProperty("store", "files"), directory, GROUP_CACHE_BYTES);
+  private static void scrubStates(Path directory) throws IOException {
+    long startNs = System.nanoTime();
+    long byteCount = 0;
+    try (PageDirectory pages = new PageDirectory(directory, GROUP_CACHE_BYTES)) {
+      for (int id = 0; id < COPY_COUNT; id++) {
+        PageStore store = pages.openStore(id);
+        StateScrubber.Step step =
+            new StateScrubber(new StoredStates(store, new NodeCache(0)))
+                .verifyNextRecords(store.listRoots().getLast(), Long.MAX_VALUE);
+        checkInvariant(step.failures().isEmpty(), "store %d is damaged: %s", id, step.failures());
+        byteCount += step.byteCount();
+      }
+    }
+    System.out.printf(
+        "scrub_ms=%d state_bytes=%d%n", (System.nanoTime() - startNs) / 1_000_000, byteCount);
   }
 
   private static void loadStates(Path directory) throws IOException {
     ObjectState state = CopyLoad.buildState(RECORD_COUNT);
     long startNs = System.nanoTime();
-    try (StoreBackend pages = openPages(directory)) {
+    try (PageDirectory pages = new PageDirectory(directory, GROUP_CACHE_BYTES)) {
       for (int id = 0; id < COPY_COUNT; id++) {
         new StoredStates(pages.openStore(id), new NodeCache(0)).writeState(state);
       }
@@ -74,9 +92,9 @@ public final class PageStoreTrial {
         TrialMeter.countFileBytes(directory.toFile()));
   }
 
-  private StoreBackend openCopies(Path directory) throws IOException {
+  private PageDirectory openCopies(Path directory) throws IOException {
     long startNs = System.nanoTime();
-    StoreBackend pages = openPages(directory);
+    PageDirectory pages = new PageDirectory(directory, GROUP_CACHE_BYTES);
     long openNs = System.nanoTime() - startNs;
     NodeCache cache = new NodeCache(NODE_CACHE_BYTES);
     for (int id = 0; id < COPY_COUNT; id++) {
@@ -92,7 +110,7 @@ public final class PageStoreTrial {
   }
 
   private void runTrial(Path directory) throws IOException {
-    StoreBackend pages = openCopies(directory);
+    PageDirectory pages = openCopies(directory);
     meter = new TrialMeter();
     for (int thread = 0; thread < THREAD_COUNT; thread++) {
       List<Copy> ownCopies =
@@ -150,7 +168,7 @@ public final class PageStoreTrial {
     }
   }
 
-  private static void compactStores(StoreBackend pages) throws IOException {
+  private static void compactStores(PageDirectory pages) throws IOException {
     while (true) {
       if (!pages.runCompactionStep()) {
         LockSupport.parkNanos(SECOND_NS / 10);
