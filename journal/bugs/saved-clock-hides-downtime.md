@@ -48,6 +48,3 @@ The case moved from the known issues to the threat model, for three reasons:
 
 The wait has no timeout, and an error of `timedatectl` counts as unsynchronized. The cost is that a host that boots without NTP needs an operator.
 `ReleaseIT` checks systemd's job list and the script against a mock. No real boot was tested.
-
-What remains needs more than f domains whose time sources or operators vouch for a wrong clock. Crashes, pauses, restarts, partitions and f compromised domains do not cause that:
-a partition from the time sources only delays the start.

@@ -2,6 +2,7 @@ package io.cordon.execution;
 
 import io.cordon.api.Service;
 import io.cordon.api.ServiceContext;
+import java.util.Optional;
 import java.util.function.Predicate;
 
 /**
@@ -22,8 +23,17 @@ public interface CachingService extends Service {
       ServiceContext context, byte[] payload, Predicate<RuntimeException> prepareRetry);
 
   /**
-   * Ends an attempt that exceeds a limit on every host. The cause is a {@link StackOverflowError}
-   * for the depth limit.
+   * Returns a service that executes each request with empty caches, or nothing if this one cannot.
+   * A host rejects a request at a limit only if that execution does, so all hosts agree on a
+   * request for which {@code onLimitExceeded} does not run.
+   */
+  default Optional<Service> createUncachedService(Runnable onLimitExceeded) {
+    return Optional.empty();
+  }
+
+  /**
+   * Ends an execution that exceeds a limit with empty caches. The cause is a {@link
+   * StackOverflowError} for the depth limit.
    */
   final class LimitExceededException extends RuntimeException {
     private static final long serialVersionUID = 1;

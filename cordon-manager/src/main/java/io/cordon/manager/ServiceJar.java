@@ -161,9 +161,10 @@ public final class ServiceJar {
     if (containmentVersion > 0) {
       setJvmDefaults();
     }
+    ClassInstrumenter instrumenter = new ClassInstrumenter(entries, containmentVersion);
     try {
       return new MeteredService(
-          new Loader(entries, new ClassInstrumenter(entries, containmentVersion)),
+          () -> new Loader(entries, instrumenter),
           listProviderNames(Service.class).getFirst(),
           containmentVersion);
     } finally {

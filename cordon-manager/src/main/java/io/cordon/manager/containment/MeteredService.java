@@ -5,21 +5,42 @@ import io.cordon.api.Service;
 import io.cordon.api.ServiceContext;
 import io.cordon.execution.CachingService;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** Runs the instrumented service of a jar under a {@link CallMeter}. */
 public final class MeteredService implements CachingService {
   private final ClassFailures classFailures = new ClassFailures();
+  private final Supplier<ClassLoader> loaderFactory;
   private final ClassLoader loader;
+  private final String className;
+  private final boolean isSingleUse;
   private final int containmentVersion;
   private final Service service;
   private final String name;
 
-  /** Instantiates {@code className}. {@code loader} instruments for {@code containmentVersion}. */
-  public MeteredService(ClassLoader loader, String className, int containmentVersion)
+  /**
+   * Instantiates {@code className}. Each loader is new, and instruments for {@code
+   * containmentVersion}.
+   */
+  public MeteredService(
+      Supplier<ClassLoader> loaderFactory, String className, int containmentVersion)
       throws ReflectiveOperationException {
-    this.loader = loader;
+    this(loaderFactory, className, containmentVersion, /* isSingleUse= */ false);
+  }
+
+  private MeteredService(
+      Supplier<ClassLoader> loaderFactory,
+      String className,
+      int containmentVersion,
+      boolean isSingleUse)
+      throws ReflectiveOperationException {
+    this.loaderFactory = loaderFactory;
+    this.loader = loaderFactory.get();
+    this.className = className;
+    this.isSingleUse = isSingleUse;
     this.containmentVersion = containmentVersion;
     service = callJar(() -> createInstance(loader.loadClass(className)));
     name = callJar(service::getName);
@@ -33,9 +54,36 @@ public final class MeteredService implements CachingService {
   @Override
   public byte[] executeWithRetry(
       ServiceContext context, byte[] payload, Predicate<RuntimeException> prepareRetry) {
+    if (containmentVersion == 0) {
+      return execute(context, payload);
+    }
+    try {
+      return runWithLimits(() -> executeAttempts(context, payload, prepareRetry));
+    } catch (LimitExceededException e) {
+      // The work can be that of this host's caches, such as an eviction.
+      if (isSingleUse || !prepareRetry.test(new DiscardedAttemptException())) {
+        throw e;
+      }
+      return createSingleUseInstance().executeWithRetry(context, payload, prepareRetry);
+    }
+  }
+
+  @Override
+  public Optional<Service> createUncachedService(Runnable onLimitExceeded) {
     return containmentVersion == 0
-        ? execute(context, payload)
-        : runWithLimits(() -> executeAttempts(context, payload, prepareRetry));
+        ? Optional.empty()
+        : Optional.of(new UncachedService(this, onLimitExceeded));
+  }
+
+  /** Returns an instance for one request, in a new class loader. */
+  MeteredService createSingleUseInstance() {
+    try {
+      return new MeteredService(
+          loaderFactory, className, containmentVersion, /* isSingleUse= */ true);
+    } catch (ReflectiveOperationException | RuntimeException | Error e) {
+      // This instance exists, so the failure is this host's and must not become a result.
+      throw new InternalError(className + " cannot be instantiated again", e);
+    }
   }
 
   @Override
@@ -122,7 +170,9 @@ public final class MeteredService implements CachingService {
   private <T, X extends Throwable> T runAttempts(ScopedValue.CallableOp<T, X> attempts) throws X {
     try {
       // Under version 0 a stack overflow is a result, so the stack must keep its default size.
-      return containmentVersion == 0 ? attempts.call() : ServiceThreads.runCall(attempts);
+      return containmentVersion == 0
+          ? attempts.call()
+          : ServiceThreads.runCall(attempts, /* endsThread= */ isSingleUse);
     } catch (NoClassDefFoundError e) {
       if (classFailures.findJarDefect(e) instanceof String defect) {
         throw new MissingClassException(defect, e);

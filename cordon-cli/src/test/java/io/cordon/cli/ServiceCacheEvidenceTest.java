@@ -1,0 +1,159 @@
+package io.cordon.cli;
+
+import static io.cordon.protocol.proto.ResultStatus.RESULT_STATUS_EXECUTED;
+import static io.cordon.protocol.proto.ResultStatus.RESULT_STATUS_SERVICE_FAILED;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.cordon.evidence.ExecutionInput;
+import io.cordon.evidence.WrongExecutionBuilder;
+import io.cordon.execution.BatchExecutor;
+import io.cordon.execution.ExecutedBatch;
+import io.cordon.execution.ObjectState;
+import io.cordon.execution.RequestAuthenticator;
+import io.cordon.fixtures.TestCluster;
+import io.cordon.manager.ServiceCatalog;
+import io.cordon.manager.ServiceJar;
+import io.cordon.protocol.ClientDirectory;
+import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.MessageDigests;
+import io.cordon.protocol.proto.Batch;
+import io.cordon.protocol.proto.Evidence;
+import io.cordon.protocol.proto.OrderEntry;
+import io.cordon.protocol.proto.Request;
+import io.cordon.protocol.proto.ResultHeader;
+import io.cordon.protocol.proto.ServiceVersion;
+import io.cordon.protocol.proto.SignedHeader;
+import io.cordon.protocol.proto.WrongExecution;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each {@link ServiceCatalog} stands for one host, with its own caches. */
+class ServiceCacheEvidenceTest {
+  private static final String RECURSIVE_CACHE =
+      """
+      static final java.util.Set<Integer> CACHE = new java.util.HashSet<>();
+      static void resolveType(int id) { if (id > 0 && !CACHE.contains(id)) { resolveType(id - 1); CACHE.add(id); } }
+      static long computeStep(byte[] name) { resolveType(name.length * 25_000); return 1; }
+      """;
+
+  @TempDir Path directory;
+  private ServiceVersion version;
+  private TestCluster cluster;
+  private BatchExecutor executor;
+
+  @Test
+  void hostsWhoseCachesDecideARequestCannotAccuseEachOther() throws IOException {
+    installJar(RECURSIVE_CACHE);
+    ServiceCatalog runningHost = new ServiceCatalog(directory);
+    ServiceCatalog restartedHost = new ServiceCatalog(directory);
+    executeBatch(runningHost, createInput("a"));
+    ExecutionInput input = createInput("ab");
+    ExecutedBatch executed = executeBatch(runningHost, input);
+    ExecutedBatch rejected = executeBatch(restartedHost, input);
+    assertThat(executed.results().getFirst().getStatus()).isEqualTo(RESULT_STATUS_EXECUTED);
+    assertThat(rejected.results().getFirst().getStatus()).isEqualTo(RESULT_STATUS_SERVICE_FAILED);
+
+    assertThatThrownBy(() -> buildEvidence(runningHost, input, rejected.header()))
+        .hasMessageContaining("correct hosts can differ");
+    assertThatThrownBy(() -> buildEvidence(restartedHost, input, executed.header()))
+        .hasMessageContaining("correct hosts can differ");
+  }
+
+  @Test
+  void anEarlierRequestOfTheBatchDoesNotFillTheVerifiersCaches() throws IOException {
+    installJar(RECURSIVE_CACHE);
+
+    assertThatThrownBy(() -> accuseWrongRoot(createInput("a", "ab")))
+        .hasMessageContaining("correct hosts can differ");
+  }
+
+  @Test
+  void aLieAboutRequestsWithinTheLimitsIsEvidence() throws Exception {
+    installJar(RECURSIVE_CACHE);
+
+    assertThat(accuseWrongRoot(createInput("a", "b")).hasWrongExecution()).isTrue();
+  }
+
+  @Test
+  void aHostDoesNotRejectARequestForTheWorkOfAnEviction() throws IOException {
+    installJar(
+        """
+        static int entryCount;
+        static long computeStep(byte[] name) { if (++entryCount > 1) for (int i = 0; i < 20_000_000; i++) {} return 1; }
+        """);
+
+    assertThat(executeBatch(new ServiceCatalog(directory), createInput("a", "b")).results())
+        .hasSize(2)
+        .allMatch(result -> result.getStatus() == RESULT_STATUS_EXECUTED);
+  }
+
+  private void installJar(String declarations) throws IOException {
+    Path jar = CounterJars.buildJar(directory.resolve("a.jar"), "computeStep(name)", declarations);
+    version =
+        ServiceVersion.newBuilder()
+            .setName("counter")
+            .setContainmentVersion(ServiceJar.CONTAINMENT_VERSION)
+            .setJarDigest(ServiceJar.openJar(jar).getDigest())
+            .build();
+    cluster =
+        TestCluster.newBuilder()
+            .setObjects(1, 4)
+            .customizeGenesis(genesis -> genesis.setService(version))
+            .build();
+    executor =
+        new BatchExecutor(cluster.getIdentity(), new RequestAuthenticator(cluster.getIdentity()));
+  }
+
+  private ExecutionInput createInput(String... payloads) {
+    Batch.Builder batch = Batch.newBuilder();
+    for (String payload : payloads) {
+      ByteString bytes = ByteString.copyFromUtf8(payload);
+      batch.addRequests(
+          cluster.signRequest(
+              Request.newBuilder().setRequestId(bytes).setPayload(bytes).setDeadlineMs(2).build()));
+    }
+    ClientDirectory clients =
+        new ClientDirectory(cluster.getGenesis(), cluster.getIdentity().getInitialConfig());
+    OrderEntry entry =
+        OrderEntry.newBuilder()
+            .setHeight(1)
+            .setPreviousOrderHash(cluster.getIdentity().computeInitialOrderHash(0))
+            .setBatchDigest(MessageDigests.hashBatch(batch.build()))
+            .setLogTimeMs(1)
+            .setConfigDigest(clients.getConfigDigest())
+            .build();
+    return new ExecutionInput(entry, batch.build(), clients);
+  }
+
+  private ExecutedBatch executeBatch(ServiceCatalog host, ExecutionInput input) {
+    return executor.executeBatch(
+        ObjectState.EMPTY,
+        input.entry(),
+        input.batch(),
+        input.clients(),
+        host.findService(version).orElseThrow());
+  }
+
+  private Evidence accuseWrongRoot(ExecutionInput input) throws InvalidMessageException {
+    ServiceCatalog accuser = new ServiceCatalog(directory);
+    ResultHeader header = executeBatch(accuser, input).header();
+    return buildEvidence(
+        accuser, input, header.toBuilder().setStateRoot(header.getPreviousStateRoot()).build());
+  }
+
+  private Evidence buildEvidence(
+      ServiceCatalog accuser, ExecutionInput input, ResultHeader disputed)
+      throws InvalidMessageException {
+    WrongExecution statements =
+        WrongExecution.newBuilder()
+            .setDisputed(SignedHeader.newBuilder().setHeader(disputed))
+            .build();
+    return new WrongExecutionBuilder(executor, accuser)
+        .buildEvidence(statements, ObjectState.EMPTY, List.of(input));
+  }
+}

@@ -1,0 +1,34 @@
+# A service's cache got a correct domain excluded
+
+**Problem.** The remainder of [a cache near a limit](cache-near-limit.md): work on a cache beyond the margin of a limit cannot be told from an infinite loop. On four real processes of 0.3.0,
+a host that had restarted with an empty disk rejected a request that the others executed, and its domain was excluded about a second later.
+
+**Fix.** Let C(r) be the outcome of request r in a new class loader of its own. It is the same on every host.
+
+1. A host whose execution exceeds the step or depth limit discards it, and signs C(r).
+2. Accusers and corroborators repeat a wrong execution with C(r) for each request. If one exceeds a limit, it is no evidence.
+
+**Proof.** A correct host signs either C(r), or the outcome of an execution that reached no limit. If C(r) reaches none either, a deterministic service gives the same result in both.
+So in evidence that passes step 2, every correct host agrees with the verifier. This assumes that caches change only the work, even after a limit has interrupted their update.
+
+| option | verdict |
+|---|---|
+| A new class loader for every execution | Exact, but see the costs below |
+| One new class loader for each piece of evidence | Unsound: an earlier request fills the verifier's cache, while the accused's was evicted or thread-local |
+| Step 2 alone | Unsound: a full cache can cost more than an empty one, as in an eviction |
+| An undecided verdict in step 2 | A hostile accuser could repeat it without a penalty. The check is deterministic, so a correct accuser never sends such evidence. |
+| Step 2 in `cordon verify` too | It would invalidate records of earlier releases |
+
+**Cost.** Three rounds each, on two cores of a busy machine. Instrumented classes are cached, and the class loaders were unloaded.
+
+| one request | shared class loader | new class loader |
+|---|---|---|
+| The counter example | 0.06 to 0.55 ms | 2.1 to 4.5 ms |
+| With a Jackson `ObjectMapper` | 0.10 to 0.69 ms | 79 to 107 ms |
+
+A lie about a full batch of 512 requests would thus take the accuser, and then the corroborators, 1 to 2 s or 40 to 55 s. False accusations fail before step 2, and the built-in service skips it.
+Rejecting an infinite loop takes 106 to 155 ms instead of 37 to 76 ms (three alternating runs of three rounds). A liar avoids exclusion if its batch has a request that exceeds a limit.
+
+**Tests.** `ServiceCacheEvidenceTest` and `CacheCheckTest`. The run on four processes now excludes nobody and fails no request, and the host that differed signed a receipt again 27 s later.
+
+**Open.** The hosts' results still differ, so an object stops if no quorum agrees. `aCacheDeeperThanTheMarginDoesNotChangeARequest` stays an expected failure. Containment version 0 is unchanged.
