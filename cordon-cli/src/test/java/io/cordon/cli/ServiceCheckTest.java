@@ -71,7 +71,8 @@ class ServiceCheckTest {
       ForbiddenCallException | false | java.util.function.LongSupplier clock = System::nanoTime;
       MissingClassException  | false | class Missing {} new Missing();
       InternalError          | true  | if (name != null) throw new InternalError(new String(name));
-      OutOfMemoryError       | true  | int[] values = new int[1 << 18]; while (name != null) values = values.clone();
+      OutOfMemoryError       | true  | var sum = java.math.BigInteger.ONE.shiftLeft(1 << 23); while (name != null) sum = sum.add(sum);
+      StepLimitError         | false | int[] values = new int[1 << 18]; while (name != null) values = values.clone();
       StepLimitError         | false | name = new byte[1 << 20]; while (name != null) name = name.clone();
       StepLimitError         | false | while (name != null) name = ByteBuffer.allocate(1 << 20).array();
       """)

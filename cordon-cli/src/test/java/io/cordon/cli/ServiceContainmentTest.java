@@ -233,12 +233,17 @@ class ServiceContainmentTest {
       reason = "the JDK's classes are not instrumented, so one of its calls can fill the heap",
       messagePattern = "allocated bytes")
   void anUnlistedJdkCallStopsAtTheAllocationLimit() throws IOException {
-    assertAllocationIsLimited("String.join(\"y\".repeat(20_000), new String[20_000]);");
+    assertAllocationIsLimited(2, "String.format(\"%400000000s\", 1);");
+  }
+
+  @Test
+  void joiningStringsStopsAtTheAllocationLimit() throws IOException {
+    assertAllocationIsLimited(2, "String.join(\"y\".repeat(20_000), new String[20_000]);");
   }
 
   @Test
   void aJdkCallWithoutASizeArgumentStopsAtTheAllocationLimit() throws IOException {
-    assertAllocationIsLimited("\"x\".repeat(20_000).replace(\"x\", \"y\".repeat(20_000));");
+    assertAllocationIsLimited(1, "\"x\".repeat(20_000).replace(\"x\", \"y\".repeat(20_000));");
   }
 
   @ParameterizedTest
@@ -254,14 +259,15 @@ class ServiceContainmentTest {
 
   @Test
   void aSingleJdkCallStopsAtTheAllocationLimit() throws IOException {
-    assertAllocationIsLimited("\"x\".repeat(400_000_000);");
+    assertAllocationIsLimited(1, "\"x\".repeat(400_000_000);");
   }
 
-  private void assertAllocationIsLimited(String statement) throws IOException {
+  private void assertAllocationIsLimited(int containmentVersion, String statement)
+      throws IOException {
     installJar(statement, "");
     ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
     long startBytes = threads.getTotalThreadAllocatedBytes();
-    var _ = catchThrowable(() -> executeRequest(1));
+    var _ = catchThrowable(() -> executeRequest(containmentVersion));
     assertThat(threads.getTotalThreadAllocatedBytes() - startBytes)
         .as("allocated bytes")
         .isLessThan(300_000_000);
@@ -324,15 +330,12 @@ class ServiceContainmentTest {
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "the allocation limit, which gives no result, precedes the depth limit",
-      messagePattern = "one call allocated")
   void aRecursionThatCopiesCollectionsIsRejected() throws IOException {
     installJar(
         "new java.util.ArrayList<>(ITEMS); computeStep(name);",
         "static final java.util.List<Integer> ITEMS = java.util.Collections.nCopies(4_096, 1);");
 
-    assertThat(catchThrowable(() -> executeRequest(1))).isNull();
+    assertThat(catchThrowable(() -> executeRequest(2))).isNull();
   }
 
   @Test
@@ -442,7 +445,7 @@ class ServiceContainmentTest {
   @Test
   void aLaterContainmentVersionIsNotAvailable() throws IOException {
     installJar("", "");
-    assertThat(catalog.findService(version.toBuilder().setContainmentVersion(2).build())).isEmpty();
+    assertThat(catalog.findService(version.toBuilder().setContainmentVersion(3).build())).isEmpty();
   }
 
   private void installReflectiveJar(String statement) throws IOException {

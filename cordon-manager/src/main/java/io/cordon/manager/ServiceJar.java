@@ -15,6 +15,7 @@ import io.cordon.protocol.files.InvalidFileException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.ZoneOffset;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TimeZone;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ServiceJar {
   /** The newest value of a service version's {@code containment_version}. */
-  public static final int CONTAINMENT_VERSION = 1;
+  public static final int CONTAINMENT_VERSION = 2;
 
   private static final int MAX_BYTES = 128 << 20;
   private static final String API_PREFIX = Service.class.getPackageName() + ".";
@@ -162,9 +164,14 @@ public final class ServiceJar {
       setJvmDefaults();
     }
     ClassInstrumenter instrumenter = new ClassInstrumenter(entries, containmentVersion);
+    Map<ByteBuffer, byte[]> instrumentedClasses = new ConcurrentHashMap<>();
+    UnaryOperator<byte[]> transformer =
+        bytes ->
+            instrumentedClasses.computeIfAbsent(
+                ByteBuffer.wrap(bytes), _ -> instrumenter.instrumentClass(bytes));
     try {
       return new MeteredService(
-          () -> new Loader(entries, instrumenter),
+          () -> new Loader(entries, transformer),
           listProviderNames(Service.class).getFirst(),
           containmentVersion);
     } finally {
@@ -173,7 +180,7 @@ public final class ServiceJar {
   }
 
   private List<ServiceCodec> createCodecs() throws ReflectiveOperationException {
-    Loader loader = new Loader(entries, null);
+    Loader loader = new Loader(entries, UnaryOperator.identity());
     List<ServiceCodec> codecs = new ArrayList<>();
     for (String name : listProviderNames(ServiceCodec.class)) {
       codecs.add(
@@ -223,11 +230,11 @@ public final class ServiceJar {
   private static final class Loader extends ClassLoader {
     private final Map<String, byte[]> entries;
 
-    private final @Nullable ClassInstrumenter instrumenter;
+    private final UnaryOperator<byte[]> transformer;
 
-    Loader(Map<String, byte[]> entries, @Nullable ClassInstrumenter instrumenter) {
+    Loader(Map<String, byte[]> entries, UnaryOperator<byte[]> transformer) {
       super(getPlatformClassLoader());
-      this.instrumenter = instrumenter;
+      this.transformer = transformer;
       this.entries = entries;
     }
 
@@ -240,7 +247,7 @@ public final class ServiceJar {
       if (bytes == null) {
         throw new ClassNotFoundException(name);
       }
-      byte[] code = instrumenter == null ? bytes : instrumenter.instrumentClass(bytes);
+      byte[] code = transformer.apply(bytes);
       return defineClass(name, code, 0, code.length);
     }
 

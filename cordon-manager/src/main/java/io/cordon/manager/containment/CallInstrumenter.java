@@ -83,7 +83,7 @@ final class CallInstrumenter {
         builder.with(call);
       } else {
         String method = resolveMethod(owner, name, descriptor);
-        if (SizedCall.findByMethod(method) instanceof SizedCall sizedCall) {
+        if (SizedCall.findByMethod(method, containmentVersion) instanceof SizedCall sizedCall) {
           SizeInstrumenter.countArguments(builder, call, sizedCall, firstFreeSlot);
         }
         emitMeteredCall(builder, call, owner + "." + name, method);

@@ -50,6 +50,7 @@ public final class CallMeter {
   private final Deque<SuspendedCaller> suspendedCallers = new ArrayDeque<>();
 
   private final ClassFailures classFailures;
+  private final int containmentVersion;
   private final boolean isFirstAttempt;
   private boolean usesDepthMargin;
   private boolean usesStepMargin;
@@ -62,16 +63,20 @@ public final class CallMeter {
   private long limitErrorCount;
   private @Nullable Error hostFailure;
 
-  private CallMeter(ClassFailures classFailures, boolean isFirstAttempt) {
+  private CallMeter(ClassFailures classFailures, int containmentVersion, boolean isFirstAttempt) {
+    this.containmentVersion = containmentVersion;
     this.isFirstAttempt = isFirstAttempt;
     this.classFailures = classFailures;
   }
 
   /** Runs {@code call}. An exceeded limit is thrown even if the service has caught it. */
   static <T, X extends Throwable> T meterCall(
-      ClassFailures classFailures, boolean isFirstAttempt, ScopedValue.CallableOp<T, X> call)
+      ClassFailures classFailures,
+      int containmentVersion,
+      boolean isFirstAttempt,
+      ScopedValue.CallableOp<T, X> call)
       throws X {
-    CallMeter meter = new CallMeter(classFailures, isFirstAttempt);
+    CallMeter meter = new CallMeter(classFailures, containmentVersion, isFirstAttempt);
     try {
       T result = ScopedValue.where(CURRENT, meter).call(call);
       meter.checkLimits();
@@ -87,6 +92,11 @@ public final class CallMeter {
     if (CURRENT.get().firstLimitError instanceof Error error) {
       throw error;
     }
+  }
+
+  /** Returns the containment version of the current call, or 0 outside a call. */
+  static int getContainmentVersion() {
+    return CURRENT.isBound() ? CURRENT.get().containmentVersion : 0;
   }
 
   static long addMargin(long limit) {

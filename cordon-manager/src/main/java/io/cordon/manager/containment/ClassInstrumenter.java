@@ -25,11 +25,9 @@ import java.lang.classfile.instruction.TableSwitchInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
-import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Inserts the calls of {@link CallMeter} into the classes of one jar. The inserted code decides
@@ -46,7 +44,6 @@ public final class ClassInstrumenter {
 
   private static final ClassDesc METER = ClassDesc.of(CallMeter.class.getName());
 
-  private final Map<ByteBuffer, byte[]> instrumentedClasses = new ConcurrentHashMap<>();
   private final ClassFile classFile;
   private final CallInstrumenter calls;
   private final int containmentVersion;
@@ -67,18 +64,16 @@ public final class ClassInstrumenter {
     classFile = ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(resolver));
   }
 
-  /** The result is cached for the jar's later class loaders. */
   public byte[] instrumentClass(byte[] bytes) {
-    return CallMeter.runUnmetered(
-        () ->
-            instrumentedClasses.computeIfAbsent(
-                ByteBuffer.wrap(bytes), _ -> transformClass(bytes)));
+    return CallMeter.runUnmetered(() -> transformClass(bytes));
   }
 
   private byte[] transformClass(byte[] bytes) {
     ClassModel model = classFile.parse(bytes);
     return classFile.transformClass(
-        containmentVersion == 0 ? model : ReferenceBridges.addBridges(classFile, model),
+        containmentVersion == 0
+            ? model
+            : ReferenceBridges.addBridges(classFile, model, containmentVersion),
         ClassTransform.transformingMethods(
             (method, element) -> {
               if (element instanceof CodeAttribute code) {

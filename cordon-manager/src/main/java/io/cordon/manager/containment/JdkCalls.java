@@ -63,8 +63,12 @@ public final class JdkCalls {
           case null, default -> 0;
         };
     if (length >= ELEMENTS_PER_BLOCK) {
-      CallMeter.countSteps(length / ELEMENTS_PER_BLOCK * STEPS_PER_BLOCK);
+      CallMeter.countSteps(computeBlockSteps(length));
     }
+  }
+
+  static int computeBlockSteps(int length) {
+    return length / ELEMENTS_PER_BLOCK * STEPS_PER_BLOCK;
   }
 
   /** Counts a step for each element, because a pipeline can run without any code of the jar. */

@@ -164,7 +164,10 @@ public final class MeteredService implements CachingService {
   private <T, X extends Throwable> T meterAttempt(
       boolean isFirstAttempt, ScopedValue.CallableOp<T, X> call) throws X {
     return CallMeter.<T, X>meterCall(
-        classFailures, isFirstAttempt, containmentVersion == 0 ? call : () -> isolateCall(call));
+        classFailures,
+        containmentVersion,
+        isFirstAttempt,
+        containmentVersion == 0 ? call : () -> isolateCall(call));
   }
 
   private <T, X extends Throwable> T runAttempts(ScopedValue.CallableOp<T, X> attempts) throws X {

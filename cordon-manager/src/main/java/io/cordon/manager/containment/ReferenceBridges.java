@@ -32,17 +32,19 @@ final class ReferenceBridges {
   private static final int IMPLEMENTATION_INDEX = 1;
 
   private final ClassModel model;
+  private final int containmentVersion;
   private final Map<DirectMethodHandleDesc, DirectMethodHandleDesc> targetsByBridge =
       new LinkedHashMap<>();
 
-  private ReferenceBridges(ClassModel model) {
+  private ReferenceBridges(ClassModel model, int containmentVersion) {
+    this.containmentVersion = containmentVersion;
     this.model = model;
   }
 
-  static ClassModel addBridges(ClassFile classFile, ClassModel model) {
+  static ClassModel addBridges(ClassFile classFile, ClassModel model, int containmentVersion) {
+    ReferenceBridges bridges = new ReferenceBridges(model, containmentVersion);
     for (PoolEntry entry : model.constantPool()) {
-      if (entry instanceof MethodHandleEntry handle && isSizedCall(handle.asSymbol())) {
-        ReferenceBridges bridges = new ReferenceBridges(model);
+      if (entry instanceof MethodHandleEntry handle && bridges.isSizedCall(handle.asSymbol())) {
         return classFile.parse(
             classFile.transformClass(
                 model,
@@ -53,9 +55,10 @@ final class ReferenceBridges {
     return model;
   }
 
-  private static boolean isSizedCall(DirectMethodHandleDesc handle) {
+  private boolean isSizedCall(DirectMethodHandleDesc handle) {
     String owner = ClassInstrumenter.getInternalName(handle.owner());
-    return SizedCall.findByMethod(owner + "." + handle.methodName() + handle.lookupDescriptor())
+    return SizedCall.findByMethod(
+            owner + "." + handle.methodName() + handle.lookupDescriptor(), containmentVersion)
         != null;
   }
 
@@ -110,6 +113,11 @@ final class ReferenceBridges {
       case CONSTRUCTOR ->
           builder.invokespecial(target.owner(), ConstantDescs.INIT_NAME, descriptor);
       case STATIC -> builder.invokestatic(target.owner(), target.methodName(), descriptor);
+      case INTERFACE_STATIC ->
+          builder.invokestatic(
+              target.owner(), target.methodName(), descriptor, /* isInterface= */ true);
+      case INTERFACE_VIRTUAL ->
+          builder.invokeinterface(target.owner(), target.methodName(), descriptor);
       default -> builder.invokevirtual(target.owner(), target.methodName(), descriptor);
     }
     builder.return_(TypeKind.from(type.returnType()));

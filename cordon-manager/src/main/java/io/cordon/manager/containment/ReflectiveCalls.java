@@ -20,6 +20,8 @@ public final class ReflectiveCalls {
   /** Matching a name allocates kilobytes. Only the JDK's methods are keys, which bounds this. */
   private static final Map<Executable, Rules> RULES_BY_TARGET = new ConcurrentHashMap<>();
 
+  private static final Object[] NO_ARGUMENTS = {};
+
   private ReflectiveCalls() {}
 
   /** Precedes {@link Method#invoke}, and returns the method to invoke. */
@@ -36,10 +38,10 @@ public final class ReflectiveCalls {
     if (isForbidden(target)) {
       CallMeter.refuseCall(target.toString());
     }
-    if (arguments != null
-        && arguments.length == target.getParameterCount()
+    @Nullable Object[] values = arguments == null ? NO_ARGUMENTS : arguments;
+    if (values.length == target.getParameterCount()
         && findSizedCall(target) instanceof SizedCall sizedCall) {
-      sizedCall.countBoxedArguments(receiver, arguments);
+      sizedCall.countBoxedArguments(receiver, values);
     }
   }
 
@@ -90,7 +92,10 @@ public final class ReflectiveCalls {
   }
 
   private static @Nullable SizedCall findSizedCall(Executable target) {
-    return getRules(target).sizedCall();
+    return getRules(target).sizedCall() instanceof SizedCall call
+            && call.isCountedIn(CallMeter.getContainmentVersion())
+        ? call
+        : null;
   }
 
   private static Rules getRules(Executable target) {
@@ -105,7 +110,7 @@ public final class ReflectiveCalls {
         CallInstrumenter.isForbidden(method, 1),
         CallInstrumenter.isPlatformMath(
             getInternalName(target.getDeclaringClass()), target.getName()),
-        SizedCall.findByMethod(method));
+        SizedCall.findByMethod(method, /* containmentVersion= */ Integer.MAX_VALUE));
   }
 
   private static String describeJdkMethod(Executable target) {

@@ -1,13 +1,17 @@
 package io.cordon.manager.containment;
 
+import java.lang.reflect.Array;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The JDK methods that can allocate far more than the size of their arguments. Their elements are
- * counted as steps before the call, whether it is direct or uses a reference, reflection or a
- * handle.
+ * The JDK methods that can allocate far more than the size of their arguments, or that copy them.
+ * Their elements are counted as steps before the call, whether it is direct or uses a reference,
+ * reflection or a handle.
  */
 public enum SizedCall {
   /** The last int argument is the number of elements. */
@@ -25,20 +29,41 @@ public enum SizedCall {
   RESIZE(
       "java/(lang/String(Builder|Buffer)|util/(ArrayList|Vector)).(ensureCapacity|setLength|setSize)[(]I[)]V"),
   BIT_SET_ALLOCATION("java/util/BitSet.<init>[(]I[)]V"),
-  BIT_SET_RESIZE("java/util/BitSet.(set|flip)[(].*");
+  BIT_SET_RESIZE("java/util/BitSet.(set|flip)[(].*"),
+  ARGUMENT_COPY(
+      2,
+      "java/util/[\\w/]+[.](<init>|copyOf|addAll|putAll|of)[(](I|Ljava/util/Collection;)?"
+          + "(Ljava/util/\\w*(Collection|Map|Set|Queue);|\\[Ljava/lang/Object;)[)](?!Ljava/util/stream/).*"),
+  RECEIVER_COPY(2, "(java/util/(?!stream/)[\\w/]+|\\[[^BC].*)[.](clone|toArray)[(].*"),
+  TEXT_COPY(2, "java/lang/String(Builder|Buffer).<init>[(]L.*"),
+  TEXT_JOIN(2, "java/lang/String.join[(].*");
 
+  /** A node of a map has about 40 bytes, so the step limit then precedes the allocation limit. */
+  private static final int STEPS_PER_COLLECTION_ELEMENT = 4;
+
+  private final int minContainmentVersion;
   private final Pattern methods;
 
   SizedCall(String methodPattern) {
+    this(1, methodPattern);
+  }
+
+  SizedCall(int minContainmentVersion, String methodPattern) {
+    this.minContainmentVersion = minContainmentVersion;
     methods = Pattern.compile(methodPattern);
   }
 
   /** {@code method} is the owner's internal name, a dot, the method's name and its descriptor. */
-  static @Nullable SizedCall findByMethod(String method) {
+  static @Nullable SizedCall findByMethod(String method, int containmentVersion) {
     return Arrays.stream(values())
-        .filter(call -> call.methods.matcher(method).matches())
+        .filter(
+            call -> call.isCountedIn(containmentVersion) && call.methods.matcher(method).matches())
         .findFirst()
         .orElse(null);
+  }
+
+  boolean isCountedIn(int containmentVersion) {
+    return containmentVersion >= minContainmentVersion;
   }
 
   /** Counts a call through reflection or a handle. */
@@ -59,7 +84,11 @@ public enum SizedCall {
       hasInt = true;
     }
     countElements(
-        receiver, arguments[0], arguments.length > 1 ? arguments[1] : null, firstInt, lastInt);
+        receiver,
+        arguments.length > 0 ? arguments[0] : null,
+        arguments.length > 1 ? arguments[1] : null,
+        firstInt,
+        lastInt);
   }
 
   /**
@@ -88,6 +117,10 @@ public enum SizedCall {
           case RESIZE -> computeResizeSteps(size);
           case BIT_SET_ALLOCATION -> size / Long.SIZE;
           case BIT_SET_RESIZE -> computeResizeSteps(size / Long.SIZE);
+          case ARGUMENT_COPY -> computeCopySteps(second != null ? second : first);
+          case RECEIVER_COPY -> computeCopySteps(receiver);
+          case TEXT_COPY -> JdkCalls.computeBlockSteps(getLength(first));
+          case TEXT_JOIN -> computeResizeSteps(computeJoinedLength(first, second));
         };
     CallMeter.countSteps(Math.clamp(elementCount, 0, Integer.MAX_VALUE));
   }
@@ -98,6 +131,38 @@ public enum SizedCall {
    */
   private static long computeResizeSteps(long size) {
     return size > CallMeter.MAX_STEPS ? size : 0;
+  }
+
+  /** The JDK iterates over a collection of the jar through its methods, which count themselves. */
+  private static long computeCopySteps(@Nullable Object source) {
+    if (source != null && source.getClass().isArray()) {
+      return Array.getLength(source);
+    }
+    long elementCount =
+        switch (source) {
+          case Collection<?> collection when isJdkInstance(collection) -> collection.size();
+          case Map<?, ?> map when isJdkInstance(map) -> map.size();
+          case null, default -> 0;
+        };
+    return elementCount * STEPS_PER_COLLECTION_ELEMENT;
+  }
+
+  private static long computeJoinedLength(@Nullable Object delimiter, @Nullable Object elements) {
+    Collection<?> texts =
+        switch (elements) {
+          case Object[] array -> Arrays.asList(array);
+          case Collection<?> collection when isJdkInstance(collection) -> collection;
+          case null, default -> List.of();
+        };
+    long length = (texts.size() - 1L) * getLength(delimiter);
+    for (Object text : texts) {
+      length += getLength(text);
+    }
+    return length;
+  }
+
+  private static boolean isJdkInstance(Object value) {
+    return value.getClass().getClassLoader() == null;
   }
 
   private static long multiplyDimensions(int[] lengths) {

@@ -29,7 +29,12 @@ class CallMeterTest {
         };
 
     assertThatCode(
-            () -> CallMeter.meterCall(new ClassFailures(), /* isFirstAttempt= */ false, call))
+            () ->
+                CallMeter.meterCall(
+                    new ClassFailures(),
+                    /* containmentVersion= */ 1,
+                    /* isFirstAttempt= */ false,
+                    call))
         .doesNotThrowAnyException();
   }
 }
