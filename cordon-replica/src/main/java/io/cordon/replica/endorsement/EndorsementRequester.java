@@ -307,7 +307,9 @@ public final class EndorsementRequester {
 
   private long computeTimeoutMs(Demand demand, long minimumMs, int roundCount) {
     long timeoutMs = Math.max(minimumMs, roundCount * context.feed.getRoundIntervalMs());
-    if (demand.askedHosts.isEmpty() && selector.countMissingHolders() == 0) {
+    if (demand.askedHosts.isEmpty()
+        && selector.hasSurplusHolders()
+        && selector.countMissingHolders() == 0) {
       timeoutMs = Math.max(timeoutMs, EndorserSelector.HOLDER_TIMEOUT_MS);
     }
     return timeoutMs

@@ -35,6 +35,15 @@ final class EndorserSelector {
     this.role = role;
   }
 
+  /**
+   * Without a surplus, one paused holder blocks the object, so {@link #HOLDER_TIMEOUT_MS} does not
+   * apply.
+   */
+  boolean hasSurplusHolders() {
+    return role.getHolders().size()
+        > Endorsements.getRequiredDomainCount(context.clusterState.getRoster());
+  }
+
   /** Returns how many domains the members and complete learners that are not slow leave missing. */
   int countMissingHolders() {
     int missingCount = Endorsements.getRequiredDomainCount(context.clusterState.getRoster());

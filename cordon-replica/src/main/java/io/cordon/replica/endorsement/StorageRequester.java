@@ -81,7 +81,8 @@ public final class StorageRequester {
     long nowMs = context.getNowMs();
     proposal.firstNoticeMs = Math.min(proposal.firstNoticeMs, nowMs);
     if (context.clusterState.getCommitIndex() < proposal.nextSendCommitIndex
-        || ((proposal.sendCount == 0 || context.probes.saturation().getAsDouble() >= 1)
+        || (((proposal.sendCount == 0 && selector.hasSurplusHolders())
+                || context.probes.saturation().getAsDouble() >= 1)
             && nowMs - proposal.firstNoticeMs < EndorserSelector.HOLDER_TIMEOUT_MS)) {
       return;
     }

@@ -38,10 +38,10 @@ public final class RecoveryFence {
     }
   }
 
-  /** An abandonment removes all members, so an id that is not a member stays fenced. */
+  /** An abandonment removes all members and learners, so any other id stays fenced. */
   public void clearObsoleteFence() {
     if (isSet()
-        && role.isMember()
+        && role.isHolder()
         && role.getLatestCheckpoint().getHeight() > getCertifiedHeight()) {
       store.clearFence();
     }

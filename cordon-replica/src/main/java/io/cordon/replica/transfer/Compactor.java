@@ -47,6 +47,7 @@ public final class Compactor {
   private final BatchStore batches;
   private final CheckpointTracker checkpoints;
   private final SnapshotStore snapshots;
+  private final long baseHeight;
 
   /** The size of the log from the last snapshot up to {@link #countedHeight}. */
   private long logBytes;
@@ -61,7 +62,8 @@ public final class Compactor {
     batches = store.batches;
     this.checkpoints = checkpoints;
     snapshots = store.snapshots;
-    countedHeight = store.getBase().getHeight();
+    baseHeight = store.getBase().getHeight();
+    countedHeight = baseHeight;
   }
 
   /** Keeps the heights from {@code releasedHeight} on, because later headers await signing. */
@@ -111,7 +113,8 @@ public final class Compactor {
 
   /** Returns whether a replay up to {@code checkpoint} starts under a configuration that is old. */
   private boolean needsOldConfig(Checkpoint checkpoint) {
-    long snapshotHeight = Math.max(0, snapshots.getCommittedHeight());
+    // A loaded copy executes before its first snapshot is committed.
+    long snapshotHeight = Math.max(baseHeight, snapshots.getCommittedHeight());
     if (checkpoint.getHeight() == snapshotHeight) {
       return false;
     }
