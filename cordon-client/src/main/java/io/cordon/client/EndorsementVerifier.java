@@ -46,25 +46,34 @@ final class EndorsementVerifier {
         && cached.signatures().equals(receipt.getSignaturesList())) {
       return cached.endorsements();
     }
-    BitSet triedDomains = Endorsements.collectDomains(roster, receipt.getSignaturesList());
-    int requiredCount = domainCount - triedDomains.cardinality();
-    List<HeaderSignature> selected = new ArrayList<>();
-    for (HeaderSignature signature : offered) {
-      if (selected.size() < requiredCount
-          && roster.isActiveHost(signature.getHost())
-          && !triedDomains.get(roster.getDomainOf(signature.getHost()))) {
-        triedDomains.set(roster.getDomainOf(signature.getHost()));
-        if (resultHeaders.isValidEndorsement(roster, header, signature)) {
-          selected.add(signature);
-        }
-      }
-    }
+    int requiredCount =
+        domainCount
+            - Endorsements.collectDomains(roster, receipt.getSignaturesList()).cardinality();
+    List<HeaderSignature> selected = listValidEndorsements(roster, receipt, offered, requiredCount);
     if (selected.size() < requiredCount) {
       return null;
     }
     endorsedHeaders.put(
         header,
         new Selection(roster.getEpoch(), domainCount, receipt.getSignaturesList(), selected));
+    return selected;
+  }
+
+  /** Returns up to {@code maxCount} valid elements of {@code offered}, each of a further domain. */
+  List<HeaderSignature> listValidEndorsements(
+      Roster roster, Receipt receipt, List<HeaderSignature> offered, int maxCount) {
+    BitSet triedDomains = Endorsements.collectDomains(roster, receipt.getSignaturesList());
+    List<HeaderSignature> selected = new ArrayList<>();
+    for (HeaderSignature signature : offered) {
+      if (selected.size() < maxCount
+          && roster.isActiveHost(signature.getHost())
+          && !triedDomains.get(roster.getDomainOf(signature.getHost()))) {
+        triedDomains.set(roster.getDomainOf(signature.getHost()));
+        if (resultHeaders.isValidEndorsement(roster, receipt.getHeader(), signature)) {
+          selected.add(signature);
+        }
+      }
+    }
     return selected;
   }
 }

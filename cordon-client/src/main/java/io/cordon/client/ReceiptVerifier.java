@@ -3,6 +3,7 @@ package io.cordon.client;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.Endorsements;
 import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.LruCache;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.ResultHeaders;
@@ -120,6 +121,25 @@ public final class ReceiptVerifier {
     int surplusCount = domainCount - (roster.getMaxFaulty() + 1);
     return verified.toBuilder()
         .addAllEndorsements(selected.subList(0, selected.size() - surplusCount))
+        .build();
+  }
+
+  /**
+   * Returns {@code verified}, a result of {@link #verifyReceipt}, with the valid {@code
+   * offeredEndorsements} that have a replica id. Those are evidence if the header is wrong.
+   */
+  public Receipt attachReplicaEndorsements(
+      Receipt verified, List<HeaderSignature> offeredEndorsements, Roster roster) {
+    List<HeaderSignature> offered =
+        offeredEndorsements.stream()
+            .filter(
+                signature ->
+                    signature.getReplicaId() != 0
+                        && signature.getSerializedSize() <= Limits.MAX_SIGNED_HEADER_BYTES)
+            .toList();
+    return verified.toBuilder()
+        .addAllEndorsements(
+            endorsements.listValidEndorsements(roster, verified, offered, offered.size()))
         .build();
   }
 

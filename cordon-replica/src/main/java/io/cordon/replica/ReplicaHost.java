@@ -236,12 +236,17 @@ public final class ReplicaHost {
 
   /** Compares the headers of an untrusted receipt with this host's own. */
   public void onReceiptSample(ClientConnection connection, Receipt receipt, long sampleProcessId) {
-    int signatureCount = receipt.getSignaturesCount();
-    if (signatureCount > Limits.MAX_REPLICA_COUNT
+    List<HeaderSignature> signatures =
+        Stream.concat(
+                receipt.getSignaturesList().stream(),
+                receipt.getEndorsementsList().stream().filter(item -> item.getReplicaId() != 0))
+            .toList();
+    int signatureCount = signatures.size();
+    if (signatureCount > Limits.MAX_DOMAINS
         || !sampleLimiter.tryAcquire(connection.getId(), signatureCount, context.getNowMs())) {
       return;
     }
-    for (HeaderSignature signature : receipt.getSignaturesList()) {
+    for (HeaderSignature signature : signatures) {
       SignedHeader header =
           SignedHeader.newBuilder().setHeader(receipt.getHeader()).setSignature(signature).build();
       boolean mayPrecedeStart = sampleProcessId != processId;

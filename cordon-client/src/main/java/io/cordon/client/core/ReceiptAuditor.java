@@ -95,7 +95,7 @@ public final class ReceiptAuditor {
 
     Audit(Receipt receipt, long requestedAtMs, long nowMs) {
       this.requestedAtMs = requestedAtMs;
-      sample = receipt.toBuilder().clearResult().clearPath().clearEndorsements().build();
+      sample = receipt.toBuilder().clearResult().clearPath().build();
       receivedAtMs = nowMs;
       nextQueryMs = nowMs + INTERVAL_MS / 2;
     }
@@ -111,10 +111,14 @@ public final class ReceiptAuditor {
 
     void addUnknownHosts(View view, List<Integer> hosts) {
       for (Member member : view.getMembersList()) {
-        if (!knownHosts.get(member.getHost())) {
-          knownHosts.set(member.getHost());
-          hosts.add(member.getHost());
-        }
+        addUnknownHost(member.getHost(), hosts);
+      }
+    }
+
+    void addUnknownHost(int host, List<Integer> hosts) {
+      if (!knownHosts.get(host)) {
+        knownHosts.set(host);
+        hosts.add(host);
       }
     }
   }
@@ -167,7 +171,7 @@ public final class ReceiptAuditor {
   void addReceipt(VerifiedState state, PendingRequest pending, Receipt receipt) {
     Request request = pending.request.getRequest();
     ResultHeader header = receipt.getHeader();
-    startAudit(state, pending, receipt)
+    startAudit(state, pending, receipt, /* keepsEndorsements= */ false)
         .receipts
         .add(
             new RevokedReceipt(
@@ -177,16 +181,26 @@ public final class ReceiptAuditor {
                 header.getHeight()));
   }
 
-  /** Audits a receipt with q valid signatures that was not returned, and so is never revoked. */
-  void addUnendorsedReceipt(VerifiedState state, PendingRequest pending, Receipt receipt) {
-    startAudit(state, pending, receipt);
+  /**
+   * Audits a receipt with q valid signatures that was not returned, and so is never revoked. Every
+   * member may be hostile, so {@code learnerHosts} are asked too.
+   */
+  void addUnendorsedReceipt(
+      VerifiedState state, PendingRequest pending, Receipt receipt, List<Integer> learnerHosts) {
+    Audit audit = startAudit(state, pending, receipt, /* keepsEndorsements= */ true);
+    learnerHosts.forEach(host -> audit.addUnknownHost(host, audit.unconfirmedHosts));
   }
 
-  private Audit startAudit(VerifiedState state, PendingRequest pending, Receipt receipt) {
+  private Audit startAudit(
+      VerifiedState state, PendingRequest pending, Receipt receipt, boolean keepsEndorsements) {
     Audit audit =
         auditsByDigest.computeIfAbsent(
             MessageDigests.hashResultHeader(receipt.getHeader()),
-            _ -> createAudit(state, receipt, pending.attempts.getFirst().firstSendMs));
+            _ ->
+                createAudit(
+                    state,
+                    keepsEndorsements ? receipt : receipt.toBuilder().clearEndorsements().build(),
+                    pending.attempts.getFirst().firstSendMs));
     if (auditsByDigest.size() > MAX_AUDITS) {
       auditsByDigest.pollFirstEntry();
     }

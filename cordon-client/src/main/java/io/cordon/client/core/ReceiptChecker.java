@@ -79,7 +79,9 @@ final class ReceiptChecker {
                     Endorsements.getRequiredDomainCount(state.getRoster()));
             return endorsed == null
                 ? new Verification(
-                    verified, "invalid receipt: fewer than f + 2 domains vouch for it")
+                    verifier.attachReplicaEndorsements(
+                        verified, receipt.getEndorsementsList(), state.getRoster()),
+                    "invalid receipt: fewer than f + 2 domains vouch for it")
                 : new Verification(endorsed, "");
           } catch (InvalidMessageException e) {
             return new Verification(null, "invalid receipt: " + e.getMessage());
@@ -91,7 +93,11 @@ final class ReceiptChecker {
           } else if (verification.receipt() != null) {
             // A correct proposer can know of an exclusion that has lowered f.
             tracker.requestRefresh();
-            auditor.addUnendorsedReceipt(state, pending, verification.receipt());
+            auditor.addUnendorsedReceipt(
+                state,
+                pending,
+                verification.receipt(),
+                tracker.getLearners(object).getCompleteHostsList());
             onRejected.accept(verification.error());
           } else {
             forwarder.reportRejectedReceipt(state, object, proposer, receipt);
