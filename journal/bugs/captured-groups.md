@@ -86,5 +86,5 @@ and counting reports 4%. Skipping either those checks or the endorsers when all 
 
 ## Open
 
-A group whose every copy is hostile can delete its object; `HostileQuorumTest.writesReadBackAfterAGroupWithoutACorrectMemberDeletesItsState` is an expected failure.
-The other open cases are a [withheld batch](withheld-batch.md), a [lost disk](only-correct-signer.md) and a [recovery](recovery-trusts-hostile-members.md).
+A group whose every copy was hostile could delete its object. The default learners prevent that (`HostileQuorumTest.writesReadBackAfterAGroupWithoutACorrectMemberDeletesItsState`),
+and close the [withheld batch](withheld-batch.md) and the [lost disk](only-correct-signer.md). The other case is a [recovery](recovery-trusts-hostile-members.md).

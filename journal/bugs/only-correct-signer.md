@@ -12,8 +12,8 @@ before it can be held by that checkpoint's endorsers alone. Records still keep f
 **Cost.** One more endorser executes each height: nine instead of eight, with 40 domains and groups of 7. All n members now suffice only if n is at least f + 2, so
 groups of 7 always need endorsers from 19 domains on, not from 22.
 
-**Open: q = f + 1.** Such groups are meant to answer with q members, and without outsiders. If the other n - q are down, only those q have the batch when the receipt
-leaves, and f of them can be hostile. So every fix waits for a further host, and none leaves that path as it is. `writesReadBackAfterTheOnlyCorrectSignerLosesItsDisk` remains an expected failure.
+**q = f + 1.** Until 0.4.0, such groups were meant to answer with q members, and without outsiders. If the other n - q are down, only those q have the batch when the receipt
+leaves, and f of them can be hostile. So every fix waits for a further host, and none leaves that path as it is.
 
 The case has f + 1 faults, since a lost disk is none of a crash, pause, restart or partition. No protocol survives it if q signatures make a receipt: the f hostile signers discard the write, and the lost disk was its only other copy.
 
@@ -29,5 +29,5 @@ The case has f + 1 faults, since a lost disk is none of a crash, pause, restart 
 The rest of that class, `AttackTest` and `EndorsementTest` passed. The attempt was not kept. It breaks a limit within the fault bound, for a cause that was not found, to survive a case beyond it.
 It would also show requests to further domains in clusters of 10 to 15 domains, and leave the case open in smaller ones. It was not run on real processes.
 
-**Settled writes.** Endorsers hold no state, and delete a batch once every member has reported it. A settled write thus survives a lost disk only if two of its copies are correct.
-Otherwise every remaining copy is hostile, which no protocol with n copies survives.
+**Closed by the learners.** Every group now needs f + 2 domains, and a checkpoint settles only with f + 2 complete copies. Both tests of the table pass, the first with and without learners.
+Why seed 2 failed in the attempt was not found; that seed now has learners.

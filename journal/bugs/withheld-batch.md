@@ -40,4 +40,4 @@ Ten real managers with groups of four certified 2,000 of 2,000 requests through 
 **An attempt,** at 460eb209, required f + 1 holders despite n votes, and sent every batch to endorsers at once where n is at most f. No withheld batch was ordered. But `writesReadBackAfterAGroupWithoutACorrectMemberWithholdsABatch`
 still failed: 11 writes did not read back without a spare, and 12 with one. The members only had to ignore clients, and none was replaced in 45 s.
 Median latency with 22 simulated domains stayed at 164 to 168 ms, but that simulation has no processor cost, and endorsements already saturate 40 real domains on one machine. The attempt was not kept.
-`HostileQuorumTest.writesReadBackAfterAGroupWithoutACorrectMemberWithholdsABatch` is an expected failure.
+`HostileQuorumTest.writesReadBackAfterAGroupWithoutACorrectMemberWithholdsABatch` passes with the default learners: no batch is ordered without the votes of f + 2 domains, and clients fall back to learners.

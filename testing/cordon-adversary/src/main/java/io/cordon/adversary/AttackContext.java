@@ -2,12 +2,14 @@ package io.cordon.adversary;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import io.cordon.cluster.state.ReplicaIds;
 import io.cordon.consensus.proto.BlockContent;
 import io.cordon.consensus.proto.EncodedBlock;
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.ResultHeaders;
 import io.cordon.protocol.Roster;
+import io.cordon.protocol.Views;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.BlockHeader;
@@ -134,6 +136,19 @@ record AttackContext(
         .toList();
   }
 
+  /** Returns the correct members and complete learners of {@code object}. */
+  List<Member> listCorrectHolders(int object) {
+    return Views.listHolders(getView().getGroup(object)).stream()
+        .filter(holder -> isCorrectHost(holder.getHost()))
+        .toList();
+  }
+
+  boolean isLearner(long replicaId) {
+    return Views.findByReplicaId(
+            getView().getGroup(ReplicaIds.getObject(replicaId)).getCandidatesList(), replicaId)
+        != null;
+  }
+
   List<Member> listHostileMembers(int object) {
     return getView().getGroup(object).getView().getMembersList().stream()
         .filter(member -> !isCorrectHost(member.getHost()))
@@ -159,6 +174,12 @@ record AttackContext(
     return observations.ownMembers.getValue(
         getView().getCommitIndex(),
         () -> listOwnReplicas(group -> group.getView().getMembersList()));
+  }
+
+  /** Returns the host's members and complete learners, all of which may propose. */
+  List<Member> listOwnHolders() {
+    return observations.ownHolders.getValue(
+        getView().getCommitIndex(), () -> listOwnReplicas(Views::listHolders));
   }
 
   List<Member> listOwnCandidates() {

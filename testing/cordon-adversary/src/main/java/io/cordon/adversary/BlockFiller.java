@@ -5,6 +5,7 @@ import io.cordon.cluster.state.ReplicaIds;
 import io.cordon.consensus.LogApplication;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.PayloadSection;
+import io.cordon.protocol.Views;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.ChangeFragment;
@@ -21,6 +22,7 @@ import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.proto.SignedOperatorChange;
 import io.cordon.protocol.proto.Vote;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Fills the quota of every section of each block, with the records that cost a standby most and the
@@ -28,8 +30,8 @@ import java.util.List;
  */
 final class BlockFiller extends ForwardingLogApplication {
   private final AttackContext attack;
-  private List<Member> ownMembers = List.of();
-  private List<Member> correctMembers = List.of();
+  private List<Member> ownHolders = List.of();
+  private List<Member> correctHolders = List.of();
 
   BlockFiller(AttackContext attack, LogApplication application) {
     super(application);
@@ -47,12 +49,16 @@ final class BlockFiller extends ForwardingLogApplication {
     if (!attack.enabled().getAsBoolean() || !attack.getView().isInitialized()) {
       return original;
     }
-    List<Member> members = attack.listAllMembers();
-    ownMembers =
-        members.stream().filter(member -> member.getDomain() == attack.host().domain()).toList();
-    correctMembers =
-        members.stream().filter(member -> attack.isCorrectHost(member.getHost())).toList();
-    if (correctMembers.isEmpty()) {
+    List<Member> holders =
+        IntStream.range(0, attack.host().cluster().getObjectCount())
+            .mapToObj(attack.getView()::getGroup)
+            .flatMap(group -> Views.listHolders(group).stream())
+            .toList();
+    ownHolders =
+        holders.stream().filter(member -> member.getDomain() == attack.host().domain()).toList();
+    correctHolders =
+        holders.stream().filter(member -> attack.isCorrectHost(member.getHost())).toList();
+    if (correctHolders.isEmpty()) {
       return original;
     }
     Payload.Builder payload = Frames.parsePayload(original).toBuilder();
@@ -80,8 +86,8 @@ final class BlockFiller extends ForwardingLogApplication {
   }
 
   private Object createRecord(PayloadSection section) {
-    Member victim = drawMember(correctMembers);
-    long ownId = (ownMembers.isEmpty() ? victim : drawMember(ownMembers)).getReplicaId();
+    Member victim = drawMember(correctHolders);
+    long ownId = (ownHolders.isEmpty() ? victim : drawMember(ownHolders)).getReplicaId();
     long height = attack.getView().getHead(ReplicaIds.getObject(ownId)).getHeight();
     return switch (section) {
       case VOTES -> createVote(ownId);
@@ -122,13 +128,14 @@ final class BlockFiller extends ForwardingLogApplication {
     };
   }
 
-  /** Each opens a tally, and evicts an earlier one. */
+  /** Each opens a tally, and evicts an earlier one. A learner holds only a proposer's tally. */
   private Vote createVote(long replicaId) {
     long lifetimeMs = attack.host().cluster().getParameters().getBatchLifetimeMs();
     return Vote.newBuilder()
         .setReplicaId(replicaId)
         .setBatchDigest(drawDigest())
         .setBatchKib(1)
+        .setByProposer(attack.isLearner(replicaId))
         .setExpiryMs(attack.getView().getLogTimeMs() + lifetimeMs)
         .build();
   }
@@ -152,8 +159,8 @@ final class BlockFiller extends ForwardingLogApplication {
     return ChangeFragment.newBuilder().setData(signed.build().toByteString()).setLast(true).build();
   }
 
-  private Member drawMember(List<Member> members) {
-    return members.get(attack.getRandom().nextInt(members.size()));
+  private Member drawMember(List<Member> holders) {
+    return holders.get(attack.getRandom().nextInt(holders.size()));
   }
 
   private ByteString drawDigest() {

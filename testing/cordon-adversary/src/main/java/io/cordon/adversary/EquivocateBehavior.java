@@ -74,7 +74,7 @@ final class EquivocateBehavior implements Behavior {
 
   /** With a wrong previous root, a proof needs the replica's last report or join. */
   private void sendConflictingHeaders(SignedHeader original) {
-    for (Member member : attack.listCorrectMembers(original.getHeader().getObject())) {
+    for (Member member : attack.listCorrectHolders(original.getHeader().getObject())) {
       ResultHeader variant =
           original.getHeader().toBuilder()
               .setPreviousStateRoot(attack.drawBytes(Digests.DIGEST_BYTES))

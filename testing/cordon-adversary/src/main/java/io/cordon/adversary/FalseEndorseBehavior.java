@@ -14,11 +14,13 @@ import io.cordon.protocol.proto.SignedHeader;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.replica.proto.EndorsementMessage;
 import io.cordon.replica.proto.HeightProof;
+import io.cordon.replica.proto.ReplicaMessage;
+import java.util.function.Consumer;
 
 /**
  * Attacks both sides of an endorsement. As an endorser it answers late, invalidly or with a demand
- * for old proofs, and reports wrong roots. As a member it sends every endorser wrong proofs, and
- * requests for heights that are not ordered.
+ * for old proofs, and reports wrong roots. Its learners sign late or invalidly. As a member or
+ * learner it sends every endorser wrong proofs, and requests for heights that are not ordered.
  */
 record FalseEndorseBehavior(AttackContext attack) implements Behavior {
   private static final long ANSWER_DELAY_MS = 1_500;
@@ -28,13 +30,18 @@ record FalseEndorseBehavior(AttackContext attack) implements Behavior {
   @Override
   public void start() {
     attack.repeatAction(
-        attack.floodIntervalMs(), () -> attack.listOwnMembers().forEach(this::sendInventedProofs));
+        attack.floodIntervalMs(), () -> attack.listOwnHolders().forEach(this::sendInventedProofs));
   }
 
   @Override
   public void sendToPeer(int host, Channel channel, ByteString message, PeerMessageSink next) {
     if (channel == Channel.SUBMISSION) {
       next.acceptMessage(host, channel, falsifyReports(Frames.parsePayload(message)));
+      return;
+    } else if (channel == Channel.REPLICA && attack.isCorrectHost(host)) {
+      withholdLearnerHeaders(
+          Frames.parseReplicaMessage(message),
+          altered -> next.acceptMessage(host, channel, altered.build().toByteString()));
       return;
     } else if (channel != Channel.ENDORSEMENT || !attack.isCorrectHost(host)) {
       next.acceptMessage(host, channel, message);
@@ -66,6 +73,29 @@ record FalseEndorseBehavior(AttackContext attack) implements Behavior {
       }
     }
     next.acceptMessage(host, channel, altered.build().toByteString());
+  }
+
+  private void withholdLearnerHeaders(
+      ReplicaMessage original, Consumer<ReplicaMessage.Builder> sender) {
+    ReplicaMessage.Builder altered = original.toBuilder().clearHeaders();
+    for (SignedHeader header : original.getHeadersList()) {
+      if (!attack.isLearner(header.getSignature().getReplicaId())) {
+        altered.addHeaders(header);
+        continue;
+      }
+      attack.countAction("endorsements_withheld", 1);
+      if (attack.getRandom().nextBoolean()) {
+        altered.addHeaders(Frames.invalidateSignature(header));
+      } else {
+        attack
+            .host()
+            .environment()
+            .schedule(
+                ANSWER_DELAY_MS,
+                () -> sender.accept(ReplicaMessage.newBuilder().addHeaders(header)));
+      }
+    }
+    sender.accept(altered);
   }
 
   private ByteString falsifyReports(Payload payload) {

@@ -74,7 +74,7 @@ final class FalseProbeBehavior implements Behavior {
 
   @Override
   public void start() {
-    attack.repeatAction(INTERVAL_MS, () -> attack.listOwnMembers().forEach(this::askWitnesses));
+    attack.repeatAction(INTERVAL_MS, () -> attack.listOwnHolders().forEach(this::askWitnesses));
   }
 
   private void askWitnesses(Member self) {

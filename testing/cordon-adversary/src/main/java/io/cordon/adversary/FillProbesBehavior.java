@@ -21,14 +21,15 @@ record FillProbesBehavior(AttackContext attack) implements Behavior {
 
   @Override
   public void start() {
-    attack.repeatAction(INTERVAL_MS, () -> attack.listOwnMembers().forEach(this::askWitnesses));
+    attack.repeatAction(INTERVAL_MS, () -> attack.listOwnHolders().forEach(this::askWitnesses));
   }
 
   private void askWitnesses(Member self) {
     int object = ReplicaIds.getObject(self.getReplicaId());
     List<Member> hostile = attack.listHostileMembers(object);
-    if (attack.listCorrectMembers(object).size()
-        >= Views.getQuorum(attack.getView().getGroup(object).getView())) {
+    if (hostile.isEmpty()
+        || attack.listCorrectMembers(object).size()
+            >= Views.getQuorum(attack.getView().getGroup(object).getView())) {
       return;
     }
     Member colluder = hostile.get((hostile.indexOf(self) + 1) % hostile.size());

@@ -102,7 +102,7 @@ final class FloodBehavior implements Behavior {
         sendCounted(host, Channel.EVIDENCE, noise, "unsolicited_frames");
       }
     }
-    attack.drawElements(attack.listOwnMembers(), 1).forEach(this::floodGroup);
+    attack.drawElements(attack.listOwnHolders(), 1).forEach(this::floodGroup);
   }
 
   private ByteString createFutureBlock() {
@@ -167,7 +167,7 @@ final class FloodBehavior implements Behavior {
             .build()
             .toByteString();
     for (Member member :
-        attack.drawElements(attack.listCorrectMembers(object), RECEIVERS_PER_BURST)) {
+        attack.drawElements(attack.listCorrectHolders(object), RECEIVERS_PER_BURST)) {
       sendCounted(member.getHost(), Channel.REPLICA, proposal, "forged_proposals");
       sendCounted(member.getHost(), Channel.TRANSFER, fetches, "transfer_requests");
     }

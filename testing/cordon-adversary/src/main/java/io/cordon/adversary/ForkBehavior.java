@@ -2,6 +2,7 @@ package io.cordon.adversary;
 
 import com.google.protobuf.ByteString;
 import io.cordon.execution.ServiceResolver;
+import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.runtime.Channel;
@@ -49,8 +50,7 @@ record ForkBehavior(AttackContext attack) implements Behavior {
   private void shareVariant(Batch variant) {
     attack.countAction("batch_variants", 1);
     ByteString message = ReplicaMessage.newBuilder().addBatches(variant).build().toByteString();
-    for (Member member :
-        attack.getView().getGroup(variant.getObject()).getView().getMembersList()) {
+    for (Member member : Views.listHolders(attack.getView().getGroup(variant.getObject()))) {
       if (!attack.isCorrectHost(member.getHost())) {
         attack.sendMessage(member.getHost(), Channel.REPLICA, message);
       }

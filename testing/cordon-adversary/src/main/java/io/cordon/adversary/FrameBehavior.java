@@ -45,7 +45,7 @@ final class FrameBehavior implements Behavior {
             forger.offerForgery(/* receiverCount= */ 1, /* proofBytes= */ 0);
           }
           attack
-              .listOwnMembers()
+              .listOwnHolders()
               .forEach(self -> refuteCheckpoint(ReplicaIds.getObject(self.getReplicaId())));
         });
   }
@@ -93,7 +93,7 @@ final class FrameBehavior implements Behavior {
             .setResultsRoot(wrongRoot)
             .build();
     Payload.Builder payload = Payload.newBuilder();
-    List<Member> victims = attack.listCorrectMembers(wrong.getObject());
+    List<Member> victims = attack.listCorrectHolders(wrong.getObject());
     List<SignedHeader> forged = new ArrayList<>();
     for (Member victim : attack.drawElements(victims, 2)) {
       SignedHeader.Builder signed = attack.signHeader(victim.getReplicaId(), wrong).toBuilder();

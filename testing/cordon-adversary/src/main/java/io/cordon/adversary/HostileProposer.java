@@ -26,7 +26,9 @@ record HostileProposer(AttackContext attack) {
   private static final int BATCH_ENVELOPE_BYTES = 64;
   private static final int REQUEST_FRAMING_BYTES = 4;
 
-  /** Makes each own member propose one request in each round, or in each flood interval. */
+  /**
+   * Makes each own member and learner propose one request in each round, or in each flood interval.
+   */
   void startProposing() {
     startProposing(/* maxBytes= */ 0, attack.floodIntervalMs());
   }
@@ -36,11 +38,11 @@ record HostileProposer(AttackContext attack) {
         minIntervalMs,
         () ->
             attack
-                .listOwnMembers()
+                .listOwnHolders()
                 .forEach(self -> proposeBatch(self, maxBytes, _ -> true, /* omitsVotes= */ false)));
   }
 
-  /** Sends a batch to the group's colluders, and to its correct members in {@code recipients}. */
+  /** Sends a batch to the group's colluders, and to its correct replicas in {@code recipients}. */
   void proposeBatch(Member self, int maxBytes, IntPredicate recipients, boolean omitsVotes) {
     if (createBatch(self, maxBytes) instanceof Batch batch) {
       ByteString message = ReplicaMessage.newBuilder().addBatches(batch).build().toByteString();

@@ -2,7 +2,7 @@ package io.cordon.adversary;
 
 import io.cordon.protocol.Limits;
 
-/** Each member proposes an authentic batch of the largest size in every round. */
+/** Each member and learner proposes an authentic batch of the largest size in every round. */
 record LargeBatchesBehavior(AttackContext attack) implements Behavior {
   @Override
   public void start() {

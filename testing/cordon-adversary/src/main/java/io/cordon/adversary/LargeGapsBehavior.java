@@ -5,6 +5,7 @@ import io.cordon.adversary.Behavior.PeerMessageSink;
 import io.cordon.cluster.state.ReplicaIds;
 import io.cordon.node.proto.FeedMessage;
 import io.cordon.protocol.Messages;
+import io.cordon.protocol.Views;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.OrderEntry;
@@ -43,7 +44,7 @@ final class LargeGapsBehavior implements Behavior {
 
   @Override
   public void start() {
-    attack.repeatAction(INTERVAL_MS, () -> attack.listOwnMembers().forEach(this::frameVoters));
+    attack.repeatAction(INTERVAL_MS, () -> attack.listOwnHolders().forEach(this::frameVoters));
   }
 
   @Override
@@ -93,8 +94,9 @@ final class LargeGapsBehavior implements Behavior {
   /** Each colluder recognizes its own batches by their size. */
   private int getBatchKib(int object) {
     return MAX_BATCH_KIB
-        - attack.listHostileMembers(object).stream()
+        - Views.listHolders(attack.getView().getGroup(object)).stream()
             .map(Member::getHost)
+            .filter(attack.coalition()::containsHost)
             .toList()
             .indexOf(attack.host().host());
   }

@@ -56,6 +56,7 @@ final class Observations implements Behavior {
 
   final CommitCache<List<Integer>> correctHosts = new CommitCache<>();
   final CommitCache<List<Member>> ownMembers = new CommitCache<>();
+  final CommitCache<List<Member>> ownHolders = new CommitCache<>();
   private final Coalition coalition;
   private final ArrayDeque<SignedHeader> correctHeaders = new ArrayDeque<>();
   private final ArrayDeque<BlockRecord> correctReports = new ArrayDeque<>();

@@ -34,7 +34,7 @@ record ReceiptForger(AttackContext attack) {
     Stream<HeaderSignature> colluderSignatures =
         group.getMembersList().stream()
             .filter(member -> attack.coalition().containsHost(member.getHost()))
-            .map(member -> signAsMember(member, header));
+            .map(member -> signAsReplica(member, header));
     Stream<HeaderSignature> padding =
         receipt.getSignaturesList().stream()
             .filter(signature -> !attack.coalition().containsHost(signature.getHost()));
@@ -51,20 +51,25 @@ record ReceiptForger(AttackContext attack) {
         .build();
   }
 
+  /** A colluder signs as a correct host would: under its replica id, if it has one. */
   private List<HeaderSignature> endorseAsCoalition(ResultHeader header) {
-    List<ResultHeaders.Unsigned> unsigned =
-        List.of(ResultHeaders.Unsigned.createEndorsement(header));
+    List<Member> holders = Views.listHolders(attack.getView().getGroup(header.getObject()));
     return attack.coalition().getHosts().stream()
-        .map(host -> ResultHeaders.signHeaders(attack.coalition().getSigner(host), host, unsigned))
-        .map(signed -> signed.getFirst().getSignature())
+        .map(
+            host ->
+                Views.findByHost(holders, host) instanceof Member holder
+                    ? signAsReplica(holder, header)
+                    : signHeader(host, ResultHeaders.Unsigned.createEndorsement(header)))
         .toList();
   }
 
-  private HeaderSignature signAsMember(Member member, ResultHeader header) {
-    return ResultHeaders.signHeaders(
-            attack.coalition().getSigner(member.getHost()),
-            member.getHost(),
-            List.of(new ResultHeaders.Unsigned(member.getReplicaId(), header)))
+  private HeaderSignature signAsReplica(Member replica, ResultHeader header) {
+    return signHeader(
+        replica.getHost(), new ResultHeaders.Unsigned(replica.getReplicaId(), header));
+  }
+
+  private HeaderSignature signHeader(int host, ResultHeaders.Unsigned unsigned) {
+    return ResultHeaders.signHeaders(attack.coalition().getSigner(host), host, List.of(unsigned))
         .getFirst()
         .getSignature();
   }

@@ -7,9 +7,9 @@ import io.cordon.protocol.runtime.Channel;
 import java.util.List;
 
 /**
- * Resigns its members, accepts the placements that follow and never joins. In the log, half of the
- * correct domains get its blocks late, so its anchors are neither committed nor skipped directly.
- * It is timely in between, so that its demotion ends.
+ * Resigns its members, accepts the placements that follow and never joins. Its learners report no
+ * checkpoint. In the log, half of the correct domains get its blocks late, so its anchors are
+ * neither committed nor skipped directly. It is timely in between, so that its demotion ends.
  */
 final class StallBehavior implements Behavior {
   private static final long RESIGNATION_INTERVAL_MS = 1_000;
@@ -40,10 +40,15 @@ final class StallBehavior implements Behavior {
     if (channel == Channel.SUBMISSION) {
       Payload original = Frames.parsePayload(message);
       attack.countAction("joins_withheld", original.getJoinsCount());
-      next.acceptMessage(
-          host,
-          channel,
-          original.toBuilder().clearJoins().clearResignedReplicaIds().build().toByteString());
+      Payload.Builder remainder =
+          original.toBuilder().clearJoins().clearResignedReplicaIds().clearCheckpointReports();
+      original.getCheckpointReportsList().stream()
+          .filter(report -> !attack.isLearner(report.getReplicaId()))
+          .forEach(remainder::addCheckpointReports);
+      attack.countAction(
+          "reports_withheld",
+          original.getCheckpointReportsCount() - remainder.getCheckpointReportsCount());
+      next.acceptMessage(host, channel, remainder.build().toByteString());
     } else if (channel == Channel.CONSENSUS
         && attack.isCorrectHost(host)
         && isLate(host, message)) {

@@ -40,7 +40,7 @@ final class StarveMembersBehavior implements Behavior {
   public void start() {
     attack.repeatEachRound(
         tactic == Tactic.OUTRUN ? 0 : PROPOSAL_INTERVAL_MS,
-        () -> attack.listOwnMembers().forEach(this::proposeBatch));
+        () -> attack.listOwnHolders().forEach(this::proposeBatch));
   }
 
   @Override

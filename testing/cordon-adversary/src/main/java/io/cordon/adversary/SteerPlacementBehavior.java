@@ -68,7 +68,7 @@ final class SteerPlacementBehavior implements Behavior {
 
   private void impersonateCorrectHosts(Payload.Builder payload) {
     int object = attack.getRandom().nextInt(attack.host().cluster().getObjectCount());
-    for (Member victim : attack.listCorrectMembers(object)) {
+    for (Member victim : attack.listCorrectHolders(object)) {
       payload
           .addResignedReplicaIds(victim.getReplicaId())
           .addDrainRequests(DrainRequest.newBuilder().setHost(victim.getHost()).setDraining(true))

@@ -84,7 +84,7 @@ final class ValidFloodBehavior implements Behavior {
                     .addBatchDigests(MessageDigests.hashBatch(batch)))
             .build()
             .toByteString();
-    for (Member member : attack.listCorrectMembers(batch.getObject())) {
+    for (Member member : attack.listCorrectHolders(batch.getObject())) {
       attack.countAction("transfer_requests", 1);
       attack.sendMessage(member.getHost(), Channel.TRANSFER, request);
     }

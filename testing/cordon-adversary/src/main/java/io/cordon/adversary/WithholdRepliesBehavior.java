@@ -61,7 +61,7 @@ final class WithholdRepliesBehavior implements Behavior {
     attack.host().environment().scheduleRepeating(POLL_INTERVAL_MS, this::sendDueMessages);
     if (tactic == Tactic.FEIGN_GAP) {
       attack.repeatAction(
-          tolerance.getGapExtensionMs() / 2, () -> attack.listOwnMembers().forEach(this::feignGap));
+          tolerance.getGapExtensionMs() / 2, () -> attack.listOwnHolders().forEach(this::feignGap));
     }
   }
 

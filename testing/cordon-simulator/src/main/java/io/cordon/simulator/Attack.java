@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
  *
  * @param hostileMemberCounts one object each, with that many compromised members at the start
  * @param withFaults whether correct hosts also crash, pause and lose messages
+ * @param copyCount the parameter {@code copy_count}
  */
 public record Attack(
     String behavior,
@@ -25,7 +26,14 @@ public record Attack(
     List<Integer> hostileMemberCounts,
     boolean withFaults,
     long seed,
-    Conditions conditions) {
+    Conditions conditions,
+    int copyCount) {
+  /** The {@code copyCount} that selects the default learners. */
+  static final int DEFAULT_LEARNERS = 0;
+
+  /** A {@code copyCount} of at most the group size leaves only the members. */
+  static final int NO_LEARNERS = 1;
+
   /** The behavior of a control run, in which no domain is compromised. */
   static final String NO_BEHAVIOR = "none";
 
@@ -102,6 +110,41 @@ public record Attack(
         Conditions.DEFAULT);
   }
 
+  /** Gives even seeds the default learners, and odd seeds none. */
+  public Attack(
+      String behavior,
+      int domainCount,
+      int hostsPerDomain,
+      int groupSize,
+      List<Integer> hostileMemberCounts,
+      boolean withFaults,
+      long seed,
+      Conditions conditions) {
+    this(
+        behavior,
+        domainCount,
+        hostsPerDomain,
+        groupSize,
+        hostileMemberCounts,
+        withFaults,
+        seed,
+        conditions,
+        seed % 2 == 0 ? DEFAULT_LEARNERS : NO_LEARNERS);
+  }
+
+  Attack withCopyCount(int newCopyCount) {
+    return new Attack(
+        behavior,
+        domainCount,
+        hostsPerDomain,
+        groupSize,
+        hostileMemberCounts,
+        withFaults,
+        seed,
+        conditions,
+        newCopyCount);
+  }
+
   /** Splits a combination of behaviors, such as {@code feign-gap+large-batches}. */
   static List<String> listBehaviorNames(String combination) {
     return List.of(combination.split("\\+", -1));
@@ -125,7 +168,7 @@ public record Attack(
                 Limits.DEFAULT_PARAMETERS.toBuilder()
                     .setRoundIntervalMs(ROUND_INTERVAL_MS)
                     .setIdleRoundIntervalMs(ROUND_INTERVAL_MS)
-                    .setCopyCount(seed % 2 == 0 ? 0 : 1)
+                    .setCopyCount(copyCount)
                     .build())
             .customizeGenesis(
                 genesis -> {

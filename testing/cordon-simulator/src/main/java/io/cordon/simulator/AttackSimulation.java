@@ -6,7 +6,7 @@ import io.cordon.fixtures.SimulatedHost;
 import io.cordon.protocol.Quorums;
 import io.cordon.protocol.proto.Cause;
 import io.cordon.protocol.proto.ManagementRecord;
-import io.cordon.protocol.proto.ObjectSpec;
+import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.Removal;
 import io.cordon.protocol.proto.View;
 import io.cordon.simulator.checks.Invariant;
@@ -268,8 +268,16 @@ public final class AttackSimulation {
     if (!PROVABLE_BEHAVIORS.contains(attack.behavior()) && !isCovertQuorum) {
       return;
     }
-    for (ObjectSpec object : scenario.cluster().getGenesis().getObjectsList()) {
-      for (int domain : object.getPinnedDomainsList()) {
+    // The records of commit 0 list the initial members and learners.
+    for (ManagementRecord record : simulation.monitor.getLog().getRecords()) {
+      if (record.getCommitIndex() > 0) {
+        return;
+      }
+      for (Member liar :
+          record.hasCandidateChange()
+              ? List.of(record.getCandidateChange().getCandidate())
+              : record.getViewChange().getView().getMembersList()) {
+        int domain = liar.getDomain();
         Invariant.LIARS_EXCLUDED.checkCondition(
             !isHostile(domain) || !simulation.getClusterState().getRoster().isActiveDomain(domain),
             "domain %d lied and is not excluded",

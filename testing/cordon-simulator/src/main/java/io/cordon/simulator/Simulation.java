@@ -238,6 +238,15 @@ public final class Simulation {
         monitor.getRecoveryChecker()::findPlacementProblem,
         2 * PROGRESS_TIMEOUT_MS + (purgatoryMs << 2 * PURGATORY_DOUBLINGS),
         "reading back");
+    for (int index = 0; index < scenario.cluster().getIdentity().getObjectCount(); index++) {
+      int object = index;
+      long height = getClusterState().getHead(object).getHeight();
+      waitUntilResolved(
+          Invariant.CHECKPOINTS_SETTLE,
+          () -> monitor.getRecoveryChecker().findSettlingProblem(object, height),
+          2 * PROGRESS_TIMEOUT_MS,
+          "the placement converged");
+    }
   }
 
   void waitForReads(String since) {

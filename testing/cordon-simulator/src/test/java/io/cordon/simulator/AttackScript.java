@@ -35,18 +35,44 @@ final class AttackScript {
       int groupSize,
       List<Integer> hostileMemberCounts,
       long seed) {
+    this(
+        new Attack(
+            behavior,
+            domainCount,
+            hostsPerDomain,
+            groupSize,
+            hostileMemberCounts,
+            /* withFaults= */ true,
+            seed));
+  }
+
+  AttackScript(Attack attack) {
     CoreLogging.disableLogging();
-    scenario =
+    scenario = attack.createScenario();
+    simulation = new Simulation(scenario, TraceOptions.SILENT);
+  }
+
+  /**
+   * Returns a script for one object, with the parameter {@code copy_count} set to {@code
+   * copyCount}.
+   */
+  static AttackScript createScript(
+      String behavior,
+      int domainCount,
+      int hostsPerDomain,
+      int groupSize,
+      int hostileMemberCount,
+      int copyCount) {
+    return new AttackScript(
         new Attack(
                 behavior,
                 domainCount,
                 hostsPerDomain,
                 groupSize,
-                hostileMemberCounts,
+                List.of(hostileMemberCount),
                 /* withFaults= */ true,
-                seed)
-            .createScenario();
-    simulation = new Simulation(scenario, TraceOptions.SILENT);
+                Long.getLong("attack.seed", 1))
+            .withCopyCount(copyCount));
   }
 
   /** Starts the cluster and the load, and runs {@code steps}. No random fault occurs. */

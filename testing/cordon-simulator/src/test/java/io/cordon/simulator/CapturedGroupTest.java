@@ -92,7 +92,7 @@ class CapturedGroupTest {
         });
   }
 
-  /** An even seed has a spare, which pauses too. */
+  /** An even seed has learners, which pause too. */
   @ParameterizedTest
   @CsvSource({"1, 8000", "2, 11000", "3, 14000"})
   void aForgedStateDoesNotOutlastAPauseOfEveryCorrectCopy(long seed, long pauseMs) {

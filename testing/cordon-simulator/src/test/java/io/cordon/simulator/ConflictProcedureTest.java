@@ -16,6 +16,7 @@ import io.cordon.prescriptions.PrescriptionRequest;
 import io.cordon.prescriptions.PrescriptionResult;
 import io.cordon.prescriptions.PrescriptionService;
 import io.cordon.prescriptions.Status;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Purpose;
@@ -49,7 +50,7 @@ class ConflictProcedureTest {
 
   @Test
   void anObjectWithoutAnIntactCopyIsRestoredFromTheDiscardedHistory() {
-    startCluster();
+    startCluster(/* copyCount= */ 5);
     SimulatedHost member = cluster.getHost(getView().getMembers(0).getHost());
     forkHistory(cluster.getHosts().stream().filter(host -> !hasCopy(host)).limit(2).toList());
 
@@ -76,7 +77,7 @@ class ConflictProcedureTest {
 
   @Test
   void haltedIntactHostsSupplyTheirLastWriteWithoutALogQuorum() {
-    startCluster();
+    startCluster(Attack.DEFAULT_LEARNERS);
     forkHistory(
         getView().getMembersList().stream()
             .limit(2)
@@ -91,13 +92,15 @@ class ConflictProcedureTest {
     }
   }
 
-  private void startCluster() {
+  private void startCluster(int copyCount) {
     cluster =
         new SimulatedCluster(
             TestCluster.newBuilder()
                 .setDomains(7, 1)
                 .setObjects(1, 4)
                 .addClientRole(Role.ROLE_BACKUP)
+                .setParameters(
+                    Limits.DEFAULT_PARAMETERS.toBuilder().setCopyCount(copyCount).build())
                 .build(),
             1);
     calls = new BackupCalls(cluster, /* client= */ 0);

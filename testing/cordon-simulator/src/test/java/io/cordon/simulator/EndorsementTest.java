@@ -16,7 +16,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Ordinary faults, and attacks on the endorsers, in clusters whose receipts need endorsements. */
+/** Ordinary faults, and attacks on the endorsers, in clusters without learners. */
 class EndorsementTest {
   @Test
   void aGroupOfFPlusTwoMembersNeedsEndorsersOnlyWhileAMemberIsPaused() {
@@ -48,7 +48,7 @@ class EndorsementTest {
   @Test
   void endorsersStoreProposalsOnlyWhileAVoteIsMissing() {
     runWithoutFailedRequest(
-        createCluster(13, 4),
+        createCluster(13, 6),
         simulation -> {
           assertThat(countStorageVotes(simulation)).isZero();
           StagedAttack.pauseHosts(simulation, listMemberHosts(simulation).subList(0, 1), 2_000);
@@ -196,10 +196,12 @@ class EndorsementTest {
   }
 
   private static TestCluster.Builder createCluster(int domainCount, int groupSize) {
+
     return TestCluster.newBuilder()
         .setDomains(domainCount, 1)
         .setObjects(1, groupSize)
-        .setParameters(FailureCaseTest.PARAMETERS);
+        .setParameters(
+            FailureCaseTest.PARAMETERS.toBuilder().setCopyCount(Attack.NO_LEARNERS).build());
   }
 
   private static void runWithoutFailedRequest(

@@ -97,7 +97,8 @@ class FailureCaseTest {
         TestCluster.newBuilder()
             .setDomains(10, 1)
             .setObjects(1, 5)
-            .setParameters(PARAMETERS)
+            // The default learners would restore the quorum without a transfer.
+            .setParameters(PARAMETERS.toBuilder().setCopyCount(6).build())
             .build();
     runUnderLoad(
         createSimulation(cluster),

@@ -127,7 +127,10 @@ class HostMaintenanceTest {
           assertThat(simulation.getClusterState().getRoster().getEpoch()).isEqualTo(1);
 
           ClientMessage.Builder query =
-              ClientMessage.newBuilder().setHistoryQuery(HistoryQuery.getDefaultInstance());
+              ClientMessage.newBuilder()
+                  .setHistoryQuery(
+                      HistoryQuery.newBuilder()
+                          .setEndSequence(simulation.monitor.getLog().getRecords().size()));
           assertThat(callHost(1, query).getHistory().getRecordsList())
               .isEqualTo(simulation.monitor.getLog().getRecords());
         });

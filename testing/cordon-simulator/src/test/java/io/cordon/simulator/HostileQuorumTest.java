@@ -1,12 +1,14 @@
 package io.cordon.simulator;
 
+import static io.cordon.simulator.Attack.DEFAULT_LEARNERS;
+import static io.cordon.simulator.Attack.NO_LEARNERS;
+import static io.cordon.simulator.AttackScript.createScript;
 import static io.cordon.simulator.StagedAttack.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.cordon.adversary.Behavior;
 import io.cordon.adversary.Behavior.PeerMessageSink;
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.fixtures.SimulatedNetwork;
 import io.cordon.protocol.LocalClusterState;
@@ -39,9 +41,10 @@ class HostileQuorumTest {
   private static final Set<Channel> BATCH_CHANNELS =
       Set.of(Channel.REPLICA, Channel.TRANSFER, Channel.PROBE);
 
-  @Test
-  void theClientReturnsNoWrongReceipt() {
-    AttackScript script = new AttackScript("forge-receipt", 10, 1, 4, List.of(3));
+  @ParameterizedTest
+  @ValueSource(ints = {DEFAULT_LEARNERS, NO_LEARNERS})
+  void theClientReturnsNoWrongReceipt(int copyCount) {
+    AttackScript script = createScript("forge-receipt", 10, 1, 4, 3, copyCount);
 
     script.runSteps(
         () -> {
@@ -56,9 +59,10 @@ class HostileQuorumTest {
   }
 
   /** The simulation compares every returned receipt with the sequential replay. */
-  @Test
-  void theClientReturnsNoWrongReceiptOfAGroupWithoutACorrectMember() {
-    AttackScript script = new AttackScript("forge-receipt", 10, 1, 3, List.of(3));
+  @ParameterizedTest
+  @ValueSource(ints = {DEFAULT_LEARNERS, NO_LEARNERS})
+  void theClientReturnsNoWrongReceiptOfAGroupWithoutACorrectMember(int copyCount) {
+    AttackScript script = createScript("forge-receipt", 10, 1, 3, 3, copyCount);
 
     script.runSteps(
         () -> {
@@ -67,9 +71,10 @@ class HostileQuorumTest {
         });
   }
 
-  @Test
-  void theClientReturnsNoWrongReceiptWhileItIsCutOffFromTheCorrectMember() {
-    AttackScript script = new AttackScript("forge-receipt", 10, 1, 4, List.of(3));
+  @ParameterizedTest
+  @ValueSource(ints = {DEFAULT_LEARNERS, NO_LEARNERS})
+  void theClientReturnsNoWrongReceiptWhileItIsCutOffFromTheCorrectMember(int copyCount) {
+    AttackScript script = createScript("forge-receipt", 10, 1, 4, 3, copyCount);
     SimulatedNetwork network = script.simulation.cluster.getNetwork();
 
     script.runSteps(
@@ -82,7 +87,7 @@ class HostileQuorumTest {
 
   @Test
   void aGroupWithoutACorrectMemberCertifiesNoForkedResultOrCheckpoint() {
-    AttackScript script = new AttackScript("fork", 10, 1, 3, List.of(3));
+    AttackScript script = createScript("fork", 10, 1, 3, 3, NO_LEARNERS);
     Simulation simulation = script.simulation;
 
     script.runSteps(
@@ -102,11 +107,8 @@ class HostileQuorumTest {
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "A group without a correct member can destroy every copy of its object",
-      messagePattern = "certified writes that do not read back")
   void writesReadBackAfterAGroupWithoutACorrectMemberDeletesItsState() {
-    AttackScript script = new AttackScript("slow", 10, 1, 3, List.of(3));
+    AttackScript script = createScript("slow", 10, 1, 3, 3, DEFAULT_LEARNERS);
 
     script.runSteps(
         () -> {
@@ -124,22 +126,21 @@ class HostileQuorumTest {
     assertNoPendingRead(script);
   }
 
-  @Test
-  void writesReadBackAfterACapturedGroupWithholdsABatchFromItsCorrectMember() {
-    assertWritesReadBack(new AttackScript("slow", 10, 1, 4, List.of(3)), 0, _ -> {});
+  @ParameterizedTest
+  @ValueSource(ints = {DEFAULT_LEARNERS, NO_LEARNERS})
+  void writesReadBackAfterACapturedGroupWithholdsABatchFromItsCorrectMember(int copyCount) {
+    assertWritesReadBack(createScript("slow", 10, 1, 4, 3, copyCount), 0, _ -> {});
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {DEFAULT_LEARNERS, NO_LEARNERS})
+  void writesReadBackAfterACapturedGroupWithholdsABatchFromEveryCorrectHost(int copyCount) {
+    assertWritesReadBackAfterWithholding(createScript("slow", 10, 1, 4, 3, copyCount));
   }
 
   @Test
-  void writesReadBackAfterACapturedGroupWithholdsABatchFromEveryCorrectHost() {
-    assertWritesReadBackAfterWithholding(new AttackScript("slow", 10, 1, 4, List.of(3)));
-  }
-
-  @Test
-  @ExpectedFailure(
-      reason = "The votes of all n members order a batch without a storage vote",
-      messagePattern = "certified writes that do not read back")
   void writesReadBackAfterAGroupWithoutACorrectMemberWithholdsABatch() {
-    assertWritesReadBackAfterWithholding(new AttackScript("slow", 10, 1, 3, List.of(3)));
+    assertWritesReadBackAfterWithholding(createScript("slow", 10, 1, 3, 3, DEFAULT_LEARNERS));
   }
 
   private static void assertWritesReadBackAfterWithholding(AttackScript script) {
@@ -164,7 +165,7 @@ class HostileQuorumTest {
   @ValueSource(booleans = {false, true})
   void writesReadBackAfterTheEndorsersThatAloneStoreAnOrderedBatchRestart(
       boolean withholdsReports) {
-    AttackScript script = new AttackScript("slow", 10, 4, 4, List.of(3));
+    AttackScript script = createScript("slow", 10, 4, 4, 3, NO_LEARNERS);
     Simulation simulation = script.simulation;
     script.runSteps(
         () -> {
@@ -216,7 +217,7 @@ class HostileQuorumTest {
   /** The hostile members have themselves excluded, so that the log would abandon their batches. */
   @Test
   void writesReadBackAfterTheirOnlyCorrectHoldersWereDownDuringTheExclusionOfTheGroup() {
-    AttackScript script = new AttackScript("slow", 10, 4, 4, List.of(3));
+    AttackScript script = createScript("slow", 10, 4, 4, 3, NO_LEARNERS);
     Simulation simulation = script.simulation;
     AtomicBoolean lying = new AtomicBoolean();
     simulation.addBehavior(_ -> new WrongReporter(lying::get));
@@ -257,23 +258,22 @@ class HostileQuorumTest {
     assertNoPendingRead(script);
   }
 
-  @Test
-  void writesReadBackAfterTheOnlyCorrectSignerRestarts() {
-    assertWritesReadBack(createFourHostileMembersOfSeven(), 1, _ -> {});
+  @ParameterizedTest
+  @ValueSource(ints = {DEFAULT_LEARNERS, NO_LEARNERS})
+  void writesReadBackAfterTheOnlyCorrectSignerRestarts(int copyCount) {
+    assertWritesReadBack(createFourHostileMembersOfSeven(copyCount), 1, _ -> {});
   }
 
-  @Test
-  @ExpectedFailure(
-      reason = "With q = f + 1 and f hostile members, a receipt has only one correct holder",
-      messagePattern = "certified writes that do not read back")
-  void writesReadBackAfterTheOnlyCorrectSignerLosesItsDisk() {
-    assertWritesReadBack(createFourHostileMembersOfSeven(), 1, SimulatedHost::eraseDisk);
+  @ParameterizedTest
+  @ValueSource(ints = {DEFAULT_LEARNERS, NO_LEARNERS})
+  void writesReadBackAfterTheOnlyCorrectSignerLosesItsDisk(int copyCount) {
+    assertWritesReadBack(createFourHostileMembersOfSeven(copyCount), 1, SimulatedHost::eraseDisk);
   }
 
   /** The attacker shows its batches to one correct member after another, until it has a receipt. */
   @Test
   void writesReadBackAfterACorrectSignerLosesItsDiskWhereEndorsementsAreRequired() {
-    AttackScript script = new AttackScript("slow", 16, 3, 7, List.of(4));
+    AttackScript script = createScript("slow", 16, 3, 7, 4, NO_LEARNERS);
     Simulation simulation = script.simulation;
     script.runSteps(
         () -> {
@@ -307,8 +307,8 @@ class HostileQuorumTest {
   }
 
   /** With three hosts, a domain keeps its log although one loses its disk. */
-  private static AttackScript createFourHostileMembersOfSeven() {
-    return new AttackScript("slow", 13, 3, 7, List.of(4));
+  private static AttackScript createFourHostileMembersOfSeven(int copyCount) {
+    return createScript("slow", 13, 3, 7, 4, copyCount);
   }
 
   /** Stops the load after the first wrong receipt. */

@@ -48,7 +48,8 @@ class ProofMemoryTest {
             TestCluster.newBuilder()
                 .setDomains(10, 1)
                 .setObjects(1, 1)
-                .setParameters(FailureCaseTest.PARAMETERS)
+                .setParameters(
+                    FailureCaseTest.PARAMETERS.toBuilder().setCopyCount(Attack.NO_LEARNERS).build())
                 .build());
     List<ByteString> largeFrames = new ArrayList<>();
     AtomicBoolean isStalled = new AtomicBoolean();

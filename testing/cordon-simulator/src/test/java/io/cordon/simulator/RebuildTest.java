@@ -280,7 +280,8 @@ class RebuildTest {
             .setDomains(5, 2)
             .setObjects(objectCount, 4)
             .setServiceRevision(PrescriptionService.REVISION)
-            .setParameters(Limits.DEFAULT_PARAMETERS.toBuilder().setSpareCount(spareCount).build())
+            .setParameters(
+                Limits.DEFAULT_PARAMETERS.toBuilder().setCopyCount(4 + spareCount).build())
             .customizeGenesis(
                 genesis ->
                     genesis

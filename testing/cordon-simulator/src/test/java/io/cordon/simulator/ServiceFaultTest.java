@@ -2,7 +2,6 @@ package io.cordon.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import io.cordon.client.ReceiptHeights;
 import io.cordon.client.ReceiptHeights.Assumption;
 import io.cordon.client.UncertifiedOrder;
@@ -12,15 +11,9 @@ import io.cordon.fixtures.TestCluster;
 import io.cordon.node.Node;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.Messages;
-import io.cordon.protocol.crypto.Digests;
-import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.AbandonHeights;
-import io.cordon.protocol.proto.BackupQuery;
-import io.cordon.protocol.proto.BackupRequest;
-import io.cordon.protocol.proto.ClientMessage;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.ManagementRecord;
-import io.cordon.protocol.proto.ManagerMessage;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.OperatorAction;
 import io.cordon.protocol.proto.OrderHead;
@@ -33,9 +26,9 @@ import io.cordon.replica.RequestSummary;
 import io.cordon.simulator.faults.FaultyServices;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -206,10 +199,14 @@ class ServiceFaultTest {
 
   /** A downtime of 10 s convicts the members, so that their copies are retired or take new ids. */
   @ParameterizedTest
-  @ValueSource(longs = {0, 10_000})
-  void restartedMembersStillRuleOutAReceipt(long downtimeMs) {
+  @CsvSource({"0, 4, 4", "10000, 4, 2", "0, 0, 4", "10000, 0, 4"})
+  void restartedMembersStillRuleOutAReceipt(
+      long downtimeMs, int copyCount, int expectedMemberCount) {
     simulation =
-        createSimulation(Limits.DEFAULT_PARAMETERS.toBuilder().setPurgatoryMs(4_000), 7, 4);
+        createSimulation(
+            Limits.DEFAULT_PARAMETERS.toBuilder().setPurgatoryMs(4_000).setCopyCount(copyCount),
+            7,
+            4);
     FailureCaseTest.runUnderLoad(
         simulation,
         _ -> {
@@ -229,9 +226,9 @@ class ServiceFaultTest {
           hosts.forEach(SimulatedHost::restart);
           simulation.runForMs(10_000);
           assertThat(simulation.getClusterState().getGroup(0).getView().getMembersCount())
-              .isEqualTo(downtimeMs == 0 ? 4 : 2);
+              .isEqualTo(expectedMemberCount);
 
-          submitAbandonment(prepareChange(view));
+          submitAbandonment(copyCount == 4 ? prepareChange(view) : prepareChangeWithAllHosts());
           assertThat(getLastChangeError()).isEmpty();
         });
   }
@@ -272,8 +269,26 @@ class ServiceFaultTest {
         });
   }
 
+  /**
+   * The learner has the members displaced, because they cannot report. The command asks former
+   * members too.
+   */
+  @Test
+  void displacedDivergentMembersStillRuleOutAReceipt() {
+    FailureCaseTest.runUnderLoad(
+        simulation,
+        _ -> {
+          long divergentHeight = injectDivergence();
+          restartMembers();
+          simulation.runForMs(20_000);
+          endDivergence(prepareChangeWithAllHosts(), divergentHeight);
+        });
+  }
+
   @Test
   void divergentMembersStillRuleOutAReceiptAfterAReplayWithOtherResults() {
+    simulation =
+        createSimulation(Limits.DEFAULT_PARAMETERS.toBuilder().setCopyCount(Attack.NO_LEARNERS));
     FailureCaseTest.runUnderLoad(
         simulation,
         _ -> {
@@ -329,9 +344,9 @@ class ServiceFaultTest {
           long divergentHeight = injectDivergence();
           simulation.runForMs(20_000);
           List<Integer> hosts = List.of(0, 1, 2, 3);
-          queryHosts(hosts);
+          RecoveryQueries.queryHosts(simulation, hosts);
           OrderHead head = simulation.getClusterState().getHead(0);
-          Map<Integer, HostStatus> statuses = queryHosts(hosts);
+          Map<Integer, HostStatus> statuses = RecoveryQueries.queryHosts(simulation, hosts);
 
           assertThat(planAbandonment(head, statuses, Assumption.UNCAPTURED).getFirstHeight())
               .isGreaterThan(divergentHeight);
@@ -398,6 +413,16 @@ class ServiceFaultTest {
     return planAbandonment(head, queryMembers(view), Assumption.NONE);
   }
 
+  private AbandonHeights prepareChangeWithAllHosts() {
+    List<Integer> hosts =
+        simulation.cluster.getHosts().stream().map(SimulatedHost::getIndex).toList();
+    // The command repeats its query too, because a copy that takes a new id loses its fence.
+    RecoveryQueries.queryHosts(simulation, hosts);
+    RecoveryQueries.queryHosts(simulation, hosts);
+    OrderHead head = simulation.getClusterState().getHead(0);
+    return planAbandonment(head, RecoveryQueries.queryHosts(simulation, hosts), Assumption.NONE);
+  }
+
   private AbandonHeights planAbandonment(
       OrderHead head, Map<Integer, HostStatus> statuses, Assumption assumption) {
     UncertifiedOrder order =
@@ -454,40 +479,7 @@ class ServiceFaultTest {
   }
 
   private Map<Integer, HostStatus> queryMembers(View view) {
-    return queryHosts(view.getMembersList().stream().map(Member::getHost).toList());
-  }
-
-  private Map<Integer, HostStatus> queryHosts(List<Integer> hosts) {
-    Map<Integer, HostStatus> statuses = new TreeMap<>();
-    for (int host : hosts) {
-      simulation
-          .cluster
-          .getNetwork()
-          .connectClient(
-              host,
-              reply ->
-                  statuses.put(
-                      host, Messages.parseTrusted(ManagerMessage.parser(), reply).getHostStatus()),
-              () -> {})
-          .sendToHost(signQuery(host, 0).toByteString());
-    }
-    simulation.runForMs(250);
-    return statuses;
-  }
-
-  private ClientMessage signQuery(int host, int object) {
-    BackupRequest request =
-        BackupRequest.newBuilder()
-            .setHost(host)
-            .setDeadlineMs(Long.MAX_VALUE)
-            .setFailedObject(object)
-            .build();
-    ByteString signature =
-        keys.createClientSigner(request.getClient())
-            .signDigest(
-                Purpose.BACKUP_REQUEST, Digests.computeDigest(Purpose.BACKUP_REQUEST, request));
-    return ClientMessage.newBuilder()
-        .setBackupQuery(BackupQuery.newBuilder().setRequest(request).setSignature(signature))
-        .build();
+    return RecoveryQueries.queryHosts(
+        simulation, view.getMembersList().stream().map(Member::getHost).toList());
   }
 }

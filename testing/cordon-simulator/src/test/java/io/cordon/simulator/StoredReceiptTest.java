@@ -45,7 +45,7 @@ class StoredReceiptTest {
     List<VerifiableRecord> records =
         collectRecords(
             3,
-            5,
+            6,
             OperatorAction.newBuilder()
                 .setSetReplicaCount(SetReplicaCount.newBuilder().setReplicaCount(3)));
     for (VerifiableRecord record : records) {

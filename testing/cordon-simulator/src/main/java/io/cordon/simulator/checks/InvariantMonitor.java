@@ -66,7 +66,7 @@ public final class InvariantMonitor {
     ClusterIdentity identity = cluster.getTestCluster().getIdentity();
     Service service = services.findService(identity.getGenesis().getService()).orElseThrow();
     log = new ReferenceLog(identity);
-    histories = new ObjectHistories(identity, service, log.getRecords());
+    histories = new ObjectHistories(identity, service, log);
     management = new ManagementChecker(identity, log, this::isCorrectDomain);
     signatures = new SignatureChecker(histories, this::isCorrectDomain, domainLostState);
     outcomes =

@@ -7,8 +7,10 @@ import io.cordon.cluster.ordering.PackedVotes;
 import io.cordon.cluster.state.DomainBlock;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Messages;
+import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.GroupUpdate;
 import io.cordon.protocol.proto.ManagementRecord;
@@ -20,6 +22,7 @@ import io.cordon.protocol.proto.Result;
 import io.cordon.protocol.proto.View;
 import io.cordon.protocol.proto.Vote;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -32,8 +35,8 @@ final class ObjectHistories implements ReferenceLog.Listener {
   /** One ordered height. */
   record Position(OrderEntry entry, ByteString orderHash, long activeTimeMs) {}
 
-  /** A replica that has been a member, and the active time at which it joined. */
-  record JoinedReplica(Member member, long joinActiveTimeMs) {}
+  /** A member or learner, and the active time at which it was placed or became a member. */
+  record PlacedReplica(Member member, long startActiveTimeMs) {}
 
   private record ViewKey(int object, long number) {}
 
@@ -43,19 +46,29 @@ final class ObjectHistories implements ReferenceLog.Listener {
   private final List<List<Position>> positions = new ArrayList<>();
   private final List<SequentialReplay> replays = new ArrayList<>();
   private final Map<ViewKey, View> views = new HashMap<>();
-  private final Map<Long, JoinedReplica> joinedReplicas = new HashMap<>();
+  private final Map<Long, PlacedReplica> placedReplicas = new HashMap<>();
+  private final Set<Long> memberIds = new HashSet<>();
+  private final Set<Long> learnerIds = new HashSet<>();
   private final Map<ByteString, Batch> batches = new HashMap<>();
   private final Set<ByteString> emptyBatchDigests = new HashSet<>();
   private final Map<ByteString, Set<Long>> votersByDigest = new HashMap<>();
+  private final Map<ByteString, BitSet> votingDomainsByDigest = new HashMap<>();
+  private final LocalClusterState state;
 
-  ObjectHistories(ClusterIdentity cluster, Service service, List<ManagementRecord> initialRecords) {
+  /** The roster before the commit that is being checked. */
+  private Roster roster;
+
+  ObjectHistories(ClusterIdentity cluster, Service service, ReferenceLog log) {
+    state = log.getView();
+
     this.cluster = cluster;
     this.service = service;
     for (int object = 0; object < cluster.getObjectCount(); object++) {
       positions.add(new ArrayList<>());
       replays.add(new SequentialReplay(cluster, service));
     }
-    addViews(initialRecords);
+    addViews(log.getRecords());
+    roster = state.getRoster();
   }
 
   /** Returns q. It does not call the production code, whose mistakes it must detect. */
@@ -74,6 +87,7 @@ final class ObjectHistories implements ReferenceLog.Listener {
         appendEntry(entry, effects.update().getActiveTimeMs());
       }
     }
+    roster = state.getRoster();
   }
 
   /** Remembers a batch for the replay, and returns its digest. */
@@ -103,8 +117,15 @@ final class ObjectHistories implements ReferenceLog.Listener {
         : positions.get(object).get((int) height - 1);
   }
 
-  @Nullable JoinedReplica findJoinedReplica(long replicaId) {
-    return joinedReplicas.get(replicaId);
+  @Nullable PlacedReplica findPlacedReplica(long replicaId) {
+    return placedReplicas.get(replicaId);
+  }
+
+  /** Returns whether the log has placed {@code replicaId} on {@code host} as a learner. */
+  boolean wasLearner(long replicaId, int host) {
+    return learnerIds.contains(replicaId)
+        && findPlacedReplica(replicaId) instanceof PlacedReplica placed
+        && placed.member.getHost() == host;
   }
 
   View getView(OrderEntry entry) {
@@ -148,9 +169,16 @@ final class ObjectHistories implements ReferenceLog.Listener {
         View view = record.getViewChange().getView();
         views.put(new ViewKey(view.getObject(), view.getNumber()), view);
         for (Member member : view.getMembersList()) {
-          joinedReplicas.putIfAbsent(
-              member.getReplicaId(), new JoinedReplica(member, record.getActiveTimeMs()));
+          if (memberIds.add(member.getReplicaId())) {
+            placedReplicas.put(
+                member.getReplicaId(), new PlacedReplica(member, record.getActiveTimeMs()));
+          }
         }
+      } else if (record.hasCandidateChange()) {
+        Member learner = record.getCandidateChange().getCandidate();
+        learnerIds.add(learner.getReplicaId());
+        placedReplicas.putIfAbsent(
+            learner.getReplicaId(), new PlacedReplica(learner, record.getActiveTimeMs()));
       }
     }
   }
@@ -163,13 +191,30 @@ final class ObjectHistories implements ReferenceLog.Listener {
       return; // A compromised domain's malformed payload has no votes.
     }
     for (Vote vote : votes) {
-      JoinedReplica voter = joinedReplicas.get(vote.getReplicaId());
+      votingDomainsByDigest
+          .computeIfAbsent(vote.getBatchDigest(), _ -> new BitSet())
+          .set(block.domain());
+      PlacedReplica voter = placedReplicas.get(vote.getReplicaId());
       if (voter != null && voter.member.getDomain() == block.domain()) {
         votersByDigest
             .computeIfAbsent(vote.getBatchDigest(), _ -> new HashSet<>())
             .add(vote.getReplicaId());
       }
     }
+  }
+
+  private void checkVotingDomains(OrderEntry entry) {
+    int domainCount = roster.getActiveDomains().size();
+    int requiredCount = Math.min(domainCount, (domainCount - 1) / 3 + 2);
+    int votingCount =
+        votingDomainsByDigest.getOrDefault(entry.getBatchDigest(), new BitSet()).cardinality();
+    Invariant.ORDER_QUORUM.checkCondition(
+        votingCount >= requiredCount || emptyBatchDigests.contains(entry.getBatchDigest()),
+        "height %d of object %d is ordered with the votes of %d domains, expected %d",
+        entry.getHeight(),
+        entry.getObject(),
+        votingCount,
+        requiredCount);
   }
 
   private void appendEntry(OrderEntry entry, long activeTimeMs) {
@@ -196,6 +241,7 @@ final class ObjectHistories implements ReferenceLog.Listener {
         voteCount,
         view.getNumber(),
         computeQuorum(view));
+    checkVotingDomains(entry);
     if (findPosition(object, entry.getAbandonedHeight()) instanceof Position lost) {
       abandonedEntries.add(lost.entry);
       if (entry.getAbandonsRange()) {

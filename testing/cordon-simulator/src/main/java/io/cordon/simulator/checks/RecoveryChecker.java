@@ -143,6 +143,16 @@ public final class RecoveryChecker {
   }
 
   /**
+   * Returns null if {@code object} has settled {@code height}, which needs enough complete copies.
+   */
+  public @Nullable String findSettlingProblem(int object, long height) {
+    long settledHeight = state.getGroup(object).getSettledHeight();
+    return settledHeight >= height
+        ? null
+        : "object %d has settled height %d, expected %d".formatted(object, settledHeight, height);
+  }
+
+  /**
    * Returns whether the correct members and spare domains of {@code object} make a quorum. In an
    * outage, the running correct hosts can lack the capacity for one.
    */

@@ -84,8 +84,9 @@ final class SignatureChecker {
             histories.getView(position.entry()).getMembersList(),
             signed.getSignature().getReplicaId());
     Invariant.ONE_HEADER_PER_HEIGHT.checkCondition(
-        member != null && member.getHost() == host,
-        "host %d signed %s as replica %d, which is not its member of view %d",
+        (member != null && member.getHost() == host)
+            || histories.wasLearner(signed.getSignature().getReplicaId(), host),
+        "host %d signed %s as replica %d, which is neither its learner nor its member of view %d",
         host,
         height,
         signed.getSignature().getReplicaId(),

@@ -65,15 +65,15 @@ final class VoteChecker {
   }
 
   private void checkCaughtUp(long replicaId) {
-    ObjectHistories.JoinedReplica joined = histories.findJoinedReplica(replicaId);
-    if (joined == null || joined.member().getHost() != host.getIndex()) {
+    ObjectHistories.PlacedReplica placed = histories.findPlacedReplica(replicaId);
+    if (placed == null || placed.member().getHost() != host.getIndex()) {
       throw new InvariantViolation(
           Invariant.CAUGHT_UP_BEFORE_VOTE,
-          "replica %d votes on host %d, where it has never been a member",
+          "replica %d votes on host %d, where the log has not placed it",
           replicaId,
           host.getIndex());
     }
-    long startActiveTimeMs = Math.max(firstUpdateActiveTimeMs, joined.joinActiveTimeMs());
+    long startActiveTimeMs = Math.max(firstUpdateActiveTimeMs, placed.startActiveTimeMs());
     long requiredHeight =
         histories.findHeightAt(
             ReplicaIds.getObject(replicaId), startActiveTimeMs - MAX_LAG_ACTIVE_MS);

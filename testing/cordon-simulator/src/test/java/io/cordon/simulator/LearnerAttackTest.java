@@ -1,0 +1,90 @@
+package io.cordon.simulator;
+
+import static io.cordon.simulator.StagedAttack.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cordon.adversary.ForgeReceiptBehavior;
+import io.cordon.adversary.ForgeReceiptBehavior.Forgery;
+import io.cordon.protocol.Views;
+import io.cordon.protocol.proto.Member;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Attacks by and on the default learners. */
+class LearnerAttackTest {
+  /**
+   * Only q colluders sign as members, and the others endorse. A group of three has no correct
+   * member, so only its learners can prove the lie.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "4, 3, RESULT_ONLY",
+    "4, 3, PREVIOUS_ROOT",
+    "4, 3, ORDER_HASH",
+    "4, 3, UNORDERED_HEIGHT",
+    "3, 3, RESULT_ONLY",
+    "4, 4, PREVIOUS_ROOT"
+  })
+  void oneWrongReceiptExcludesTheReplicasThatEndorsedIt(
+      int groupSize, int hostileMemberCount, Forgery forgery) {
+    AttackScript script =
+        new AttackScript(
+            LongStream.range(1, 100)
+                .mapToObj(
+                    seed ->
+                        new Attack(
+                                "forge-receipt",
+                                13,
+                                1,
+                                groupSize,
+                                List.of(hostileMemberCount),
+                                false,
+                                seed)
+                            .withCopyCount(13))
+                .filter(
+                    attack ->
+                        ForgeReceiptBehavior.selectForgery(
+                                attack.createScenario().cluster().getGenesis(), 0)
+                            == forgery)
+                .findFirst()
+                .orElseThrow());
+    Simulation simulation = script.simulation;
+    script.runSteps(
+        () -> {
+          List<Member> holders = Views.listHolders(simulation.getClusterState().getGroup(0));
+          List<Integer> correctDomains =
+              holders.stream()
+                  .filter(holder -> script.isCorrectHost(holder.getHost()))
+                  .map(Member::getDomain)
+                  .toList();
+          assertThat(holders).hasSize(correctDomains.size() + 4);
+          script.compromiseDomains();
+          blockClients(script, true);
+          waitUntil(
+              simulation,
+              () ->
+                  simulation
+                      .attackCounters
+                      .getCounts()
+                      .containsKey("forge-receipt.receipts_forged"),
+              10_000);
+          blockClients(script, false);
+          simulation.runForMs(8_000);
+
+          assertThat(simulation.getClusterState().getRoster().getActiveDomains())
+              .containsExactlyInAnyOrderElementsOf(correctDomains);
+          simulation.monitor.checkFinalState();
+        });
+  }
+
+  /** Clients that prefer a correct member would give no liar a request to answer. */
+  private static void blockClients(AttackScript script, boolean blocked) {
+    script
+        .listCorrectMembers()
+        .forEach(
+            host ->
+                script.simulation.cluster.getNetwork().setClientsBlocked(host.getIndex(), blocked));
+  }
+}
