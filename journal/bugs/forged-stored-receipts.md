@@ -59,3 +59,4 @@ A forgery under a certificate from before the activation has the same form as a 
 
 Release 0.3.0 accepted both with a warning, which a script that reads the exit code never sees. Rule R15 now rejects both, and `--allow-unendorsed` accepts them: only the user knows whether a receipt
 has been in trusted storage. `RecordVectorsTest.aReceiptThatACapturedGroupBackdatesToProtocolVersion2IsRejected` passes.
+In real clusters of 7 domains with a group of 2, the receipts of 0.1.0 and 0.2.0 needed the option in both verifiers, and that of 0.3.0 did not.

@@ -35,3 +35,5 @@ for a certified `replica_count` out of range and a membership that drops the acc
 a repeated `replica_id`, an unknown domain in a view, a height or time with its top bit set, and a membership without an active domain.
 
 The first mutator spent a fifth of its cases on `format_version`, so most cases now mutate only the evidence or the receipt. One later finding was the oracle's mistake: Java checks X5 after re-execution, which JavaScript omits.
+
+At b178ede3, 382,724 cases gave no finding. `FuzzTest` runs the first 5,000, in 12 s on three cores. Both verifiers also accept the exclusion records that the demos of 0.1.0, 0.2.0 and 0.3.0 wrote.
