@@ -34,5 +34,23 @@ The fixes need protocol version 3.
 
 - A lagging domain keeps its spares and can get candidates, each of which can cost an attempt. One that then dies is silent after up to 6 s, not 4 s.
 - A host that sends nothing for 4 s is still silent. In the one such cold start that was traced, a single event, apparently a page of blocks, took over 5 s.
-  At afea884e, seeds 7 and 21 of the first 24 still ended in a purgatory for silence; `CorrectHostSanctionTest.aColdStartSanctionsNobodyWithAnySeed` is an expected failure. The log cannot tell such a host from a dead one.
+  At afea884e, seeds 7 and 21 of the first 24 still ended in a purgatory for silence; see below. The log cannot tell such a host from a dead one.
 - Slow members on several hosts have [their own entry](slow-domain-is-late.md).
+
+## Pages are verified in slices
+
+A page was limited in bytes only, and the requester verified all its signatures in one event. The table is for seeds 2 to 41 of `aColdStartSanctionsNobodyWithAnySeed`, from ad165d55. Pages had up to 926 KB.
+
+| change | seeds with a purgatory | longest time in which a slow validator sent nothing |
+|---|---|---|
+| None | 4 | 5.6 s |
+| The server sends about 256 blocks a page | 0 | 1.4 s |
+| The requester verifies 256 blocks an event | 0 | 2.5 s |
+
+Small pages are simpler, but were rejected: with 40 domains they carry 7 rounds in a round trip, which a distant host could not catch up with. The requester now verifies 128 blocks an event, and runs no timeout meanwhile.
+Only the first slice of a page that is no longer awaited counts, so a flood cannot queue work.
+
+That left 3 of seeds 2 to 80 failing, with no gap above 1.5 s. In both that were traced, the validator advanced but said that it could not catch up, because it had recently read messages of too few domains.
+It now says that it can if it hears a quorum or its log advances. Seeds 2 to 160 then had no purgatory.
+
+Two correct domains also entered purgatory at a cold start of 0.3.0 on 400 machines. That run was not traced, so its cause may be another.

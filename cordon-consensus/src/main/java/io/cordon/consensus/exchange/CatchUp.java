@@ -62,6 +62,7 @@ public final class CatchUp {
     long requestMs;
     long requestBusyTimeMs;
     int retryCount;
+    boolean offeringPage;
     @Nullable SnapshotDownload download;
 
     Session(int host, long startMs, LocalLog log) {
@@ -101,7 +102,7 @@ public final class CatchUp {
     long nowMs = environment.getMonotonicTimeMs();
     ranking.discardExpired(nowMs);
     Peers.Peer server = selectServer();
-    if (session != null) {
+    if (session != null && !session.offeringPage) {
       checkTimeout(session, server, nowMs);
     }
     if (session == null && server != null && behindAtLastTick) {
@@ -120,12 +121,32 @@ public final class CatchUp {
     return session != null && session.host == host;
   }
 
+  /**
+   * Returns whether a page of {@code host} is awaited. If so, no timeout runs until {@link
+   * #onRangePage}.
+   */
+  public boolean tryStartPage(int host) {
+    if (session == null
+        || session.host != host
+        || session.offeringPage
+        || session.download != null) {
+      return false;
+    }
+    session.offeringPage = true;
+    return true;
+  }
+
+  public boolean isOfferingPage(int host) {
+    return session != null && session.host == host && session.offeringPage;
+  }
+
   /** Continues after the blocks and epoch changes of {@code page} were offered to the log. */
   public void onRangePage(int host, RangePage page) throws InvalidMessageException {
     Session current = session;
-    if (current == null || current.host != host || current.download != null) {
+    if (current == null || current.host != host) {
       return;
     }
+    current.offeringPage = false;
     long nowMs = environment.getMonotonicTimeMs();
     ownDomainAnswered = getDomainOf(host) == context.domain();
     if (page.hasSnapshot() && needsSnapshot(page.getSnapshot().getState())) {

@@ -62,6 +62,8 @@ public final class Peers {
   private int preparedIndex;
   private long tickCount;
   private boolean canCatchUp;
+  private Progress lastProgress = Progress.getDefaultInstance();
+  private long progressEndTick;
   private long nextElectionAnnouncementMs = Long.MIN_VALUE;
 
   public Peers(HostContext context, LocalLog log) {
@@ -73,6 +75,10 @@ public final class Peers {
 
   public void onTick() {
     tickCount++;
+    if (!log.getProgress().equals(lastProgress)) {
+      lastProgress = log.getProgress();
+      progressEndTick = tickCount + SILENCE_MS / TICK_MS;
+    }
     canCatchUp = validatorBallot != 0 && isReachableAndWritable();
   }
 
@@ -284,8 +290,10 @@ public final class Peers {
     }
   }
 
+  /** A host with a backlog can read nothing from most peers for seconds, while its log advances. */
   private boolean isReachableAndWritable() {
-    return reachesQuorum() && context.environment().getLogStorage().isWritable();
+    return (reachesQuorum() || tickCount < progressEndTick)
+        && context.environment().getLogStorage().isWritable();
   }
 
   /** Returns whether the recently heard validators and this domain are Q domains. */

@@ -40,6 +40,11 @@ final class MessageHandler {
    */
   private static final int PENALTY_MS = 1_000;
 
+  /**
+   * A page has thousands of signatures, and a host that verifies them in one event seems silent.
+   */
+  private static final int BLOCKS_PER_SLICE = 128;
+
   private final HostContext context;
   private final LocalLog log;
   private final Peers peers;
@@ -111,10 +116,7 @@ final class MessageHandler {
         validator.announceTo(host);
       }
     } catch (InvalidMessageException e) {
-      LOGGER.debug("Rejected a {} message of host {}: {}", channel, host, e.getMessage());
-      rejectionCounter.accept(1);
-      penaltyEndTimesMs[host] = context.environment().getMonotonicTimeMs() + PENALTY_MS;
-      catchUp.onInvalidMessage(host);
+      rejectMessage(host, channel, e);
     }
     failover.advanceFailover();
     fetcher.scheduleNewRequests();
@@ -179,15 +181,49 @@ final class MessageHandler {
       case CHUNK_REQUEST -> server.onChunkRequest(host, message.getChunkRequest());
       case CHUNK -> catchUp.onChunk(host, message.getChunk());
       case RANGE_PAGE -> {
-        RangePage page = message.getRangePage();
         if (!isPenalized(host, domain)) {
-          offerBlocks(host, domain, page.getBlocksList(), catchUp.isServer(host));
-          log.offerEpochChanges(page.getEpochChangesList(), domain);
-          catchUp.onRangePage(host, page);
+          offerPage(host, domain, message.getRangePage(), 0, catchUp.tryStartPage(host));
         }
       }
       default -> throw createBodyException(message);
     }
+  }
+
+  /**
+   * Offers one slice of the blocks in each event. Of a page that is not requested, only one counts.
+   */
+  private void offerPage(int host, int domain, RangePage page, int startIndex, boolean requested)
+      throws InvalidMessageException {
+    int endIndex = Math.min(page.getBlocksCount(), startIndex + BLOCKS_PER_SLICE);
+    offerBlocks(host, domain, page.getBlocksList().subList(startIndex, endIndex), requested);
+    if (requested && endIndex < page.getBlocksCount()) {
+      context.environment().defer(() -> continuePage(host, domain, page, endIndex));
+      return;
+    }
+    log.offerEpochChanges(page.getEpochChangesList(), domain);
+    if (requested) {
+      catchUp.onRangePage(host, page);
+    }
+  }
+
+  private void continuePage(int host, int domain, RangePage page, int startIndex) {
+    if (!catchUp.isOfferingPage(host) || forkDetector.isHalting()) {
+      return;
+    }
+    try {
+      offerPage(host, domain, page, startIndex, /* requested= */ true);
+    } catch (InvalidMessageException e) {
+      rejectMessage(host, Channel.CATCH_UP, e);
+    }
+    failover.advanceFailover();
+    fetcher.scheduleNewRequests();
+  }
+
+  private void rejectMessage(int host, Channel channel, InvalidMessageException error) {
+    LOGGER.debug("Rejected a {} message of host {}: {}", channel, host, error.getMessage());
+    rejectionCounter.accept(1);
+    penaltyEndTimesMs[host] = context.environment().getMonotonicTimeMs() + PENALTY_MS;
+    catchUp.onInvalidMessage(host);
   }
 
   private void onFailoverMessage(int host, int domain, ConsensusMessage message)

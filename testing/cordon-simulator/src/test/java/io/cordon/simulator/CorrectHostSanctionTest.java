@@ -14,6 +14,7 @@ import io.cordon.protocol.proto.PurgatoryChange;
 import io.cordon.protocol.proto.Removal;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Correct hosts with one busy core each must stay out of purgatory. */
@@ -62,17 +63,18 @@ class CorrectHostSanctionTest {
     assertNoSanctionAfterColdStart(createScript(Attack.NO_BEHAVIOR, 8));
   }
 
-  /** About one seed in twelve fails, and the first that does ends the test. */
   @Test
-  @ExpectedFailure(
-      reason = "A cold validator can send nothing for longer than the suspicion timeout",
-      messagePattern = "sanctions of correct hosts.*CAUSE_DOMAIN_SILENT")
   void aColdStartSanctionsNobodyWithAnySeed() {
-    for (long seed = 2; seed <= 80; seed++) {
-      AttackScript script = new AttackScript(Attack.NO_BEHAVIOR, 7, 1, 5, List.of(1, 1, 1), seed);
-      script.setCpuSlowdown(8);
-      assertNoSanctionAfterColdStart(script);
-    }
+    CoreLogging.disableLogging();
+    LongStream.rangeClosed(2, 80)
+        .parallel()
+        .forEach(
+            seed -> {
+              AttackScript script =
+                  new AttackScript(Attack.NO_BEHAVIOR, 7, 1, 5, List.of(1, 1, 1), seed);
+              script.setCpuSlowdown(8);
+              assertNoSanctionAfterColdStart(script);
+            });
   }
 
   /** Two JVMs are ten times slower during the 35 s in which they compile. */
