@@ -37,3 +37,11 @@ Each row is one run, at f1b2a560 with `DeferredVotes`. The outage is from an obj
 | 0.3.0 | 12.8 s | 0 | 0 |
 | 0.3.0, still under protocol version 2 | 14.1 s | 0 | 0 |
 | 0.2.0 | 14.6 s | 0 | 0 |
+
+With learners (fea07510, and catch-up pages in slices), on the same four cores. Every copy became complete, with no violation and no correct host in purgatory.
+
+| data directories of | active domains | groups | outage |
+|---|---|---|---|
+| 0.3.0 | 16 | 4 of 5 | 29.8 s |
+| 0.2.0 | 16 | 4 of 5 | 33.6 s |
+| 0.3.0, whose capacities the log had to raise | 10 | 48 of 2 | 34.1 s |
