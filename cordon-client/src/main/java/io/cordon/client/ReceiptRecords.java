@@ -191,11 +191,7 @@ public final class ReceiptRecords {
     }
     Receipt endorsed =
         verifier.attachEndorsements(
-            minimal,
-            receipt.getEndorsementsList(),
-            roster,
-            Limits.PROTOCOL_VERSION_3,
-            roster.getMaxFaulty() + 1);
+            minimal, receipt.getEndorsementsList(), roster, roster.getMaxFaulty() + 1);
     if (endorsed == null) {
       throw new InvalidMessageException(
           "receipt has too few valid endorsements, expected %d domains with its signers",

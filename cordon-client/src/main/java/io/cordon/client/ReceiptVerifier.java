@@ -99,18 +99,15 @@ public final class ReceiptVerifier {
 
   /**
    * Returns {@code verified}, a result of {@link #verifyReceipt}, with those of {@code
-   * offeredEndorsements} that a record needs under {@code protocolVersion}: none, or those that
-   * complete exactly f + 1 domains. Returns null if too few are valid.
+   * offeredEndorsements} that a record needs: none, or those that complete exactly f + 1 domains.
+   * Returns null if too few are valid.
    *
    * @param domainCount the domains that must vouch if endorsements are required; at least f + 1
    */
   public @Nullable Receipt attachEndorsements(
-      Receipt verified,
-      List<HeaderSignature> offeredEndorsements,
-      Roster roster,
-      int protocolVersion,
-      int domainCount) {
-    if (!Endorsements.isRequired(protocolVersion, roster, verified.getSignaturesCount())) {
+      Receipt verified, List<HeaderSignature> offeredEndorsements, Roster roster, int domainCount) {
+    if (!Endorsements.isRequired(
+        Limits.MAX_PROTOCOL_VERSION, roster, verified.getSignaturesCount())) {
       return verified;
     }
     List<HeaderSignature> selected =

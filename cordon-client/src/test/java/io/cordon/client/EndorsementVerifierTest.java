@@ -35,20 +35,19 @@ class EndorsementVerifierTest {
       signEndorsement(otherDomains.get(1), 0, receipt.getHeader());
 
   @Test
-  void moreThanFDomainsAreRequiredFromProtocolVersion3() {
-    assertThat(verifier.attachEndorsements(receipt, List.of(), roster, 2, 5)).isEqualTo(receipt);
-    assertThat(verifier.attachEndorsements(receipt, List.of(first), roster, 3, 5)).isNull();
-    assertThat(verifier.attachEndorsements(receipt, List.of(first, second), roster, 3, 5))
+  void moreThanFDomainsAreRequired() {
+    assertThat(verifier.attachEndorsements(receipt, List.of(first), roster, 5)).isNull();
+    assertThat(verifier.attachEndorsements(receipt, List.of(first, second), roster, 5))
         .isEqualTo(receipt.toBuilder().addEndorsements(first).addEndorsements(second).build());
   }
 
   @Test
   void aFurtherRequiredDomainIsVerifiedAndNotAttached() {
     HeaderSignature third = signEndorsement(otherDomains.get(2), 0, receipt.getHeader());
-    Receipt expected = verifier.attachEndorsements(receipt, List.of(first, second), roster, 3, 5);
+    Receipt expected = verifier.attachEndorsements(receipt, List.of(first, second), roster, 5);
 
-    assertThat(verifier.attachEndorsements(receipt, List.of(first, second), roster, 3, 6)).isNull();
-    assertThat(verifier.attachEndorsements(receipt, List.of(first, second, third), roster, 3, 6))
+    assertThat(verifier.attachEndorsements(receipt, List.of(first, second), roster, 6)).isNull();
+    assertThat(verifier.attachEndorsements(receipt, List.of(first, second, third), roster, 6))
         .isNotNull()
         .isEqualTo(expected);
   }
@@ -60,19 +59,19 @@ class EndorsementVerifierTest {
     HeaderSignature surplus = signEndorsement(otherDomains.get(3), 0, receipt.getHeader());
     assertThat(
             verifier.attachEndorsements(
-                receipt, List.of(invalid, first, second, surplus), roster, 3, 5))
+                receipt, List.of(invalid, first, second, surplus), roster, 5))
         .isEqualTo(receipt.toBuilder().addEndorsements(first).addEndorsements(second).build());
   }
 
   @Test
   void aCachedSelectionIsNotUsedWithOtherSignersOrInAnotherEpoch() {
     List<HeaderSignature> offered = List.of(first, second);
-    assertThat(verifier.attachEndorsements(receipt, offered, roster, 3, 5)).isNotNull();
+    assertThat(verifier.attachEndorsements(receipt, offered, roster, 5)).isNotNull();
     Receipt overlapping = receipt.toBuilder().setSignatures(0, first).build();
-    assertThat(verifier.attachEndorsements(overlapping, offered, roster, 3, 5)).isNull();
+    assertThat(verifier.attachEndorsements(overlapping, offered, roster, 5)).isNull();
     var membership = roster.getMembership().toBuilder().setEpoch(1);
     membership.getHostsBuilder(first.getHost()).setRemoved(true);
-    assertThat(verifier.attachEndorsements(receipt, offered, new Roster(membership.build()), 3, 5))
+    assertThat(verifier.attachEndorsements(receipt, offered, new Roster(membership.build()), 5))
         .isNull();
   }
 
@@ -90,7 +89,7 @@ class EndorsementVerifierTest {
                 second.toBuilder().setHost(-1).build()))
         .allMatch(
             other ->
-                verifier.attachEndorsements(receipt, List.of(first, other), roster, 3, 5) == null);
+                verifier.attachEndorsements(receipt, List.of(first, other), roster, 5) == null);
   }
 
   @Test

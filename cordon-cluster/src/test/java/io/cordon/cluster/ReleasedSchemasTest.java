@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.OperatorAction;
 import io.cordon.protocol.proto.OperatorChange;
 import io.cordon.protocol.proto.Payload;
 import java.util.function.Consumer;
@@ -49,6 +50,29 @@ class ReleasedSchemasTest {
                         .getChangeBuilder()
                         .setUnknownFields(fields)))
         .isEqualTo(version == 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4})
+  void aMalformedFieldOfVersion4InvalidatesNoStoredBlock(int version) {
+    UnknownFieldSet fields =
+        UnknownFieldSet.newBuilder()
+            .addField(
+                OperatorAction.ENROL_CLIENT_FIELD_NUMBER,
+                UnknownFieldSet.Field.newBuilder()
+                    .addLengthDelimited(ByteString.fromHex("80"))
+                    .build())
+            .build();
+    assertThat(
+            isBlockApplied(
+                version,
+                payload ->
+                    payload
+                        .addOperatorChangesBuilder()
+                        .getChangeBuilder()
+                        .addActionsBuilder()
+                        .setUnknownFields(fields)))
+        .isEqualTo(version < 4);
   }
 
   private static boolean isBlockApplied(int version, Consumer<Payload.Builder> addRecord) {

@@ -16,9 +16,6 @@ public final class Limits {
   /** The only protocol version under which this build connects and serves. */
   public static final int MAX_PROTOCOL_VERSION = 4;
 
-  /** The first protocol version with the rules and messages that release 0.2.0 lacks. */
-  public static final int PROTOCOL_VERSION_3 = 3;
-
   /** A set of domains fits in two machine words. */
   public static final int MAX_DOMAINS = 128;
 

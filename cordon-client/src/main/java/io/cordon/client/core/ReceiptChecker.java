@@ -4,7 +4,6 @@ import io.cordon.client.ReceiptVerifier;
 import io.cordon.client.VerifiedState;
 import io.cordon.protocol.Endorsements;
 import io.cordon.protocol.InvalidMessageException;
-import io.cordon.protocol.Limits;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.proto.Receipt;
 import io.cordon.protocol.proto.Request;
@@ -75,7 +74,6 @@ final class ReceiptChecker {
                     verified,
                     receipt.getEndorsementsList(),
                     state.getRoster(),
-                    Limits.MAX_PROTOCOL_VERSION,
                     Endorsements.getRequiredDomainCount(state.getRoster()));
             return endorsed == null
                 ? new Verification(
