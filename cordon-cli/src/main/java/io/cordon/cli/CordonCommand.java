@@ -12,6 +12,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
+import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -23,29 +24,6 @@ import picocli.CommandLine.Option;
     name = "cordon",
     description = "Sets up, runs and inspects a Cordon cluster.",
     versionProvider = VersionProvider.class,
-    subcommands = {
-      InitCommand.class,
-      PlanCommand.class,
-      KeygenCommand.class,
-      InitHostCommand.class,
-      ManagerCommand.class,
-      ClusterCommand.class,
-      StatusCommand.class,
-      RequestCommand.class,
-      GatewayCommand.class,
-      EvidenceCommand.class,
-      VerifyCommand.class,
-      AuditCommand.class,
-      ClientsCommand.class,
-      ChangeCommand.class,
-      EpochsCommand.class,
-      DrainCommand.class,
-      BackupCommand.class,
-      ExportCommand.class,
-      RestoreCommand.class,
-      SpecCommand.class,
-      ServiceCommand.class
-    },
     footer = {
       "%nIn a source checkout, 'bin/cordon demo' shows a compromise and its repair.",
       "Exit codes: 0 success, 1 failed check or operation, 2 wrong usage or input."
@@ -54,6 +32,30 @@ public final class CordonCommand {
   static final int EXIT_SUCCESS = 0;
   static final int EXIT_FAILURE = 1;
   static final int EXIT_USAGE = 2;
+
+  private static final List<Class<?>> SUBCOMMANDS =
+      List.of(
+          InitCommand.class,
+          PlanCommand.class,
+          KeygenCommand.class,
+          InitHostCommand.class,
+          ManagerCommand.class,
+          ClusterCommand.class,
+          StatusCommand.class,
+          RequestCommand.class,
+          GatewayCommand.class,
+          EvidenceCommand.class,
+          VerifyCommand.class,
+          AuditCommand.class,
+          ClientsCommand.class,
+          ChangeCommand.class,
+          EpochsCommand.class,
+          DrainCommand.class,
+          BackupCommand.class,
+          ExportCommand.class,
+          RestoreCommand.class,
+          SpecCommand.class,
+          ServiceCommand.class);
 
   @Option(
       names = {"-h", "--help"},
@@ -68,12 +70,15 @@ public final class CordonCommand {
   public static void main(String[] arguments) {
     // Generated names and printed numbers must not depend on the user's locale.
     Locale.setDefault(Locale.ROOT);
-    boolean isManager = arguments.length > 0 && arguments[0].equals("manager");
+    String name = arguments.length > 0 ? arguments[0] : "";
+    boolean isManager = name.equals("manager");
     if (isManager) {
       BackgroundPriority.lowerPriority();
+    } else if (name.equals("request") || name.equals("status")) {
+      LibraryPreloader.startLoading();
     }
     try {
-      StandardOutput.exitProcess(createCommandLine().execute(arguments));
+      StandardOutput.exitProcess(createCommandLine(name).execute(arguments));
     } catch (NativeProvider.LoadingError e) {
       System.err.println("error: " + e.getMessage());
       // The temporary directory may only be full, and a manager is not restarted after EXIT_USAGE.
@@ -83,7 +88,20 @@ public final class CordonCommand {
 
   /** Returns the command, ready to execute in this process. */
   public static CommandLine createCommandLine() {
-    return new CommandLine(new CordonCommand())
+    return createCommandLine("");
+  }
+
+  /**
+   * Has only the subcommand {@code name}, if that exists, because reflection on all takes 0.1 s.
+   */
+  private static CommandLine createCommandLine(String name) {
+    List<Class<?>> named =
+        SUBCOMMANDS.stream()
+            .filter(type -> type.getAnnotation(Command.class).name().equals(name))
+            .toList();
+    CommandLine commandLine = new CommandLine(new CordonCommand());
+    (named.isEmpty() ? SUBCOMMANDS : named).forEach(commandLine::addSubcommand);
+    return commandLine
         .setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8))
         .setExpandAtFiles(false)
         .setExecutionStrategy(CordonCommand::executeCommand)

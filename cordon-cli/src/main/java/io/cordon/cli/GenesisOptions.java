@@ -31,6 +31,8 @@ final class GenesisOptions {
   }
 
   CordonClient connectClient(ClientOptions options) throws InvalidFileException {
-    return CordonClient.connect(readIdentityWithEpochs(), file, options);
+    ClusterIdentity cluster = readIdentityWithEpochs();
+    LibraryPreloader.waitForNetworkLibraries();
+    return CordonClient.connect(cluster, file, options);
   }
 }

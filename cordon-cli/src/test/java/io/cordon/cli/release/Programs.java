@@ -30,9 +30,13 @@ final class Programs {
   }
 
   static ProcessBuilder createProcess(Path workingDirectory, Object... command) {
-    return new ProcessBuilder(Arrays.stream(command).map(Object::toString).toList())
-        .directory(workingDirectory.toFile())
-        .redirectErrorStream(true);
+    ProcessBuilder builder =
+        new ProcessBuilder(Arrays.stream(command).map(Object::toString).toList())
+            .directory(workingDirectory.toFile())
+            .redirectErrorStream(true);
+    // Tests must not write to the user's cache directory.
+    builder.environment().put("CORDON_NO_CLASS_CACHE", "1");
+    return builder;
   }
 
   /** Returns the output of a command that must exit with status 0. */

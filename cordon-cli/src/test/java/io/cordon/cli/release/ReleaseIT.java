@@ -36,6 +36,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -196,6 +197,38 @@ class ReleaseIT {
               .replace("/opt/cordon/bin", programs.toString()));
     }
     return directory.resolve("cordon.service");
+  }
+
+  @Test
+  void statusUsesAClassArchiveUntilAJarChanges(@TempDir Path cache) throws Exception {
+    try (InstalledCluster cluster = new InstalledCluster(launcher, directory)) {
+      for (int host = 0; host < 4; host++) {
+        cluster.startManager(host, Map.of());
+      }
+      Callable<String> status =
+          () -> {
+            String output =
+                runProgram(
+                    directory,
+                    "env",
+                    "CORDON_NO_CLASS_CACHE=",
+                    "XDG_CACHE_HOME=" + cache,
+                    "CORDON_JAVA_OPTIONS=-Xlog:class+load",
+                    "sh",
+                    "-c",
+                    "\"$0\" status --genesis genesis.json --json | grep 'CryptoProvider source\\|\"serving\"'",
+                    launcher);
+            return output.replaceAll("\\s+", " ");
+          };
+      waitForText(status, "source: shared objects file \"serving\" : true");
+      runProgram(installation, "sh", "-c", "touch lib/cordon-cli-*.jar");
+      // Without a certified state, this run starts no background process that writes an archive.
+      cluster.close();
+      assertThat(status.call()).contains("source: file:");
+      waitForText(
+          () -> runProgram(cache, "sh", "-c", "find . -name '*.classes' | grep . || echo none"),
+          "none");
+    }
   }
 
   @Test

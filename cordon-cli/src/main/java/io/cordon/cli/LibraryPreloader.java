@@ -1,0 +1,37 @@
+package io.cordon.cli;
+
+import com.amazon.corretto.crypto.provider.AmazonCorrettoCryptoProvider;
+import io.netty.channel.epoll.Epoll;
+import io.netty.handler.ssl.OpenSsl;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Extracts and loads a client's native libraries while the command parses its options and files.
+ * See journal/command-start-up.md.
+ */
+final class LibraryPreloader {
+  private static CompletableFuture<?> networkLoading = CompletableFuture.completedFuture(null);
+
+  private LibraryPreloader() {}
+
+  /** Each library stores a failure, and reports it on its first use. */
+  static void startLoading() {
+    startThread(() -> AmazonCorrettoCryptoProvider.INSTANCE.getLoadingError());
+    networkLoading =
+        CompletableFuture.runAsync(
+            () -> {
+              OpenSsl.isAvailable();
+              Epoll.isAvailable();
+            },
+            LibraryPreloader::startThread);
+  }
+
+  /** Must precede any other use of Netty, whose classes initialize each other in cycles. */
+  static void waitForNetworkLibraries() {
+    networkLoading.join();
+  }
+
+  private static void startThread(Runnable task) {
+    Thread.ofPlatform().daemon().name("cordon-preloader").start(task);
+  }
+}

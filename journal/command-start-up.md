@@ -1,0 +1,62 @@
+# Starting `request` and `status` quickly
+
+## Problem
+
+From the release archive, `cordon request` took 2.4 s and `status` 2.0 s, for a request of 80 ms. A class-loading log showed 5,623 classes:
+
+| seconds | work |
+|---|---|
+| 0 to 0.5 | The JVM, and picocli's reflection on every subcommand |
+| 0.5 to 1.0 | Jackson and protobuf |
+| 1.0 to 1.4 | Checking the signed jar of the Corretto provider, and extracting its 9.6 MB library |
+| 1.4 to 2.0 | Logback, Netty and BoringSSL |
+| 2.0 to 2.4 | Bouncy Castle, also signed; the state query and the request |
+
+## Method
+
+Four managers and the command shared three cores of a 32-core virtual machine whose load average was 34 to 77. The idle cluster kept those
+cores about 40% busy. Variants ran alternately, 7 to 21 times each. Figures are medians in seconds, with the range for `request`.
+Equal variants differ by up to a third between series, so compare within one.
+
+| series | variant | `request` | `status` |
+|---|---|---|---|
+| 1 | 3ae0a0a5 | 2.38 (2.19 to 2.57) | 2.02 |
+| | Dynamic class archive alone | 1.51 (1.34 to 1.77) | 1.43 |
+| | Ahead-of-time cache alone | 1.43 (1.23 to 1.52) | 1.28 |
+| 2 | One subcommand and preloaded libraries, with the ahead-of-time cache without its profiles | 0.89 (0.78 to 1.10) | 0.76 |
+| | And Bouncy Castle preloaded | 0.89 (0.79 to 1.14) | 0.79 |
+| | With a static class archive instead | 0.88 (0.79 to 1.16) | 0.79 |
+| | A static archive of unsigned jars | 0.71 (0.55 to 0.86) | 0.61 |
+| 3 | 3ae0a0a5 | 2.22 (1.66 to 2.67) | 1.85 |
+| | The first launcher with that archive | 0.81 (0.71 to 0.99) | 0.71 |
+| | Without preloading | 1.06 (0.84 to 1.21) | 0.84 |
+| | With every subcommand | 0.87 (0.74 to 1.05) | 0.81 |
+| 4 | The first launcher | 0.81 (0.75 to 1.01) | 0.69 |
+| | The cache named by `stat`, not by the jars' content | 0.73 (0.66 to 0.91) | 0.66 |
+| | **And `AOTClassLinking`** | 0.69 (0.63 to 0.82) | 0.59 |
+| | And uncompressed native libraries | 0.66 (0.57 to 0.82) | 0.59 |
+| 5 | **The chosen variant** | 0.77 (0.65 to 0.96) | 0.66 |
+| | With `CORDON_NO_CLASS_CACHE=1`, run afterwards | 1.81 (1.75 to 1.90) | 1.72 |
+| 6 | **The chosen variant** | 0.74 (0.60 to 0.92) | 0.65 |
+| | And picocli's classes rewritten with stack maps | 0.71 (0.60 to 0.80) | 0.56 |
+| 7 | 9,000 clients in the genesis file, 3ae0a0a5 | 2.51 (2.17 to 2.74) | 2.26 |
+| | **The chosen variant** | 0.97 (0.87 to 1.17) | 0.83 |
+
+The target was 0.7 s. `status` meets it with a small genesis file, and `request` met it in one of three series.
+
+## Decision
+
+- **A per-user archive, written after the first run.** An archive fits one build of the JDK, which the release does not include, and is not
+  reproducible. The first run lists its classes, and a background process needs about 5 s to archive them. Recording a dynamic
+  archive or an ahead-of-time cache instead made that run take 5 s, and printed warnings on standard output.
+- **Unsigned copies of the jars, in the cache only.** The JVM archives no class of a signed jar. The installed jars stay as their makers published them.
+- **Native libraries load on two threads** while picocli and the genesis file are parsed.
+- **Only the named subcommand is constructed.**
+
+## What failed, and what is left
+
+- The guess that an archive alone would do was wrong: it left 1.4 s.
+- Delaying the compiler, a larger young generation, and turning off performance counters, Netty's leak detection and its flight recorder events gained nothing.
+- picocli has class version 49, which a linked archive omits. Rewriting a library's bytecode is too much for 0.03 to 0.09 s, and repacking the native libraries for 0.03 s.
+- Parsing and hashing a genesis file of 1.5 MB adds a quarter of a second. A cache of the parsed file would have to be trusted like the file itself.
+- `status` on 400 hosts, with a handshake for each, was not measured. Nor was an idle machine.
