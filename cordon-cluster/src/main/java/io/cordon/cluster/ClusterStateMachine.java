@@ -206,7 +206,7 @@ public final class ClusterStateMachine {
     }
     applySanctions(sweepDue);
     if (sweepDue || changes.placementRequired) {
-      reconciler.reconcileGroups();
+      reconciler.reconcileGroups(sweepDue);
     }
     if (sweepDue) {
       state.groups.forEach(ordering::checkpointIdleObject);

@@ -6,6 +6,7 @@ import io.cordon.cluster.ordering.PackedVotes;
 import io.cordon.cluster.upgrade.VersionActivation;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.PayloadSection;
+import io.cordon.protocol.proto.BundleVote;
 import io.cordon.protocol.proto.ChangeFragment;
 import io.cordon.protocol.proto.Corroboration;
 import io.cordon.protocol.proto.Payload;
@@ -13,8 +14,10 @@ import io.cordon.protocol.proto.SignedOperatorChange;
 import io.cordon.protocol.proto.Vote;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * Records that a domain's hosts have submitted and its validator has not yet put in a block. A
@@ -35,9 +38,11 @@ public final class PayloadQueue {
 
   /** Queues the records of {@code payload}, which {@code host} of this domain submitted. */
   public void addPayload(int host, Payload payload) {
+    addBundleVotes(host, payload.getVotesList());
     for (PayloadSection section : PayloadSection.values()) {
       for (Object record : (List<?>) payload.getField(section.getField())) {
         switch (record) {
+          case Vote vote when !vote.getBundleDigest().isEmpty() -> {}
           case Vote vote ->
               addRecord(section, vote.getQueueKey(), vote.toBuilder().clearQueueKey().build());
           // Liars can produce any number of wrong roots, so exclusions have a backlog of their own.
@@ -94,6 +99,26 @@ public final class PayloadQueue {
     queues.clear();
     operatorChanges.clear();
     changeOffset = 0;
+  }
+
+  private void addBundleVotes(int host, List<Vote> votes) {
+    votes.stream()
+        .filter(vote -> !vote.getBundleDigest().isEmpty())
+        .collect(
+            Collectors.groupingBy(Vote::getBundleDigest, LinkedHashMap::new, Collectors.toList()))
+        .forEach(
+            (digest, bundled) ->
+                addRecord(
+                    PayloadSection.BUNDLE_VOTES,
+                    bundled.getFirst().getQueueKey(),
+                    BundleVote.newBuilder()
+                        .setHost(host)
+                        .setBundleDigest(digest)
+                        .setBatchMask(
+                            bundled.stream()
+                                .mapToInt(vote -> 1 << vote.getBundleIndex())
+                                .reduce(0, (mask, bit) -> mask | bit))
+                        .build()));
   }
 
   private void queueNextFragment() {

@@ -59,7 +59,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Standby implements LogApplication {
   private static final long REPORT_INTERVAL_MS = 200;
-  private static final long ARCHIVE_SWEEP_MS = 1_000;
+  private static final long ARCHIVE_SWEEP_MS = 3_000;
 
   final RecordArchive archive;
 

@@ -105,7 +105,12 @@ final class SubmissionBuffer {
   }
 
   private static boolean isUrgent(Payload payload) {
-    return payload.toBuilder().clearVotes().clearCheckpointReports().build().getSerializedSize()
+    return payload.toBuilder()
+            .clearVotes()
+            .clearBundles()
+            .clearCheckpointReports()
+            .build()
+            .getSerializedSize()
         > 0;
   }
 

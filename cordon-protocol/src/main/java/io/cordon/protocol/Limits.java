@@ -33,6 +33,7 @@ public final class Limits {
   public static final int MAX_RETENTION_MS = 3_600_000;
   public static final int MAX_BATCH_REQUESTS = 512;
   public static final int MAX_BATCH_BYTES = 64 << 10;
+  public static final int MAX_BUNDLE_BATCHES = 16;
 
   /** A learner proposes only for clients that the members do not answer. */
   public static final int MAX_UNORDERED_LEARNER_BATCHES = 6;

@@ -31,7 +31,7 @@ public final class PayloadLimits {
    * A block has room for this many votes of each copy in a domain, and for a report of a quarter of
    * them.
    */
-  private static final int VOTES_PER_COPY = 3;
+  private static final int VOTES_PER_COPY = 2;
 
   private static final int COPIES_PER_REPORT = 4;
 
@@ -77,6 +77,7 @@ public final class PayloadLimits {
                       domainReplicaCount * meanGroupSize / 2, domainCopyCount * VOTES_PER_COPY)),
               section.getMinQuota(),
               MAX_VOTE_QUOTA);
+      case BUNDLE_VOTES -> Math.clamp(domainCopyCount, section.getMinQuota(), MAX_VOTE_QUOTA);
       case CHECKPOINT_REPORTS, JOINS ->
           Math.clamp(
               Math.max(domainReplicaCount / REPORT_ROUNDS, domainCopyCount / COPIES_PER_REPORT),

@@ -7,6 +7,8 @@ import io.cordon.protocol.proto.Payload;
 /** The kinds of record in a block's {@link Payload}, each with its quota and its largest size. */
 public enum PayloadSection {
   VOTES(Payload.VOTES_FIELD_NUMBER, 192, 60),
+  BUNDLES(Payload.BUNDLES_FIELD_NUMBER, 16, 50 * Limits.MAX_BUNDLE_BATCHES),
+  BUNDLE_VOTES(Payload.BUNDLE_VOTES_FIELD_NUMBER, 32, 42),
   CHECKPOINT_REPORTS(Payload.CHECKPOINT_REPORTS_FIELD_NUMBER, 16, 135),
   HEADER_MARKERS(Payload.HEADER_MARKERS_FIELD_NUMBER, 1, 45),
   JOINS(Payload.JOINS_FIELD_NUMBER, 16, 111),

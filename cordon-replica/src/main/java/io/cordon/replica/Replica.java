@@ -30,6 +30,7 @@ import io.cordon.replica.endorsement.EndorsementRequester;
 import io.cordon.replica.endorsement.StorageRequester;
 import io.cordon.replica.execution.ExecutionPipeline;
 import io.cordon.replica.host.ReplicaContext;
+import io.cordon.replica.ordering.Proposal;
 import io.cordon.replica.ordering.Proposer;
 import io.cordon.replica.ordering.SignatureCollector;
 import io.cordon.replica.ordering.Voter;
@@ -146,12 +147,14 @@ final class Replica implements ExecutionPipeline.Listener {
     advanceCopy();
   }
 
-  void acceptProposal(int host, ByteString digest, Batch batch, ByteString tags) {
+  void acceptProposal(Proposal proposal) {
+    ByteString digest = proposal.digest();
+    Batch batch = proposal.batch();
     if (batches.isMissing(digest)) {
       storeBatch(digest, batch);
       execution.advanceExecution();
     } else if (store.isWritable() && !storedResults.refusesBatch(this, digest, batch)) {
-      voter.acceptProposal(host, digest, batch, tags);
+      voter.acceptProposal(proposal);
     }
   }
 

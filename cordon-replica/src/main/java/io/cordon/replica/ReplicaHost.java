@@ -38,6 +38,7 @@ import io.cordon.replica.host.InitialStateSource;
 import io.cordon.replica.host.ReplicaContext;
 import io.cordon.replica.host.ReplicaOutputs;
 import io.cordon.replica.ordering.ClientCall;
+import io.cordon.replica.ordering.Proposal;
 import io.cordon.replica.probe.Witness;
 import io.cordon.replica.proto.ChunkReply;
 import io.cordon.replica.proto.Demand;
@@ -333,13 +334,10 @@ public final class ReplicaHost {
   }
 
   private void handleReplicaMessage(int host, ReplicaMessage message) {
-    for (int i = 0; i < message.getBatchesCount(); i++) {
-      Batch batch = message.getBatches(i);
-      ByteString tags =
-          i < message.getBatchTagsCount() ? message.getBatchTags(i) : ByteString.EMPTY;
-      for (Replica copy : replicas.getCopies(batch.getObject())) {
+    for (Proposal proposal : Proposal.listProposals(host, message)) {
+      for (Replica copy : replicas.getCopies(proposal.batch().getObject())) {
         if (copy.role.isRecentPeer(host)) {
-          copy.acceptProposal(host, MessageDigests.hashBatch(batch), batch, tags);
+          copy.acceptProposal(proposal);
         }
       }
     }

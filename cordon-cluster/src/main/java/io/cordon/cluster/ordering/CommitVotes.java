@@ -49,7 +49,7 @@ final class CommitVotes {
   }
 
   @SuppressWarnings("deprecation") // The replacement allocates a substring.
-  private void addVote(
+  void addVote(
       DomainBlock block,
       long replicaId,
       long expiryMs,

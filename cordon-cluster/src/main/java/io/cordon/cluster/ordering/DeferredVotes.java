@@ -8,7 +8,6 @@ import io.cordon.cluster.suspicion.Restarts;
 import io.cordon.protocol.PayloadSection;
 import io.cordon.protocol.ProtocolFeature;
 import io.cordon.protocol.proto.Payload;
-import io.cordon.protocol.proto.Vote;
 import java.util.List;
 import java.util.function.BiConsumer;
 
@@ -66,15 +65,21 @@ public final class DeferredVotes {
       voteCollector.accept(block, payload);
       return;
     }
-    List<Vote> votes = PackedVotes.listVotes(payload);
-    if (!votes.isEmpty() && votes.size() <= getFreeCapacity(block.domain())) {
+    voteCollector.accept(
+        block, Payload.newBuilder().addAllBundles(payload.getBundlesList()).build());
+    Payload votes =
+        Payload.newBuilder()
+            .addAllVotes(PackedVotes.listVotes(payload))
+            .addAllBundleVotes(payload.getBundleVotesList())
+            .build();
+    if (countVotes(votes) > 0 && countVotes(votes) <= getFreeCapacity(block.domain())) {
       state.progress.addDeferredBlocks(
           DeferredBlock.newBuilder()
               .setDomain(block.domain())
               .setRound(block.round())
               .setTimestampMs(block.timestampMs())
               .setDueCommitIndex(state.progress.getCommitIndex() + Restarts.LOG_TIME_LAG_COMMITS)
-              .setVotes(PackedVotes.packVotes(Payload.newBuilder().addAllVotes(votes).build())));
+              .setVotes(PackedVotes.packVotes(votes)));
     }
   }
 
@@ -92,6 +97,8 @@ public final class DeferredVotes {
   }
 
   private static int countVotes(Payload payload) {
-    return payload.getVotesCount() + payload.getVoteColumns().getReplicaIdsCount();
+    return payload.getVotesCount()
+        + payload.getVoteColumns().getReplicaIdsCount()
+        + payload.getBundleVotesCount();
   }
 }

@@ -63,6 +63,7 @@ public final class Ordering {
   private static final long UNCERTIFIED_INTERVAL_MS = 2_000;
 
   private final CommitVotes votes;
+  private final BundleVotes bundleVotes;
   private final ClusterState state;
   private final Suspicion suspicion;
   private final long checkpointIntervalMs;
@@ -74,12 +75,14 @@ public final class Ordering {
     this.state = state;
     this.suspicion = suspicion;
     votes = new CommitVotes(state.groups.size());
+    bundleVotes = new BundleVotes(state, votes);
     checkpointIntervalMs = state.cluster.getParameters().getCheckpointIntervalMs();
     maxExpiryDistanceMs = 2L * state.cluster.getParameters().getBatchLifetimeMs();
   }
 
   public void collectVotes(DomainBlock block, Payload payload) {
     votes.addVotes(block, payload);
+    bundleVotes.collectVotes(block, payload);
   }
 
   /** Follows the last block of a commit, so that the votes beyond a batch's quorum count too. */
@@ -104,6 +107,7 @@ public final class Ordering {
       }
     }
     votes.clear();
+    bundleVotes.removeExpired();
   }
 
   /**

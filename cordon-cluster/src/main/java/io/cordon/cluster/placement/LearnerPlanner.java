@@ -55,6 +55,16 @@ final class LearnerPlanner {
     }
   }
 
+  /** Returns whether every learner of the group has a complete copy, and only follows. */
+  boolean areComplete(GroupState group) {
+    for (CandidateRecord.Builder candidate : group.candidates) {
+      if (candidate.getState() != State.SPARE || !Candidates.isComplete(candidate)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Returns how many more complete copies the group needs before a checkpoint can settle. */
   int countMissingCopies(GroupState group) {
     int holderCount = group.members.size();

@@ -28,6 +28,9 @@ public final class PlacementReconciler {
   /** The next attempt ends after 20 s, which leaves a transfer time within the deadline of 30 s. */
   private static final int NARROW_ATTEMPT_COUNT = 3;
 
+  private static final int MAX_SWEEPS_PER_TURN = 6;
+  private static final int MIN_GROUPS_PER_SWEEP = 50;
+
   private final ClusterState state;
   private final ViewChanges viewChanges;
   private final Purgatory purgatory;
@@ -61,13 +64,14 @@ public final class PlacementReconciler {
   }
 
   /** Publishes the commit's views, and then places and cancels candidates. */
-  public void reconcileGroups() {
+  public void reconcileGroups(boolean sweepDue) {
     purgatory.convictOnComplaints();
-    state.groups.forEach(this::updateMembers);
+    List<GroupState> groups = selectGroups(sweepDue);
+    groups.forEach(this::updateMembers);
     viewChanges.publishViews();
     hostSelector.countTransfers();
-    state.groups.forEach(stalledCandidates::moveCandidates);
-    for (GroupState group : state.groups) {
+    groups.forEach(stalledCandidates::moveCandidates);
+    for (GroupState group : groups) {
       Demand demand = Demand.computeDemand(state, group);
       advanceAttempt(group, demand);
       if (demand.urgentCount() > 0) {
@@ -80,7 +84,31 @@ public final class PlacementReconciler {
       }
     }
     queue.placeCandidates(this::streamFreeDomainHosts);
-    state.groups.forEach(this::publishUrgency);
+    groups.forEach(this::publishUrgency);
+  }
+
+  /** Only timers of many seconds act on a stable group, so with many objects those take turns. */
+  private List<GroupState> selectGroups(boolean sweepDue) {
+    int turnCount = Math.min(MAX_SWEEPS_PER_TURN, state.groups.size() / MIN_GROUPS_PER_SWEEP);
+    if (turnCount <= 1
+        || state.changes.standingChanged
+        || !state.isEnabled(ProtocolFeature.LEARNERS)) {
+      return state.groups;
+    }
+    int turn = state.progress.getPlacementTurn();
+    state.progress.setPlacementTurn(sweepDue ? (turn + 1) % turnCount : turn);
+    return state.groups.stream()
+        .filter(group -> (sweepDue && group.object % turnCount == turn) || !isStable(group))
+        .toList();
+  }
+
+  private boolean isStable(GroupState group) {
+    Demand demand = Demand.computeDemand(state, group);
+    return group.placement.getLearnersStable()
+        && !group.checkpoints.awaitsCopies()
+        && !state.changes.isPlacementChanged(group)
+        && demand.vacancyCount() == 0
+        && demand.unresponsiveCount() + demand.suspectedCount() == 0;
   }
 
   /** Returns a description of a group that is not on its first n eligible domains, or null. */
@@ -310,6 +338,8 @@ public final class PlacementReconciler {
                 && group.candidates.stream().anyMatch(other -> !other.getLoaded()));
     boolean atRisk = urgent && demand.quorumMargin() < demand.unresponsiveCount();
     urgent |= learners.countMissingCopies(group) > 0;
+    group.placement.setLearnersStable(
+        state.isEnabled(ProtocolFeature.LEARNERS) && !urgent && learners.areComplete(group));
     if (urgent != group.placement.getUrgent() || atRisk != group.placement.getQuorumAtRisk()) {
       group.placement.setUrgent(urgent).setQuorumAtRisk(atRisk);
       state.changes.markGroupChanged(group);

@@ -8,6 +8,7 @@ import io.cordon.cluster.proto.GroupRecord;
 import io.cordon.cluster.proto.HostRecord;
 import io.cordon.cluster.proto.OperatorRecord;
 import io.cordon.cluster.proto.ProgressRecord;
+import io.cordon.cluster.proto.RecentBundle;
 import io.cordon.cluster.proto.StateRecord;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.Copies;
@@ -22,6 +23,7 @@ import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.Standing;
 import io.cordon.protocol.proto.View;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,9 @@ public final class ClusterState {
   public final List<DomainRecord.Builder> domains = new ArrayList<>();
   public final List<HostRecord.Builder> hosts = new ArrayList<>();
   public final List<GroupState> groups = new ArrayList<>();
+
+  /** By digest, oldest first. */
+  public final LinkedHashMap<ByteString, RecentBundle.Builder> bundles = new LinkedHashMap<>();
 
   /** Members and candidates by host index. */
   public final int[] hostLoads = new int[Limits.MAX_HOSTS];
@@ -67,6 +72,7 @@ public final class ClusterState {
       group.candidates.forEach(candidate -> hostLoads[candidate.getMember().getHost()]++);
       groups.add(group);
     }
+    record.getBundlesList().forEach(bundle -> bundles.put(bundle.getDigest(), bundle.toBuilder()));
     roster = new Roster(record.getMembership());
     extendToRoster();
   }
@@ -146,6 +152,7 @@ public final class ClusterState {
     configs.addToRecord(record);
     domains.forEach(record::addDomains);
     hosts.forEach(record::addHosts);
+    bundles.values().forEach(record::addBundles);
     groups.forEach(group -> record.addGroups(group.toRecord()));
     return record.build();
   }

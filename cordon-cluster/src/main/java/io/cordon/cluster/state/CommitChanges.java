@@ -55,6 +55,10 @@ public final class CommitChanges {
     return viewChanges.computeIfAbsent(group.object, _ -> new ArrayList<>());
   }
 
+  public boolean isPlacementChanged(GroupState group) {
+    return changedGroups.get(group.object) && getGroupUpdate(group).getPlacementChanged();
+  }
+
   public void markStandingChanged() {
     standingChanged = true;
     placementRequired = true;

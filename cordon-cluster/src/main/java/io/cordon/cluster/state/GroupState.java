@@ -60,7 +60,7 @@ public final class GroupState {
   // An index of the candidates by domain, which each learner's vote reads.
   private final CandidateRecord.@Nullable Builder[] candidatesByDomain =
       new CandidateRecord.Builder[Limits.MAX_DOMAINS];
-  private final long[] candidateIdsByDomain = new long[Limits.MAX_DOMAINS];
+  private final @Nullable Member[] learnersByDomain = new Member[Limits.MAX_DOMAINS];
 
   private List<Integer> ranking = List.of();
   private int[] ranks = new int[0];
@@ -183,11 +183,23 @@ public final class GroupState {
   }
 
   public CandidateRecord.@Nullable Builder findCandidate(long replicaId, int domain) {
-    return candidateIdsByDomain[domain] == replicaId ? candidatesByDomain[domain] : null;
+    return learnersByDomain[domain] instanceof Member learner && learner.getReplicaId() == replicaId
+        ? candidatesByDomain[domain]
+        : null;
   }
 
   public CandidateRecord.@Nullable Builder findCandidateInDomain(int domain) {
     return candidatesByDomain[domain];
+  }
+
+  /** Returns the member or learner on {@code host}, which is in {@code domain}, or null. */
+  public @Nullable Member findReplicaOn(int host, int domain) {
+    if (learnersByDomain[domain] instanceof Member learner && learner.getHost() == host) {
+      return learner;
+    }
+    return findMemberInDomain(domain) instanceof MemberState member && member.host == host
+        ? member.member
+        : null;
   }
 
   public void addCandidate(CandidateRecord.Builder candidate) {
@@ -199,7 +211,7 @@ public final class GroupState {
   public void removeCandidate(int domain) {
     mutableCandidates.removeIf(candidate -> candidate.getMember().getDomain() == domain);
     candidatesByDomain[domain] = null;
-    candidateIdsByDomain[domain] = 0;
+    learnersByDomain[domain] = null;
   }
 
   private void appendCandidate(CandidateRecord.Builder candidate) {
@@ -211,7 +223,7 @@ public final class GroupState {
         domain);
     mutableCandidates.add(candidate);
     candidatesByDomain[domain] = candidate;
-    candidateIdsByDomain[domain] = candidate.getMember().getReplicaId();
+    learnersByDomain[domain] = candidate.getMember();
   }
 
   /**

@@ -11,6 +11,7 @@ public enum Purpose {
   GENESIS,
   MEMBERSHIP,
   EXECUTION_CONFIG,
+  BUNDLE,
   REQUEST,
   BATCH,
   ORDER_ENTRY,

@@ -2,7 +2,11 @@ package io.cordon.replica.host;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import io.cordon.protocol.Bundles;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.Batch;
+import io.cordon.protocol.proto.Bundle;
+import io.cordon.protocol.proto.BundledBatch;
 import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.proto.SignedHeader;
 import io.cordon.protocol.runtime.Channel;
@@ -11,6 +15,7 @@ import io.cordon.replica.proto.EndorsementMessage;
 import io.cordon.replica.proto.ProbeMessage;
 import io.cordon.replica.proto.ReplicaMessage;
 import io.cordon.replica.proto.TransferMessage;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,11 +30,18 @@ public final class Outbox {
   /** A frame is sent early once it reaches this size, which is far below each channel's limit. */
   private static final int FRAME_BYTES = 512 << 10;
 
+  /** A bundle with fewer recipients saves the log no bytes. */
+  private static final int MIN_BUNDLE_RECIPIENTS = 4;
+
   private record Destination(int host, Channel channel) {}
 
   private final Environment environment;
   private final ReplicaOutputs outputs;
   private final Map<Destination, ByteString> frames = new LinkedHashMap<>();
+
+  /** The batches in the frame for each host. */
+  private final Map<Integer, List<BundledBatch>> batchesByHost = new LinkedHashMap<>();
+
   private Payload.@Nullable Builder payload;
   private boolean flushScheduled;
 
@@ -38,9 +50,12 @@ public final class Outbox {
     this.outputs = outputs;
   }
 
-  public void sendBatch(List<Integer> hosts, Batch batch, IntFunction<ByteString> tagsByHost) {
+  public void sendBatch(
+      List<Integer> hosts, Batch batch, ByteString digest, IntFunction<ByteString> tagsByHost) {
+    BundledBatch description = Bundles.describeBatch(batch, digest);
     ByteString item = ReplicaMessage.newBuilder().addBatches(batch).build().toByteString();
     for (int host : hosts) {
+      batchesByHost.computeIfAbsent(host, _ -> new ArrayList<>()).add(description);
       MessageLite tags = ReplicaMessage.newBuilder().addBatchTags(tagsByHost.apply(host)).build();
       appendItem(new Destination(host, Channel.REPLICA), item.concat(tags.toByteString()));
     }
@@ -81,6 +96,9 @@ public final class Outbox {
     ByteString frame = frames.merge(destination, item, ByteString::concat);
     if (frame.size() >= FRAME_BYTES) {
       frames.remove(destination);
+      if (destination.channel() == Channel.REPLICA) {
+        batchesByHost.remove(destination.host());
+      }
       environment.getNetwork().send(destination.host(), destination.channel(), frame);
     }
     scheduleFlush();
@@ -93,7 +111,33 @@ public final class Outbox {
     }
   }
 
+  /**
+   * Submits a bundle for each list of batches with which several frames start, and marks those
+   * frames.
+   */
+  private void declareBundles() {
+    Map<List<BundledBatch>, List<Integer>> hostsByBatches = new LinkedHashMap<>();
+    batchesByHost.forEach(
+        (host, batches) ->
+            hostsByBatches
+                .computeIfAbsent(
+                    batches.subList(0, Math.min(batches.size(), Limits.MAX_BUNDLE_BATCHES)),
+                    _ -> new ArrayList<>())
+                .add(host));
+    batchesByHost.clear();
+    hostsByBatches.forEach(
+        (batches, hosts) -> {
+          if (batches.size() > 1 && hosts.size() >= MIN_BUNDLE_RECIPIENTS) {
+            getPayload().addBundles(Bundle.newBuilder().addAllBatches(batches));
+            ByteString mark =
+                ReplicaMessage.newBuilder().setBundleSize(batches.size()).build().toByteString();
+            hosts.forEach(host -> appendItem(new Destination(host, Channel.REPLICA), mark));
+          }
+        });
+  }
+
   private void flushItems() {
+    declareBundles();
     flushScheduled = false;
     Map<Destination, ByteString> readyFrames = new LinkedHashMap<>(frames);
     frames.clear();

@@ -3,6 +3,8 @@ package io.cordon.replica.host;
 import io.cordon.replica.store.BatchStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Times a busy host's proposals and syncs by its submissions, which leave just before each block.
@@ -17,6 +19,7 @@ public final class RoundSchedule {
   private static final double SYNC_SAMPLE_WEIGHT = 0.125;
 
   private final ReplicaContext context;
+  private final TreeMap<Long, List<Runnable>> proposalsByTime = new TreeMap<>();
   private List<Runnable> waitingSyncs = new ArrayList<>();
   private long lastSyncMs = Long.MIN_VALUE / 2;
   private double syncLatencyMs;
@@ -33,6 +36,27 @@ public final class RoundSchedule {
     return context.getNowMs() + delayMs < lastProposalMs + roundMs / 2
         ? delayMs + roundMs
         : delayMs;
+  }
+
+  /**
+   * Proposals that are due within a quarter of a round run in one event, and so form one bundle.
+   */
+  public void scheduleProposal(long delayMs, Runnable proposal) {
+    long dueMs = context.getNowMs() + delayMs;
+    long toleranceMs = getRoundMs() / 4;
+    Map.Entry<Long, List<Runnable>> scheduled = proposalsByTime.ceilingEntry(dueMs - toleranceMs);
+    if (scheduled != null && scheduled.getKey() <= dueMs + toleranceMs) {
+      scheduled.getValue().add(proposal);
+      return;
+    }
+    List<Runnable> proposals = new ArrayList<>(List.of(proposal));
+    proposalsByTime.put(dueMs, proposals);
+    context.environment.schedule(
+        delayMs,
+        () -> {
+          proposalsByTime.remove(dueMs);
+          proposals.forEach(Runnable::run);
+        });
   }
 
   /**

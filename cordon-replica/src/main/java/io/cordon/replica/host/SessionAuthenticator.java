@@ -29,7 +29,7 @@ public final class SessionAuthenticator {
   static final long GRANT_LIFETIME_MS = 600_000;
 
   private static final int MAX_SESSIONS = 1 << 14;
-  private static final int MAX_GRANTS = 1 << 15;
+  private static final int MAX_GRANTS = 1 << 17;
 
   /** How a batch was authenticated. */
   public enum Verdict {

@@ -332,7 +332,7 @@ public final class Proposer {
     if (delayMs <= 0) {
       context.environment.defer(task);
     } else {
-      context.environment.schedule(delayMs, task);
+      context.schedule.scheduleProposal(delayMs, task);
     }
   }
 
@@ -400,6 +400,7 @@ public final class Proposer {
     context.outbox.sendBatch(
         ReplicaRole.listOtherHosts(recipients, context.localHost),
         batch,
+        stored.digest,
         host -> ClientCall.collectTags(batchCalls, host));
     proposalListener.accept(stored.digest, batch);
     context.schedule.syncBeforeSubmission(batches, () -> voter.startVoting(stored));

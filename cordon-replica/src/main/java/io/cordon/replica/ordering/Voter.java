@@ -63,7 +63,10 @@ public final class Voter {
   }
 
   /** Handles a batch that is not known to be ordered. An incomplete learner only keeps it. */
-  public void acceptProposal(int host, ByteString digest, Batch batch, ByteString tags) {
+  public void acceptProposal(Proposal proposal) {
+    int host = proposal.host();
+    ByteString digest = proposal.digest();
+    Batch batch = proposal.batch();
     if (batches.findBatch(digest) != null || !(role.isMember() || role.isCandidate())) {
       return;
     }
@@ -73,8 +76,10 @@ public final class Voter {
     }
     StoredBatch stored = batches.addBatch(digest, batch);
     if (role.isHolder()) {
+      stored.bundleDigest = proposal.bundleDigest();
+      stored.bundleIndex = proposal.bundleIndex();
       context.schedule.syncBeforeSubmission(batches, () -> startVoting(stored));
-      context.batchQueue.addJob(host, new AuthenticationJob(host, stored, batch, tags));
+      context.batchQueue.addJob(host, new AuthenticationJob(host, stored, batch, proposal.tags()));
     }
   }
 
@@ -184,6 +189,7 @@ public final class Voter {
   private void submitDemandedVote(StoredBatch stored) {
     if (role.isMember() && !isExpired(stored)) {
       demandedBatches.add(stored);
+      stored.bundleDigest = ByteString.EMPTY;
       submitVote(stored, /* queueKey= */ stored.proposerReplicaId);
     }
   }
@@ -199,7 +205,11 @@ public final class Voter {
                 .setExpiryMs(stored.expiryMs)
                 .setBatchKib(stored.sizeKib)
                 .setByProposer(stored.proposerReplicaId == role.getReplicaId())
-                .setQueueKey(queueKey));
+                .setQueueKey(queueKey)
+                .setBundleDigest(stored.bundleDigest)
+                .setBundleIndex(stored.bundleDigest.isEmpty() ? 0 : stored.bundleIndex));
+    // A repeat must not depend on the proposer's bundle.
+    stored.bundleDigest = ByteString.EMPTY;
   }
 
   private final class AuthenticationJob implements ComputeQueue.Job<Verdict> {

@@ -32,6 +32,11 @@ public final class BatchStore {
     /** This host has authenticated every request, by its signature or by its session tag. */
     public boolean authenticated;
 
+    /** The bundle through which the first vote for the batch is cast, or nothing. */
+    public ByteString bundleDigest = ByteString.EMPTY;
+
+    public int bundleIndex;
+
     /** The digest of the configuration under which every signature was found valid. */
     public @Nullable ByteString authenticConfigDigest;
 

@@ -3,11 +3,14 @@ package io.cordon.adversary;
 import com.google.protobuf.ByteString;
 import io.cordon.cluster.state.ReplicaIds;
 import io.cordon.consensus.LogApplication;
+import io.cordon.protocol.Bundles;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.PayloadSection;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Purpose;
+import io.cordon.protocol.proto.Bundle;
+import io.cordon.protocol.proto.BundleVote;
 import io.cordon.protocol.proto.ChangeFragment;
 import io.cordon.protocol.proto.CheckpointReport;
 import io.cordon.protocol.proto.Corroboration;
@@ -21,6 +24,7 @@ import io.cordon.protocol.proto.MissingBatch;
 import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.proto.SignedOperatorChange;
 import io.cordon.protocol.proto.Vote;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -32,6 +36,7 @@ final class BlockFiller extends ForwardingLogApplication {
   private final AttackContext attack;
   private List<Member> ownHolders = List.of();
   private List<Member> correctHolders = List.of();
+  private final ArrayDeque<ByteString> unvotedBundles = new ArrayDeque<>();
 
   BlockFiller(AttackContext attack, LogApplication application) {
     super(application);
@@ -91,6 +96,15 @@ final class BlockFiller extends ForwardingLogApplication {
     long height = attack.getView().getHead(ReplicaIds.getObject(ownId)).getHeight();
     return switch (section) {
       case VOTES -> createVote(ownId);
+      case BUNDLES -> createBundle();
+      case BUNDLE_VOTES ->
+          BundleVote.newBuilder()
+              .setHost(
+                  ownHolders.isEmpty() ? attack.host().host() : drawMember(ownHolders).getHost())
+              .setBundleDigest(
+                  unvotedBundles.isEmpty() ? drawDigest() : unvotedBundles.removeFirst())
+              .setBatchMask((1 << Limits.MAX_BUNDLE_BATCHES) - 1)
+              .build();
       case CHECKPOINT_REPORTS ->
           CheckpointReport.newBuilder()
               .setReplicaId(ownId)
@@ -126,6 +140,23 @@ final class BlockFiller extends ForwardingLogApplication {
       case CLOCK_REPORTS -> true;
       case CHANGE_FRAGMENTS -> createChangeFragment();
     };
+  }
+
+  /** A later record of the block votes for all its batches. */
+  private Bundle createBundle() {
+    Bundle.Builder bundle = Bundle.newBuilder();
+    while (bundle.getBatchesCount() < Limits.MAX_BUNDLE_BATCHES) {
+      Vote vote =
+          createVote(drawMember(ownHolders.isEmpty() ? correctHolders : ownHolders).getReplicaId());
+      bundle
+          .addBatchesBuilder()
+          .setObject(ReplicaIds.getObject(vote.getReplicaId()))
+          .setBatchDigest(vote.getBatchDigest())
+          .setExpiryMs(vote.getExpiryMs())
+          .setBatchKib(vote.getBatchKib());
+    }
+    unvotedBundles.add(Bundles.hashBundle(bundle.build()));
+    return bundle.build();
   }
 
   /** Each opens a tally, and evicts an earlier one. A learner holds only a proposer's tally. */

@@ -1,8 +1,5 @@
 package io.cordon.architecture;
 
-import java.util.Random;
-import java.util.SplittableRandom;
-import java.util.concurrent.Future;
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;

@@ -6,33 +6,44 @@ import io.cordon.cluster.CommitEffects;
 import io.cordon.cluster.PayloadQueue;
 import io.cordon.cluster.state.DomainBlock;
 import io.cordon.fixtures.TestCluster;
+import io.cordon.protocol.Bundles;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Ed25519;
+import io.cordon.protocol.proto.Bundle;
+import io.cordon.protocol.proto.BundledBatch;
 import io.cordon.protocol.proto.CheckpointReport;
+import io.cordon.protocol.proto.Domain;
+import io.cordon.protocol.proto.Genesis;
+import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.GroupUpdate;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.Payload;
-import io.cordon.protocol.proto.View;
 import io.cordon.protocol.proto.Vote;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 
 /**
- * The commits of the reference deployment: 40 domains of 10 hosts, 300 objects of 7 replicas, 200
- * batches in each round of 20 ms, and the members' checkpoint reports.
+ * The commits of the reference deployment: 40 domains of 10 hosts, 300 objects of 7 replicas, a
+ * batch of each object in each round of 40 ms, and the votes and checkpoint reports of all 20
+ * copies. The property {@code bundles=false} selects single votes.
  */
 public final class ReferenceLog {
   public static final int DOMAIN_COUNT = 40;
-  public static final int ROUND_MS = 20;
+  public static final int ROUND_MS = 40;
 
   private static final int OBJECT_COUNT = 300;
-  private static final int BATCHES_PER_ROUND = 200;
-  private static final int OBJECTS_STARTED_PER_ROUND = 6;
+  private static final int COPYSET_COUNT = 14;
+  private static final int PROPOSER_COUNT = 7 * COPYSET_COUNT;
+  private static final int JOIN_COMMITS = 10;
+  private static final boolean USES_BUNDLES = !"false".equals(System.getProperty("bundles"));
+  private static final int OBJECTS_STARTED_PER_ROUND = 4;
   private static final int BATCH_LIFETIME_MS = 3_750;
   private static final long START_TIME_MS = 1_800_000_000_000L;
 
@@ -42,19 +53,42 @@ public final class ReferenceLog {
           .setDomains(DOMAIN_COUNT, 10)
           .setObjects(OBJECT_COUNT, 7)
           .setScheme(Ed25519.INSTANCE)
+          .setParameters(Limits.createDefaultParameters(OBJECT_COUNT))
+          .customizeGenesis(ReferenceLog::keepThreeStandbys)
           .build();
   private final ClusterStateMachine stateMachine = new ClusterStateMachine(cluster.getIdentity());
-  private final List<View> views =
-      stateMachine.getInitialRecords().stream().map(r -> r.getViewChange().getView()).toList();
+  private final List<List<Member>> holders = new ArrayList<>();
   private final List<PayloadQueue> queues = new ArrayList<>();
   private final SplittableRandom random = new SplittableRandom(1);
   private CommitEffects lastEffects;
   private long commitIndex;
-  private int nextObject;
 
   public ReferenceLog() {
     for (int domain = 0; domain < DOMAIN_COUNT; domain++) {
       queues.add(new PayloadQueue());
+    }
+    for (GroupUpdate update : stateMachine.createFullUpdate().getGroupsList()) {
+      Group group = update.getGroup();
+      holders.add(
+          Stream.concat(
+                  group.getView().getMembersList().stream(), group.getCandidatesList().stream())
+              .toList());
+      for (Member learner : group.getCandidatesList()) {
+        Payload.Builder payload = Payload.newBuilder();
+        payload
+            .addJoinsBuilder()
+            .setReplicaId(learner.getReplicaId())
+            .setCopyId(1)
+            .setCheckpointOrderHash(group.getCheckpoints(0).getOrderHash());
+        submitPayload(learner, payload);
+      }
+    }
+  }
+
+  private static void keepThreeStandbys(Genesis.Builder genesis) {
+    for (Domain.Builder domain : genesis.getMembershipBuilder().getDomainsBuilderList()) {
+      int firstHost = domain.getStandbys(0);
+      domain.clearStandbys().addAllStandbys(List.of(firstHost, firstHost + 1, firstHost + 2));
     }
   }
 
@@ -78,9 +112,19 @@ public final class ReferenceLog {
   public List<DomainBlock> createCommit() {
     long logTimeMs = getLogTimeMs(++commitIndex);
     // Objects start one after another, which spreads their checkpoints over the rounds.
-    int activeCount = (int) Math.min(OBJECT_COUNT, commitIndex * OBJECTS_STARTED_PER_ROUND);
-    for (int count = 0; count < BATCHES_PER_ROUND; count++) {
-      submitVotes(views.get(nextObject++ % activeCount), logTimeMs + BATCH_LIFETIME_MS);
+    int activeCount =
+        Math.clamp((commitIndex - JOIN_COMMITS) * OBJECTS_STARTED_PER_ROUND, 0, OBJECT_COUNT);
+    for (int proposer = 0; proposer < Math.min(PROPOSER_COUNT, activeCount); proposer++) {
+      Bundle.Builder bundle = Bundle.newBuilder();
+      for (int object = proposer; object < activeCount; object += PROPOSER_COUNT) {
+        bundle
+            .addBatchesBuilder()
+            .setObject(object)
+            .setBatchDigest(createDigest())
+            .setExpiryMs(logTimeMs + BATCH_LIFETIME_MS)
+            .setBatchKib(1);
+      }
+      submitVotes(bundle.build(), holders.get(proposer).get(proposer / COPYSET_COUNT));
     }
     List<DomainBlock> blocks = new ArrayList<>();
     for (int domain = 0; domain < DOMAIN_COUNT; domain++) {
@@ -95,19 +139,35 @@ public final class ReferenceLog {
           .filter(OrderEntry::getCheckpoint)
           .forEach(this::submitReports);
     }
-    if (entryCount != BATCHES_PER_ROUND) {
+    if (entryCount != activeCount) {
       throw new IllegalStateException(
-          "commit %d has %d entries, expected %d"
-              .formatted(commitIndex, entryCount, BATCHES_PER_ROUND));
+          "commit %d has %d entries, expected %d".formatted(commitIndex, entryCount, activeCount));
     }
     return blocks;
   }
 
-  private void submitVotes(View view, long expiryMs) {
-    Vote.Builder vote = Vote.newBuilder().setBatchDigest(createDigest()).setExpiryMs(expiryMs);
-    for (Member member : view.getMembersList()) {
+  private void submitVotes(Bundle bundle, Member proposer) {
+    ByteString bundleDigest = Bundles.hashBundle(bundle);
+    List<Member> hosts = holders.get(bundle.getBatches(0).getObject());
+    for (int rank = 0; rank < hosts.size(); rank++) {
+      boolean isProposer = hosts.get(rank).equals(proposer);
+      Payload.Builder payload = Payload.newBuilder();
+      for (int index = 0; index < bundle.getBatchesCount(); index++) {
+        BundledBatch batch = bundle.getBatches(index);
+        Vote.Builder vote =
+            payload
+                .addVotesBuilder()
+                .setReplicaId(holders.get(batch.getObject()).get(rank).getReplicaId())
+                .setBatchDigest(batch.getBatchDigest())
+                .setExpiryMs(batch.getExpiryMs())
+                .setBatchKib(batch.getBatchKib())
+                .setByProposer(isProposer);
+        if (USES_BUNDLES && !isProposer) {
+          vote.setBundleDigest(bundleDigest).setBundleIndex(index);
+        }
+      }
       submitPayload(
-          member, Payload.newBuilder().addVotes(vote.setReplicaId(member.getReplicaId())));
+          hosts.get(rank), USES_BUNDLES && isProposer ? payload.addBundles(bundle) : payload);
     }
   }
 
@@ -119,7 +179,7 @@ public final class ReferenceLog {
         .setHeight(entry.getHeight())
         .setOrderHash(MessageDigests.hashOrderEntry(entry))
         .setStateRoot(createDigest());
-    for (Member member : views.get(entry.getObject()).getMembersList()) {
+    for (Member member : holders.get(entry.getObject())) {
       submitPayload(
           member,
           Payload.newBuilder().addCheckpointReports(report.setReplicaId(member.getReplicaId())));

@@ -38,6 +38,9 @@ final class Workload {
 
   final List<RevokedReceipt> revokedReceipts = new ArrayList<>();
 
+  /** With one client every request has session tags, and otherwise half of them do. */
+  boolean usesOneClient;
+
   private final List<Completion> completions = new ArrayList<>();
   private final TestCluster keys;
   private final Scheduler scheduler;
@@ -182,7 +185,7 @@ final class Workload {
 
   private void submitRequest(SignedRequest request, Consumer<Outcome> callback) {
     checker.onSubmitted(request.getRequest());
-    RandomChoices.drawElement(random, clients)
+    drawClient()
         .getCore()
         .submitRequest(
             request,
@@ -196,13 +199,17 @@ final class Workload {
             });
   }
 
+  private SimulatedClient drawClient() {
+    return usesOneClient ? clients.getFirst() : RandomChoices.drawElement(random, clients);
+  }
+
   private SignedRequest signRequest(PrescriptionRequest operation) {
     EncodedRequest encoded = operation.encode();
     return keys.signRequest(
         Request.newBuilder()
             .setClient(random.nextInt(keys.getGenesis().getClientsCount()))
             // The client that submits the request tags it only if the session is its own.
-            .setSessionId(RandomChoices.drawElement(random, clients).getCore().getSessionId())
+            .setSessionId(drawClient().getCore().getSessionId())
             .setRequestId(ByteString.copyFromUtf8(Long.toString(nextRequestId++)))
             .setDeadlineMs(clients.getLast().getLogTimeEstimator().getLogTimeMs() + DEADLINE_MS)
             .setObject(encoded.getObjectIndex(keys.getIdentity().getObjectCount()))

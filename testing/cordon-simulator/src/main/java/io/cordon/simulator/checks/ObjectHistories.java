@@ -5,6 +5,7 @@ import io.cordon.api.Service;
 import io.cordon.cluster.CommitEffects;
 import io.cordon.cluster.ordering.PackedVotes;
 import io.cordon.cluster.state.DomainBlock;
+import io.cordon.cluster.state.ReplicaIds;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.LocalClusterState;
@@ -12,6 +13,7 @@ import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.Batch;
+import io.cordon.protocol.proto.BundledBatch;
 import io.cordon.protocol.proto.GroupUpdate;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.Member;
@@ -49,6 +51,7 @@ final class ObjectHistories implements ReferenceLog.Listener {
   private final Map<Long, PlacedReplica> placedReplicas = new HashMap<>();
   private final Set<Long> memberIds = new HashSet<>();
   private final Set<Long> learnerIds = new HashSet<>();
+  private final CommittedBundles bundles = new CommittedBundles();
   private final Map<ByteString, Batch> batches = new HashMap<>();
   private final Set<ByteString> emptyBatchDigests = new HashSet<>();
   private final Map<ByteString, Set<Long>> votersByDigest = new HashMap<>();
@@ -184,18 +187,39 @@ final class ObjectHistories implements ReferenceLog.Listener {
   }
 
   private void addVotes(DomainBlock block) {
-    List<Vote> votes;
+    Payload payload;
     try {
-      votes = PackedVotes.listVotes(Messages.parseMessage(Payload.parser(), block.payload()));
+      payload = Messages.parseMessage(Payload.parser(), block.payload());
     } catch (InvalidMessageException e) {
       return; // A compromised domain's malformed payload has no votes.
     }
+    addVotes(block.domain(), PackedVotes.listVotes(payload));
+    bundles.addPayload(block.domain(), payload, this::addBundledVote);
+  }
+
+  private void addBundledVote(int domain, int host, BundledBatch batch) {
+    addVotes(
+        domain,
+        placedReplicas.values().stream()
+            .map(replica -> replica.member)
+            .filter(
+                voter ->
+                    voter.getHost() == host
+                        && ReplicaIds.getObject(voter.getReplicaId()) == batch.getObject())
+            .map(
+                voter ->
+                    Vote.newBuilder()
+                        .setReplicaId(voter.getReplicaId())
+                        .setBatchDigest(batch.getBatchDigest())
+                        .build())
+            .toList());
+  }
+
+  private void addVotes(int domain, List<Vote> votes) {
     for (Vote vote : votes) {
-      votingDomainsByDigest
-          .computeIfAbsent(vote.getBatchDigest(), _ -> new BitSet())
-          .set(block.domain());
+      votingDomainsByDigest.computeIfAbsent(vote.getBatchDigest(), _ -> new BitSet()).set(domain);
       PlacedReplica voter = placedReplicas.get(vote.getReplicaId());
-      if (voter != null && voter.member.getDomain() == block.domain()) {
+      if (voter != null && voter.member.getDomain() == domain) {
         votersByDigest
             .computeIfAbsent(vote.getBatchDigest(), _ -> new HashSet<>())
             .add(vote.getReplicaId());
