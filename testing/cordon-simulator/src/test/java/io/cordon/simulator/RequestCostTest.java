@@ -143,10 +143,16 @@ class RequestCostTest {
     public boolean verifySignature(ByteString publicKey, byte[] message, ByteString signature) {
       String text = new String(message, StandardCharsets.ISO_8859_1);
       String tag = text.substring(0, text.indexOf(0));
-      countsByPurpose.merge(
-          Purpose.valueOf(tag.substring(tag.lastIndexOf('/') + 1).toUpperCase(Locale.ROOT)),
-          1L,
-          Long::sum);
+      // The simulator's own checkers verify each request once more.
+      if (StackWalker.getInstance()
+          .walk(
+              frames ->
+                  frames.noneMatch(frame -> frame.getClassName().contains(".simulator.checks.")))) {
+        countsByPurpose.merge(
+            Purpose.valueOf(tag.substring(tag.lastIndexOf('/') + 1).toUpperCase(Locale.ROOT)),
+            1L,
+            Long::sum);
+      }
       return new FakeSignatureScheme().verifySignature(publicKey, message, signature);
     }
 
