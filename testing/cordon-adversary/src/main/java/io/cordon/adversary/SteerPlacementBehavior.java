@@ -55,7 +55,7 @@ final class SteerPlacementBehavior implements Behavior {
     submitFalseJoins(attack);
     if (tickCount % RESIGNATION_PERIOD == 0) {
       attack
-          .listOwnMembers()
+          .listOwnHolders()
           .forEach(member -> payload.addResignedReplicaIds(member.getReplicaId()));
       attack.countAction("resignations", payload.getResignedReplicaIdsCount());
     }

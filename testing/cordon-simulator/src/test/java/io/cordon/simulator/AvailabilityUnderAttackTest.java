@@ -38,13 +38,23 @@ class AvailabilityUnderAttackTest {
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "A flood slows the log of busy hosts, and so every replacement",
-      messagePattern = "replacement time during a flood")
   void aFloodAtMostDoublesTheTimeOfAReplacement() {
-    assertThat(measureReplacementMs("flood"))
+    assertFloodAtMostDoublesReplacement(Attack.DEFAULT_LEARNERS);
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason =
+          "A flood slows the log of busy hosts, and so every replacement that needs a transfer",
+      messagePattern = "replacement time during a flood")
+  void aFloodAtMostDoublesTheTimeOfAReplacementWithoutLearners() {
+    assertFloodAtMostDoublesReplacement(Attack.NO_LEARNERS);
+  }
+
+  private static void assertFloodAtMostDoublesReplacement(int copyCount) {
+    assertThat(measureReplacementMs("flood", copyCount))
         .as("replacement time during a flood")
-        .isLessThanOrEqualTo(2 * measureReplacementMs(Attack.NO_BEHAVIOR));
+        .isLessThanOrEqualTo(2 * measureReplacementMs(Attack.NO_BEHAVIOR, copyCount));
   }
 
   @Test
@@ -118,8 +128,8 @@ class AvailabilityUnderAttackTest {
   }
 
   /** Returns the time from the removal of a crashed member until its group is full. */
-  private static long measureReplacementMs(String behavior) {
-    AttackScript script = new AttackScript(behavior, 7, 1, 5, List.of(1));
+  private static long measureReplacementMs(String behavior, int copyCount) {
+    AttackScript script = AttackScript.createScript(behavior, 7, 1, 5, 1, copyCount);
     Simulation simulation = script.simulation;
     script.setCpuSlowdown(20);
     AtomicLong removalMs = new AtomicLong();

@@ -3,17 +3,46 @@ package io.cordon.simulator;
 import static io.cordon.simulator.StagedAttack.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cordon.adversary.Behaviors;
 import io.cordon.adversary.ForgeReceiptBehavior;
 import io.cordon.adversary.ForgeReceiptBehavior.Forgery;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Member;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Attacks by and on the default learners. */
 class LearnerAttackTest {
+  /**
+   * Each run also checks the promises under attack, and that the behavior's counters are positive.
+   */
+  @Test
+  void everyBehaviorFailsWithHostileLearners() {
+    CoreLogging.disableLogging();
+    // The blocked group is object 0, because withhold-replies answers no probe of object 1.
+    List<String> counters =
+        Behaviors.getNames().parallelStream()
+            .filter(name -> !Behaviors.COSTLY_NAMES.contains(name))
+            .map(
+                name ->
+                    new Attack(name, 10, 1, 4, List.of(2, 1), false, 2)
+                        .withCopyCount(Attack.DEFAULT_LEARNERS))
+            .flatMap(
+                attack -> {
+                  RunResult result = new AttackSimulation(attack, TraceOptions.SILENT).runAttack();
+                  assertThat(result.failure()).as("%s", attack).isNull();
+                  return result.counts().keySet().stream();
+                })
+            .toList();
+
+    assertThat(counters)
+        .as("actions of hostile learners")
+        .contains("stall.reports_withheld", "false-endorse.endorsements_withheld");
+  }
+
   /**
    * Only q colluders sign as members, and the others endorse. A group of three has no correct
    * member, so only its learners can prove the lie.

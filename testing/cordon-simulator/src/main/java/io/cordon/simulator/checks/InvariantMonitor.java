@@ -77,6 +77,7 @@ public final class InvariantMonitor {
     log.addListener((blocks, effects) -> effects.records().forEach(recordListener));
     log.addListener(histories);
     log.addListener(management);
+    log.addListener(new SettlingChecker(identity, log.getView()));
     cluster.getNetwork().addFilter(this::checkMessage);
     scheduleBoundsCheck();
   }

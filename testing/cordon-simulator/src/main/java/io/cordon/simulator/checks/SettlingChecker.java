@@ -1,0 +1,93 @@
+package io.cordon.simulator.checks;
+
+import io.cordon.cluster.CommitEffects;
+import io.cordon.cluster.state.DomainBlock;
+import io.cordon.cluster.state.ReplicaIds;
+import io.cordon.protocol.ClusterIdentity;
+import io.cordon.protocol.Endorsements;
+import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.LocalClusterState;
+import io.cordon.protocol.Messages;
+import io.cordon.protocol.Roster;
+import io.cordon.protocol.proto.CheckpointReport;
+import io.cordon.protocol.proto.GroupUpdate;
+import io.cordon.protocol.proto.Join;
+import io.cordon.protocol.proto.Payload;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Checks that a checkpoint settles only after enough domains have stated that they have its state.
+ */
+final class SettlingChecker implements ReferenceLog.Listener {
+  private record Copy(int object, int domain) {}
+
+  private final ClusterIdentity cluster;
+  private final LocalClusterState state;
+  private final Map<Copy, Long> statedHeights = new HashMap<>();
+  private final long[] settledHeights;
+
+  SettlingChecker(ClusterIdentity cluster, LocalClusterState state) {
+    this.cluster = cluster;
+    this.state = state;
+    settledHeights = new long[cluster.getObjectCount()];
+  }
+
+  @Override
+  public void onCommit(List<DomainBlock> blocks, CommitEffects effects) {
+    blocks.forEach(this::recordStatements);
+    for (GroupUpdate update : effects.update().getGroupsList()) {
+      int object = update.getHead().getObject();
+      long height = state.getGroup(object).getSettledHeight();
+      if (height > settledHeights[object]) {
+        checkHolders(object, height);
+      }
+      settledHeights[object] = height;
+    }
+  }
+
+  private void recordStatements(DomainBlock block) {
+    Payload payload;
+    try {
+      payload = Messages.parseMessage(Payload.parser(), block.payload());
+    } catch (InvalidMessageException e) {
+      return; // The log ignores a compromised domain's malformed payload too.
+    }
+    for (CheckpointReport report : payload.getCheckpointReportsList()) {
+      if (!Endorsements.isEndorsement(report)) {
+        recordHeight(report.getReplicaId(), block.domain(), report.getHeight());
+      }
+    }
+    for (Join join : payload.getJoinsList()) {
+      recordHeight(join.getReplicaId(), block.domain(), join.getCheckpointHeight());
+    }
+  }
+
+  private void recordHeight(long replicaId, int domain, long height) {
+    statedHeights.merge(new Copy(ReplicaIds.getObject(replicaId), domain), height, Math::max);
+  }
+
+  /** The log requires fewer copies if {@code copy_count} is low, or if hosts can be full. */
+  private void checkHolders(int object, long height) {
+    Roster roster = state.getRoster();
+    int requiredCount = Math.min(roster.getActiveDomains().size(), roster.getMaxFaulty() + 2);
+    int copyCount = cluster.getParameters().getCopyCount();
+    if ((copyCount != 0 && copyCount < requiredCount)
+        || roster.getMembership().getHostsList().stream()
+            .anyMatch(host -> host.getCapacity() <= cluster.getObjectCount())) {
+      return;
+    }
+    long holderCount =
+        roster.getActiveDomains().stream()
+            .filter(domain -> statedHeights.getOrDefault(new Copy(object, domain), 0L) >= height)
+            .count();
+    Invariant.COPIES_BEFORE_SETTLING.checkCondition(
+        holderCount >= requiredCount,
+        "height %d of object %d settles with copies in %d domains, expected %d",
+        height,
+        object,
+        holderCount,
+        requiredCount);
+  }
+}
