@@ -14,7 +14,8 @@ class GrowthGaugeTest {
         TestCluster.newBuilder()
             .setDomains(7, 1)
             .setObjects(1, 4)
-            .setParameters(FailureCaseTest.PARAMETERS)
+            // The default learners would fill the group in the commit of the change.
+            .setParameters(FailureCaseTest.PARAMETERS.toBuilder().setCopyCount(5).build())
             .build();
     FailureCaseTest.runUnderLoad(
         FailureCaseTest.createSimulation(cluster),
