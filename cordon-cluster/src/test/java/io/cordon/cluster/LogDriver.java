@@ -495,4 +495,9 @@ public final class LogDriver {
         .setCheckpointStateRoot(start.getStateRoot())
         .setHeight(clusterState.getHead(object).getHeight());
   }
+
+  /** Omits the record by which a learner becomes complete, which a fault-free start also has. */
+  List<ManagementRecord> listRecordsExceptCompletions() {
+    return records.stream().filter(record -> !record.getLearnerChange().getComplete()).toList();
+  }
 }

@@ -45,11 +45,13 @@ class OperatorChangesTest {
   void tooFewDistinctSignaturesOrAReplayChangeNothing() {
     submitChange(signChange(List.of(0), revokeClient));
     submitChange(signChange(List.of(1, 1), revokeClient));
-    assertThat(driver.records).hasSize(driver.machine.getInitialRecords().size());
+    assertThat(driver.listRecordsExceptCompletions())
+        .hasSize(driver.machine.getInitialRecords().size());
     SignedOperatorChange change = signChange(List.of(0, 2), revokeClient);
     submitChange(change);
     submitChange(change);
-    assertThat(driver.records).hasSize(driver.machine.getInitialRecords().size() + 1);
+    assertThat(driver.listRecordsExceptCompletions())
+        .hasSize(driver.machine.getInitialRecords().size() + 1);
     assertThat(driver.clusterState.getClients().findActiveClient(1)).isNull();
     driver.orderBatch(0);
     assertThat(driver.entries.getLast().getConfigDigest())

@@ -53,7 +53,9 @@ class StalledCandidatesTest {
     driver.records.clear();
     driver.runFor(200_000);
 
-    assertThat(driver.records).as("a cancellation and a placement").hasSize(2);
+    assertThat(driver.listRecordsExceptCompletions())
+        .as("a cancellation and a placement")
+        .hasSize(2);
     assertThat(listCandidates())
         .singleElement()
         .matches(successor -> successor.getHost() != spare.getHost());

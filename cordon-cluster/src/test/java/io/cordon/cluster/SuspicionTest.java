@@ -70,7 +70,8 @@ class SuspicionTest {
     LogDriver largeCluster = LogDriver.startGroup(40, 10, 7);
     largeCluster.checksRestore = false;
     largeCluster.runFor(3_600_000);
-    assertThat(largeCluster.records).hasSameSizeAs(largeCluster.machine.getInitialRecords());
+    assertThat(largeCluster.listRecordsExceptCompletions())
+        .hasSameSizeAs(largeCluster.machine.getInitialRecords());
   }
 
   @ParameterizedTest
@@ -133,7 +134,8 @@ class SuspicionTest {
     driver.runFor(2_000);
     driver.stallingDomains.clear();
     driver.runFor(30_000);
-    assertThat(driver.records).hasSize(driver.machine.getInitialRecords().size());
+    assertThat(driver.listRecordsExceptCompletions())
+        .hasSize(driver.machine.getInitialRecords().size());
   }
 
   @Test

@@ -69,8 +69,7 @@ final class LearnerPlanner {
   int countMissingCopies(GroupState group) {
     int holderCount = group.members.size();
     for (CandidateRecord.Builder candidate : group.candidates) {
-      holderCount +=
-          Candidates.isComplete(candidate) && candidate.getState() != State.EXPIRED ? 1 : 0;
+      holderCount += Candidates.hasCurrentCopy(candidate) ? 1 : 0;
     }
     return holderCount >= Endorsements.getRequiredDomainCount(state.roster)
         ? 0

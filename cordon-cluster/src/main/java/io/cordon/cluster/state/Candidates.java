@@ -3,6 +3,8 @@ package io.cordon.cluster.state;
 import io.cordon.cluster.proto.CandidateRecord;
 import io.cordon.cluster.proto.CandidateRecord.State;
 import io.cordon.protocol.ProtocolFeature;
+import io.cordon.protocol.proto.LearnerChange;
+import io.cordon.protocol.proto.ManagementRecord;
 
 /**
  * The transitions between the states of a candidate. A candidate in any state can be cancelled.
@@ -47,6 +49,11 @@ public final class Candidates {
     return candidate.hasCaughtUpMs();
   }
 
+  /** Returns whether the candidate has a complete copy and has not expired. */
+  public static boolean hasCurrentCopy(CandidateRecord.Builder candidate) {
+    return isComplete(candidate) && candidate.getState() != State.EXPIRED;
+  }
+
   /**
    * From its last join's checkpoint on, the candidate reports every checkpoint, as a member does.
    */
@@ -57,7 +64,25 @@ public final class Candidates {
       candidate.setReportedHeight(height);
       state.changes.markGroupChanged(group);
     }
+    boolean hadCurrentCopy = hasCurrentCopy(candidate);
     candidate.setCaughtUpMs(state.getActiveMs());
+    recordLearnerChange(state, group, candidate, hadCurrentCopy);
+  }
+
+  private static void recordLearnerChange(
+      ClusterState state,
+      GroupState group,
+      CandidateRecord.Builder candidate,
+      boolean hadCurrentCopy) {
+    if (hasCurrentCopy(candidate) != hadCurrentCopy) {
+      state.addRecord(
+          ManagementRecord.newBuilder()
+              .setLearnerChange(
+                  LearnerChange.newBuilder()
+                      .setObject(group.object)
+                      .setLearner(candidate.getMember())
+                      .setComplete(!hadCurrentCopy)));
+    }
   }
 
   /** Renews the deadline of a learner that has reported the latest certified checkpoint. */
@@ -93,7 +118,9 @@ public final class Candidates {
       return;
     }
     boolean wasPinning = pinsCheckpoint(candidate);
+    boolean hadCurrentCopy = hasCurrentCopy(candidate);
     candidate.setState(next);
+    recordLearnerChange(state, group, candidate, hadCurrentCopy);
     long nowMs = state.getActiveMs();
     if (!isWithinAttempt(candidate)) {
       candidate.setDeadlineMs(nowMs + state.timeouts.candidateLifetimeMs);

@@ -246,8 +246,7 @@ public final class GroupState {
   ObjectLearners buildLearners() {
     ObjectLearners.Builder learners = ObjectLearners.newBuilder();
     for (CandidateRecord.Builder candidate : candidates) {
-      if (Candidates.isComplete(candidate)
-          && candidate.getState() != CandidateRecord.State.EXPIRED) {
+      if (Candidates.hasCurrentCopy(candidate)) {
         learners.addCompleteHosts(candidate.getMember().getHost());
       } else {
         learners.addIncompleteHosts(candidate.getMember().getHost());

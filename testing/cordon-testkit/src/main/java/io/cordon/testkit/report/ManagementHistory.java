@@ -27,11 +27,13 @@ public final class ManagementHistory {
   private final Map<Integer, List<ViewSpan>> viewsByObject = new TreeMap<>();
   private final SortedSet<String> excludedDomains = new TreeSet<>();
   private final SortedSet<String> purgatoryHosts = new TreeSet<>();
+  private final CopyHistory copies;
   private Membership membership;
 
   public ManagementHistory(Genesis genesis, List<ManagementRecord> records, long logTimeMs) {
     this.records = records;
     this.logTimeMs = logTimeMs;
+    this.copies = new CopyHistory(genesis, records);
     this.membership = genesis.getMembership();
     for (ManagementRecord record : records) {
       if (record.hasViewChange()) {
@@ -61,6 +63,10 @@ public final class ManagementHistory {
 
   public List<ManagementRecord> getRecords() {
     return records;
+  }
+
+  CopyHistory getCopies() {
+    return copies;
   }
 
   public long getLogTimeMs() {

@@ -30,13 +30,17 @@ public final class RecoveryAnalysis {
   private static final Set<Cause> PLANNED_CAUSES =
       Set.of(Cause.CAUSE_DISPLACED, Cause.CAUSE_OPERATOR);
 
-  /** The consequences of one fault. {@code recoveryMs} is null while a vacancy is open. */
+  /**
+   * The consequences of one fault. {@code recoveryMs} is null while a vacancy is open, and {@code
+   * copiesRestoredMs} while an object has fewer complete copies than its copy count.
+   */
   public record Recovery(
       double faultAtMs,
       String action,
       int replicaCount,
       long convictionMs,
       @Nullable Long recoveryMs,
+      @Nullable Long copiesRestoredMs,
       @Nullable Double affectedP99Ms) {}
 
   private static final class Conviction {
@@ -107,9 +111,25 @@ public final class RecoveryAnalysis {
               caused.size(),
               caused.getFirst().timeMs - fault.getTimeMs(),
               replacedMs == Long.MAX_VALUE ? null : replacedMs - fault.getTimeMs(),
+              computeCopiesRestoredMs(fault, caused.getLast().timeMs),
               affected == null ? null : affected.p99()));
     }
     return recoveries;
+  }
+
+  /** The log can remove the learners of a failed host later than its members. */
+  private @Nullable Long computeCopiesRestoredMs(AppliedFault fault, long lastConvictionMs) {
+    long lastLossMs = lastConvictionMs;
+    for (CopyHistory.LostCopy copy : history.getCopies().getLostCopies()) {
+      if (copy.startMs() <= fault.getTimeMs()
+          && fault.fault().hosts().contains(history.getHostName(copy.learner().getHost()))
+          && fault.equals(
+              findFault(Removal.newBuilder().setMember(copy.learner()).build(), copy.endMs()))) {
+        lastLossMs = Math.max(lastLossMs, copy.endMs());
+      }
+    }
+    Long restoredTimeMs = history.getCopies().findRestoredTimeMs(lastLossMs);
+    return restoredTimeMs == null ? null : restoredTimeMs - fault.getTimeMs();
   }
 
   /** Returns the latest fault that can explain the removal: on its host, or else in its domain. */

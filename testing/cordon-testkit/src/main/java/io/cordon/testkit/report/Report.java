@@ -70,13 +70,16 @@ public record Report(
     if (management != null) {
       for (RecoveryAnalysis.Recovery recovery : management.recoveries()) {
         output.printf(
-            "recovery: %s at %.0f ms convicted %d replicas, %s%n",
+            "recovery: %s at %.0f ms convicted %d replicas, %s, %s%n",
             recovery.action(),
             recovery.faultAtMs(),
             recovery.replicaCount(),
             recovery.recoveryMs() == null
                 ? "not all replaced"
-                : "replaced in " + recovery.recoveryMs() + " ms");
+                : "replaced in " + recovery.recoveryMs() + " ms",
+            recovery.copiesRestoredMs() == null
+                ? "not all copies restored"
+                : "copies restored in " + recovery.copiesRestoredMs() + " ms");
       }
       output.printf(
           "excluded domains: %s; purgatory hosts: %s; captured objects: %s%n",

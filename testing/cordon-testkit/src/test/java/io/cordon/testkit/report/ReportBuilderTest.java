@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cordon.protocol.proto.Cause;
 import io.cordon.protocol.proto.Genesis;
 import io.cordon.protocol.proto.ManagementRecord;
+import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.Membership;
 import io.cordon.protocol.proto.MembershipChange;
 import io.cordon.protocol.proto.ViewChange;
@@ -16,9 +17,12 @@ import io.cordon.testkit.check.ModelResult;
 import io.cordon.testkit.check.Violation;
 import io.cordon.testkit.files.Fault;
 import io.cordon.testkit.load.HistoryClock;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -80,12 +84,33 @@ class ReportBuilderTest {
     Report report = buildReport();
     assertThat(report.management().recoveries())
         .containsExactly(
-            new RecoveryAnalysis.Recovery(1000, "kill", 1, 4000, 4400L, 70.0),
-            new RecoveryAnalysis.Recovery(3000, "kill", 1, 4000, null, 20.0));
+            new RecoveryAnalysis.Recovery(1000, "kill", 1, 4000, 4400L, null, 70.0),
+            new RecoveryAnalysis.Recovery(3000, "kill", 1, 4000, null, null, 20.0));
     assertThat(report.management().unattributedConvictions()).isEqualTo(1);
     assertThat(report.timeline())
         .extracting(Report.Second::liveReplicaCount)
         .containsExactly(5, 5, 5, 5, 5, 4, 5, 4);
+  }
+
+  @Test
+  void copiesAreRestoredWhenTheLastLostCopyHasACompleteSuccessor() {
+    addLearnerChange(100, 10, /* complete= */ true);
+    addLearnerChange(100, 12, /* complete= */ true);
+    addFault(1000, Fault.Action.KILL, 4, 6);
+    addView(5000, List.of(0, 1, 2, 3, 5), 4, Cause.CAUSE_HOST_SILENT);
+    addCandidateChange(5000, 9, /* cancelled= */ false);
+    assertThat(getCopiesRestoredMs()).as("a promoted learner counts once").isNull();
+    addLearnerChange(5500, 9, /* complete= */ true);
+    assertThat(getCopiesRestoredMs()).isEqualTo(4500);
+
+    addCandidateChange(6000, 12, /* cancelled= */ true);
+    addLearnerChange(6500, 9, /* complete= */ false);
+    addLearnerChange(7000, 13, /* complete= */ true);
+    assertThat(getCopiesRestoredMs()).as("an expired learner does not count").isNull();
+    addLearnerChange(8000, 9, /* complete= */ true);
+    StringWriter summary = new StringWriter();
+    buildReport().printSummary(new PrintWriter(summary));
+    assertThat(summary.toString()).contains("replaced in 4000 ms, copies restored in 7000 ms");
   }
 
   @Test
@@ -190,8 +215,8 @@ class ReportBuilderTest {
                 : new HistoryEntry.Execution(result, 0, entries.size(), 0, atMs, signers)));
   }
 
-  private void addFault(long atMs, Fault.Action action, int domain) {
-    List<String> hosts = List.of("d0" + domain + "-h00");
+  private void addFault(long atMs, Fault.Action action, int... domains) {
+    List<String> hosts = IntStream.of(domains).mapToObj(domain -> "d0" + domain + "-h00").toList();
     faults.add(
         new AppliedFault(
             new Fault(atMs, action, hosts, Fault.Disk.KEEP, 0, false, List.of()), atMs * NS));
@@ -200,12 +225,34 @@ class ReportBuilderTest {
   private void addView(long timeMs, List<Integer> domains, int removedDomain, Cause cause) {
     ViewChange.Builder change = ViewChange.newBuilder();
     change.getViewBuilder().setReplicaCount(5);
-    domains.forEach(
-        domain ->
-            change.getViewBuilder().addMembersBuilder().setHost(2 * domain).setDomain(domain));
+    domains.forEach(domain -> change.getViewBuilder().addMembers(createMember(2 * domain)));
     if (removedDomain >= 0) {
       change.addRemovalsBuilder().setCause(cause).getMemberBuilder().setHost(2 * removedDomain);
     }
-    records.add(ManagementRecord.newBuilder().setLogTimeMs(timeMs).setViewChange(change).build());
+    records.add(createRecord(timeMs).setViewChange(change).build());
+  }
+
+  private void addLearnerChange(long timeMs, int host, boolean complete) {
+    ManagementRecord.Builder record = createRecord(timeMs);
+    record.getLearnerChangeBuilder().setLearner(createMember(host)).setComplete(complete);
+    records.add(record.build());
+  }
+
+  private void addCandidateChange(long timeMs, int host, boolean cancelled) {
+    ManagementRecord.Builder record = createRecord(timeMs);
+    record.getCandidateChangeBuilder().setCandidate(createMember(host)).setCancelled(cancelled);
+    records.add(record.build());
+  }
+
+  private @Nullable Long getCopiesRestoredMs() {
+    return buildReport().management().recoveries().getFirst().copiesRestoredMs();
+  }
+
+  private static ManagementRecord.Builder createRecord(long timeMs) {
+    return ManagementRecord.newBuilder().setCommitIndex(timeMs).setLogTimeMs(timeMs);
+  }
+
+  private static Member createMember(int host) {
+    return Member.newBuilder().setReplicaId(host).setHost(host).setDomain(host / 2).build();
   }
 }
