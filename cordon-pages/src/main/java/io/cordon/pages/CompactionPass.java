@@ -29,8 +29,8 @@ final class CompactionPass {
   /** A victim is deleted only between steps, so a small store needs small steps. */
   private static final int LIVE_BYTES_PER_READ = 32 << 10;
 
-  /** A segment that is at most this full is worth compacting even if it is above the mean. */
-  private static final double MAX_VICTIM_UTILIZATION = 0.6;
+  /** Every pass rewrites most groups, so a few large passes write less than many small ones. */
+  private static final double MAX_VICTIM_UTILIZATION = 0.85;
 
   private final SegmentLog log;
   private final RecordTrees trees;

@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 public final class PageDirectory implements Closeable {
   /**
    * Compaction keeps the files of all stores together near this multiple of their live records. One
-   * store then reaches about twice the mean garbage before its turn, which halves the copying.
+   * store can then collect more than the mean garbage before its turn, which saves copying.
    */
   private static final double MAX_FILE_BYTES_PER_LIVE_BYTE = 1.3;
 
