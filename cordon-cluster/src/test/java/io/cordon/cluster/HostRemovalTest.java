@@ -73,6 +73,8 @@ class HostRemovalTest {
 
   @Test
   void formerMembersAreRemovedOnlyAfterACheckpointOfALaterView() {
+    // With learners, the former members would stay holders of the object.
+    driver = LogDriver.startGroup(4, 2, 4, LogDriver.createCopyParameters(1));
     List<Member> members = driver.getMembers(0);
     driver.stallingDomains.add(members.getFirst().getDomain());
     assertThat(applyChange(createResize(1))).isEmpty();

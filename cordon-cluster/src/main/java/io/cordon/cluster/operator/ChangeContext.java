@@ -49,7 +49,7 @@ public record ChangeContext(
     long minHeardMs = state.getActiveMs() - state.timeouts.maxLagMs;
     return new ChangeContext(
         state.roster,
-        state.buildStanding(),
+        state.buildCertifiedStanding(),
         new ClientStatus(
             state.cluster.getGenesis().getClientsList(),
             state.configs.getCurrent().getClientOverridesList(),

@@ -1,11 +1,14 @@
 package io.cordon.cluster.operator;
 
 import io.cordon.cluster.operator.ChangeContext.ObjectStatus;
+import io.cordon.protocol.Endorsements;
 import io.cordon.protocol.EpochTransition;
 import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.ProtocolFeature;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.ObjectLearners;
 import io.cordon.protocol.proto.OperatorChange;
 import io.cordon.protocol.proto.View;
 import java.util.List;
@@ -33,6 +36,9 @@ record RemovalChecks(ChangeContext context, Roster roster) {
       if (!plan.restoredRoots.containsKey(object)
           && !change.getAllowLossOfObjectsList().contains(object)) {
         checks.validateObjectHolders(status);
+        if (ProtocolFeature.LEARNERS.isEnabled(context.standing())) {
+          checks.validateCompleteCopies(status.view());
+        }
       }
     }
   }
@@ -105,6 +111,34 @@ record RemovalChecks(ChangeContext context, Roster roster) {
       throw new InvalidMessageException(
           "object %d would lose the copies of its latest writes in %d domains, limit %d; remove fewer hosts at a time, wait for its next checkpoint, or accept its loss with --allow-loss %d",
           view.getObject(), lostDomainCount, maxLostCount, view.getObject());
+    }
+  }
+
+  /**
+   * Complete copies in at most f domains can all be hostile. Any removed host can then be the last
+   * correct holder, as a former learner or as an endorser. An object whose copy count or capacity
+   * gives it fewer than f + 2 replicas never had that protection.
+   */
+  private void validateCompleteCopies(View view) throws InvalidMessageException {
+    ObjectLearners learners = Views.getLearners(context.standing(), view.getObject());
+    int placedCount =
+        view.getMembersCount()
+            + learners.getCompleteHostsCount()
+            + learners.getIncompleteHostsCount();
+    long remainingCount =
+        Stream.concat(
+                view.getMembersList().stream().map(Member::getHost),
+                learners.getCompleteHostsList().stream())
+            .filter(roster::isActiveHost)
+            .map(roster::getDomainOf)
+            .distinct()
+            .count();
+    int maxFaulty = Math.min(context.roster().getMaxFaulty(), roster.getMaxFaulty());
+    if (placedCount >= Endorsements.getRequiredDomainCount(context.roster())
+        && remainingCount <= maxFaulty) {
+      throw new InvalidMessageException(
+          "object %d would keep complete copies in %d domains, expected at least %d; remove fewer hosts at a time, wait until its learners are complete, or accept its loss with --allow-loss %d",
+          view.getObject(), remainingCount, maxFaulty + 1, view.getObject());
     }
   }
 }

@@ -1,0 +1,121 @@
+package io.cordon.simulator;
+
+import static io.cordon.simulator.StagedAttack.HOSTILE_DOMAINS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.cordon.adversary.Behavior;
+import io.cordon.fixtures.ExpectedFailure;
+import io.cordon.fixtures.SimulatedHost;
+import io.cordon.fixtures.TestCluster;
+import io.cordon.prescriptions.PrescriptionService;
+import io.cordon.protocol.Messages;
+import io.cordon.protocol.Roster;
+import io.cordon.protocol.proto.ClientMessage;
+import io.cordon.protocol.proto.ManagerMessage;
+import io.cordon.protocol.proto.OperatorAction;
+import io.cordon.protocol.proto.RefusalReason;
+import io.cordon.protocol.runtime.Channel;
+import io.cordon.protocol.runtime.ClientConnection;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The f hostile domains hold every member of an object, so only its learners are correct. */
+class WhollyHostileGroupTest {
+  @Test
+  void writesReadBackAfterOperatorsTryToRemoveEveryLearnerAndTheMembersEraseTheirDisks() {
+    Simulation simulation = createSimulation(/* hostsPerDomain= */ 2);
+    simulation.addBehavior(_ -> StagedAttack.dropMessages(Channel.TRANSFER::equals));
+    StagedAttack.runStages(
+        simulation,
+        () -> {
+          Roster roster = simulation.getClusterState().getRoster();
+          simulation.faults.sendOperatorChange(
+              simulation.getClusterState().getGroup(0).getCandidatesList().stream()
+                  .map(learner -> roster.getHost(learner.getHost()).getName())
+                  .map(name -> OperatorAction.newBuilder().setRemoveHost(name).build())
+                  .toArray(OperatorAction[]::new));
+          StagedAttack.waitUntil(
+              simulation,
+              () -> simulation.getClusterState().getStanding().getOperatorSequence() > 0,
+              5_000);
+
+          simulation.cluster.getHosts().stream()
+              .filter(host -> HOSTILE_DOMAINS.contains(host.getDomain()))
+              .forEach(SimulatedHost::eraseDisk);
+
+          simulation.workload.stopLoad();
+          simulation.workload.readBackWrites();
+          assertThat(simulation.workload.getPendingReadCount()).isPositive();
+          simulation.waitForReads("the members erased their disks");
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "50, REFUSAL_REASON_UNSPECIFIED",
+    "100, REFUSAL_REASON_NOT_AUTHENTIC",
+    "50, REFUSAL_REASON_OVERLOADED"
+  })
+  @ExpectedFailure(
+      reason =
+          "A client asks no learner after q rejections, or once a later request has a receipt.",
+      messagePattern = "failed requests of")
+  void requestsThatEveryMemberCensorsGetReceipts(int censoredPercent, RefusalReason reason) {
+    Simulation simulation = createSimulation(/* hostsPerDomain= */ 1);
+    simulation.addBehavior(_ -> new RequestCensor(censoredPercent, reason));
+    StagedAttack.runStages(
+        simulation,
+        () -> {
+          simulation.runForMs(9_000);
+          long startMs = simulation.cluster.getScheduler().getTimeMs();
+          simulation.runForMs(10_000);
+          simulation.workload.stopLoad();
+          simulation.runForMs(5_500);
+
+          var completions =
+              simulation.workload.getCompletions().stream()
+                  .filter(request -> request.sendTimeMs() >= startMs)
+                  .toList();
+          assertThat(completions).hasSizeGreaterThan(50);
+          assertThat(completions.stream().filter(request -> !request.certified()).count())
+              .as("failed requests of %d, from 15 s after the compromise", completions.size())
+              .isZero();
+        });
+  }
+
+  private static Simulation createSimulation(int hostsPerDomain) {
+    CoreLogging.disableLogging();
+    return StagedAttack.createSimulation(
+        TestCluster.newBuilder()
+            .setDomains(13, hostsPerDomain)
+            .setObjects(1, HOSTILE_DOMAINS.size())
+            .setCapacity(2)
+            .setServiceRevision(PrescriptionService.REVISION)
+            .customizeGenesis(
+                genesis -> genesis.getObjectsBuilder(0).addAllPinnedDomains(HOSTILE_DOMAINS))
+            .build());
+  }
+
+  /**
+   * Refuses {@code censoredPercent} of the requests, the same ones on every host. Without a {@code
+   * reason} it drops them.
+   */
+  private record RequestCensor(int censoredPercent, RefusalReason reason) implements Behavior {
+    @Override
+    public void receiveFromClient(
+        ClientConnection connection, ByteString message, Consumer<ByteString> next) {
+      ClientMessage call = Messages.parseTrusted(ClientMessage.parser(), message);
+      if (!call.hasRequest()
+          || Math.floorMod(call.getRequest().getSignature().hashCode(), 100) >= censoredPercent) {
+        next.accept(message);
+      } else if (reason != RefusalReason.REFUSAL_REASON_UNSPECIFIED) {
+        ManagerMessage.Builder reply = ManagerMessage.newBuilder().setCallId(call.getCallId());
+        reply.getRefusalBuilder().setReason(reason);
+        connection.send(reply.build().toByteString());
+      }
+    }
+  }
+}
