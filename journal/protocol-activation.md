@@ -45,3 +45,4 @@ With learners (fea07510, and catch-up pages in slices), on the same four cores. 
 | 0.3.0 | 16 | 4 of 5 | 29.8 s |
 | 0.2.0 | 16 | 4 of 5 | 33.6 s |
 | 0.3.0, whose capacities the log had to raise | 10 | 48 of 2 | 34.1 s |
+| 0.3.0, with four hosts and three standbys a domain, at 68af1a32 | 4 | 8 of 4 | 26.7 s |

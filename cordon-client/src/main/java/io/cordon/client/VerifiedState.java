@@ -58,7 +58,6 @@ public final class VerifiedState {
     StateQuery.Builder query =
         StateQuery.newBuilder()
             .setDetailed(detailed)
-            .setAcceptsDeltas(true)
             .setKnownEpoch(getKnownChain(cluster, known).getRoster().getEpoch());
     if (known != null) {
       query.setKnownViewsRoot(known.views.getRoot());

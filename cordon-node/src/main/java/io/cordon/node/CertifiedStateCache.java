@@ -69,9 +69,7 @@ final class CertifiedStateCache {
     if (!query.getDetailed()) {
       answer.clearHeads().clearStanding();
     }
-    return query.getAcceptsDeltas()
-        ? answer.addAllEpochDeltas(chain.getDeltasAfter(query.getKnownEpoch()))
-        : answer.addAllEpochs(chain.getChangesAfter(query.getKnownEpoch()));
+    return answer.addAllEpochDeltas(chain.getDeltasAfter(query.getKnownEpoch()));
   }
 
   /** Returns null if no snapshot is certified yet. */

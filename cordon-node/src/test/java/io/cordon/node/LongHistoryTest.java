@@ -3,6 +3,7 @@ package io.cordon.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.cordon.fixtures.ScriptedAuthority;
 import io.cordon.fixtures.SimulatedCluster;
 import io.cordon.fixtures.TestCluster;
@@ -52,7 +53,7 @@ class LongHistoryTest {
 
   @Test
   void newClientGetsEveryEpochInOneSmallReply() throws InvalidMessageException {
-    ManagerMessage reply = answerQuery(StateQuery.newBuilder().setAcceptsDeltas(true));
+    ManagerMessage reply = answerQuery(StateQuery.newBuilder());
     assertThat(reply.getSerializedSize()).isLessThan(1 << 20);
     assertThat(
             chain
@@ -72,10 +73,13 @@ class LongHistoryTest {
   }
 
   @Test
-  void clientWithoutDeltasGetsCompleteEpochsOrANamedRefusal() throws InvalidMessageException {
-    assertThat(answerQuery(StateQuery.newBuilder().setKnownEpoch(998)).getState().getEpochsList())
-        .isEqualTo(chain.getChangesAfter(998));
-    assertThat(answerQuery(StateQuery.newBuilder()).getRefusal().getDetail())
+  void oversizedReplyBecomesANamedRefusal() throws InvalidMessageException {
+    ByteString reply =
+        QueryHandler.encodeReply(
+            ClientMessage.getDefaultInstance(),
+            ManagerMessage.newBuilder()
+                .setState(state.toBuilder().addAllEpochs(chain.getChanges())));
+    assertThat(Messages.parseMessage(ManagerMessage.parser(), reply).getRefusal().getDetail())
         .endsWith("expected at most 33554432");
   }
 
