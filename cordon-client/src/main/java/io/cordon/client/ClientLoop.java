@@ -208,11 +208,6 @@ final class ClientLoop implements ClientEnvironment, ClientTransport.Listener {
   }
 
   @Override
-  public boolean isOverloaded() {
-    return signingQueue.isOverloaded();
-  }
-
-  @Override
   public RandomGenerator getRandom() {
     return random;
   }

@@ -45,7 +45,12 @@ public sealed interface Outcome {
   record Refused(RefusalCause cause, String reason) implements Outcome {}
 
   /** The request may have executed, or may still execute until its deadline. */
-  record Unknown(String reason, @Nullable Rejection rejection) implements Outcome {
+  record Unknown(String reason, @Nullable Rejection rejection, @Nullable Backoff backoff)
+      implements Outcome {
+    public Unknown(String reason, @Nullable Rejection rejection) {
+      this(reason, rejection, null);
+    }
+
     public Unknown(String reason) {
       this(reason, null);
     }
@@ -63,6 +68,23 @@ public sealed interface Outcome {
    * @param deadlineMs the log time after which no copy of the request executes
    */
   record Rejection(long historyLength, long deadlineMs, boolean keyRevoked) {}
+
+  /**
+   * A quorum of members is refusing such requests, without a certificate. A hostile member can have
+   * passed the request on, so a retry needs the same request id.
+   *
+   * @param retryAfterMs how long to wait before that retry; it is randomized
+   */
+  record Backoff(BackoffCause cause, long retryAfterMs) {}
+
+  /** Why members ask for fewer requests. */
+  enum BackoffCause {
+    /** The object, or the hosts that hold it, get more requests than they complete. */
+    OVERLOADED,
+
+    /** The client exceeds its {@code rate_limit}. */
+    RATE_LIMITED
+  }
 
   /** Why a request certainly did not execute. */
   enum RefusalCause {

@@ -48,7 +48,8 @@ final class RevokedKeyFilter {
 
   private void explainOutcome(Submission submission, Outcome outcome) {
     if (outcome
-        instanceof Outcome.Unknown(_, Outcome.Rejection(long historyLength, long deadlineMs, _))) {
+        instanceof
+        Outcome.Unknown(_, Outcome.Rejection(long historyLength, long deadlineMs, _), _)) {
       Outcome explained =
           new Outcome.Unknown(
               Revocations.describeRevocation(submission.key()),

@@ -424,8 +424,14 @@ public final class Gateway implements AutoCloseable {
       }
       case Outcome.Refused refused ->
           createProblem(Problem.classifyRefusal(refused), refused.reason());
-      case Outcome.Unknown unknown ->
-          createProblem(Problem.classifyUnknown(unknown), unknown.reason());
+      case Outcome.Unknown unknown -> {
+        FullHttpResponse response =
+            createProblem(Problem.classifyUnknown(unknown), unknown.reason());
+        if (unknown.backoff() instanceof Outcome.Backoff backoff) {
+          response.headers().set("Retry-After", Math.ceilDiv(backoff.retryAfterMs(), 1_000));
+        }
+        yield response;
+      }
     };
   }
 

@@ -18,9 +18,11 @@ public enum Problem {
   REQUEST_TOO_LARGE(413, "The request is too large"),
   TARGET_TOO_LONG(414, "The request target is too long"),
   IDEMPOTENCY_KEY_REUSED(422, "The Idempotency-Key was used for another request"),
+  RATE_LIMITED(429, "The client exceeds its rate limit"),
   SERVICE_FAILED(500, "The service failed and changed nothing"),
   INTERNAL_ERROR(500, "The gateway failed"),
   UNAVAILABLE(503, "The request was not sent"),
+  OVERLOADED(503, "The cluster is overloaded"),
   OUTCOME_UNKNOWN(504, "No receipt arrived");
 
   private final int status;
@@ -42,6 +44,9 @@ public enum Problem {
   }
 
   public static Problem classifyUnknown(Outcome.Unknown unknown) {
+    if (unknown.backoff() instanceof Outcome.Backoff backoff) {
+      return backoff.cause() == Outcome.BackoffCause.RATE_LIMITED ? RATE_LIMITED : OVERLOADED;
+    }
     return unknown.isKeyRevoked() ? KEY_REVOKED_CONCURRENTLY : OUTCOME_UNKNOWN;
   }
 
@@ -55,8 +60,14 @@ public enum Problem {
         .put("title", title)
         .put("status", status)
         .put("detail", detail)
-        .put(
-            "may_have_executed",
-            this == OUTCOME_UNKNOWN || this == INTERNAL_ERROR || this == KEY_REVOKED_CONCURRENTLY);
+        .put("may_have_executed", mayHaveExecuted());
+  }
+
+  private boolean mayHaveExecuted() {
+    return switch (this) {
+      case OUTCOME_UNKNOWN, INTERNAL_ERROR, KEY_REVOKED_CONCURRENTLY, RATE_LIMITED, OVERLOADED ->
+          true;
+      default -> false;
+    };
   }
 }

@@ -45,8 +45,9 @@ paths:
         "413": {$ref: "#/components/responses/Problem", description: The body exceeds 64 KiB.}
         "414": {$ref: "#/components/responses/Problem", description: The request line exceeds 4 KiB.}
         "422": {$ref: "#/components/responses/Problem", description: The key was used with another body.}
+        "429": {$ref: "#/components/responses/Problem", description: The client exceeds its rate limit. See Retry-After.}
         "500": {$ref: "#/components/responses/Problem", description: The service or the gateway failed.}
-        "503": {$ref: "#/components/responses/Problem", description: The request was not sent.}
+        "503": {$ref: "#/components/responses/Problem", description: "The request was not sent, or the cluster is overloaded. See may_have_executed and Retry-After."}
         "504": {$ref: "#/components/responses/Problem", description: The request may have executed.}
   /v1/epochs:
     get:

@@ -282,6 +282,16 @@ class GatewayTest extends GatewayFixture {
   }
 
   @Test
+  void backoffsHaveRetryAfterAndMayHaveExecuted() throws Exception {
+    for (Outcome.BackoffCause cause : Outcome.BackoffCause.values()) {
+      scriptedOutcome = new Outcome.Unknown("refused", null, new Outcome.Backoff(cause, 1_001));
+      var response = sendPost(BODY);
+      assertProblem(response, cause == Outcome.BackoffCause.RATE_LIMITED ? 429 : 503, true);
+      assertThat(response.headers().firstValue("Retry-After")).hasValue("2");
+    }
+  }
+
+  @Test
   void badInputIsRefusedWithoutReachingTheCluster() throws Exception {
     for (String body :
         List.of("", "{", "[]", BODY + BODY, "{\"a\":1,\"a\":2}", "{\"a\":" + "[".repeat(5_000))) {

@@ -192,8 +192,7 @@ public final class Node implements EventHandler {
     try {
       ClientMessage call = Messages.parseMessage(ClientMessage.parser(), message, MAX_CALL_OBJECTS);
       switch (call.getCallCase()) {
-        case REQUEST ->
-            replicas.onRequest(connection, call.getCallId(), call.getRequest(), call.getTags());
+        case REQUEST -> replicas.onRequest(connection, call);
         case SESSION_KEY -> replicas.onSessionKey(call.getSessionKey());
         case RECEIPT_SAMPLE ->
             replicas.onReceiptSample(

@@ -13,6 +13,7 @@ import io.cordon.protocol.SourceLimiter;
 import io.cordon.protocol.proto.AuditResult;
 import io.cordon.protocol.proto.BackupChunk;
 import io.cordon.protocol.proto.Batch;
+import io.cordon.protocol.proto.ClientMessage;
 import io.cordon.protocol.proto.ClusterUpdate;
 import io.cordon.protocol.proto.ExecutionConfig;
 import io.cordon.protocol.proto.HeaderReference;
@@ -24,11 +25,9 @@ import io.cordon.protocol.proto.OrderStatus;
 import io.cordon.protocol.proto.Receipt;
 import io.cordon.protocol.proto.ReceiptAudit;
 import io.cordon.protocol.proto.ReplicaStatus;
-import io.cordon.protocol.proto.RequestTags;
 import io.cordon.protocol.proto.ResultHeader;
 import io.cordon.protocol.proto.SessionKey;
 import io.cordon.protocol.proto.SignedHeader;
-import io.cordon.protocol.proto.SignedRequest;
 import io.cordon.protocol.proto.StateOffers;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.ClientConnection;
@@ -122,6 +121,14 @@ public final class ReplicaHost {
     registerGauge("copies", "Local copies, retired ones included", _ -> 1);
     registerGauge("state_bytes", "Size of the copies' states", c -> c.execution.getStateBytes());
     registerGauge("unanswered_calls", "Admitted requests", c -> c.proposer.getUnansweredCount());
+    registerGauge(
+        "waiting_calls",
+        "Requests that wait for credits",
+        c -> c.proposer.admission.getWaitingCount());
+    registerGauge(
+        "admission_limited",
+        "Objects whose requests are being refused for overload",
+        c -> c.proposer.admission.isOverloaded() ? 1 : 0);
     registerGauge("waiting_headers", "Headers to compare", c -> c.headers.getWaitingCount());
     registerGauge("state_versions", "Kept checkpoint states", c -> c.checkpoints.getStateCount());
     registerGauge("detached_entries", "Entries beyond a gap", c -> c.order.getDetachedCount());
@@ -224,10 +231,8 @@ public final class ReplicaHost {
   }
 
   /** Answers with a receipt or a refusal, or not at all if the outcome is unknown. */
-  public void onRequest(
-      ClientConnection connection, long callId, SignedRequest request, RequestTags tags) {
-    intake.acceptCall(
-        new ClientCall(connection, callId, request, tags, requestStatistics.startRequest()));
+  public void onRequest(ClientConnection connection, ClientMessage message) {
+    intake.acceptCall(new ClientCall(connection, message, requestStatistics.startRequest()));
   }
 
   /** Keeps the key with which a client session tags its requests for this host. */

@@ -14,6 +14,7 @@ import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.SignedRequest;
 import io.cordon.replica.host.ComputeQueue;
 import io.cordon.replica.host.ReplicaContext;
+import io.cordon.replica.ordering.AdmissionQueue;
 import io.cordon.replica.ordering.ClientCall;
 import io.cordon.replica.ordering.ClientCall.Rejection;
 import io.cordon.replica.ordering.Proposer;
@@ -37,9 +38,6 @@ final class RequestIntake {
 
   /** After a client exceeds its rate, its requests are refused unverified for this long. */
   private static final long BACKOFF_MS = 50;
-
-  /** A request that has waited this long for its signature check is refused without one. */
-  private static final long MAX_QUEUE_DELAY_MS = 500;
 
   private static final Rejection RATE_LIMITED =
       new Rejection(RefusalReason.REFUSAL_REASON_RATE_LIMITED, "the client exceeds its rate_limit");
@@ -65,6 +63,7 @@ final class RequestIntake {
   private final LruCache<Integer, ClientRate> rates = new LruCache<>(MAX_TRACKED_ITEMS);
   private final LruCache<Copy, CopyCount> copyCounts = new LruCache<>(MAX_TRACKED_ITEMS);
   private final LruCache<ByteString, Long> chargedSignatures = new LruCache<>(MAX_TRACKED_ITEMS);
+  private final LruCache<Long, Long> forgeryTimesMs = new LruCache<>(MAX_TRACKED_ITEMS);
   private final SourceLimiter replayLimiter = new SourceLimiter(DEFAULT_REQUESTS_PER_SECOND);
 
   RequestIntake(ReplicaContext context, ReplicaSet replicas) {
@@ -78,11 +77,24 @@ final class RequestIntake {
     if (rejection == null) {
       rejection = checkAvailability(call);
     }
-    if (rejection == null) {
-      context.requestQueue.addJob(call.connection.getId(), new AuthenticationJob(call));
-    } else {
+    if (rejection != null) {
       refuseCall(call, rejection);
+    } else if (replicas.findHolder(call.getObject()) instanceof Replica replica) {
+      AdmissionQueue admission = replica.proposer.admission;
+      admission.addCall(
+          getSource(call),
+          call,
+          () ->
+              context.requestQueue.addJob(
+                  call.connection.getId(), new AuthenticationJob(call, admission)));
     }
+  }
+
+  /** The client of a call is not verified yet, so a connection with a forgery is one source. */
+  private long getSource(ClientCall call) {
+    long connectionId = call.connection.getId();
+    int client = forgeryTimesMs.get(connectionId) == null ? call.getClient() : -1;
+    return (connectionId << Integer.SIZE) + client;
   }
 
   private @Nullable Rejection checkFormat(SignedRequest signedRequest) {
@@ -128,7 +140,7 @@ final class RequestIntake {
           RefusalReason.REFUSAL_REASON_OVERLOADED,
           "the object's uncertified state versions exceed the host's memory");
     }
-    return replica == null ? Proposer.NOT_MEMBER : replica.proposer.checkAdmission(call);
+    return replica == null ? Proposer.NOT_MEMBER : replica.proposer.findRejection();
   }
 
   private @Nullable Rejection chargeClient(ClientCall call, Client client) {
@@ -170,6 +182,7 @@ final class RequestIntake {
     long oldestMs =
         context.getNowMs() - 2L * context.cluster.getParameters().getMaxRequestLifetimeMs();
     copyCounts.evictStale(copies -> copies.countedAtMs() < oldestMs);
+    forgeryTimesMs.evictStale(forgedAtMs -> forgedAtMs < oldestMs);
     chargedSignatures.evictStale(chargedAtMs -> chargedAtMs < oldestMs);
   }
 
@@ -181,16 +194,11 @@ final class RequestIntake {
     if (rejection != null) {
       refuseCall(call, rejection);
     } else if (replicas.findHolder(call.getObject()) instanceof Replica replica) {
-      // Only now, or forgeries that wait for their check would fill the window.
-      call.enterWindow(context.admissionWindow);
       replica.proposer.enqueueCall(call);
     }
   }
 
   private void refuseCall(ClientCall call, Rejection rejection) {
-    if (rejection.equals(Proposer.OVERLOADED)) {
-      context.admissionWindow.recordArrival();
-    }
     context.metrics.refusals.accept(1);
     call.sendRefusal(rejection);
   }
@@ -198,23 +206,16 @@ final class RequestIntake {
   /** Its result is the reason why the request is not authentic, if there is one. */
   private final class AuthenticationJob implements ComputeQueue.Job<Optional<String>> {
     private final ClientCall call;
+    private final AdmissionQueue admission;
     private final ClientDirectory clients = context.clusterState.getClients();
-    private final long queuedAtMs = context.getNowMs();
 
-    AuthenticationJob(ClientCall call) {
+    AuthenticationJob(ClientCall call, AdmissionQueue admission) {
+      this.admission = admission;
       this.call = call;
     }
 
     @Override
-    public @Nullable Supplier<Optional<String>> prepareTask() {
-      if (context.getNowMs() - queuedAtMs > MAX_QUEUE_DELAY_MS) {
-        handleOverflow();
-        return null;
-      }
-      if (checkAvailability(call) instanceof Rejection rejection) {
-        refuseCall(call, rejection);
-        return null;
-      }
+    public Supplier<Optional<String>> prepareTask() {
       return () -> {
         try {
           context.authenticator.verifyRequest(call.request, call.getObject(), clients);
@@ -228,16 +229,18 @@ final class RequestIntake {
     @Override
     public void acceptResult(Optional<String> error) {
       if (error.isPresent()) {
+        forgeryTimesMs.put(call.connection.getId(), context.getNowMs());
         refuseCall(call, new Rejection(RefusalReason.REFUSAL_REASON_NOT_AUTHENTIC, error.get()));
       } else if (clients.findActiveClient(call.getClient()) instanceof Client client) {
         call.authenticConfigDigest = clients.getConfigDigest();
         admitCall(call, client);
       }
+      admission.recordVerified();
     }
 
     @Override
     public void handleOverflow() {
-      refuseCall(call, Proposer.OVERLOADED);
+      admission.refuseUnverified(call);
     }
   }
 }

@@ -1,6 +1,5 @@
 package io.cordon.replica;
 
-import static io.cordon.protocol.proto.RefusalReason.REFUSAL_REASON_OVERLOADED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.fixtures.SimulatedNetwork;
@@ -29,18 +28,12 @@ class EndorsementBacklogTest {
   }
 
   @Test
-  void aLargeBacklogGetsRequestsRefusedUntilItIsEndorsed() {
+  void aLargeBacklogWaitsUnorderedUntilItIsEndorsed() {
     List<Long> callIds = sendWithoutEndorsers(100);
-    assertThat(callIds.subList(callIds.size() / 2, callIds.size()))
-        .allMatch(
-            id ->
-                harness.hasReply(id)
-                    && harness.waitForReply(id).getRefusal().getReason()
-                        == REFUSAL_REASON_OVERLOADED);
-    long receiptCount =
-        callIds.stream().filter(id -> harness.waitForReply(id).hasReceipt()).count();
-    harness.cluster.runForMs(100);
-    assertThat(harness.incrementCounter(0)).isEqualTo(receiptCount + 2);
+    assertThat(harness.getMetric(0, "replica_unanswered_calls")).isLessThan(callIds.size() / 8);
+
+    callIds.forEach(harness::waitForReceipt);
+    assertThat(harness.incrementCounter(0)).isEqualTo(callIds.size() + 2);
   }
 
   @Test

@@ -22,6 +22,7 @@ import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.MerkleTree;
 import io.cordon.protocol.proto.BlockRecord;
 import io.cordon.protocol.proto.CertifiedState;
+import io.cordon.protocol.proto.ClientMessage;
 import io.cordon.protocol.proto.Evidence;
 import io.cordon.protocol.proto.HeaderSignature;
 import io.cordon.protocol.proto.ManagerMessage;
@@ -34,7 +35,6 @@ import io.cordon.protocol.proto.ReceiptAudit;
 import io.cordon.protocol.proto.RecordQuery;
 import io.cordon.protocol.proto.ReplicaStatus;
 import io.cordon.protocol.proto.Request;
-import io.cordon.protocol.proto.RequestTags;
 import io.cordon.protocol.proto.ResultHeader;
 import io.cordon.protocol.proto.SignedHeader;
 import io.cordon.protocol.proto.SignedRequest;
@@ -154,7 +154,9 @@ public final class ReplicaHarness {
         .runEvent(
             () ->
                 getReplicas(host)
-                    .onRequest(connection, callId, request, RequestTags.getDefaultInstance()));
+                    .onRequest(
+                        connection,
+                        ClientMessage.newBuilder().setCallId(callId).setRequest(request).build()));
     return callId;
   }
 

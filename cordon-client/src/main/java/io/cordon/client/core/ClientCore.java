@@ -14,9 +14,11 @@ import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.Views;
+import io.cordon.protocol.proto.Admission;
 import io.cordon.protocol.proto.ClientMessage;
 import io.cordon.protocol.proto.ManagerMessage;
 import io.cordon.protocol.proto.Receipt;
+import io.cordon.protocol.proto.RefusalReason;
 import io.cordon.protocol.proto.ResultStatus;
 import io.cordon.protocol.proto.SignedRequest;
 import io.cordon.protocol.proto.View;
@@ -24,7 +26,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalInt;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -56,8 +57,9 @@ public final class ClientCore {
   private final HostHealth health = new HostHealth();
   private final HedgePolicy hedging;
   private final ProposerSelector proposers;
+  private final Pushback pushback = new Pushback();
+  private final RetryPolicy retries;
   private final StateTracker tracker;
-  private final LearnerFallback fallback;
   private final ReceiptChecker checker;
   private final ReceiptAuditor auditor;
   private final RequestTagger tagger;
@@ -89,7 +91,13 @@ public final class ClientCore {
     hedging = new HedgePolicy(environment.getMonotonicTimeMs());
     proposers = new ProposerSelector(cluster.getObjectCount(), health);
     tracker = new StateTracker(cluster, environment, health, this::sweepRequests);
-    fallback = new LearnerFallback(proposers, tracker, environment);
+    retries =
+        new RetryPolicy(
+            health,
+            hedging,
+            proposers,
+            pushback,
+            new LearnerFallback(proposers, tracker, environment));
     this.session = session;
     tagger = new RequestTagger(session, environment);
     auditor =
@@ -146,7 +154,6 @@ public final class ClientCore {
     PendingRequest pending = new PendingRequest(lastCallId, request, nowMs + timeoutMs, callback);
     pending.observer = observer;
     pendingRequests.put(pending.callId, pending);
-    hedging.recordRequest(nowMs);
     advanceRequest(pending, nowMs);
     scheduleSweep();
   }
@@ -288,87 +295,46 @@ public final class ClientCore {
     pending.lastError = "";
     pending.firstSendLogTimeMs = tracker.getLogTimeMs();
     pending.firstSendHistoryLength = state.getStatement().getSummary().getHistoryLength();
-    sendRequest(pending, proposers.selectFirstHost(view, nowMs), nowMs);
+    sendRequest(pending, retries.planFirstSend(pending, view, nowMs), nowMs);
   }
 
-  /**
-   * Leaving a host that did no work is free, once per member and pass. Any other repeat adds load,
-   * so it needs budget, except for a rare retry that recovers a lost request.
-   */
   private void sendNextAttempt(PendingRequest pending, Attempt last, long nowMs) {
-    if (last.progress == Progress.WAITING
-        && last.disconnectCount != health.getDisconnectCount(last.host)) {
-      last.progress = Progress.FAILED;
-      pending.lastError = getHostName(last.host) + ": connection failed";
-    }
-    long waitedMs = nowMs - last.lastSendMs;
-    boolean answering = health.isAnswering(last.host, last.lastSendMs - hedging.getHedgeDelayMs());
-    boolean overdue =
-        waitedMs >= (answering ? hedging.getHedgeDelayMs() : hedging.getUnprovenHedgeDelayMs());
-    if (last.progress == Progress.WAITING && !overdue) {
-      return;
+    for (Attempt attempt : pending.attempts) {
+      if (attempt.progress == Progress.WAITING
+          && attempt.disconnectCount != health.getDisconnectCount(attempt.host)) {
+        attempt.progress = Progress.FAILED;
+        pending.lastError = getHostName(attempt.host) + ": connection failed";
+      }
     }
     View view = getCurrentState().getView(pending.getObject());
-    OptionalInt host = fallback.selectNextHost(pending, view, nowMs);
-    if (host.isEmpty() && (!overdue || view.getMembersCount() == 0)) {
+    if (view.getMembersCount() == 0) {
       return;
     }
-    boolean presumedLost =
-        last.progress != Progress.WAITING
-            || proposers.getOvertakenMs(pending.getObject(), last.lastSendMs)
-                >= hedging.getMaxSilenceMs();
-    boolean free = host.isPresent() && isFreeAttempt(last, host.getAsInt(), nowMs);
-    if (!free
-        && waitedMs < hedging.getRetryDelayMs(presumedLost)
-        && !tryAcquireHedge(pending, last, nowMs)) {
-      // Requests that waited here would take the budget oldest first, and be served too late.
-      if ((hedging.isOverloadSustained(nowMs) || environment.isOverloaded())
-          && health.isOverloaded(last.host, nowMs)
-          && health.isOverloaded(host.orElse(last.host), nowMs)
-          && pending.isShedByEveryAttempt()) {
-        completeRequest(
-            pending, pending.createFailure(RefusalCause.CLUSTER_UNAVAILABLE, "no retry budget"));
+    if (retries.planNextSend(pending, last, view, nowMs) instanceof RetryPolicy.Send send) {
+      if (pending.isTriedInPass(send.host())) {
+        pending.pass++;
+        tracker.requestRefresh();
       }
-      return;
+      sendRequest(pending, send, nowMs);
+    } else if (retries.isShed(pending, view, nowMs)) {
+      if (pending.shedReason == RefusalReason.REFUSAL_REASON_OVERLOADED) {
+        pushback.recordShedRequest(pending.getObject(), nowMs);
+      }
+      completeRequest(pending, pending.createBackoff(environment.getRandom()));
     }
-    if (host.isEmpty()) {
-      pending.pass++;
-      tracker.requestRefresh();
-      host = proposers.selectNextHost(view, pending::isTriedInPass, nowMs);
-    }
-    sendRequest(pending, host.orElseThrow(), nowMs);
   }
 
-  private boolean tryAcquireHedge(PendingRequest pending, Attempt last, long nowMs) {
-    return hedging.tryAcquireHedge(nowMs)
-        || (last.progress == Progress.WAITING
-            && pending.pass == 0
-            && proposers.tryAcquireFreeHedge(
-                pending.getObject(), last.lastSendMs, hedging.getUnprovenHedgeDelayMs(), nowMs));
-  }
+  private void sendRequest(PendingRequest pending, RetryPolicy.Send send, long nowMs) {
+    int host = send.host();
 
-  private boolean isFreeAttempt(Attempt last, int nextHost, long nowMs) {
-    // A request that tests a suspected host must not depend on a budget that slow groups use up.
-    if (last.progress == Progress.FAILED
-        || (last.progress == Progress.WAITING
-            && health.isSuspected(last.host)
-            && !health.hasRecentReceipt(last.host, nowMs)
-            && health.hasRecentReceipt(nextHost, nowMs))) {
-      return true;
-    }
-    return last.progress == Progress.SHED && health.isOverloaded(last.host, nowMs)
-        ? !health.isOverloaded(nextHost, nowMs)
-        : health.getSilenceMs(last.host) >= hedging.getMaxSilenceMs();
-  }
-
-  private void sendRequest(PendingRequest pending, int host, long nowMs) {
-    pending.recordSend(host, nowMs, health.getDisconnectCount(host));
+    pending.recordSend(host, send.admission(), nowMs, health.getDisconnectCount(host));
     health.recordRequest(host, nowMs);
     pending.observer.onSent(getHostName(host));
     ClientMessage message =
         ClientMessage.newBuilder()
             .setCallId(pending.callId)
             .setRequest(pending.request)
+            .setAdmission(send.admission())
             .setTags(
                 tagger.createTags(
                     pending.request.getRequest(),
@@ -383,13 +349,29 @@ public final class ClientCore {
   private void onRefusal(PendingRequest pending, Attempt attempt, ManagerMessage message) {
     Progress progress = Progress.FAILED;
     switch (message.getRefusal().getReason()) {
-      case REFUSAL_REASON_OVERLOADED -> {
-        progress = Progress.SHED;
-        long nowMs = environment.getMonotonicTimeMs();
-        health.recordOverloadRefusal(attempt.host, nowMs);
-        hedging.recordOverloadRefusal(tracker.getRoster().getEpoch(), nowMs);
+      case REFUSAL_REASON_OVERLOADED, REFUSAL_REASON_RATE_LIMITED, REFUSAL_REASON_UNAVAILABLE -> {
+        // An earlier send to the same host may still get its receipt.
+        progress =
+            attempt.expectedReplyCount > 0 && attempt.admission == Admission.ADMISSION_IF_IDLE
+                ? Progress.WAITING
+                : Progress.SHED;
+        boolean refusedBefore = pending.refusedQueueing;
+        pending.refusedQueueing |=
+            message.getRefusal().getReason() != RefusalReason.REFUSAL_REASON_UNAVAILABLE
+                && attempt.admission != Admission.ADMISSION_IF_IDLE;
+        pending.shedReason = message.getRefusal().getReason();
+        if (pending.refusedQueueing
+            && !refusedBefore
+            && pending.shedReason == RefusalReason.REFUSAL_REASON_OVERLOADED) {
+          pushback.sampleClient(
+              pending.request.getRequest().getClient(), environment.getMonotonicTimeMs());
+        }
+        pushback.recordRefusal(
+            pending.shedReason,
+            pending.request.getRequest(),
+            attempt.host,
+            environment.getMonotonicTimeMs());
       }
-      case REFUSAL_REASON_RATE_LIMITED -> progress = Progress.SHED;
       case REFUSAL_REASON_NOT_MEMBER, REFUSAL_REASON_NO_QUORUM -> tracker.requestRefresh();
       case REFUSAL_REASON_INVALID, REFUSAL_REASON_NOT_AUTHENTIC, REFUSAL_REASON_FORBIDDEN ->
           attempt.rejected = true;
@@ -449,14 +431,27 @@ public final class ClientCore {
     }
     long nowMs = environment.getMonotonicTimeMs();
     long latencyMs = nowMs - attempt.firstSendMs;
+    // Every proposer of a saturated group is slow, and a change would only start another queue.
+    boolean saturated =
+        pushback.isQuorumRefusing(
+            RefusalReason.REFUSAL_REASON_OVERLOADED,
+            pending.request.getRequest(),
+            state.getView(pending.getObject()),
+            nowMs);
     health.recordSuccess(
-        attempt.host, attempt.firstSendMs, nowMs, latencyMs > hedging.getHedgeDelayMs());
+        attempt.host,
+        attempt.firstSendMs,
+        nowMs,
+        !saturated && latencyMs > hedging.getHedgeDelayMs());
     hedging.recordLatency(latencyMs);
+    hedging.recordReceipt(nowMs);
     for (Attempt overtaken : pending.attempts.subList(0, pending.attempts.indexOf(attempt))) {
-      health.recordFailure(overtaken.host, overtaken.firstSendMs, nowMs);
+      if (!saturated || !health.hasRecentReceipt(overtaken.host, nowMs)) {
+        health.recordFailure(overtaken.host, overtaken.firstSendMs, nowMs);
+      }
     }
     pending.attempts.forEach(other -> health.recordUnusedHedge(other.host, attempt.firstSendMs));
-    proposers.recordReceipt(pending.getObject(), attempt.firstSendMs);
+    proposers.recordReceipt(pending.getObject(), attempt.host, attempt.firstSendMs);
     proposers.recordBatchSize(pending.getObject(), receipt.getPath().getLeafCount(), nowMs);
     auditor.addReceipt(state, pending, receipt);
     pending.observer.onReceiptVerified(getHostName(attempt.host));

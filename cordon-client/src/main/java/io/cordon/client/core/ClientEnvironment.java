@@ -44,9 +44,4 @@ public interface ClientEnvironment {
   default void reportFailure(RuntimeException failure) {
     throw failure;
   }
-
-  /** Returns whether new requests have a lasting backlog before they reach the core. */
-  default boolean isOverloaded() {
-    return false;
-  }
 }

@@ -2,19 +2,15 @@ package io.cordon.client.core;
 
 /**
  * Decides when a request may be sent again. The delay follows the median latency, which a minority
- * of slow hosts cannot raise, and a budget keeps hedges to a fraction of the load.
+ * of slow hosts cannot raise, and a budget keeps hedges to a fraction of the receipts.
  */
 final class HedgePolicy {
   static final int BUDGET_CAPACITY = 2_000;
   static final double BUDGET_PER_REQUEST = 0.1;
 
-  /** The budget holds the requests of about this period, so a light load cannot multiply itself. */
-  private static final double BUDGET_PERIOD_MS = 2_000;
+  /** The budget holds the receipts of about this period, so a light load cannot multiply itself. */
+  private static final double BUDGET_PERIOD_MS = 500;
 
-  /** Refusals after a pause or a partition end sooner than this, and a retry then succeeds. */
-  static final long SUSTAINED_OVERLOAD_MS = 3_000;
-
-  private static final long MAX_OVERLOAD_GAP_MS = 1_000;
   private static final int MIN_BUDGET_CAPACITY = 64;
   private static final double BUDGET_PER_MS = 0.005;
   private static final double INITIAL_MEDIAN_MS = 100;
@@ -24,17 +20,12 @@ final class HedgePolicy {
   private static final long MAX_DELAY_MS = 2_000;
   private static final long MAX_UNPROVEN_DELAY_MS = 400;
   private static final long MAX_SILENCE_MS = 1_000;
-  private static final long MIN_RETRY_DELAY_MS = 2_000;
-  private static final int RETRY_DELAY_FACTOR = 4;
 
   private double medianMs = INITIAL_MEDIAN_MS;
   private long sampleCount;
   private double spentBudget;
-  private double recentRequestCount;
+  private double recentReceiptCount;
   private long lastRefillMs;
-  private long overloadEpoch;
-  private long firstOverloadMs;
-  private long lastOverloadMs = Long.MIN_VALUE / 2;
 
   HedgePolicy(long nowMs) {
     lastRefillMs = nowMs;
@@ -48,9 +39,9 @@ final class HedgePolicy {
         Math.clamp(latencyMs > medianMs ? medianMs * factor : medianMs / factor, 1, MAX_DELAY_MS);
   }
 
-  void recordRequest(long nowMs) {
+  void recordReceipt(long nowMs) {
     refillBudget(nowMs);
-    recentRequestCount++;
+    recentReceiptCount++;
     spentBudget = Math.max(0, spentBudget - BUDGET_PER_REQUEST);
   }
 
@@ -71,14 +62,6 @@ final class HedgePolicy {
     return Math.min(MAX_SILENCE_MS, getHedgeDelayMs());
   }
 
-  /**
-   * Returns the delay after which a request is sent again without budget. It is shorter for one
-   * that is {@code presumedLost} than for one that may only be slow.
-   */
-  long getRetryDelayMs(boolean presumedLost) {
-    return Math.max(MIN_RETRY_DELAY_MS, presumedLost ? 0 : RETRY_DELAY_FACTOR * getHedgeDelayMs());
-  }
-
   boolean tryAcquireHedge(long nowMs) {
     refillBudget(nowMs);
     if (!hasBudget()) {
@@ -88,39 +71,18 @@ final class HedgePolicy {
     return true;
   }
 
-  /**
-   * Records a refusal for overload. It counts only if no budget is left for a retry. An epoch
-   * change pauses the log and causes refusals too, so a new {@code epoch} restarts the period.
-   */
-  void recordOverloadRefusal(long epoch, long nowMs) {
-    refillBudget(nowMs);
-    if (!hasBudget()) {
-      if (nowMs - lastOverloadMs > MAX_OVERLOAD_GAP_MS || epoch != overloadEpoch) {
-        firstOverloadMs = nowMs;
-        overloadEpoch = epoch;
-      }
-      lastOverloadMs = nowMs;
-    }
-  }
-
-  /** Returns whether refusals have exceeded the budget in each of the last few seconds. */
-  boolean isOverloadSustained(long nowMs) {
-    return nowMs - lastOverloadMs <= MAX_OVERLOAD_GAP_MS
-        && lastOverloadMs - firstOverloadMs >= SUSTAINED_OVERLOAD_MS;
-  }
-
   private boolean hasBudget() {
     return spentBudget + 1 <= getBudgetCapacity();
   }
 
   private double getBudgetCapacity() {
-    return Math.clamp(recentRequestCount, MIN_BUDGET_CAPACITY, BUDGET_CAPACITY);
+    return Math.clamp(recentReceiptCount, MIN_BUDGET_CAPACITY, BUDGET_CAPACITY);
   }
 
   private void refillBudget(long nowMs) {
     double elapsedMs = (double) (nowMs - lastRefillMs);
     lastRefillMs = nowMs;
-    recentRequestCount /= 1 + elapsedMs / BUDGET_PERIOD_MS;
+    recentReceiptCount /= 1 + elapsedMs / BUDGET_PERIOD_MS;
     spentBudget = Math.clamp(spentBudget - elapsedMs * BUDGET_PER_MS, 0, getBudgetCapacity());
   }
 }

@@ -15,7 +15,6 @@ final class HostHealth {
   private static final long FAILURE_MEMORY_MS = 120_000;
   private static final int MAX_CONSECUTIVE_SLOW_REPLIES = 8;
   private static final long RECENT_RECEIPT_MS = 4_000;
-  private static final long RECENT_OVERLOAD_MS = 3_000;
   private static final long MAX_PROGRESS_STEP_MS = 50;
   private static final long NEVER = Long.MIN_VALUE / 2;
 
@@ -26,7 +25,6 @@ final class HostHealth {
     long lastFailureMs = NEVER;
     long lastReplyMs = NEVER;
     long lastReceiptMs = NEVER;
-    long lastOverloadMs = NEVER;
 
     /** When the first request since the host's last receipt was sent. */
     long silentSinceMs = Long.MAX_VALUE;
@@ -108,15 +106,6 @@ final class HostHealth {
   /** Records any reply to a request, valid or not. */
   void recordReply(int host, long nowMs) {
     getEntry(host).lastReplyMs = nowMs;
-  }
-
-  void recordOverloadRefusal(int host, long nowMs) {
-    getEntry(host).lastOverloadMs = nowMs;
-  }
-
-  /** Returns true if the host has recently refused a request for overload. */
-  boolean isOverloaded(int host, long nowMs) {
-    return nowMs - getEntry(host).lastOverloadMs <= RECENT_OVERLOAD_MS;
   }
 
   void recordDisconnect(int host, long nowMs) {

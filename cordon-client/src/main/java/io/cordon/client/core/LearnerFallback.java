@@ -1,5 +1,6 @@
 package io.cordon.client.core;
 
+import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.View;
 import java.util.List;
 import java.util.OptionalInt;
@@ -11,6 +12,8 @@ import java.util.OptionalInt;
 record LearnerFallback(
     ProposerSelector proposers, StateTracker tracker, ClientEnvironment environment) {
   private static final long FALLBACK_DELAY_MS = 1_000;
+  private static final long RECENT_SEND_MS = 8_000;
+  private static final int MAX_CONFIRMING_LEARNERS = 3;
 
   /**
    * Returns the next member or, in turn with them once the object seems to ignore this client, a
@@ -24,12 +27,29 @@ record LearnerFallback(
         || (member.isPresent() && pending.attempts.size() % 2 == 0)) {
       return member;
     }
+    OptionalInt learner = selectLearner(pending, view);
+    return learner.isPresent() ? learner : member;
+  }
+
+  /** Returns a learner to ask before a request is shed on the word of members that certify none. */
+  OptionalInt selectConfirmingLearner(PendingRequest pending, View view, long nowMs) {
+    return nowMs - proposers.getMemberAnsweredSendMs(view.getObject()) > RECENT_SEND_MS
+            && pending.attempts.stream()
+                    .filter(
+                        attempt -> Views.findByHost(view.getMembersList(), attempt.host) == null)
+                    .count()
+                < MAX_CONFIRMING_LEARNERS
+        ? selectLearner(pending, view)
+        : OptionalInt.empty();
+  }
+
+  private OptionalInt selectLearner(PendingRequest pending, View view) {
     List<Integer> learners =
         tracker.getLearners(view.getObject()).getCompleteHostsList().stream()
             .filter(host -> !pending.isTriedInPass(host))
             .toList();
     return learners.isEmpty()
-        ? member
+        ? OptionalInt.empty()
         : OptionalInt.of(learners.get(environment.getRandom().nextInt(learners.size())));
   }
 }

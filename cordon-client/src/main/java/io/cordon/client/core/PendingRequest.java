@@ -2,11 +2,14 @@ package io.cordon.client.core;
 
 import io.cordon.client.Outcome;
 import io.cordon.client.RequestObserver;
+import io.cordon.protocol.proto.Admission;
 import io.cordon.protocol.proto.Receipt;
+import io.cordon.protocol.proto.RefusalReason;
 import io.cordon.protocol.proto.SignedRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** A request without an outcome, and its attempts. A pass tries each member at most once. */
@@ -16,7 +19,7 @@ final class PendingRequest {
     WAITING,
     /** The host will not answer and did no work; the next member is tried at once. */
     FAILED,
-    /** The host is shedding load; the next member is tried at once only within the budget. */
+    /** The host is overloaded or unavailable, or limits the rate; see {@link Pushback}. */
     SHED
   }
 
@@ -28,6 +31,7 @@ final class PendingRequest {
     long disconnectCount;
     int pass;
     int expectedReplyCount;
+    Admission admission = Admission.ADMISSION_DEFAULT;
     Progress progress = Progress.WAITING;
 
     /** The host says that no member will ever accept the request. */
@@ -42,6 +46,9 @@ final class PendingRequest {
     }
   }
 
+  /** The lowest {@code rate_limit} admits another request after this. */
+  private static final long MIN_RETRY_AFTER_MS = 1_000;
+
   final long callId;
   final SignedRequest request;
   final long expiryMs;
@@ -55,8 +62,15 @@ final class PendingRequest {
   long firstSendLogTimeMs;
   long firstSendHistoryLength;
   int pass;
+  int shedRetryCount;
   boolean completed;
   String lastError = "";
+
+  /** A member has refused the request although it could have queued it. */
+  boolean refusedQueueing;
+
+  /** The reason of the latest refusal that was {@link Progress#SHED}. */
+  RefusalReason shedReason = RefusalReason.REFUSAL_REASON_UNSPECIFIED;
 
   PendingRequest(long callId, SignedRequest request, long expiryMs, Consumer<Outcome> callback) {
     this.callId = callId;
@@ -78,8 +92,16 @@ final class PendingRequest {
     return null;
   }
 
-  boolean isShedByEveryAttempt() {
-    return attempts.stream().allMatch(attempt -> attempt.progress == Progress.SHED);
+  /** Returns the latest attempt that may still get a receipt, or null. */
+  @Nullable Attempt findWaitingAttempt() {
+    Attempt latest = null;
+    for (Attempt attempt : attempts) {
+      if (attempt.progress == Progress.WAITING
+          && (latest == null || attempt.lastSendMs >= latest.lastSendMs)) {
+        latest = attempt;
+      }
+    }
+    return latest;
   }
 
   boolean isTriedInPass(int host) {
@@ -87,7 +109,7 @@ final class PendingRequest {
     return attempt != null && attempt.pass == pass;
   }
 
-  void recordSend(int host, long nowMs, long disconnectCount) {
+  void recordSend(int host, Admission admission, long nowMs, long disconnectCount) {
     Attempt attempt = findAttempt(host);
     if (attempt == null) {
       attempt = new Attempt(host, nowMs);
@@ -96,6 +118,7 @@ final class PendingRequest {
     attempt.lastSendMs = nowMs;
     attempt.disconnectCount = disconnectCount;
     attempt.pass = pass;
+    attempt.admission = admission;
     attempt.expectedReplyCount++;
     attempt.progress = Progress.WAITING;
     lastAttempt = attempt;
@@ -108,6 +131,18 @@ final class PendingRequest {
   Outcome createFailure(Outcome.RefusalCause cause, String reason) {
     String detail = lastError.isEmpty() ? reason : reason + ": " + lastError;
     return attempts.isEmpty() ? new Outcome.Refused(cause, detail) : new Outcome.Unknown(detail);
+  }
+
+  Outcome createBackoff(RandomGenerator random) {
+    Outcome.BackoffCause cause =
+        shedReason == RefusalReason.REFUSAL_REASON_RATE_LIMITED
+            ? Outcome.BackoffCause.RATE_LIMITED
+            : Outcome.BackoffCause.OVERLOADED;
+    long retryAfterMs = random.nextLong(MIN_RETRY_AFTER_MS, 3 * MIN_RETRY_AFTER_MS);
+    return new Outcome.Unknown(
+        "a quorum of members is refusing requests: " + lastError,
+        /* rejection= */ null,
+        new Outcome.Backoff(cause, retryAfterMs));
   }
 
   Outcome createRejection(int memberCount) {

@@ -32,6 +32,7 @@ final class ProposerSelector {
     long nextChangeMs = Long.MIN_VALUE;
     long lastReceiptMs = Long.MIN_VALUE;
     long latestAnsweredSendMs = Long.MIN_VALUE / 2;
+    long memberAnsweredSendMs = Long.MIN_VALUE / 2;
     long nextFreeHedgeMs = Long.MIN_VALUE;
   }
 
@@ -49,8 +50,7 @@ final class ProposerSelector {
     Entry entry = getEntry(view);
     int skipCount = Math.floorMod(entry.requestCount++, entry.proposerCount);
     for (int host : entry.rankedHosts) {
-      boolean avoided = health.isSuspected(host) && !sharesOverload(view, host, nowMs);
-      if (avoided ? health.tryAcquireProbe(host, nowMs) : skipCount-- == 0) {
+      if (health.isSuspected(host) ? health.tryAcquireProbe(host, nowMs) : skipCount-- == 0) {
         return host;
       }
     }
@@ -83,14 +83,26 @@ final class ProposerSelector {
    */
   boolean tryAcquireFreeHedge(int object, long sendMs, long intervalMs, long nowMs) {
     Entry entry = entries[object];
-    if (entry.lastReceiptMs >= sendMs || nowMs < entry.nextFreeHedgeMs) {
+    if (hasReceiptSince(object, sendMs) || nowMs < entry.nextFreeHedgeMs) {
       return false;
     }
     entry.nextFreeHedgeMs = nowMs + intervalMs;
     return true;
   }
 
-  void recordReceipt(int object, long sendMs) {
+  boolean hasReceiptSince(int object, long timeMs) {
+    return entries[object].lastReceiptMs >= timeMs;
+  }
+
+  /** Returns when the latest request was sent for which a member returned the receipt. */
+  long getMemberAnsweredSendMs(int object) {
+    return entries[object].memberAnsweredSendMs;
+  }
+
+  void recordReceipt(int object, int host, long sendMs) {
+    if (entries[object].rankedHosts.contains(host)) {
+      entries[object].memberAnsweredSendMs = sendMs;
+    }
     entries[object].latestAnsweredSendMs = Math.max(entries[object].latestAnsweredSendMs, sendMs);
   }
 
@@ -118,15 +130,16 @@ final class ProposerSelector {
   }
 
   /**
-   * Under an overload of q members, each of them is slow and so suspected. Avoiding them would send
-   * every object to one host, which could not even refuse that many requests in time.
+   * As {@link #selectFirstHost}, among the members that satisfy {@code isUsable}. Overloaded
+   * proposers are slow and so suspected, but further ones would only add batches.
    */
-  private boolean sharesOverload(View view, int host, long nowMs) {
-    return health.isOverloaded(host, nowMs)
-        && view.getMembersList().stream()
-                .filter(member -> health.isOverloaded(member.getHost(), nowMs))
-                .count()
-            >= Views.getQuorum(view);
+  int selectOverloadedHost(View view, IntPredicate isUsable, long nowMs) {
+    Entry entry = getEntry(view);
+    List<Integer> hosts =
+        entry.rankedHosts.stream().filter(isUsable::test).limit(entry.proposerCount).toList();
+    return hosts.isEmpty()
+        ? selectFirstHost(view, nowMs)
+        : hosts.get(Math.floorMod(entry.requestCount++, hosts.size()));
   }
 
   private boolean isBetter(int host, int otherHost, long nowMs) {

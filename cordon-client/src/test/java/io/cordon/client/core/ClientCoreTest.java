@@ -23,6 +23,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ClientCoreTest {
@@ -162,41 +163,23 @@ class ClientCoreTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {2_800, 6_000})
-  void refusedRequestsFailAtOnceOnlyInASustainedOverload(long overloadMs) {
-    hosts.setAllBehaviors(
-        _ -> ScriptedHosts.createRefusal(RefusalReason.REFUSAL_REASON_OVERLOADED));
-    hosts.schedule(overloadMs, hosts.requestBehaviors::clear);
-    hosts.runLoad(2, overloadMs);
-    long quickFailureCount =
-        hosts.completions.stream()
-            .filter(c -> c.outcome() instanceof Outcome.Unknown && c.latencyMs() < 100)
-            .count();
-    if (overloadMs < HedgePolicy.SUSTAINED_OVERLOAD_MS) {
-      assertAllCertified();
-    } else {
-      assertThat(quickFailureCount).isGreaterThan(5_000);
+  @EnumSource
+  void refusalsOfAQuorumEndRequestsAtOnceWithABackoff(Outcome.BackoffCause cause) {
+    RefusalReason reason = RefusalReason.valueOf("REFUSAL_REASON_" + cause);
+    hosts.setAllBehaviors(_ -> ScriptedHosts.createRefusal(reason));
+    hosts.runLoad(2, 6_000);
+
+    assertThat(hosts.requestHosts.size()).isLessThan(12_000 * 21 / 20);
+    for (Completion completion : hosts.completions) {
+      Outcome.Backoff backoff = ((Outcome.Unknown) completion.outcome()).backoff();
+      assertThat(backoff.cause()).isEqualTo(cause);
+      assertThat(backoff.retryAfterMs()).isBetween(1_000L, 3_000L);
+      assertThat(completion.latencyMs()).isLessThan(100);
     }
-  }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void anEpochChangeRestartsThePeriodOfASustainedOverload(boolean changesEpoch) {
-    hosts.setAllBehaviors(
-        _ -> ScriptedHosts.createRefusal(RefusalReason.REFUSAL_REASON_OVERLOADED));
-    if (changesEpoch) {
-      hosts.schedule(
-          1_500, () -> hosts.authority.excludeDomain(12, List.of(), hosts.getWallTimeMs()));
-    }
-    hosts.schedule(3_900, hosts.requestBehaviors::clear);
-
-    hosts.runLoad(2, 3_900);
-
-    assertThat(
-            hosts.completions.stream()
-                .anyMatch(
-                    c -> c.outcome() instanceof Outcome.Unknown u && u.reason().contains("budget")))
-        .isEqualTo(!changesEpoch);
+    hosts.requestBehaviors.clear();
+    hosts.runLoad(2, 500);
+    assertAllCertified();
   }
 
   @Test

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.client.Outcome;
 import io.cordon.protocol.Limits;
-import io.cordon.protocol.proto.ManagerMessage;
 import io.cordon.protocol.proto.Result;
 import io.cordon.protocol.proto.Standing;
 import io.cordon.protocol.proto.View;
@@ -80,10 +79,7 @@ class ClientFailureTest {
               hosts.authority.createReceipt(request, ScriptedHosts.PAYLOAD).getResult().toBuilder()
                   .setLogTimeMs(logTimeMs)
                   .build();
-          return new ScriptedHosts.Reply(
-              1,
-              ManagerMessage.newBuilder()
-                  .setReceipt(hosts.authority.signResult(result, view, view.getMembersList())));
+          return hosts.signReply(result, view, /* delayMs= */ 1);
         });
     assertThat(hosts.runRequest().outcome() instanceof Outcome.Certified).isEqualTo(expectsReceipt);
   }

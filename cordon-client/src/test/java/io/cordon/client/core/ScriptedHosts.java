@@ -10,6 +10,7 @@ import io.cordon.fixtures.Scheduler;
 import io.cordon.fixtures.ScriptedAuthority;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.Messages;
+import io.cordon.protocol.Views;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.proto.AuditResult;
 import io.cordon.protocol.proto.CertifiedState;
@@ -17,11 +18,13 @@ import io.cordon.protocol.proto.ClientMessage;
 import io.cordon.protocol.proto.HeaderReference;
 import io.cordon.protocol.proto.Host;
 import io.cordon.protocol.proto.ManagerMessage;
+import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.Receipt;
 import io.cordon.protocol.proto.Refusal;
 import io.cordon.protocol.proto.RefusalReason;
 import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.RequestTags;
+import io.cordon.protocol.proto.Result;
 import io.cordon.protocol.proto.ResultStatus;
 import io.cordon.protocol.proto.SignedRequest;
 import io.cordon.protocol.proto.View;
@@ -100,15 +103,35 @@ final class ScriptedHosts implements ClientEnvironment {
   }
 
   Reply createReceiptReply(Request request, long delayMs) {
-    return new Reply(
-        delayMs, ManagerMessage.newBuilder().setReceipt(authority.createReceipt(request, PAYLOAD)));
+    return createReply(request, ResultStatus.RESULT_STATUS_EXECUTED, PAYLOAD, delayMs);
   }
 
   Reply createStatusReply(Request request, ResultStatus status) {
+    return createReply(request, status, ByteString.EMPTY, /* delayMs= */ 1);
+  }
+
+  private Reply createReply(
+      Request request, ResultStatus status, ByteString payload, long delayMs) {
     View view = authority.getView(request.getObject());
-    Receipt receipt =
-        authority.createReceipt(request, status, ByteString.EMPTY, view, view.getMembersList());
-    return new Reply(1, ManagerMessage.newBuilder().setReceipt(receipt));
+    return signReply(
+        authority.createReceipt(request, status, payload, view, List.of()).getResult(),
+        view,
+        delayMs);
+  }
+
+  /** A quorum is f + 1 domains here, so a host outside the view endorses the receipt. */
+  Reply signReply(Result result, View view, long delayMs) {
+    int quorum = Views.getQuorum(view);
+    int endorser =
+        IntStream.range(0, 13)
+            .filter(host -> Views.findByHost(view.getMembersList(), host) == null)
+            .findFirst()
+            .orElseThrow();
+    List<Member> signers = new ArrayList<>(view.getMembersList().subList(0, quorum));
+    signers.add(Member.newBuilder().setHost(endorser).setReplicaId(Long.MAX_VALUE).build());
+    Receipt.Builder receipt = authority.signResult(result, view, signers).toBuilder();
+    receipt.addEndorsements(receipt.getSignatures(quorum)).removeSignatures(quorum);
+    return new Reply(delayMs, ManagerMessage.newBuilder().setReceipt(receipt));
   }
 
   void setAllBehaviors(Function<Request, @Nullable Reply> behavior) {

@@ -253,6 +253,10 @@ public final class ExecutionPipeline {
     return blockedTicks > 0 && !isFaulted() && isConfigLoaded(executedHeight + 1);
   }
 
+  public boolean isExecuting() {
+    return task != null;
+  }
+
   public boolean isCaughtUp() {
     return hasReachedCatchUpHeight() && getLagMs() <= MAX_LAG_MS;
   }

@@ -4,7 +4,6 @@ import io.cordon.protocol.runtime.Environment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -36,8 +35,6 @@ public final class ComputeQueue {
   private final int maxTasks;
   private final int taskCost;
   private int taskCount;
-  private int runningJobCount;
-  private IntSupplier jobLimit = () -> Integer.MAX_VALUE;
   private boolean dispatchScheduled;
   private @Nullable ComputeQueue priorityQueue;
 
@@ -51,11 +48,6 @@ public final class ComputeQueue {
   /** Limits this queue to one task while jobs wait in {@code other}. It never starves. */
   void setPriorityQueue(ComputeQueue other) {
     priorityQueue = other;
-  }
-
-  /** Limits the jobs that run at a time. {@code limit} must give at least 1. */
-  void setJobLimit(IntSupplier limit) {
-    jobLimit = limit;
   }
 
   public void addJob(long source, Job<?> job) {
@@ -105,16 +97,13 @@ public final class ComputeQueue {
 
   private void dispatchJobs() {
     int taskLimit = priorityQueue != null && priorityQueue.getSize() > 0 ? 1 : maxTasks;
-    int maxJobCount = jobLimit.getAsInt();
-    while (taskCount < taskLimit && runningJobCount < maxJobCount && jobs.getSize() > 0) {
+    while (taskCount < taskLimit && jobs.getSize() > 0) {
       List<Supplier<Runnable>> steps = new ArrayList<>();
       int cost = 0;
-      while (cost < taskCost
-          && runningJobCount < maxJobCount
-          && jobs.pollItem() instanceof Job<?> job) {
+      while (cost < taskCost && jobs.pollItem() instanceof Job<?> job) {
+
         if (prepareStep(job) instanceof Supplier<Runnable> step) {
           steps.add(step);
-          runningJobCount++;
           cost += job.getCost();
         }
       }
@@ -128,7 +117,6 @@ public final class ComputeQueue {
   private void finishTask(List<Runnable> callbacks) {
     callbacks.forEach(Runnable::run);
     taskCount--;
-    runningJobCount -= callbacks.size();
     dispatchJobs();
   }
 

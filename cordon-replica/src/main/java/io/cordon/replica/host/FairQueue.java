@@ -1,29 +1,52 @@
 package io.cordon.replica.host;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A bounded queue that serves its sources round-robin and drops from the longest of them. */
-final class FairQueue<T> {
+public final class FairQueue<T> {
   private final LinkedHashMap<Long, ArrayDeque<T>> queues = new LinkedHashMap<>();
   private final int capacity;
   private int size;
 
-  FairQueue(int capacity) {
+  public FairQueue(int capacity) {
     this.capacity = capacity;
   }
 
   /**
    * Adds {@code item} and returns the item that was dropped to stay within the capacity, if any.
    */
-  @Nullable T addItem(long source, T item) {
+  public @Nullable T addItem(long source, T item) {
     queues.computeIfAbsent(source, _ -> new ArrayDeque<>()).addLast(item);
-    if (size < capacity) {
-      size++;
-      return null;
+    return ++size > capacity ? removeFromLongest() : null;
+  }
+
+  /** Returns whether any source's oldest item satisfies {@code isExpired}. */
+  public boolean hasExpired(Predicate<T> isExpired) {
+    return queues.values().stream().anyMatch(queue -> isExpired.test(queue.getFirst()));
+  }
+
+  /** Removes each source's oldest items, as long as they satisfy {@code isExpired}. */
+  public List<T> pollExpired(Predicate<T> isExpired) {
+    List<T> expired = new ArrayList<>();
+    for (ArrayDeque<T> queue : queues.values()) {
+      while (!queue.isEmpty() && isExpired.test(queue.getFirst())) {
+        expired.add(queue.removeFirst());
+      }
     }
+    queues.values().removeIf(ArrayDeque::isEmpty);
+    size -= expired.size();
+    return expired;
+  }
+
+  /** Removes the newest item of the source that has the most. The queue must not be empty. */
+  public T removeFromLongest() {
+    size--;
     Map.Entry<Long, ArrayDeque<T>> longest = queues.firstEntry();
     for (Map.Entry<Long, ArrayDeque<T>> queue : queues.entrySet()) {
       if (queue.getValue().size() >= longest.getValue().size()) {
@@ -37,7 +60,7 @@ final class FairQueue<T> {
     return dropped;
   }
 
-  @Nullable T pollItem() {
+  public @Nullable T pollItem() {
     Map.Entry<Long, ArrayDeque<T>> first = queues.pollFirstEntry();
     if (first == null) {
       return null;
@@ -50,7 +73,7 @@ final class FairQueue<T> {
     return item;
   }
 
-  int getSize() {
+  public int getSize() {
     return size;
   }
 }

@@ -3,15 +3,20 @@ package io.cordon.replica.host;
 import io.cordon.protocol.runtime.Environment;
 import io.cordon.protocol.runtime.TrafficClass;
 import io.cordon.protocol.runtime.Workload;
+import java.util.HashSet;
+import java.util.Set;
 
 /**
  * The load signal for admission and transfers: how long work waits for this host's processor. A
  * sample is the lateness of a timer and an empty worker task, or the wait of client calls in the
  * scheduler if that is longer. No peer can raise it by withholding data.
  */
-final class LoadMonitor {
+public final class LoadMonitor {
   /** At this average delay, the host is short of processor time. */
   static final long SATURATED_DELAY_MS = 30;
+
+  /** At this average delay, the host's processor is rarely idle. */
+  private static final long BUSY_DELAY_MS = 5;
 
   private static final long SAMPLE_INTERVAL_MS = 50;
 
@@ -20,7 +25,16 @@ final class LoadMonitor {
 
   private static final double SAMPLE_WEIGHT = 0.125;
 
+  private static final double BASE_LATENCY_PERIOD_MS = 4_000;
+
+  /** Keeps the first seconds of an overload from raising the base latency much. */
+  private static final double MAX_BASE_STEP_MS = 200;
+
   private final Environment environment;
+  private final Set<Object> backloggedQueues = new HashSet<>();
+  private double baseLatencyMs;
+  private long latencySampledAtMs = Long.MIN_VALUE / 2;
+  private long lastOverloadMs = Long.MIN_VALUE / 2;
   private long dueMs;
   private long latestDelayMs;
   private double averageDelayMs;
@@ -42,8 +56,56 @@ final class LoadMonitor {
     return averageDelayMs / SATURATED_DELAY_MS;
   }
 
-  boolean isSaturated() {
+  public boolean isSaturated() {
     return getSaturation() >= 1;
+  }
+
+  public boolean isBusy() {
+    scheduleSample();
+    return averageDelayMs >= BUSY_DELAY_MS;
+  }
+
+  /** Records whether requests wait for credits in the admission queue {@code queue}. */
+  public void setBacklog(Object queue, boolean backlogged) {
+    if (backlogged) {
+      backloggedQueues.add(queue);
+    } else {
+      backloggedQueues.remove(queue);
+    }
+  }
+
+  /** Takes the time from a call's admission to its receipt. */
+  public void recordLatency(long latencyMs) {
+    long nowMs = environment.getMonotonicTimeMs();
+    if (backloggedQueues.isEmpty() && averageDelayMs < SATURATED_DELAY_MS) {
+      long weightMs = Math.min(MAX_SAMPLE_MS, nowMs - latencySampledAtMs);
+      baseLatencyMs +=
+          weightMs / BASE_LATENCY_PERIOD_MS * Math.min(MAX_BASE_STEP_MS, latencyMs - baseLatencyMs);
+    }
+    latencySampledAtMs = nowMs;
+  }
+
+  /** Returns the average latency of the last seconds without a backlog or saturation. */
+  public long getBaseLatencyMs() {
+    return (long) baseLatencyMs;
+  }
+
+  public void recordOverload() {
+    lastOverloadMs = environment.getMonotonicTimeMs();
+  }
+
+  /** Returns when any object of this host was last found overloaded. */
+  public long getLastOverloadMs() {
+    return lastOverloadMs;
+  }
+
+  public int getBacklogCount() {
+    return backloggedQueues.size();
+  }
+
+  /** Returns whether the host is short of processor time while requests wait for credits. */
+  public boolean delaysRequests() {
+    return !backloggedQueues.isEmpty() && isSaturated();
   }
 
   /** Sampling continues while the signal is read or is high, so an idle host has no timer. */

@@ -37,7 +37,7 @@ public final class ReplicaContext {
   public final Outbox outbox;
   public final ProbeContext probes;
   public final FeedMonitor feed;
-  public final AdmissionWindow admissionWindow;
+  public final LoadMonitor load;
   public final RoundSchedule schedule = new RoundSchedule(this);
   public final HeaderSigner signer;
   public final ServiceFaults serviceFaults;
@@ -55,7 +55,7 @@ public final class ReplicaContext {
 
   public final WrongExecutionBuilder wrongExecutionBuilder;
 
-  /** Client signatures of new requests, by connection. The capacity bounds the queueing delay. */
+  /** Client signatures of new requests, by connection. */
   public final ComputeQueue requestQueue;
 
   /** Client signatures of other proposers' batches, by host. */
@@ -98,19 +98,12 @@ public final class ReplicaContext {
     feed =
         new FeedMonitor(
             environment, clusterState, cluster.getParameters().getIdleRoundIntervalMs());
-    LoadMonitor load = new LoadMonitor(environment);
+    load = new LoadMonitor(environment);
     environment
         .getMetrics()
         .registerGauge(
             "load_delay_milliseconds", "How long work waits for the processor", load::getDelayMs);
     probes = new ProbeContext(host, clusterState, outbox::sendProbe, load::getSaturation);
-    admissionWindow = new AdmissionWindow(environment, load, this::getIndependentRoundMs);
-    environment
-        .getMetrics()
-        .registerGauge(
-            "replica_admission_limited",
-            "1 while a shortage of processor time limits the unanswered calls",
-            () -> admissionWindow.isLimited() ? 1 : 0);
     environment
         .getMetrics()
         .registerGauge(
@@ -131,7 +124,6 @@ public final class ReplicaContext {
     batchQueue = createQueue("batch", 4096, 4, 32);
     // Each admitted request costs every member a verification, so admitted work goes first.
     requestQueue.setPriorityQueue(batchQueue);
-    requestQueue.setJobLimit(admissionWindow::getVerificationLimit);
     headerQueue = createQueue("header", 16_384, 2, 256);
     disputeQueue = createQueue("dispute", 1024, 1, 8);
     evidenceQueue = createQueue("evidence", 32, 1, 1);
@@ -192,9 +184,5 @@ public final class ReplicaContext {
         .registerGauge(
             "replica_queued_" + name + "_jobs", "Jobs that wait for a thread", queue::getSize);
     return queue;
-  }
-
-  private long getIndependentRoundMs() {
-    return clusterState.getRoster().isStandby(localHost) ? 0 : feed.getRoundIntervalMs();
   }
 }

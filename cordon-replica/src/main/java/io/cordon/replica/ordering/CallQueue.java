@@ -3,11 +3,9 @@ package io.cordon.replica.ordering;
 import io.cordon.protocol.Limits;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
-/** One proposer's unanswered calls: those that wait for a batch, and a count for each client. */
+/** One proposer's unanswered calls: their number, and those that wait for a batch. */
 final class CallQueue {
   /** Leaves room for the batch's own fields. */
   private static final int MAX_CONTENT_BYTES = Limits.MAX_BATCH_BYTES - 64;
@@ -15,13 +13,11 @@ final class CallQueue {
   private static final int FIELD_OVERHEAD_BYTES = 4;
 
   private final ArrayDeque<ClientCall> waitingCalls = new ArrayDeque<>();
-  private final Map<Integer, Integer> countsByClient = new HashMap<>();
   private int unansweredCount;
   private long waitingBytes;
 
   void addCall(ClientCall call, long nowMs) {
     unansweredCount++;
-    countsByClient.merge(call.getClient(), 1, Integer::sum);
     requeueCall(call, nowMs);
   }
 
@@ -41,7 +37,6 @@ final class CallQueue {
       return;
     }
     unansweredCount--;
-    countsByClient.computeIfPresent(call.getClient(), (id, count) -> count == 1 ? null : count - 1);
   }
 
   /** Removes and returns the oldest calls that fit in one batch. */
@@ -72,18 +67,8 @@ final class CallQueue {
     return waitingCalls.peekFirst() instanceof ClientCall call ? nowMs - call.queuedAtMs : 0;
   }
 
-  long getWaitingBytes() {
-    return waitingBytes;
-  }
-
   int getUnansweredCount() {
     return unansweredCount;
-  }
-
-  /** Returns whether {@code client} has at least the average number of unanswered calls. */
-  boolean hasUsedFairShare(int client) {
-    long count = countsByClient.getOrDefault(client, 0);
-    return count > 0 && count * countsByClient.size() >= unansweredCount;
   }
 
   private static int getEncodedBytes(ClientCall call) {

@@ -5,6 +5,8 @@ import static io.cordon.protocol.crypto.SessionKeys.TAG_BYTES;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.cordon.protocol.Limits;
+import io.cordon.protocol.proto.Admission;
+import io.cordon.protocol.proto.ClientMessage;
 import io.cordon.protocol.proto.ManagerMessage;
 import io.cordon.protocol.proto.Receipt;
 import io.cordon.protocol.proto.Refusal;
@@ -12,7 +14,6 @@ import io.cordon.protocol.proto.RefusalReason;
 import io.cordon.protocol.proto.RequestTags;
 import io.cordon.protocol.proto.SignedRequest;
 import io.cordon.protocol.runtime.ClientConnection;
-import io.cordon.replica.host.AdmissionWindow;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,7 @@ public final class ClientCall {
 
   public final ClientConnection connection;
   public final SignedRequest request;
+  final Admission admission;
   private final long callId;
   private final RequestTags tags;
   private final Consumer<ManagerMessage> replyRecorder;
@@ -37,19 +39,16 @@ public final class ClientCall {
   boolean answered;
   long queuedAtMs;
 
-  private @Nullable AdmissionWindow window;
-  private boolean inWindow;
+  private @Nullable CreditWindow window;
 
   public ClientCall(
-      ClientConnection connection,
-      long callId,
-      SignedRequest request,
-      RequestTags tags,
-      Consumer<ManagerMessage> replyRecorder) {
+      ClientConnection connection, ClientMessage message, Consumer<ManagerMessage> replyRecorder) {
     this.replyRecorder = replyRecorder;
     this.connection = connection;
-    this.callId = callId;
-    this.request = request;
+    callId = message.getCallId();
+    request = message.getRequest();
+    admission = message.getAdmission();
+    RequestTags tags = message.getTags();
     boolean wellFormed =
         tags.getHostsCount() <= Limits.MAX_DOMAINS
             && tags.getTags().size() == tags.getHostsCount() * TAG_BYTES;
@@ -74,18 +73,15 @@ public final class ClientCall {
     return request.getRequest().getObject();
   }
 
-  /** Counts the call in {@code hostWindow} until its reply or {@link #leaveWindow}. */
-  public void enterWindow(AdmissionWindow hostWindow) {
-    window = hostWindow;
-    inWindow = true;
-    hostWindow.addCall();
+  /** A credit stands for one request of up to 1 KiB. */
+  int getCredits() {
+    return 1 + (request.getSerializedSize() >> 10);
   }
 
-  void leaveWindow() {
-    if (window != null && inWindow) {
-      inWindow = false;
-      window.removeCall();
-    }
+  /** Holds credits of {@code newWindow} until the reply. */
+  void acquireCredits(CreditWindow newWindow) {
+    window = newWindow;
+    newWindow.acquireCredits(this);
   }
 
   void sendReceipt(Receipt.Builder receipt) {
@@ -125,9 +121,10 @@ public final class ClientCall {
       return;
     }
     answered = true;
-    leaveWindow();
     if (window != null && reply.hasReceipt()) {
-      window.recordReceipt();
+      window.recordReceipt(this);
+    } else if (window != null) {
+      window.releaseCredits(this);
     }
     ManagerMessage message = reply.setCallId(callId).build();
     replyRecorder.accept(message);

@@ -16,10 +16,9 @@ import org.jspecify.annotations.Nullable;
 /** A batch that this host proposed, until its calls have their receipts. */
 final class PendingBatch {
   /** This host's outcome of the batch, without the state, which must not be kept alive. */
-  record Outcome(
-      ResultHeader header, List<Result> results, MerkleTree resultsTree, long usedUnits) {
+  record Outcome(ResultHeader header, List<Result> results, MerkleTree resultsTree) {
     Outcome(ExecutedBatch executed) {
-      this(executed.header(), executed.results(), executed.resultsTree(), executed.usedUnits());
+      this(executed.header(), executed.results(), executed.resultsTree());
     }
 
     Receipt.Builder createReceipt(int index, Receipt signatures) {
@@ -40,7 +39,6 @@ final class PendingBatch {
   final long proposedAtMs;
   @Nullable Outcome outcome;
   @Nullable SignatureCollector collector;
-  long executedAtMs;
 
   /** Other members have delayed its order or its receipts for the stall delay. */
   boolean stalled;

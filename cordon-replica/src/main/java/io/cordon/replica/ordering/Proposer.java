@@ -40,28 +40,15 @@ public final class Proposer {
   /** The batches that can leave at once after idle rounds. */
   static final int BURST_BATCHES = 6;
 
-  static final int MAX_UNANSWERED_CALLS = 16_384;
-
   public static final Rejection NOT_MEMBER =
       new Rejection(RefusalReason.REFUSAL_REASON_NOT_MEMBER, "this host has no member replica");
   public static final Rejection NO_QUORUM =
       new Rejection(RefusalReason.REFUSAL_REASON_NO_QUORUM, "the group has fewer than q members");
-  public static final Rejection OVERLOADED =
-      new Rejection(RefusalReason.REFUSAL_REASON_OVERLOADED, "the request queue is full");
 
   private static final long INTERVAL_PER_UNORDERED_BATCH_MS = 6;
 
   /** With this many unordered batches, the next one may wait for a whole round. */
   private static final int UNORDERED_BATCHES_PER_ROUND = 2;
-
-  private static final int MAX_STALLED_CALLS_WHEN_SATURATED = 4 * Limits.MAX_BATCH_REQUESTS;
-  private static final long MAX_WAITING_BYTES = 4 << 20;
-
-  /** A unit is about a byte of a proof, and an endorser drops proofs beyond this many bytes. */
-  private static final long MAX_UNENDORSED_UNITS = 4 << 20;
-
-  /** Above this delay only clients below their fair share are admitted; above twice it, none. */
-  private static final long PRESSURE_DELAY_MS = 300;
 
   /** Longer than a reservation, so that probes work off the backlog of stalled batches. */
   private static final int ROUNDS_PER_SLOWED_BATCH = 3;
@@ -70,6 +57,8 @@ public final class Proposer {
   private static final int SMALL_BATCH_REQUESTS = 32;
   private static final long MIN_PROBED_LIFETIME_MS = 1_000;
   private static final long MAX_PENDING_MS = 15_000;
+
+  public final AdmissionQueue admission;
 
   private final ReplicaContext context;
   private final ReplicaRole role;
@@ -97,12 +86,6 @@ public final class Proposer {
 
   private long timelyOrderCommitIndex;
 
-  /** Whether a batch was stalled at the last tick. */
-  private boolean stalled;
-
-  /** The result of {@link #computeEndorsementLoad} at the last tick. */
-  private double endorsementLoad;
-
   public Proposer(
       ReplicaContext context,
       ReplicaRole role,
@@ -116,34 +99,11 @@ public final class Proposer {
     this.execution = execution;
     this.voter = voter;
     this.proposalListener = proposalListener;
+    admission = new AdmissionQueue(context, this::getLocalDelayMs);
   }
 
-  /** Returns why {@code call} would be refused now, or null if it would be queued. */
-  public @Nullable Rejection checkAdmission(ClientCall call) {
-    if (findRejection() instanceof Rejection rejection) {
-      return rejection;
-    }
-    // Refusals shorten neither the wait for the next round nor the wait for a withheld batch.
-    long delayMs =
-        Math.max(
-            calls.hasFullBatch() ? calls.getWaitMs(context.getNowMs()) : 0,
-            batches.getMissingHeights().isEmpty() ? execution.getLagMs() : 0);
-    double load =
-        Math.max(
-            delayMs / (2.0 * PRESSURE_DELAY_MS),
-            Math.max(
-                calls.getUnansweredCount() / (double) MAX_UNANSWERED_CALLS,
-                calls.getWaitingBytes() / (double) MAX_WAITING_BYTES));
-    load = Math.max(load, Math.max(getWindowLoad(), endorsementLoad));
-    return load >= 1 || (load >= 0.5 && calls.hasUsedFairShare(call.getClient()))
-        ? OVERLOADED
-        : null;
-  }
-
+  /** Takes an authentic call that {@link #admission} has admitted. */
   public void enqueueCall(ClientCall call) {
-    if (stalled) {
-      call.leaveWindow();
-    }
     calls.addCall(call, context.getNowMs());
     scheduleProposal();
   }
@@ -162,12 +122,12 @@ public final class Proposer {
   /** A batch that is ordered again after a checkpoint has covered it executes a second time. */
   public void recordExecuted(OrderEntry entry, ExecutedBatch executed) {
     recordOrdered(entry);
+    admission.recordExecuted(executed.results().size());
     lastUsefulBytes = repeats.countUsefulBytes(executed, entry.getLogTimeMs());
 
     if (pendingBatches.get(entry.getBatchDigest()) instanceof PendingBatch pending) {
       PendingBatch.Outcome outcome = new PendingBatch.Outcome(executed);
       pending.outcome = outcome;
-      pending.executedAtMs = context.getNowMs();
       pending.collector =
           new SignatureCollector(
               context, role, entry, signatures -> sendReceipts(pending, outcome, signatures));
@@ -189,13 +149,8 @@ public final class Proposer {
   }
 
   public void handleTick() {
-    stalled = false;
     for (PendingBatch pending : List.copyOf(pendingBatches.values())) {
       pending.stalled = isStalled(pending);
-      if (pending.stalled) {
-        stalled = true;
-        pending.calls.forEach(ClientCall::leaveWindow);
-      }
       boolean unordered = unorderedBatches.containsKey(pending.getDigest());
       if (context.getNowMs() - pending.proposedAtMs > MAX_PENDING_MS) {
         abandonBatch(pending, /* retry= */ false);
@@ -209,7 +164,10 @@ public final class Proposer {
         pending.calls.forEach(this::retryCall);
       }
     }
-    endorsementLoad = computeEndorsementLoad();
+    if (admission.getWaitingCount() > 0 && findRejection() instanceof Rejection rejection) {
+      admission.refuseCalls(rejection);
+    }
+    admission.handleTick();
     scheduleProposal();
   }
 
@@ -269,39 +227,22 @@ public final class Proposer {
     List.copyOf(pendingBatches.values())
         .forEach(pending -> abandonBatch(pending, /* retry= */ false));
     refuseWaitingCalls(NOT_MEMBER);
+    admission.refuseCalls(NOT_MEMBER);
   }
 
   public int getUnansweredCount() {
     return calls.getUnansweredCount();
   }
 
-  /**
-   * Endorsers can be slower than members, and must execute every height, also after its requests
-   * have timed out. Their backlog counts if it is both large and old: refusals do not shorten the
-   * delay of a small one.
-   */
-  private double computeEndorsementLoad() {
-    long unitCount = 0;
-    long delayMs = 0;
-    for (PendingBatch pending : pendingBatches.values()) {
-      if (pending.outcome != null
-          && pending.collector != null
-          && pending.collector.countMissingEndorsements() > 0) {
-        unitCount += pending.outcome.usedUnits();
-        delayMs = Math.max(delayMs, context.getNowMs() - pending.executedAtMs);
-      }
-    }
-    return Math.min(unitCount / (double) MAX_UNENDORSED_UNITS, delayMs / (2.0 * PRESSURE_DELAY_MS));
+  /** Fewer calls shorten neither the wait for the next round nor the wait for a withheld batch. */
+  private long getLocalDelayMs() {
+    return Math.max(
+        calls.hasFullBatch() ? calls.getWaitMs(context.getNowMs()) : 0,
+        batches.getMissingHeights().isEmpty() ? execution.getLagMs() : 0);
   }
 
-  /** A stalled object's calls wait for other members, and must not use other objects' capacity. */
-  private double getWindowLoad() {
-    return stalled && context.admissionWindow.isLimited()
-        ? calls.getUnansweredCount() / (double) MAX_STALLED_CALLS_WHEN_SATURATED
-        : context.admissionWindow.getLoad();
-  }
-
-  private @Nullable Rejection findRejection() {
+  /** Returns why this copy cannot propose now, or null. */
+  public @Nullable Rejection findRejection() {
     if (!role.isHolder()) {
       return NOT_MEMBER;
     }
@@ -314,7 +255,11 @@ public final class Proposer {
     if (!context.environment.getLogStorage().isWritable()) {
       return createUnavailable("the log storage is not writable");
     }
-    return execution.isCaughtUp() ? null : createUnavailable("the replica is catching up");
+    // A backlog of execution only withholds credits.
+    return execution.isCaughtUp()
+            || (execution.hasReachedCatchUpHeight() && execution.isExecuting())
+        ? null
+        : createUnavailable("the replica is catching up");
   }
 
   /** Call it at each update of the group too, because a new round allows another batch. */
@@ -432,6 +377,7 @@ public final class Proposer {
       call.sendReceipt(outcome.createReceipt(index, signatures));
     }
     context.metrics.receipts.accept(pending.calls.size());
+    admission.admitCalls();
   }
 
   private void abandonBatch(PendingBatch pending, boolean retry) {

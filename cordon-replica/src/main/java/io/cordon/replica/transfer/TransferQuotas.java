@@ -80,7 +80,7 @@ public final class TransferQuotas {
           ? backgroundLimiter.tryAcquire(roster, host, byteCount, context.getNowMs())
           : tryChargeRepeat(host, byteCount);
     }
-    long costBytes = byteCount * (context.admissionWindow.isLimited() ? SATURATED_COST_FACTOR : 1);
+    long costBytes = byteCount * (context.load.delaysRequests() ? SATURATED_COST_FACTOR : 1);
     if (!urgent && !backgroundLimiter.tryAcquire(roster, host, costBytes, context.getNowMs())) {
       return false;
     }

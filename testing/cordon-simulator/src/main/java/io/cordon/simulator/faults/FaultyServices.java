@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,8 @@ public final class FaultyServices {
   }
 
   private final Map<Integer, Long> startTimesMsByHost = new HashMap<>();
+  private @Nullable IntConsumer callCharger;
+  private int taskCallCount;
   private @Nullable Mode mode;
   private int object;
   private long startTimeMs;
@@ -43,6 +46,14 @@ public final class FaultyServices {
   /** Makes the fault start at another time on {@code host}. */
   public void setHostStartTimeMs(int host, long hostStartTimeMs) {
     startTimesMsByHost.put(host, hostStartTimeMs);
+  }
+
+  /**
+   * Makes a task end only after one further event for each of its service calls, in which {@code
+   * charger} gets the host. Other events run in between, as they do beside a worker thread.
+   */
+  public void setCallCharger(IntConsumer charger) {
+    callCharger = charger;
   }
 
   public void clearFault() {
@@ -64,13 +75,27 @@ public final class FaultyServices {
             super.compute(
                 () -> {
                   callHung = false;
+                  taskCallCount = 0;
                   return task.get();
                 },
                 result -> {
                   if (!callHung) {
-                    callback.accept(result);
+                    chargeCalls(taskCallCount, () -> callback.accept(result));
                   }
                 });
+          }
+
+          private void chargeCalls(int remainingCount, Runnable onCharged) {
+            if (remainingCount > 0 && callCharger instanceof IntConsumer charger) {
+              schedule(
+                  0,
+                  () -> {
+                    charger.accept(context.host());
+                    chargeCalls(remainingCount - 1, onCharged);
+                  });
+            } else {
+              onCharged.run();
+            }
           }
         };
     return new HostContext(
@@ -98,6 +123,7 @@ public final class FaultyServices {
 
     @Override
     public byte[] execute(ServiceContext context, byte[] payload) {
+      taskCallCount++;
       long timeMs = context.getLogTimeMs();
       if (mode == null
           || context.getObjectIndex() != object

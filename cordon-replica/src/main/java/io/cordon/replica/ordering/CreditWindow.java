@@ -1,0 +1,177 @@
+package io.cordon.replica.ordering;
+
+import io.cordon.replica.host.ReplicaContext;
+import java.util.LinkedHashMap;
+
+/**
+ * Limits one proposer's calls without a receipt to those that it completes in a target latency,
+ * plus a floor. By Little's law, a backlog then lasts about that latency, wherever it is: on this
+ * host, at the other signers or in the log. Proposers that compete for a host each have their floor
+ * in its backlog, and so get equal rates.
+ */
+final class CreditWindow {
+  /**
+   * The latency up to which credits are issued. A target below the latency without a backlog would
+   * shrink the window to its floor, so each is a multiple of that latency.
+   */
+  enum Target {
+    IDLE(/* minLatencyMs= */ 1_500, /* baseFactor= */ 4, /* hostFloor= */ 256),
+    BUSY(/* minLatencyMs= */ 1_200, /* baseFactor= */ 4, /* hostFloor= */ 48),
+    OVERLOAD(/* minLatencyMs= */ 400, /* baseFactor= */ 2, /* hostFloor= */ 16);
+
+    private final long minLatencyMs;
+    private final int baseFactor;
+    private final int hostFloor;
+
+    Target(long minLatencyMs, int baseFactor, int hostFloor) {
+      this.minLatencyMs = minLatencyMs;
+      this.baseFactor = baseFactor;
+      this.hostFloor = hostFloor;
+    }
+  }
+
+  /** Without a receipt for this long, the object is stalled. */
+  static final long STALL_MS = 1_200;
+
+  private static final double RATE_PERIOD_MS = 1_500;
+
+  private static final double INHERITED_SHARE = 0.25;
+  private static final int MIN_BASE_ROUNDS = 4;
+
+  /** A standby's own requests slow the log, which must not enlarge its window without limit. */
+  private static final long MAX_STANDBY_ROUND_MS = 100;
+
+  private static final long MAX_LATENCY_MS = 4_000;
+  private static final long MAX_MEASURED_BASE_MS = 500;
+  private static final long LOST_AFTER_MS = 2_000;
+  private static final long MAX_GAP_IN_BATCH_MS = 2;
+  private static final int MAX_FLOOR_FACTOR = 5;
+  private static final int MIN_CREDITS = 4;
+  private static final int MAX_CREDITS = 16_384;
+
+  private final ReplicaContext context;
+  private final LinkedHashMap<ClientCall, Long> admissionTimesMs = new LinkedHashMap<>();
+
+  /** The credits of the certified calls, decayed with {@link #RATE_PERIOD_MS}. */
+  private double completedCredits;
+
+  /** The same for the requests that the object has executed, whoever proposed them. */
+  private double executedCount;
+
+  private long executedAtMs;
+  private long progressMs;
+  private long decayedAtMs;
+  private long lastReceiptMs = Long.MIN_VALUE / 2;
+  private long lastGapMs = 1;
+  private int usedCredits;
+
+  CreditWindow(ReplicaContext context) {
+    this.context = context;
+    decayedAtMs = context.getNowMs();
+    executedAtMs = decayedAtMs;
+  }
+
+  void acquireCredits(ClientCall call) {
+    if (usedCredits == 0) {
+      decayCompletedCredits();
+    }
+    admissionTimesMs.put(call, context.getNowMs());
+    usedCredits += call.getCredits();
+  }
+
+  void releaseCredits(ClientCall call) {
+    if (admissionTimesMs.remove(call) != null) {
+      usedCredits -= call.getCredits();
+    }
+  }
+
+  /** Also releases much older calls, whose batches or headers are probably lost. */
+  void recordReceipt(ClientCall call) {
+    long gapMs = context.getNowMs() - lastReceiptMs;
+    lastReceiptMs += gapMs;
+    if (gapMs >= STALL_MS && lastGapMs < STALL_MS / 2) {
+      // A stall says nothing about the rate after it.
+      decayedAtMs = lastReceiptMs;
+    } else {
+      progressMs += gapMs < STALL_MS ? gapMs : 0;
+      decayCompletedCredits();
+    }
+    if (gapMs > MAX_GAP_IN_BATCH_MS) {
+      lastGapMs = gapMs;
+    }
+    if (admissionTimesMs.get(call) instanceof Long admittedAtMs) {
+      long latencyMs = Math.max(1, lastReceiptMs - admittedAtMs);
+      context.load.recordLatency(latencyMs);
+      // A batch's receipts stand for work that was spread over the gap before them.
+      double periodCount = Math.min(lastGapMs, latencyMs) / RATE_PERIOD_MS;
+      double weight =
+          Math.min(
+              -StrictMath.expm1(-periodCount) / periodCount,
+              getLatencyMs(Target.BUSY) / (double) latencyMs);
+      completedCredits += weight * call.getCredits();
+      while (admissionTimesMs.firstEntry().getValue() < admittedAtMs - LOST_AFTER_MS) {
+        releaseCredits(admissionTimesMs.firstEntry().getKey());
+      }
+      releaseCredits(call);
+    }
+  }
+
+  void recordExecuted(int requestCount) {
+    long elapsedMs = context.getNowMs() - executedAtMs;
+    executedAtMs += elapsedMs;
+    executedCount = executedCount * StrictMath.exp(-elapsedMs / RATE_PERIOD_MS) + requestCount;
+  }
+
+  /** The objects of this host that wait for credits share the floor. */
+  int getSize(Target target) {
+    // Fewer calls would not shorten long rounds, in which the window also grows slowly.
+    int floorFactor =
+        target == Target.OVERLOAD
+            ? 1
+            : Math.clamp(
+                context.feed.getRoundIntervalMs() / MAX_STANDBY_ROUND_MS, 1, MAX_FLOOR_FACTOR);
+    int floor =
+        Math.max(
+            MIN_CREDITS,
+            floorFactor * target.hostFloor / Math.max(1, context.load.getBacklogCount()));
+    // A proposer that takes over a busy object must not start from the floor.
+    double credits =
+        target == Target.OVERLOAD
+            ? completedCredits
+            : Math.max(completedCredits, INHERITED_SHARE * executedCount);
+    return Math.min(MAX_CREDITS, floor + (int) (credits * getLatencyMs(target) / RATE_PERIOD_MS));
+  }
+
+  int getFreeCredits(Target target) {
+    return getSize(target) - usedCredits;
+  }
+
+  /** Returns a clock that advances with each receipt, except the first after a stall. */
+  long getProgressMs() {
+    return progressMs;
+  }
+
+  long getLastReceiptMs() {
+    return lastReceiptMs;
+  }
+
+  long getLatencyMs(Target target) {
+    long roundMs = context.feed.getRoundIntervalMs();
+    if (context.clusterState.getRoster().isStandby(context.localHost)) {
+      roundMs = Math.min(roundMs, MAX_STANDBY_ROUND_MS);
+    }
+    long baseMs =
+        Math.max(
+            MIN_BASE_ROUNDS * roundMs,
+            Math.min(MAX_MEASURED_BASE_MS, context.load.getBaseLatencyMs()));
+    return Math.clamp(target.baseFactor * baseMs, target.minLatencyMs, MAX_LATENCY_MS);
+  }
+
+  private void decayCompletedCredits() {
+    long elapsedMs = context.getNowMs() - decayedAtMs;
+    if (elapsedMs > 0) {
+      decayedAtMs += elapsedMs;
+      completedCredits *= StrictMath.exp(-elapsedMs / RATE_PERIOD_MS);
+    }
+  }
+}
