@@ -322,7 +322,7 @@ public final class LogDriver {
         submitsEndorsements && object < cluster.getIdentity().getObjectCount();
         object++) {
       endorseCheckpoints(clusterState.getGroup(object));
-      answerLostBatchQuery(object);
+      StorageVotes.answerLostBatchQuery(this, object);
     }
     List<DomainBlock> blocks = new ArrayList<>(extraBlocks);
     for (int domain : clusterState.getRoster().getActiveDomains()) {
@@ -424,18 +424,6 @@ public final class LogDriver {
                           Endorsements.getRequiredDomainCount(clusterState.getRoster())
                               - Views.getQuorum(view))
                       .forEach(domain -> addEndorsement(domain, object, height, root)));
-    }
-  }
-
-  private void answerLostBatchQuery(int object) {
-    if (Endorsements.hasOpenQuery(clusterState, object)) {
-      for (int host = 0; host < clusterState.getRoster().getHostCount(); host++) {
-        if (!holdingEndorserHosts.contains(host)) {
-          getPayload(clusterState.getRoster().getDomainOf(host))
-              .addMissingBatches(
-                  Endorsements.createQueryAnswer(clusterState.getGroup(object), host));
-        }
-      }
     }
   }
 

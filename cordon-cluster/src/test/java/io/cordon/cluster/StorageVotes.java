@@ -1,6 +1,7 @@
 package io.cordon.cluster;
 
 import io.cordon.protocol.Batches;
+import io.cordon.protocol.Endorsements;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.proto.Batch;
 import java.util.List;
@@ -28,5 +29,20 @@ final class StorageVotes {
     return driver.clusterState.getRoster().getActiveDomains().stream()
         .filter(domain -> !driver.getMemberDomains(object).contains(domain))
         .toList();
+  }
+
+  /** Makes each host, except {@link LogDriver#holdingEndorserHosts}, deny storing a lost batch. */
+  static void answerLostBatchQuery(LogDriver driver, int object) {
+    if (!Endorsements.hasOpenQuery(driver.clusterState, object)) {
+      return;
+    }
+    for (int host = 0; host < driver.clusterState.getRoster().getHostCount(); host++) {
+      if (!driver.holdingEndorserHosts.contains(host)) {
+        driver
+            .getPayload(driver.clusterState.getRoster().getDomainOf(host))
+            .addMissingBatches(
+                Endorsements.createQueryAnswer(driver.clusterState.getGroup(object), host));
+      }
+    }
   }
 }
