@@ -78,7 +78,12 @@ ALL_DISKS_LOST = Scenario(
 
 
 def add_interruption(scenario: Scenario) -> Scenario:
-    return replace(scenario, conditions=[*scenario.conditions, c.check_rebuild_was_interrupted])
+    """With one learner an object needs transfers, which the later faults can interrupt."""
+    return replace(
+        scenario,
+        options=f"{scenario.options} --parameter copy_count={scenario.replicas + 1}",
+        conditions=[*scenario.conditions, c.check_rebuild_was_interrupted],
+    )
 
 
 def create_overload(burst_rate: int, min_overload_factor: int) -> Scenario:
@@ -214,7 +219,7 @@ SCENARIOS = {
         replicas=5,
         rate=100,
         seconds=25,
-        options=PIN_FIVE_DOMAINS,
+        options=PIN_FIVE_DOMAINS + " --parameter copy_count=6",
         conditions=[
             *RECOVERED,
             partial(c.check_smallest_view, member_count=1),
@@ -238,7 +243,7 @@ SCENARIOS = {
         replicas=2,
         rate=100,
         seconds=55,
-        options="--pin-domain d00 --pin-domain d01 --parameter spare_count=0",
+        options="--pin-domain d00 --pin-domain d01 --parameter copy_count=2",
         conditions=[
             c.check_all_decided,
             partial(c.check_smallest_view, member_count=0),

@@ -106,11 +106,13 @@ def check_replacements(result: RunResult) -> Verdict:
     """Counts from the fault, which is stricter than P4's time from the conviction."""
     recoveries = result.report["recoveries"]
     times_ms = [recovery["recovery_ms"] for recovery in recoveries]
+    restored_ms = [recovery["copies_restored_ms"] for recovery in recoveries]
     counts = [recovery["replica_count"] for recovery in recoveries]
     return (
         sum(counts) > 0
         and all(time_ms is not None and time_ms <= REPLACEMENT_LIMIT_MS for time_ms in times_ms),
-        f"convicted replicas by fault: {counts}; replaced after {times_ms} ms",
+        f"convicted replicas by fault: {counts}; replaced after {times_ms} ms;"
+        f" copies restored after {restored_ms} ms",
     )
 
 
