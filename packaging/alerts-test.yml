@@ -33,6 +33,17 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: 1 objects lack a member.}
+  - name: too few complete copies raise an alert after two minutes
+    interval: 1m
+    input_series:
+      - {series: 'cordon_underreplicated_objects{domain="a",instance="a"}', values: 2x3}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: CordonObjectUnderreplicated, exp_alerts: []}
+      - eval_time: 3m
+        alertname: CordonObjectUnderreplicated
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: 2 objects have fewer than f + 2 complete copies.}
   - name: a host that is cut off is told apart from a stalled log
     interval: 2m
     input_series:

@@ -21,6 +21,11 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} objects lack a member."}
+      - alert: CordonObjectUnderreplicated
+        expr: quantile(0.5, quantile by (domain) (0.5, max by (domain, instance) (cordon_underreplicated_objects))) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} objects have fewer than f + 2 complete copies."}
       - alert: CordonDomainExcluded
         expr: quantile(0.5, quantile by (domain) (0.5, max by (domain, instance) (cordon_excluded_domains))) > 0
         labels: {severity: critical}

@@ -178,6 +178,10 @@ final class PlanReport {
     return lines;
   }
 
+  private static String formatTargeted(JsonNode exposure) {
+    return (exposure.path("exact").asBoolean() ? "" : ">=") + exposure.path("targeted_objects");
+  }
+
   private static void addExposureLines(ObjectNode report, List<String> lines) {
     lines.addAll(
         List.of(
@@ -214,9 +218,9 @@ final class PlanReport {
         cells.add(
             (exact ? "" : "~")
                 + "%.3g%%".formatted(100 * part.path("probability_of_any").asDouble()));
-        cells.add((exact ? "" : ">=") + part.path("targeted_objects"));
+        cells.add(formatTargeted(part));
       }
-      cells.add(entry.path("destroyed").path("targeted_objects").asText());
+      cells.add(formatTargeted(entry.path("destroyed")));
       exposure.addRow(cells.toArray());
     }
     lines.addAll(exposure.formatLines());

@@ -261,13 +261,13 @@ final class StatusReport {
   private void addLearners(ObjectNode group, View view) {
     ObjectLearners learners = Views.getLearners(standing, view.getObject());
     int copyCount = view.getMembersCount() + learners.getCompleteHostsCount();
+    int expectedCount =
+        Copies.getCopyCount(cluster.getParameters(), roster, view.getReplicaCount());
     ArrayNode entries =
         group
+            .put("copy_count", expectedCount)
             .put("complete_copy_count", copyCount)
-            .put(
-                "copies_complete",
-                copyCount
-                    >= Copies.getCopyCount(cluster.getParameters(), roster, view.getReplicaCount()))
+            .put("copies_complete", copyCount >= expectedCount)
             .putArray("learners");
     learners
         .getCompleteHostsList()

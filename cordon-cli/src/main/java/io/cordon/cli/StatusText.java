@@ -29,6 +29,7 @@ final class StatusText {
                   report.path("state_age_ms"),
                   report.path("domain_quorum"),
                   report.path("max_faulty_domains")));
+      lines.add(formatCopies(report.path("groups")));
     }
     report.path("problems").forEach(problem -> lines.add("Problem: " + problem.asText()));
     report.path("warnings").forEach(warning -> lines.add("Warning: " + warning.asText()));
@@ -43,10 +44,19 @@ final class StatusText {
     lines.addAll(formatGroups(report.path("groups")));
     if (showMembers) {
       lines.addAll(formatMembers(report.path("groups").path(0).path("members")));
+      lines.addAll(formatLearners(report.path("groups").path(0).path("learners")));
     } else if (report.path("certified").asBoolean()) {
       lines.addAll(formatSanctions(report));
     }
     return lines;
+  }
+
+  private static String formatCopies(JsonNode groups) {
+    long incompleteCount =
+        groups.valueStream().filter(group -> !group.path("copies_complete").asBoolean()).count();
+    return incompleteCount == 0
+        ? "Copies: complete."
+        : "Copies: INCOMPLETE for %d of %d objects.".formatted(incompleteCount, groups.size());
   }
 
   private static List<String> formatDomains(JsonNode domains) {
@@ -87,12 +97,15 @@ final class StatusText {
   }
 
   private static List<String> formatGroups(JsonNode groups) {
-    TextTable table = new TextTable("OBJECT", "VIEW", "HEIGHT", "MEMBERS", "QUORUM", "HOSTS");
+    TextTable table =
+        new TextTable("OBJECT", "VIEW", "HEIGHT", "MEMBERS", "QUORUM", "COPIES", "HOSTS");
     int omittedCount = 0;
     for (JsonNode group : groups) {
       JsonNode members = group.path("members");
       int replicaCount = group.path("replica_count").asInt();
-      if (groups.size() > MAX_FULL_LIST_LENGTH && members.size() == replicaCount) {
+      if (groups.size() > MAX_FULL_LIST_LENGTH
+          && members.size() == replicaCount
+          && group.path("copies_complete").asBoolean()) {
         omittedCount++;
         continue;
       }
@@ -102,9 +115,10 @@ final class StatusText {
           group.path("height"),
           members.size() + "/" + replicaCount,
           group.path("quorum"),
+          group.path("complete_copy_count") + "/" + group.path("copy_count"),
           String.join(" ", members.findValuesAsText("host")));
     }
-    return appendSummary(table, omittedCount, "objects have all their members");
+    return appendSummary(table, omittedCount, "objects have all their members and copies");
   }
 
   private static List<String> formatMembers(JsonNode members) {
@@ -119,6 +133,15 @@ final class StatusText {
           member.at("/reported/phase"),
           member.at("/reported/executed_height"),
           member.at("/reported/state_bytes"));
+    }
+    return table.formatLines();
+  }
+
+  private static List<String> formatLearners(JsonNode learners) {
+    TextTable table = new TextTable("LEARNER", "COPY");
+    for (JsonNode learner : learners) {
+      table.addRow(
+          learner.path("host"), learner.path("complete").asBoolean() ? "complete" : "incomplete");
     }
     return table.formatLines();
   }

@@ -212,6 +212,25 @@ class OfflineCommandsTest {
   }
 
   @Test
+  void planCountsLearnersAsCopies() {
+    // With 13 domains f is 4, so the object has 5 members and 4 learners.
+    String command = "plan --domains 13 --objects 1 --replicas 5";
+    ObjectNode plan = runCommand(command + " --json -k 8").assertExitCode(0).parseJson();
+    assertThat(plan.at("/groups/0/hosts")).hasSize(5);
+    assertThat(plan.at("/groups/0/learner_hosts"))
+        .hasSize(4)
+        .doesNotContainAnyElementsOf(plan.at("/groups/0/hosts"));
+    assertThat(plan.path("copy_count").asInt()).isEqualTo(9);
+    assertThat(plan.path("min_domains_to_destroy").asInt()).isEqualTo(9);
+    assertThat(plan.path("readable_object_percent").asInt()).isEqualTo(69);
+    String destroyed = "/exposure/0/destroyed/targeted_objects";
+    assertThat(plan.at(destroyed).asText()).isEqualTo("0");
+    assertThat(runCommand(command + " --json -k 9").parseJson().at(destroyed).asInt()).isEqualTo(1);
+    assertThat(runCommand("plan --domains 13 --objects 2 --replicas 5").output())
+        .contains("18 copies, at least 9 of each object", "read 69%", "DESTROYED");
+  }
+
+  @Test
   void hostThatSubmitsAPublicKeyKeepsItsPrivateKey() throws IOException {
     String publicKey =
         runCommand("keygen --output %s/own.key", directory).assertExitCode(0).output().strip();

@@ -1,8 +1,12 @@
 package io.cordon.node;
 
+import io.cordon.protocol.Copies;
+import io.cordon.protocol.Endorsements;
 import io.cordon.protocol.LocalClusterState;
+import io.cordon.protocol.ProtocolFeature;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
+import io.cordon.protocol.proto.Parameters;
 import io.cordon.protocol.proto.View;
 import io.cordon.protocol.runtime.HostContext;
 import io.cordon.protocol.runtime.Metrics;
@@ -41,6 +45,10 @@ final class ClusterGauges {
         () ->
             countViews(clusterState, objectCount, v -> v.getMembersCount() < v.getReplicaCount()));
     metrics.registerGauge(
+        "underreplicated_objects",
+        "Objects with fewer than f + 2 complete copies, although their copy count is at least that.",
+        () -> countUnderreplicatedObjects(context.cluster().getParameters(), clusterState));
+    metrics.registerGauge(
         "growing_objects",
         "Objects that have not reached the size of set_replicas yet; 0 unless this host is a validator.",
         () -> countGrowingObjects(clusterState, standby));
@@ -57,6 +65,21 @@ final class ClusterGauges {
   static long countExcluded(Roster roster) {
     return roster.getMembership().getDomainsList().stream()
         .filter(domain -> domain.hasExclusion() && !domain.getRemoved())
+        .count();
+  }
+
+  static long countUnderreplicatedObjects(Parameters parameters, LocalClusterState clusterState) {
+    if (!ProtocolFeature.LEARNERS.isEnabled(clusterState.getStanding())) {
+      return 0;
+    }
+    Roster roster = clusterState.getRoster();
+    int requiredCount = Endorsements.getRequiredDomainCount(roster);
+    return clusterState.listGroups().stream()
+        .filter(
+            group ->
+                Copies.getCopyCount(parameters, roster, group.getView().getReplicaCount())
+                    >= requiredCount)
+        .filter(group -> Views.countCompleteCopies(group) < requiredCount)
         .count();
   }
 

@@ -64,7 +64,7 @@ public record ClusterOverview(
 
   /**
    * A period of log time from the loss of a member until every group is full. It is 0 ms long if
-   * spares replace the members at once.
+   * learners replace the members at once.
    *
    * @param domains the domains that lost replicas
    * @param replicaCount the members that were lost

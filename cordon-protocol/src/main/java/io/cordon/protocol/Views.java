@@ -92,6 +92,12 @@ public final class Views {
     return null;
   }
 
+  /** Returns the number of members and of complete learners that have not expired. */
+  public static long countCompleteCopies(Group group) {
+    return group.getView().getMembersCount()
+        + group.getCompleteLearnersList().stream().filter(learner -> !learner.getExpired()).count();
+  }
+
   /** Returns the members of {@code group}, followed by its complete learners. */
   public static List<Member> listHolders(Group group) {
     List<Member> holders = new ArrayList<>(group.getView().getMembersList());

@@ -75,6 +75,7 @@ public final class Candidates {
       CandidateRecord.Builder candidate,
       boolean hadCurrentCopy) {
     if (hasCurrentCopy(candidate) != hadCurrentCopy) {
+      state.changes.markCopiesChanged(group);
       state.addRecord(
           ManagementRecord.newBuilder()
               .setLearnerChange(

@@ -43,9 +43,14 @@ public final class CommitChanges {
     changedGroups.set(group.object);
   }
 
-  public void markPlacementChanged(GroupState group) {
+  /** Sends the group to every host, and not only to those with one of its replicas. */
+  public void markCopiesChanged(GroupState group) {
     getGroupUpdate(group).setPlacementChanged(true);
     changedGroups.set(group.object);
+  }
+
+  public void markPlacementChanged(GroupState group) {
+    markCopiesChanged(group);
     placementRequired = true;
   }
 

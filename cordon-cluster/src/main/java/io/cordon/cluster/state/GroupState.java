@@ -310,6 +310,7 @@ public final class GroupState {
         group
             .addCompleteLearnersBuilder()
             .setReplicaId(candidate.getMember().getReplicaId())
+            .setExpired(!Candidates.hasCurrentCopy(candidate))
             .setReportedHeight(candidate.getReportedHeight());
       }
       if (candidate.getCopyId() != 0) {

@@ -206,7 +206,7 @@ final class ClusterPage {
                 model.formatHosts(view.getMembersList()),
                 group.getCandidatesCount() == 0
                     ? ""
-                    : "; candidates: " + model.formatHosts(group.getCandidatesList()));
+                    : "; learners: " + model.formatHosts(group.getCandidatesList()));
     String text = Integer.toString(view.getObject());
     addCell(text, model.classifyView(view), tooltip, PageModel.createObjectLink(view.getObject()));
   }

@@ -1,6 +1,8 @@
 package io.cordon.manager.status;
 
+import io.cordon.protocol.ReplicaPhase;
 import io.cordon.protocol.Views;
+import io.cordon.protocol.proto.CompleteLearner;
 import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.Host;
 import io.cordon.protocol.proto.Member;
@@ -14,7 +16,7 @@ import java.util.stream.Stream;
 final class DetailPages {
   private static final List<String> PROPERTY_HEADINGS = List.of("Property", "Value");
 
-  /** A member or candidate, with the name of its role. */
+  /** A member or learner, with the name of its role. */
   private record PlacedReplica(int object, Member member, String role) {}
 
   private final HtmlWriter html;
@@ -66,6 +68,7 @@ final class DetailPages {
         PROPERTY_HEADINGS,
         List.of(
             List.of("Group", describeMembers(object)),
+            List.of("Complete copies", Views.countCompleteCopies(group)),
             List.of("Quorum", Views.getQuorum(view)),
             List.of("View", view.getNumber()),
             List.of(
@@ -107,14 +110,15 @@ final class DetailPages {
                     group.getView().getObject(), member, describeRole(group, member)));
   }
 
-  /** The phase is known for this host's replicas only. */
+  /** The phase is known for this host's replicas only. SPARE would repeat a learner's role. */
   private String describeRole(Group group, Member member) {
-    String role = group.getCandidatesList().contains(member) ? "candidate" : "member";
-    if (group.getSpareReplicaIdsList().contains(member.getReplicaId())) {
-      role = "spare";
+    String role = "member";
+    if (group.getCandidatesList().contains(member)) {
+      CompleteLearner learner = Views.findCompleteLearner(group, member.getReplicaId());
+      role = learner == null || learner.getExpired() ? "incomplete learner" : "learner";
     }
     for (ReplicaStatus status : model.overview.status().getReplicasList()) {
-      if (status.getReplicaId() == member.getReplicaId() && !status.getPhase().equals(role)) {
+      if (status.getReplicaId() == member.getReplicaId() && !ReplicaPhase.SPARE.isPhaseOf(status)) {
         return role + ", " + status.getPhase();
       }
     }
