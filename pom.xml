@@ -53,7 +53,8 @@
     <!-- The fast profile turns these two off. -->
     <checks.skip>false</checks.skip>
     <errorprone.arguments>-Xplugin:ErrorProne -XepDisableAllWarnings -XepExcludedPaths:.*/target/.* -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=io.cordon -XepOpt:NullAway:UnannotatedSubPackages=io.cordon.[a-z]+.proto -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.Option,picocli.CommandLine.Parameters,picocli.CommandLine.Spec,picocli.CommandLine.Mixin,picocli.CommandLine.ParentCommand,picocli.CommandLine.ArgGroup</errorprone.arguments>
-    <test.jvm.options>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx2g -XX:+UseSerialGC</test.jvm.options>
+    <test.heap.size>2g</test.heap.size>
+    <test.jvm.options>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx${test.heap.size} -XX:+UseSerialGC</test.jvm.options>
   </properties>
 
   <dependencyManagement>

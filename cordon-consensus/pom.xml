@@ -13,6 +13,11 @@
   <artifactId>cordon-consensus</artifactId>
   <description>DAG consensus and validator failover.</description>
 
+  <properties>
+    <!-- In WithheldBacklogTest, each of 27 validators holds and stores 39 MiB of full blocks. -->
+    <test.heap.size>4g</test.heap.size>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.cordon</groupId>
