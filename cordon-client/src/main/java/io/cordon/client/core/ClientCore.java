@@ -355,17 +355,10 @@ public final class ClientCore {
             attempt.expectedReplyCount > 0 && attempt.admission == Admission.ADMISSION_IF_IDLE
                 ? Progress.WAITING
                 : Progress.SHED;
-        boolean refusedBefore = pending.refusedQueueing;
         pending.refusedQueueing |=
             message.getRefusal().getReason() != RefusalReason.REFUSAL_REASON_UNAVAILABLE
                 && attempt.admission != Admission.ADMISSION_IF_IDLE;
         pending.shedReason = message.getRefusal().getReason();
-        if (pending.refusedQueueing
-            && !refusedBefore
-            && pending.shedReason == RefusalReason.REFUSAL_REASON_OVERLOADED) {
-          pushback.sampleClient(
-              pending.request.getRequest().getClient(), environment.getMonotonicTimeMs());
-        }
         pushback.recordRefusal(
             pending.shedReason,
             pending.request.getRequest(),
@@ -443,6 +436,10 @@ public final class ClientCore {
         attempt.firstSendMs,
         nowMs,
         !saturated && latencyMs > hedging.getHedgeDelayMs());
+    if (attempt.admission == Admission.ADMISSION_IF_IDLE
+        && latencyMs <= hedging.getHedgeDelayMs()) {
+      pushback.recordIdleHost(pending.request.getRequest(), attempt.host);
+    }
     hedging.recordLatency(latencyMs);
     hedging.recordReceipt(nowMs);
     for (Attempt overtaken : pending.attempts.subList(0, pending.attempts.indexOf(attempt))) {

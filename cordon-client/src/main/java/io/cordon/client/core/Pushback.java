@@ -2,12 +2,14 @@ package io.cordon.client.core;
 
 import io.cordon.protocol.LruCache;
 import io.cordon.protocol.Views;
+import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.RefusalReason;
 import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.View;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalInt;
 
 /**
  * Which hosts have recently refused each object's requests as overloaded or unavailable, and each
@@ -16,9 +18,10 @@ import java.util.Map;
 final class Pushback {
   private static final long MEMORY_MS = 2_000;
   private static final long UNAVAILABLE_MEMORY_MS = 300;
+  private static final long SHEDDING_MEMORY_MS = 10_000;
   private static final int MAX_KEYS = 1 << 14;
-  private static final int SAMPLED_REFUSALS = 64;
-  private static final int MIN_DOMINANT_REFUSALS = SAMPLED_REFUSALS / 4;
+  private static final int SAMPLED_REQUESTS = 64;
+  private static final int MIN_DOMINANT_REQUESTS = SAMPLED_REQUESTS / 3;
 
   /** {@code index} is that of the client for a rate limit, and otherwise of the object. */
   private record Key(RefusalReason reason, int index) {
@@ -33,12 +36,12 @@ final class Pushback {
 
   private final LruCache<Key, Map<Integer, Long>> refusalTimesMs = new LruCache<>(MAX_KEYS);
   private final Map<Integer, Long> shedTimesMsByObject = new HashMap<>();
-  private final int[] refusedClients = new int[SAMPLED_REFUSALS];
+  private final int[] sampledClients = new int[SAMPLED_REQUESTS];
   private int nextSampleIndex;
   private long dominatedAtMs = Long.MIN_VALUE / 2;
 
   Pushback() {
-    Arrays.fill(refusedClients, -1);
+    Arrays.fill(sampledClients, -1);
   }
 
   void recordRefusal(RefusalReason reason, Request request, int host, long nowMs) {
@@ -51,10 +54,10 @@ final class Pushback {
     timesByHost.put(host, nowMs);
   }
 
-  /** Records the first refusal of a request of {@code client} by an overloaded proposer. */
+  /** Records a new request of {@code client} to an overloaded object. */
   void sampleClient(int client, long nowMs) {
-    refusedClients[nextSampleIndex] = client;
-    nextSampleIndex = (nextSampleIndex + 1) % SAMPLED_REFUSALS;
+    sampledClients[nextSampleIndex] = client;
+    nextSampleIndex = (nextSampleIndex + 1) % SAMPLED_REQUESTS;
     if (isDominantClient(client)) {
       dominatedAtMs = nowMs;
     }
@@ -73,10 +76,39 @@ final class Pushback {
     Map<Integer, Long> timesByHost = refusalTimesMs.get(new Key(reason, request));
     return timesByHost != null
         && timesByHost.get(host) instanceof Long timeMs
-        && nowMs - timeMs
-            <= (reason == RefusalReason.REFUSAL_REASON_UNAVAILABLE
-                ? UNAVAILABLE_MEMORY_MS
-                : MEMORY_MS);
+        && nowMs - timeMs <= getMemoryMs(reason, request.getObject(), nowMs);
+  }
+
+  /**
+   * Returns a host whose last refusal for overload is old, and counts it as refusing again. Only
+   * one request then tests it, however long its reply takes.
+   */
+  OptionalInt tryAcquireProbe(Request request, View view, long nowMs) {
+    Map<Integer, Long> timesByHost =
+        refusalTimesMs.get(new Key(RefusalReason.REFUSAL_REASON_OVERLOADED, request));
+    for (Member member : view.getMembersList()) {
+      if (timesByHost != null
+          && nowMs - timesByHost.getOrDefault(member.getHost(), nowMs) > MEMORY_MS) {
+        timesByHost.put(member.getHost(), nowMs);
+        return OptionalInt.of(member.getHost());
+      }
+    }
+    return OptionalInt.empty();
+  }
+
+  void recordIdleHost(Request request, int host) {
+    Map<Integer, Long> timesByHost =
+        refusalTimesMs.get(new Key(RefusalReason.REFUSAL_REASON_OVERLOADED, request));
+    if (timesByHost != null) {
+      timesByHost.remove(host);
+    }
+  }
+
+  private long getMemoryMs(RefusalReason reason, int object, long nowMs) {
+    if (reason == RefusalReason.REFUSAL_REASON_UNAVAILABLE) {
+      return UNAVAILABLE_MEMORY_MS;
+    }
+    return isShedding(object, nowMs) ? SHEDDING_MEMORY_MS : MEMORY_MS;
   }
 
   boolean isQuorumRefusing(RefusalReason reason, Request request, View view, long nowMs) {
@@ -91,12 +123,15 @@ final class Pushback {
     return nowMs - dominatedAtMs <= MEMORY_MS;
   }
 
-  /** Returns whether {@code client} has so many refusals that it would use up the retry budget. */
+  /**
+   * Returns whether {@code client} sends so many of those requests that it would use up the retry
+   * budget.
+   */
   boolean isDominantClient(int client) {
-    int refusalCount = 0;
-    for (int refusedClient : refusedClients) {
-      refusalCount += refusedClient == client ? 1 : 0;
+    int requestCount = 0;
+    for (int sampledClient : sampledClients) {
+      requestCount += sampledClient == client ? 1 : 0;
     }
-    return refusalCount >= MIN_DOMINANT_REFUSALS;
+    return requestCount >= MIN_DOMINANT_REQUESTS;
   }
 }

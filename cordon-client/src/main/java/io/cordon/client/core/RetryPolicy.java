@@ -53,6 +53,9 @@ final class RetryPolicy {
 
   Send planFirstSend(PendingRequest pending, View view, long nowMs) {
     boolean shedding = pushback.isShedding(pending.getObject(), nowMs);
+    if (shedding && pending.attempts.isEmpty()) {
+      pushback.sampleClient(pending.request.getRequest().getClient(), nowMs);
+    }
     int host =
         shedding || isQuorumRefusing(REFUSAL_REASON_OVERLOADED, pending, view, nowMs)
             ? proposers.selectOverloadedHost(view, getResponsiveHosts(pending, nowMs), nowMs)
@@ -79,9 +82,12 @@ final class RetryPolicy {
       return send;
     }
     if (isRefusedByQuorum(pending, view, nowMs)) {
-      OptionalInt learner = fallback.selectConfirmingLearner(pending, view, nowMs);
-      return learner.isPresent()
-          ? new Send(learner.getAsInt(), Admission.ADMISSION_IF_IDLE)
+      OptionalInt host = fallback.selectConfirmingLearner(pending, view, nowMs);
+      if (host.isEmpty()) {
+        host = pushback.tryAcquireProbe(pending.request.getRequest(), view, nowMs);
+      }
+      return host.isPresent()
+          ? new Send(host.getAsInt(), Admission.ADMISSION_IF_IDLE)
           : planShedRetry(pending, last, view, nowMs);
     }
     return overdue && tryAcquirePass(pending, last, view, nowMs)
@@ -158,7 +164,10 @@ final class RetryPolicy {
 
   private @Nullable Send planHedge(PendingRequest pending, Attempt waiting, View view, long nowMs) {
     int host = selectAnyHost(pending, view, nowMs);
-    boolean silent = !pending.isTriedInPass(host) && isSilent(waiting.host, host, nowMs);
+    boolean silent =
+        !pending.isTriedInPass(host)
+            && isSilent(waiting.host, host, nowMs)
+            && !pushback.isShedding(pending.getObject(), nowMs);
     if (silent && health.getSilenceMs(waiting.host) >= RETRY_DELAY_MS) {
       return new Send(host);
     }

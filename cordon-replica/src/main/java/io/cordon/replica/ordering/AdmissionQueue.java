@@ -29,7 +29,10 @@ public final class AdmissionQueue {
   private static final long STANDING_WAIT_MS = 2_500;
 
   /** The last calls of a longer queue would time out, so it is standing sooner. */
-  private static final int MAX_QUEUED_WINDOWS = 4;
+  private static final int MAX_QUEUED_WINDOWS = 2;
+
+  /** No stall of {@link #MAX_WAIT_MS} explains a longer queue, however rare the receipts are. */
+  private static final int MAX_STALLED_WINDOWS = 6;
 
   private static final long MIN_STANDING_WAIT_MS = 1_000;
   private static final long MAX_WAIT_MS = 4_000;
@@ -210,14 +213,18 @@ public final class AdmissionQueue {
     if (standingMs >= STANDING_WAIT_MS) {
       return true;
     }
-    if (standingMs == 0 || !isSaturated()) {
+    if (!isSaturated()) {
       return false;
+    }
+    if (waitMs >= MIN_STANDING_WAIT_MS
+        && queuedCredits > MAX_STALLED_WINDOWS * window.getSize(Target.IDLE)) {
+      return true;
     }
     boolean excessive =
         queuedCredits > MAX_QUEUED_WINDOWS * window.getSize(Target.IDLE)
             || context.getNowMs() - context.load.getLastOverloadMs() < OVERLOAD_HOLD_MS;
     return (excessive && standingMs >= MIN_STANDING_WAIT_MS)
-        || (hasOverflowed && waiter.arrivalMs() <= shortWaitStartMs);
+        || (hasOverflowed && standingMs > 0 && waiter.arrivalMs() <= shortWaitStartMs);
   }
 
   private boolean hasIdleCapacity() {
