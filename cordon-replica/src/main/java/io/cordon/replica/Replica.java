@@ -204,8 +204,7 @@ final class Replica implements ExecutionPipeline.Listener {
       asker.askWitnesses(
           new Asker.Overdue(
               proposer.listStalledBatches(),
-              // Fenced peers would get complaints for the headers that they must not sign.
-              fence.isSet() ? Map.of() : proposer.listMissingHeaders(),
+              mayHaveFencedMembers() ? Map.of() : proposer.listMissingHeaders(),
               overdueReports.findOverdueMembers(role, context.clusterState)));
     }
     headers.compareWaitingHeaders();
@@ -388,6 +387,14 @@ final class Replica implements ExecutionPipeline.Listener {
   private boolean isUncertified() {
     return findOverdueEntry(role.getJoinHeight()) instanceof OrderEntry entry
         && role.canSign(entry);
+  }
+
+  /**
+   * Fenced members would get complaints for the headers that they must not sign. This copy has no
+   * fence if it was unreachable, or is a learner that was placed later.
+   */
+  private boolean mayHaveFencedMembers() {
+    return fence.isSet() || findOverdueEntry(/* baseHeight= */ 0) != null;
   }
 
   /**

@@ -55,6 +55,7 @@ class WhollyHostileGroupTest {
 
   @ParameterizedTest
   @CsvSource({
+    "100, REFUSAL_REASON_UNSPECIFIED",
     "50, REFUSAL_REASON_UNSPECIFIED",
     "100, REFUSAL_REASON_NOT_AUTHENTIC",
     "50, REFUSAL_REASON_OVERLOADED"
