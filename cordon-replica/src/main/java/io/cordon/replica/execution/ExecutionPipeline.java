@@ -313,7 +313,7 @@ public final class ExecutionPipeline {
       return;
     }
     acceptOutcomes(finished);
-    if (failure.isPresent()) {
+    if (failure.isPresent() && !failed) {
       failed = true;
       context.serviceFaults.reportFault(order.getPosition(executedHeight + 1).entry, failure.get());
     }
@@ -322,8 +322,16 @@ public final class ExecutionPipeline {
   }
 
   private void acceptOutcomes(Task source) {
-    while (source.outcomes.poll() instanceof ExecutedBatch executed) {
-      Position position = order.getPosition(++executedHeight);
+    while (!failed && source.outcomes.poll() instanceof ExecutedBatch executed) {
+      Position position = order.getPosition(executedHeight + 1);
+      if (position.contradictsSignedResult(executed.header())) {
+        // A later header would be evidence against this host, or undo a write with a receipt.
+        failed = true;
+        context.serviceFaults.reportFault(
+            position.entry, "the replay differs from the signed result");
+        return;
+      }
+      executedHeight++;
       position.header = executed.header();
       state = executed.state();
       if (batches.findBatch(position.entry.getBatchDigest()) instanceof StoredBatch stored) {

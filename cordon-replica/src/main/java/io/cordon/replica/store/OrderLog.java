@@ -60,6 +60,13 @@ public final class OrderLog {
       this.authentic = stored.getAuthentic();
       this.signedDigests = stored.getSignedDigestsList();
     }
+
+    /** Returns whether the copy has signed another result, which no abandonment has discarded. */
+    public boolean contradictsSignedResult(ResultHeader result) {
+      return signable
+          && !signedDigests.isEmpty()
+          && !signedDigests.contains(SignedResults.hashHeader(result));
+    }
   }
 
   /** Missing heights, of which the last has a trusted order hash. */
