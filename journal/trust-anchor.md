@@ -49,3 +49,15 @@ Such a receipt claims a time at most 70 s after the epoch's end (R13), and by cl
 
 The vectors in `test-vectors/generated/retired` run in both verifiers. `RecordVectorsTest.aForkByDomainsThatWereRemovedInTurnIsRejected` now passes.
 `RecordVectorsTest.aForkFromBeforeAnIncreaseOfFIsRejectedWithoutAnEpochFile` and `HistoryConflictTest.oldDisksOfFDomainsDoNotContinueAnEarlierEpoch` are runs B and C, and stay expected failures.
+
+## Review
+
+By a model that wrote neither the code nor the proof. **Agreed: the three cases need more than the stated faults.** Each needs the keys or old disks of more than f(e) domains of one epoch e.
+With a fixed set of domains, of which at most f are ever compromised, exclusions never cause that. Two statements go too far:
+
+- **Claim 1** holds for forks, as `verifyCommonPrefix` and `checkLatestEpoch` show. It does not protect P3 from earlier keys. Corroborators accept an order contradiction with any ended epoch's certificate unless f has risen,
+  so the attacker of claim 4 gets a correct domain excluded in the true chain. `EvidenceVerifierTest.retiredKeysDoNotFrameACorrectHost` shows the acceptance, and the threat model now says so.
+  Corroborators could require current keys, if accusers renewed their certificates after each epoch change.
+- **Claim 2** holds only for anchors that never expire. If they expired after a period, and a rise of f took effect only after that period, the party of run B would refuse. That is costly, but possible.
+
+Claims 3 and 4 agree with the code.

@@ -32,3 +32,20 @@ Rejecting an infinite loop takes 106 to 155 ms instead of 37 to 76 ms (three alt
 **Tests.** `ServiceCacheEvidenceTest` and `CacheCheckTest`. The run on four processes now excludes nobody and fails no request, and the host that differed signed a receipt again 27 s later.
 
 **Open.** The hosts' results still differ, so an object stops if no quorum agrees. `aCacheDeeperThanTheMarginDoesNotChangeARequest` stays an expected failure. Containment version 0 is unchanged.
+
+## Review
+
+By a model that wrote neither the code nor the proof. **Not agreed: the row stays a known issue.** The proof holds for evidence that contains the request, but a host can execute one height twice.
+
+A copy signed height h with filled caches, restarted, and replayed h with another result. It signed no second h, but signed h + 1 from the other state. Those two headers are evidence whose only request is that of h + 1, so they pass step 2.
+If every member restarted, the next receipt built on the other result: a counter that had returned 1 returned 1,001.
+
+**Fix.** A replay that contradicts a stored signature faults the copy (`ExecutionPipeline`). Both new cases of `SignedResultsTest` failed without it. They change the replay with a test service, not with a jar.
+
+These cases remain, by reading:
+
+- A rolled-back disk lacks the stored signature, so the copy signs a conflicting header under its id.
+- Containment version 0 has neither step.
+- If all signers restart before the next checkpoint, they are faulted and can be displaced. Their successors have empty caches, and certify the rejection of a write that has a receipt.
+
+Only an outcome that never depends on caches removes them.

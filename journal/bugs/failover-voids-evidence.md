@@ -37,3 +37,8 @@ Each use needs a new cold start of a correct domain, and evidence of a wrong exe
 
 **Rejected: purgatory for such evidence.** In run 2 the signers are correct, and their headers of the lost history stay valid for ever. Whoever kept them could put those f + 1 domains in purgatory again
 and again, unless the log remembered each header. A liar would lose 30 s, which it also loses by being silent.
+
+## Review
+
+By a model that wrote neither the code nor the proof. **Agreed: it breaks no promise.** `Exclusions.maySpanRollback` drops only corroborations with an order view,
+and `Restarts.scheduleRenumbering` consumes the restarts. P3 does not promise an exclusion. A liar that keeps its seat still cannot complete a receipt.

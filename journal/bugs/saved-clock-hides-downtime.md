@@ -48,3 +48,8 @@ The case moved from the known issues to the threat model, for three reasons:
 
 The wait has no timeout, and an error of `timedatectl` counts as unsynchronized. The cost is that a host that boots without NTP needs an operator.
 `ReleaseIT` checks systemd's job list and the script against a mock. No real boot was tested.
+
+## Review
+
+By a model that wrote neither the code nor the proof. **Agreed.** Log time is the median of an anchor's parents, so the case needs more than f wrong clocks, and no stated fault makes a correct clock wrong.
+The history also stays sequential, so P1 holds. Hostile domains count: beside f of them, one correct domain with a stopped clock can suffice. The unit's dependency was checked by reading only.

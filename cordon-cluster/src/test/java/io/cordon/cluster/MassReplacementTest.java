@@ -3,6 +3,7 @@ package io.cordon.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.cluster.state.ReplicaIds;
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.PayloadSection;
@@ -141,6 +142,18 @@ class MassReplacementTest {
     transferMs = 15_000;
 
     assertThat(measureRecoveryFromResignationsMs(configureDefaultLearners(), Attack.STALL))
+        .as("time until every group is full")
+        .isLessThanOrEqualTo(30_000);
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "With transfers that a flood has slowed, a mass replacement takes over 30 s",
+      messagePattern = "time until every group is full.*less than or equal to.*30000")
+  void withOneLearnerAFloodDelaysNoMassReplacementBeyondThirtySeconds() {
+    transferMs = 15_000;
+
+    assertThat(measureRecoveryFromResignationsMs(configureOneLearner(), Attack.STALL))
         .as("time until every group is full")
         .isLessThanOrEqualTo(30_000);
   }

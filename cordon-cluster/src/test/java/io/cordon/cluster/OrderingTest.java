@@ -203,6 +203,22 @@ class OrderingTest {
   }
 
   @Test
+  void theVotesOfAllLearnersDoNotReplaceAMembersVote() {
+    LogDriver log = LogDriver.startGroup(40, 1, 7);
+    List<Member> voters = log.getMembers(0);
+    Batch proposed = log.createBatch(0, voters.getFirst());
+    log.addVotes(proposed, log.clusterState.getGroup(0).getCandidatesList());
+    log.addVotes(proposed, voters.subList(0, 4));
+    log.runFor(500);
+    assertThat(log.entries).hasSize(1);
+
+    log.addVotes(proposed, voters.subList(4, 5));
+    log.applyCommit();
+
+    assertThat(log.entries).hasSize(2);
+  }
+
+  @Test
   void aGroupBelowItsQuorumOrdersNoBatch() {
     driver.transferMs = 100_000;
     members

@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplacementTest {
   @Test
@@ -68,6 +69,23 @@ class ReplacementTest {
     driver.transferMs = 3_000;
     assertThat(driver.runUntil(() -> driver.getMemberDomains(0).contains(ranking.get(20)), 30_000))
         .isEqualTo(24_000);
+  }
+
+  /** The learners have missed a checkpoint, so none of them is promoted without a join. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void thirteenStallingDefaultLearnersCostLessThanThirtySeconds(boolean reportsProgress)
+      throws InvalidMessageException {
+    LogDriver driver = LogDriver.startGroup(40, 1, 7);
+    List<Integer> ranking = driver.getRanking(0);
+    driver.joinFilter = learner -> !ranking.subList(7, 20).contains(learner.getDomain());
+    driver.progressFilter = _ -> reportsProgress;
+    driver.transferMs = 3_000;
+    driver.orderBatch(0);
+    driver.silentDomains.add(ranking.getFirst());
+
+    assertThat(driver.runUntil(() -> driver.getMemberDomains(0).contains(ranking.get(20)), 30_000))
+        .isLessThanOrEqualTo(24_000);
   }
 
   /** Each of the 243 correct hosts that are no validator must hold 8.6 members. */

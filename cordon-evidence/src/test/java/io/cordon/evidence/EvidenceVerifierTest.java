@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import io.cordon.evidence.proto.ClaimedEvidence;
 import io.cordon.evidence.proto.OfferStatus;
 import io.cordon.execution.ProofRecorder;
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.EpochChain;
 import io.cordon.protocol.InvalidMessageException;
@@ -57,6 +58,48 @@ class EvidenceVerifierTest {
             .getWrongExecutionBuilder()
             .setDisputed(history.signHeader(HOST, history.getHeader(4))));
     return evidence.build();
+  }
+
+  /** Domains 0 and 1 attest a forged head with keys that were removed in different epochs. */
+  @Test
+  @ExpectedFailure(
+      reason = "Retired keys of more than f domains still certify a head of their epoch",
+      messagePattern = "status of a contradiction that retired keys certify")
+  void retiredKeysDoNotFrameACorrectHost() {
+    Evidence evidence =
+        history.proveContradiction(HOST, history.getHeader(3).setOrderHash(OTHER_DIGEST), 2);
+    for (Attestation attestation :
+        evidence.getOrderContradiction().getCertificate().getAttestationsList()) {
+      int host = attestation.getHost();
+      int domain = cluster.getRoster().getDomainOf(host);
+      chain =
+          Epochs.appendEpoch(
+              cluster,
+              chain,
+              membership -> {
+                membership.getHostsBuilder(host).setRemoved(true);
+                membership.getDomainsBuilder(domain).clearStandbys().addStandbys(host + 1);
+              });
+    }
+    ClaimedEvidence delivery =
+        ClaimedEvidence.newBuilder()
+            .setClaim(
+                EvidenceVerifier.createClaim(evidence, chain.getRoster())
+                    .setEvidenceDigest(MessageDigests.hashEvidence(evidence)))
+            .setEvidence(evidence.toByteString())
+            .build();
+
+    ClaimCheck check =
+        ClaimCheck.checkClaim(
+            new EvidenceVerifier(cluster.getIdentity(), CounterService.RESOLVER),
+            chain,
+            Standing.getDefaultInstance(),
+            /* groups= */ List.of(),
+            delivery);
+
+    assertThat(check.status())
+        .as("status of a contradiction that retired keys certify")
+        .isNotEqualTo(OfferStatus.OFFER_STATUS_ACCEPTED);
   }
 
   @Test

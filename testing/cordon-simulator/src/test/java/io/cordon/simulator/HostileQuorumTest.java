@@ -107,6 +107,25 @@ class HostileQuorumTest {
   }
 
   @Test
+  void learnersExcludeAForkingGroupWithoutACorrectMember() {
+    AttackScript script = createScript("fork", 10, 1, 3, 3, DEFAULT_LEARNERS);
+    Simulation simulation = script.simulation;
+
+    script.runSteps(
+        () -> {
+          script.compromiseDomains();
+          waitUntil(
+              simulation,
+              () -> simulation.getClusterState().getRoster().getActiveDomains().size() == 7,
+              28_000);
+          readBackWrites(script);
+          simulation.monitor.checkFinalState();
+        });
+
+    assertNoPendingRead(script);
+  }
+
+  @Test
   void writesReadBackAfterAGroupWithoutACorrectMemberDeletesItsState() {
     AttackScript script = createScript("slow", 10, 1, 3, 3, DEFAULT_LEARNERS);
 
@@ -271,9 +290,10 @@ class HostileQuorumTest {
   }
 
   /** The attacker shows its batches to one correct member after another, until it has a receipt. */
-  @Test
-  void writesReadBackAfterACorrectSignerLosesItsDiskWhereEndorsementsAreRequired() {
-    AttackScript script = createScript("slow", 16, 3, 7, 4, NO_LEARNERS);
+  @ParameterizedTest
+  @ValueSource(ints = {DEFAULT_LEARNERS, NO_LEARNERS})
+  void writesReadBackAfterACorrectSignerLosesItsDiskWhereEndorsementsAreRequired(int copyCount) {
+    AttackScript script = createScript("slow", 16, 3, 7, 4, copyCount);
     Simulation simulation = script.simulation;
     script.runSteps(
         () -> {
