@@ -199,6 +199,7 @@ final class Replica implements ExecutionPipeline.Listener {
     voter.repeatVotes(/* all= */ false);
     proposer.handleTick();
     endorsements.handleTick();
+    endorsements.requestStalledBatches(fetcher.getStalledMs());
     responder.answerDemands();
     if (role.isMember() || role.isCandidate()) {
       asker.askWitnesses(

@@ -405,7 +405,7 @@ public final class ReplicaHost {
       }
     }
     for (int object : new TreeSet<>(message.getOfferedObjectsList())) {
-      replicas.getCopies(object).forEach(copy -> copy.endorsements.acceptOffer(host));
+      replicas.getCopies(object).forEach(copy -> copy.endorsements.requestBatches(host));
     }
     handleTransferMessage(
         host,

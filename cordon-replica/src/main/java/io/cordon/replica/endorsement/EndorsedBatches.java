@@ -14,8 +14,10 @@ import io.cordon.replica.host.ReplicaContext;
 import io.cordon.replica.proto.BatchRequest;
 import io.cordon.replica.proto.EndorsementMessage;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -34,6 +36,8 @@ final class EndorsedBatches {
 
   /** Each offer allows one request. */
   private final Set<Integer> offeredHosts = new HashSet<>();
+
+  private final Map<Integer, Long> servedHeightsByHost = new HashMap<>();
 
   /** The highest stored height, or 0. */
   private long lastHeight;
@@ -82,6 +86,7 @@ final class EndorsedBatches {
   void deleteSettled(long newSettledHeight) {
     if (newSettledHeight > settledHeight) {
       settledHeight = newSettledHeight;
+      servedHeightsByHost.values().removeIf(height -> height <= newSettledHeight);
       lastProgressMs = context.getNowMs();
       if (!isEmpty()) {
         storage.deleteRange(Table.ENDORSED_ENTRIES, object, 0, settledHeight);
@@ -134,17 +139,24 @@ final class EndorsedBatches {
     }
   }
 
+  /** Without an offer, only a member or learner is served, and it gets each height once. */
   void serveRequest(int host, BatchRequest request) {
-    if (request.getHeightsCount() > MAX_REQUESTED_HEIGHTS || !offeredHosts.remove(host)) {
+    if (request.getHeightsCount() > MAX_REQUESTED_HEIGHTS) {
       return;
     }
-    sendEntries(host, request.getLastEntryHeight());
+    boolean wasOffered = offeredHosts.remove(host);
+    if (wasOffered) {
+      sendEntries(host, request.getLastEntryHeight());
+    } else if (!Views.isPlacedOn(context.clusterState.getGroup(object), host)) {
+      return;
+    }
     int byteCount = 0;
     for (long height : request.getHeightsList()) {
-      if (height > 0
+      if (height > (wasOffered ? 0 : servedHeightsByHost.getOrDefault(host, 0L))
           && byteCount < MAX_REPLY_BYTES
           && storage.get(createKey(height)) instanceof ByteString bytes) {
         byteCount += bytes.size();
+        servedHeightsByHost.merge(host, height, Math::max);
         context.outbox.sendEndorsement(
             host,
             EndorsementMessage.newBuilder()

@@ -56,6 +56,12 @@ public final class EndorsementRequester {
   /** An endorser gets the proof of a height again only after this interval. */
   private static final long RESEND_INTERVAL_MS = 1_000;
 
+  /**
+   * Two requests fit in before a copy claims that a batch is lost, after which it may not sign for
+   * a suspicion timeout.
+   */
+  private static final long BATCH_REQUEST_DELAY_MS = 200;
+
   /** A height for which endorsements are awaited. */
   private static final class Demand {
     long height;
@@ -96,6 +102,7 @@ public final class EndorsementRequester {
   private final Map<Integer, Peer> peersByHost = new HashMap<>();
   private @Nullable Demand checkpointDemand;
   private long lastProofMs = Long.MIN_VALUE / 2;
+  private long nextBatchRequestStalledMs = BATCH_REQUEST_DELAY_MS;
 
   public EndorsementRequester(
       ReplicaContext context,
@@ -186,8 +193,24 @@ public final class EndorsementRequester {
     }
   }
 
-  /** Asks an endorser that has offered its batches for those that this copy lacks. */
-  public void acceptOffer(int host) {
+  /**
+   * Asks all endorsers for the batches that no peer has supplied for {@code stalledMs}, at doubling
+   * intervals. A saturated host waits for their offers, because the delay may be its own.
+   */
+  public void requestStalledBatches(long stalledMs) {
+    if (stalledMs < BATCH_REQUEST_DELAY_MS) {
+      nextBatchRequestStalledMs = BATCH_REQUEST_DELAY_MS;
+    } else if (stalledMs >= nextBatchRequestStalledMs
+        && role.isHolder()
+        && !batches.getMissingHeights().isEmpty()
+        && context.probes.saturation().getAsDouble() < 1) {
+      nextBatchRequestStalledMs = 2 * stalledMs;
+      selector.selectHosts(Set.of(), Integer.MAX_VALUE).forEach(this::requestBatches);
+    }
+  }
+
+  /** Asks the endorser on {@code host} for the entries and batches that this copy lacks. */
+  public void requestBatches(int host) {
     OrderLog.Gap gap = order.findGap();
     if (gap != null || !batches.getMissingHeights().isEmpty()) {
       BatchRequest.Builder request =

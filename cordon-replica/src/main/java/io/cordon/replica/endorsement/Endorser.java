@@ -129,7 +129,7 @@ public final class Endorser {
         (object, sender) -> sender.ifPresent(_ -> openObject(object).advanceRequests()));
     for (BatchRequest request : message.getBatchRequestsList()) {
       if (objects.get(request.getObject()) instanceof ObjectEndorser endorser) {
-        endorser.batches.serveRequest(host, request);
+        endorser.serveBatchRequest(host, request);
       }
     }
   }

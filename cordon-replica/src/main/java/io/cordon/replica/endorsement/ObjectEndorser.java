@@ -19,6 +19,7 @@ import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.OrderQuery;
 import io.cordon.protocol.proto.ResultHeader;
 import io.cordon.replica.host.ReplicaContext;
+import io.cordon.replica.proto.BatchRequest;
 import io.cordon.replica.proto.EndorsementMessage;
 import io.cordon.replica.proto.HeightProof;
 import io.cordon.replica.proto.ObjectHeight;
@@ -162,6 +163,16 @@ final class ObjectEndorser {
     }
     dropBlockedProofs();
     storageVoter.deleteExpired(chain.getCommitIndex());
+  }
+
+  void serveBatchRequest(int host, BatchRequest request) {
+    batches.serveRequest(host, request);
+    // A stored proposal has no height until its entry arrives, which the feed can have skipped.
+    if (!followed
+        && request.getHeightsCount() > 0
+        && request.getHeights(0) > chain.getHeadHeight()) {
+      sendQuery(QUERY_INTERVAL_MS);
+    }
   }
 
   void sendOffers() {

@@ -31,7 +31,7 @@ public final class AttackSimulation {
 
   private final Attack attack;
   private final Scenario scenario;
-  private final Simulation simulation;
+  final Simulation simulation;
   private long attackStartMs;
 
   public AttackSimulation(Attack attack, TraceOptions traceOptions) {
