@@ -158,7 +158,16 @@ final class RetirementPolicy {
    * follows again if its group loses the quorum.
    */
   static boolean isAbandoned(Replica copy) {
-    return copy.role.isRetired() && !mayBeOnlySource(copy) && isStuck(copy, ABANDON_AFTER_MS);
+    return copy.role.isRetired()
+        && !mayBeOnlySource(copy)
+        && !mayBeNeededToSettle(copy)
+        && isStuck(copy, ABANDON_AFTER_MS);
+  }
+
+  /** If the holders serve no transfer, new learners can get their state only from a former one. */
+  private static boolean mayBeNeededToSettle(Replica copy) {
+    return copy.isFormerHolder()
+        && copy.role.getGroup().getSettledHeight() < copy.role.getLatestCheckpoint().getHeight();
   }
 
   /** Returns the oldest abandoned and deletable copy if the host has too many retired ones. */

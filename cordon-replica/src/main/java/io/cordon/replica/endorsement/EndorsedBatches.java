@@ -97,9 +97,9 @@ final class EndorsedBatches {
   }
 
   /**
-   * Sends an offer to each member that delays settling. Every member and candidate gets one while
-   * the group lacks a quorum or certifies nothing, because the voters of a batch may all have left
-   * or withhold it.
+   * Sends an offer to each holder that delays settling, and to former ones. Every member and
+   * candidate gets one while the group lacks a quorum or certifies nothing, because the voters of a
+   * batch may all have left or withhold it.
    */
   void sendOffers(Group group) {
     offeredHosts.clear();
@@ -129,6 +129,7 @@ final class EndorsedBatches {
       recipients = Views.listHolders(group);
       recipients.removeIf(
           member -> Views.getReportedHeight(group, member.getReplicaId()) > settledHeight);
+      recipients.addAll(group.getFormerMembersList());
     } else {
       return;
     }

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.cordon.adversary.Behavior;
 import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.SimulatedHost;
+import io.cordon.fixtures.SimulatedNetwork;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.prescriptions.PrescriptionService;
 import io.cordon.protocol.Messages;
@@ -17,10 +18,12 @@ import io.cordon.protocol.proto.OperatorAction;
 import io.cordon.protocol.proto.RefusalReason;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.ClientConnection;
+import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The f hostile domains hold every member of an object, so only its learners are correct. */
 class WhollyHostileGroupTest {
@@ -42,14 +45,44 @@ class WhollyHostileGroupTest {
               () -> simulation.getClusterState().getStanding().getOperatorSequence() > 0,
               5_000);
 
-          simulation.cluster.getHosts().stream()
-              .filter(host -> HOSTILE_DOMAINS.contains(host.getDomain()))
-              .forEach(SimulatedHost::eraseDisk);
+          eraseMembersAndReadBack(simulation);
+        });
+  }
 
-          simulation.workload.stopLoad();
-          simulation.workload.readBackWrites();
-          assertThat(simulation.workload.getPendingReadCount()).isPositive();
-          simulation.waitForReads("the members erased their disks");
+  /** Only endorsers can supply the batches that the former learners have missed. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 65_000})
+  void learnersThatWereDownRestoreTheCopiesThatTheMembersWithhold(long partitionMs) {
+    Simulation simulation = createSimulation(/* hostsPerDomain= */ 2);
+    simulation.addBehavior(_ -> StagedAttack.dropMessages(Channel.TRANSFER::equals));
+    StagedAttack.runStages(
+        simulation,
+        () -> {
+          List<SimulatedHost> learners =
+              simulation.getClusterState().getGroup(0).getCandidatesList().stream()
+                  .map(learner -> simulation.cluster.getHost(learner.getHost()))
+                  .toList();
+          learners.forEach(SimulatedHost::crash);
+          simulation.runForMs(12_000);
+          SimulatedNetwork.Filter partition =
+              (sender, receiver, _, _) ->
+                  !learners.contains(simulation.cluster.getHost(receiver))
+                      || simulation.cluster.getHost(sender).getDomain()
+                          == simulation.cluster.getHost(receiver).getDomain();
+          simulation.cluster.getNetwork().addFilter(partition);
+          learners.forEach(SimulatedHost::restart);
+          simulation.runForMs(partitionMs);
+          simulation.cluster.getNetwork().removeFilter(partition);
+          long height = simulation.getClusterState().getHead(0).getHeight();
+
+          simulation.cluster.runUntil(
+              () -> simulation.getClusterState().getGroup(0).getSettledHeight() >= height, 30_000);
+
+          long settledHeight = simulation.getClusterState().getGroup(0).getSettledHeight();
+          eraseMembersAndReadBack(simulation);
+          assertThat(settledHeight)
+              .as("settled height before the erasure")
+              .isGreaterThanOrEqualTo(height);
         });
   }
 
@@ -85,6 +118,17 @@ class WhollyHostileGroupTest {
               .as("failed requests of %d, from 15 s after the compromise", completions.size())
               .isZero();
         });
+  }
+
+  private static void eraseMembersAndReadBack(Simulation simulation) {
+    simulation.cluster.getHosts().stream()
+        .filter(host -> HOSTILE_DOMAINS.contains(host.getDomain()))
+        .forEach(SimulatedHost::eraseDisk);
+
+    simulation.workload.stopLoad();
+    simulation.workload.readBackWrites();
+    assertThat(simulation.workload.getPendingReadCount()).isPositive();
+    simulation.waitForReads("the members erased their disks");
   }
 
   private static Simulation createSimulation(int hostsPerDomain) {
