@@ -4,8 +4,10 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import io.cordon.cluster.ordering.PackedVotes;
 import io.cordon.cluster.upgrade.VersionActivation;
+import io.cordon.protocol.Bundles;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.PayloadSection;
+import io.cordon.protocol.proto.Bundle;
 import io.cordon.protocol.proto.BundleVote;
 import io.cordon.protocol.proto.ChangeFragment;
 import io.cordon.protocol.proto.Corroboration;
@@ -81,7 +83,11 @@ public final class PayloadQueue {
     queues.forEach(
         (section, queue) -> {
           if (backlogged) {
-            queue.removeRecords(stateMachine.getStaleItems()::isStale);
+            queue.removeRecords(
+                record ->
+                    record instanceof Bundle || record instanceof BundleVote
+                        ? queue.countMissedBlocks(record) >= Bundles.LIFETIME_ROUNDS
+                        : stateMachine.getStaleItems().isStale(record));
           }
           FieldDescriptor field = section.getField();
           queue

@@ -2,15 +2,18 @@ package io.cordon.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.cordon.cluster.proto.StateRecord;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.Bundles;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Messages;
+import io.cordon.protocol.PayloadSection;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.Bundle;
 import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.Payload;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -92,6 +95,32 @@ class BundleVoteTest {
 
     assertThat(Messages.parseTrusted(Payload.parser(), queue.takePayload(driver.machine)))
         .isEqualTo(driver.getPayload(3).build());
+  }
+
+  @Test
+  void aBacklogFillsEachBlockUpToTheQuotaUntilTheVotersRepeatIt() {
+    int quota = driver.machine.getQuota(PayloadSection.BUNDLE_VOTES);
+    PayloadQueue queue = new PayloadQueue();
+    for (int bundleIndex = 0; bundleIndex < quota * Bundles.LIFETIME_ROUNDS; bundleIndex++) {
+      Payload.Builder submission = Payload.newBuilder();
+      for (int index = 0; index < 8; index++) {
+        submission
+            .addVotesBuilder()
+            .setBundleDigest(ByteString.copyFromUtf8("%32d".formatted(bundleIndex)))
+            .setBundleIndex(index);
+      }
+      queue.addPayload(3, submission.build());
+    }
+
+    List<Integer> voteCounts = new ArrayList<>();
+    while (!queue.isEmpty()) {
+      voteCounts.add(
+          Messages.parseTrusted(Payload.parser(), queue.takePayload(driver.machine))
+              .getBundleVotesCount());
+    }
+
+    assertThat(voteCounts.removeLast()).isZero();
+    assertThat(voteCounts).hasSize(Bundles.LIFETIME_ROUNDS).containsOnly(quota / 2);
   }
 
   private void addVote(int domain, int host, int batchMask) {

@@ -9,6 +9,9 @@ import io.cordon.protocol.proto.BundledBatch;
 
 /** A bundle lets one vote cover the batches that a proposer sends together. */
 public final class Bundles {
+  /** After as many rounds, a host repeats a vote that has had no effect, without its bundle. */
+  public static final int LIFETIME_ROUNDS = 8;
+
   private Bundles() {}
 
   public static BundledBatch describeBatch(Batch batch, ByteString digest) {

@@ -77,7 +77,8 @@ public final class PayloadLimits {
                       domainReplicaCount * meanGroupSize / 2, domainCopyCount * VOTES_PER_COPY)),
               section.getMinQuota(),
               MAX_VOTE_QUOTA);
-      case BUNDLE_VOTES -> Math.clamp(domainCopyCount, section.getMinQuota(), MAX_VOTE_QUOTA);
+      case BUNDLE_VOTES ->
+          Math.clamp(domainCopyCount * VOTES_PER_COPY, section.getMinQuota(), MAX_VOTE_QUOTA);
       case CHECKPOINT_REPORTS, JOINS ->
           Math.clamp(
               Math.max(domainReplicaCount / REPORT_ROUNDS, domainCopyCount / COPIES_PER_REPORT),

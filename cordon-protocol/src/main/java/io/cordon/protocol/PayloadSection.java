@@ -2,6 +2,7 @@ package io.cordon.protocol;
 
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.MessageLite;
+import io.cordon.protocol.proto.BundleVote;
 import io.cordon.protocol.proto.Payload;
 
 /** The kinds of record in a block's {@link Payload}, each with its quota and its largest size. */
@@ -22,6 +23,8 @@ public enum PayloadSection {
   CLOCK_REPORTS(Payload.CLOCK_AHEAD_REPORTS_FIELD_NUMBER, 1, 1),
   CHANGE_FRAGMENTS(Payload.CHANGE_FRAGMENTS_FIELD_NUMBER, 1, Limits.CHANGE_FRAGMENT_BYTES + 16);
 
+  private static final int BATCHES_PER_BUNDLE_VOTE = 4;
+
   private final int fieldNumber;
   private final int minQuota;
   private final int maxRecordBytes;
@@ -40,6 +43,13 @@ public enum PayloadSection {
   public boolean isWithinSizeLimit(Object record) {
     return !(record instanceof MessageLite message)
         || message.getSerializedSize() <= maxRecordBytes;
+  }
+
+  /** Returns how much of its section's quota {@code record} takes. */
+  public static int getCost(Object record) {
+    return record instanceof BundleVote vote
+        ? Math.max(1, Math.ceilDiv(Integer.bitCount(vote.getBatchMask()), BATCHES_PER_BUNDLE_VOTE))
+        : 1;
   }
 
   int getMinQuota() {

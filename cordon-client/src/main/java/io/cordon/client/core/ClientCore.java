@@ -441,7 +441,7 @@ public final class ClientCore {
       pushback.recordIdleHost(pending.request.getRequest(), attempt.host);
     }
     hedging.recordLatency(latencyMs);
-    hedging.recordReceipt(nowMs);
+    hedging.recordReceipt(receipt.getPath().getLeafCount(), nowMs);
     for (Attempt overtaken : pending.attempts.subList(0, pending.attempts.indexOf(attempt))) {
       if (!saturated || !health.hasRecentReceipt(overtaken.host, nowMs)) {
         health.recordFailure(overtaken.host, overtaken.firstSendMs, nowMs);

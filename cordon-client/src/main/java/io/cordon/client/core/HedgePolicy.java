@@ -2,14 +2,19 @@ package io.cordon.client.core;
 
 /**
  * Decides when a request may be sent again. The delay follows the median latency, which a minority
- * of slow hosts cannot raise, and a budget keeps hedges to a fraction of the receipts.
+ * of slow hosts cannot raise, and a budget keeps hedges to a fraction of the batches.
  */
 final class HedgePolicy {
   static final int BUDGET_CAPACITY = 2_000;
   static final double BUDGET_PER_REQUEST = 0.1;
 
-  /** The budget holds the receipts of about this period, so a light load cannot multiply itself. */
-  private static final double BUDGET_PERIOD_MS = 500;
+  /**
+   * A hedge usually becomes a batch of its own, and every copy stores, votes for and signs that.
+   */
+  private static final double BUDGET_PER_BATCH = 0.15;
+
+  /** The budget holds the gain of about this period, so a light load cannot multiply itself. */
+  private static final double BUDGET_PERIOD_MS = 5_000;
 
   private static final int MIN_BUDGET_CAPACITY = 64;
   private static final double BUDGET_PER_MS = 0.005;
@@ -23,8 +28,8 @@ final class HedgePolicy {
 
   private double medianMs = INITIAL_MEDIAN_MS;
   private long sampleCount;
-  private double spentBudget;
-  private double recentReceiptCount;
+  private double budget = MIN_BUDGET_CAPACITY;
+  private double recentGain;
   private long lastRefillMs;
 
   HedgePolicy(long nowMs) {
@@ -39,10 +44,11 @@ final class HedgePolicy {
         Math.clamp(latencyMs > medianMs ? medianMs * factor : medianMs / factor, 1, MAX_DELAY_MS);
   }
 
-  void recordReceipt(long nowMs) {
+  void recordReceipt(int batchSize, long nowMs) {
     refillBudget(nowMs);
-    recentReceiptCount++;
-    spentBudget = Math.max(0, spentBudget - BUDGET_PER_REQUEST);
+    double gainedBudget = Math.min(BUDGET_PER_REQUEST, BUDGET_PER_BATCH / batchSize);
+    recentGain += gainedBudget;
+    budget += gainedBudget;
   }
 
   long getHedgeDelayMs() {
@@ -64,25 +70,20 @@ final class HedgePolicy {
 
   boolean tryAcquireHedge(long nowMs) {
     refillBudget(nowMs);
-    if (!hasBudget()) {
+    if (budget < 1) {
       return false;
     }
-    spentBudget++;
+    budget--;
     return true;
-  }
-
-  private boolean hasBudget() {
-    return spentBudget + 1 <= getBudgetCapacity();
-  }
-
-  private double getBudgetCapacity() {
-    return Math.clamp(recentReceiptCount, MIN_BUDGET_CAPACITY, BUDGET_CAPACITY);
   }
 
   private void refillBudget(long nowMs) {
     double elapsedMs = (double) (nowMs - lastRefillMs);
     lastRefillMs = nowMs;
-    recentReceiptCount /= 1 + elapsedMs / BUDGET_PERIOD_MS;
-    spentBudget = Math.clamp(spentBudget - elapsedMs * BUDGET_PER_MS, 0, getBudgetCapacity());
+    recentGain /= 1 + elapsedMs / BUDGET_PERIOD_MS;
+    budget =
+        Math.min(
+            budget + elapsedMs * BUDGET_PER_MS,
+            Math.clamp(recentGain, MIN_BUDGET_CAPACITY, BUDGET_CAPACITY));
   }
 }

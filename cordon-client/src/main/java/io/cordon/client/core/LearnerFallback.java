@@ -24,7 +24,8 @@ record LearnerFallback(
     long firstSendMs = pending.attempts.getFirst().firstSendMs;
     if (nowMs - firstSendMs < FALLBACK_DELAY_MS
         || proposers.getOvertakenMs(view.getObject(), firstSendMs) >= 0
-        || (member.isPresent() && pending.attempts.size() % 2 == 0)) {
+        || (member.isPresent()
+            && (pending.attempts.size() == 1 || pending.attempts.size() % 2 == 0))) {
       return member;
     }
     OptionalInt learner = selectLearner(pending, view);

@@ -71,7 +71,8 @@ final class RetryPolicy {
             ? waiting
             : last;
     boolean answering =
-        health.isAnswering(current.host, current.lastSendMs - hedging.getHedgeDelayMs());
+        health.hasRecentReceipt(current.host, nowMs)
+            || health.isAnswering(current.host, current.lastSendMs - hedging.getHedgeDelayMs());
     boolean overdue =
         nowMs - last.lastSendMs
             >= (answering ? hedging.getHedgeDelayMs() : hedging.getUnprovenHedgeDelayMs());

@@ -22,8 +22,6 @@ import io.cordon.protocol.proto.Payload;
  * one by one.
  */
 final class BundleVotes {
-  /** After as many rounds, a host repeats a vote that has had no effect. */
-  static final int LIFETIME_COMMITS = 8;
 
   private final ClusterState state;
   private final CommitVotes votes;
@@ -33,15 +31,16 @@ final class BundleVotes {
     this.votes = votes;
   }
 
-  /** The bundled votes of a block count up to its quota of single votes. */
+  /** Ignores the votes beyond the block's quota, which only a hostile validator includes. */
   void collectVotes(DomainBlock block, Payload payload) {
     payload.getBundlesList().forEach(this::addBundle);
     if (payload.getBundleVotesCount() == 0) {
       return;
     }
-    int remainingCount = state.getPayloadLimits().getQuota(PayloadSection.VOTES, state.roster);
+    int remainingCount =
+        state.getPayloadLimits().getQuota(PayloadSection.BUNDLE_VOTES, state.roster);
     for (BundleVote vote : payload.getBundleVotesList()) {
-      remainingCount -= Integer.bitCount(vote.getBatchMask());
+      remainingCount -= PayloadSection.getCost(vote);
       if (remainingCount >= 0 && state.isHostOfDomain(vote.getHost(), block.domain())) {
         RecentBundle.Builder recent = findOrAddBundle(vote.getBundleDigest());
         if (recent.hasBundle()) {
@@ -54,7 +53,7 @@ final class BundleVotes {
   }
 
   void removeExpired() {
-    long oldestIndex = state.progress.getCommitIndex() - LIFETIME_COMMITS;
+    long oldestIndex = state.progress.getCommitIndex() - Bundles.LIFETIME_ROUNDS;
     while (!state.bundles.isEmpty()
         && state.bundles.firstEntry().getValue().getFirstCommitIndex() <= oldestIndex) {
       state.bundles.pollFirstEntry();

@@ -69,8 +69,8 @@ final class BlockLimitsTest {
   void limitFollowsTheGroupSize() {
     TestCluster.Builder builder = TestCluster.newBuilder().setDomains(40, 1);
 
-    assertThat(getMaxPayloadBytes(builder.setObjects(300, 7).build())).isEqualTo(54_932);
-    assertThat(getMaxPayloadBytes(builder.setObjects(300, 20).build())).isEqualTo(142_290);
+    assertThat(getMaxPayloadBytes(builder.setObjects(300, 7).build())).isEqualTo(61_832);
+    assertThat(getMaxPayloadBytes(builder.setObjects(300, 20).build())).isEqualTo(153_652);
   }
 
   private static int getMaxPayloadBytes(TestCluster keys) {

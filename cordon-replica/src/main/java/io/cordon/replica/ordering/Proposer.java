@@ -306,8 +306,10 @@ public final class Proposer {
       boolean slowed =
           (congested && batchCalls.size() < SMALL_BATCH_REQUESTS)
               || !listStalledBatches().isEmpty();
+      // However many proposers the clients try, a slowed object gets one batch a round.
       proposalTokens.takeTokens(
-          slowed ? ROUNDS_PER_SLOWED_BATCH : 1, context.clusterState.getCommitIndex());
+          slowed ? Math.max(ROUNDS_PER_SLOWED_BATCH, batches.countActiveProposers()) : 1,
+          context.clusterState.getCommitIndex());
       proposeBatch(batchCalls);
     }
   }

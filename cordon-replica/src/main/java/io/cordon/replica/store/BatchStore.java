@@ -168,6 +168,11 @@ public final class BatchStore {
     return missingHeights;
   }
 
+  /** Returns the number of proposers that have an unordered batch. */
+  public int countActiveProposers() {
+    return unorderedCounts.size();
+  }
+
   public int getUnorderedCount(long proposerReplicaId) {
     return unorderedCounts.getOrDefault(proposerReplicaId, 0);
   }
