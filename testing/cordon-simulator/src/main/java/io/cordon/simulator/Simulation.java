@@ -313,8 +313,10 @@ public final class Simulation {
     faults.onManagementRecord(record);
     if (record.getCommitIndex() > 0) {
       counts.merge(record.getEventCase().name().toLowerCase(Locale.ROOT), 1L, Long::sum);
+      // The initial learners complete. Any other completion follows a placement or an expiry,
+      // whose own record fails this check.
       Invariant.STABLE_WITHOUT_FAULTS.checkCondition(
-          !scenario.isFaultFree(),
+          !scenario.isFaultFree() || record.getLearnerChange().getComplete(),
           "commit %d has a %s",
           record.getCommitIndex(),
           record.getEventCase());
