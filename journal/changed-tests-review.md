@@ -1,15 +1,15 @@
 # Review of the tests that changed since 0.3.0
 
-A model that wrote none of them read the changed and deleted fault tests, checkers and attacks from e6ce6a14 to 8ca131b5. It also ran most of the suspect ones with their earlier arguments or the default learners.
+A model that wrote none of them read the changed and deleted fault tests, checkers and attacks from e6ce6a14 to a265bdcc. It also ran most of the suspect ones with their earlier arguments or the default learners.
 
 | change | verdict |
 |---|---|
-| Checkers and adversary | Stricter. They require f + 2 voting domains and settling, and no longer exempt a captured group's receipts. The check of signers now accepts learners, as it must. |
+| Checkers and adversary | Stricter on the whole. They require f + 2 voting domains and settling, and no longer exempt a captured group's receipts. The check of signers now accepts learners, and a fault-free run their completions; a placement or expiry still fails it. |
 | Log tests with a lower `copy_count` | Justified. With the default, 43 of 127 cases fail. The ones examined wait for a vacancy that a promotion closes at once, or count candidates. Added for the default: 13 stalling learners, and learners' votes without a quorum. |
 | Attacks without learners | They had no spare before. Added for the default: a signer's lost disk, and a fork by a wholly hostile group. |
 | Groups of 6 in `EndorsementTest` and `StoredReceiptTest` | Justified: 6 is the smallest size that keeps their premises, n = f + 2 and q = f + 2 |
 | `MassReplacementTest`'s flood | 45 is the new default capacity, and with 16 it fails. The failing case had lost its test, while the README named the passing one. It is an expected failure again, with one learner. |
-| `BlockLimitsTest` | It pins a formula. A hostile block can be 2.4 times as large, so `WithheldBacklogTest` needs 4 GiB of heap instead of 2. |
+| `BlockLimitsTest` | It pins a formula. A hostile block can be 2.7 times as large, so `WithheldBacklogTest` gets 4 GiB of heap instead of 2; its assertions are unchanged. |
 | `VoteWaitPolicyTest`, `AdmissionWindowTest`, cases of protocol version 2 | Their code is deleted. `AdmissionTest` and `OverloadTest` cover the second's properties. No simulation asserts a revocation any more. |
 | `ScriptedGroup`, `RetirementTest` | As strict: that test keeps the former member listed, as before. An unlisted copy does not follow again. |
 | `UnknownOutcomeTest`, `HostMaintenanceTest` | As strict. The expected failure keeps its revision and seed, and the query covers the whole history. |
@@ -17,13 +17,13 @@ A model that wrote none of them read the changed and deleted fault tests, checke
 | `ClientCoreTest`, `EndorsementBacklogTest` | The premise changed: a refusal now ends a request, and hosts queue through a pause. `OverloadTest` covers the pause, but no test has an epoch change during an overload. |
 | Scenarios with a lower `copy_count` | Justified: their conditions need a transfer |
 
-Two properties of the log still have tests only without complete learners: that hostile candidates gain no member beyond their rank (`HostileCandidatesTest`, `ReservedVacanciesTest`), and the limit on a host's transfers after 300 convictions.
+The limit on a host's transfers after 300 convictions is still tested only without learners.
 
 ## Known issues of 0.3.0 that lost data, gave a wrong answer or excluded wrongly
 
 | issue | state |
 |---|---|
-| Hostile members delete an object or withhold a batch; the only correct signer loses its disk; old log time after a stall; backdated receipts; forks from a known chain; disagreeing verifiers; a detached data directory | Fixed, with passing tests |
-| An unexcluded endorser; the unit's wait for NTP | Fixed. The reviewer read their tests or scripts, and did not run them. |
+| Hostile members delete an object or withhold a batch; the only correct signer loses its disk; old log time after a stall; an unexcluded endorser; backdated receipts; forks from a known chain; disagreeing verifiers; a detached data directory | Fixed, with passing tests |
+| The unit's wait for NTP | Fixed, by reading |
 | [Feigned restarts](bugs/failover-voids-evidence.md#review), [stopped clocks](bugs/saved-clock-hides-downtime.md#review), [keys and disks of earlier epochs](trust-anchor.md#review) | In the threat model; agreed |
 | [A service's cache](bugs/cache-excludes-domain.md#review) | Not agreed; partly fixed, and a known issue |
