@@ -8,3 +8,6 @@ that: bytes and packets are nearly free there, and it cannot run 400 managers. O
 
 **Question, before the second run.** The first run saturated the slower validators, and hedges multiplied the batches of the hottest copyset. Do bundles, one proposal timer for
 each host, planning in turns and the admission policy leave enough CPU that no request fails and no correct host is sanctioned? The validators' load exists only at full size.
+
+**Question, before the third run.** The second run collapsed, because the hedge budget limited nothing and the votes exceeded the block quota. Is the full-size log stable
+with a budget that counts batches? The quota binds only with 300 objects of 20 copies and rounds of about 150 ms.
