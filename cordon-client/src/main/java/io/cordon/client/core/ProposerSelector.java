@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 
 /**
  * Chooses the member that receives a request. Members are ranked by a hash of the object and their
@@ -34,6 +35,7 @@ final class ProposerSelector {
     long latestAnsweredSendMs = Long.MIN_VALUE / 2;
     long memberAnsweredSendMs = Long.MIN_VALUE / 2;
     long nextFreeHedgeMs = Long.MIN_VALUE;
+    int answeringLearner = -1;
   }
 
   private final HostHealth health;
@@ -47,6 +49,11 @@ final class ProposerSelector {
 
   /** Returns the host for a request's first attempt. The view must have a member. */
   int selectFirstHost(View view, long nowMs) {
+    return selectFirstHost(view, OptionalInt::empty, nowMs);
+  }
+
+  /** As above, but {@code fallback} can name a host to prefer if every member is suspected. */
+  int selectFirstHost(View view, Supplier<OptionalInt> fallback, long nowMs) {
     Entry entry = getEntry(view);
     int skipCount = Math.floorMod(entry.requestCount++, entry.proposerCount);
     for (int host : entry.rankedHosts) {
@@ -54,7 +61,8 @@ final class ProposerSelector {
         return host;
       }
     }
-    return selectNextHost(view, _ -> false, nowMs).orElseThrow();
+    int host = selectNextHost(view, _ -> false, nowMs).orElseThrow();
+    return health.isSuspected(host) ? fallback.get().orElse(host) : host;
   }
 
   /**
@@ -99,9 +107,16 @@ final class ProposerSelector {
     return entries[object].memberAnsweredSendMs;
   }
 
+  /** Returns the last host outside the view that returned a receipt for {@code object}, or -1. */
+  int getAnsweringLearner(int object) {
+    return entries[object].answeringLearner;
+  }
+
   void recordReceipt(int object, int host, long sendMs) {
     if (entries[object].rankedHosts.contains(host)) {
       entries[object].memberAnsweredSendMs = sendMs;
+    } else {
+      entries[object].answeringLearner = host;
     }
     entries[object].latestAnsweredSendMs = Math.max(entries[object].latestAnsweredSendMs, sendMs);
   }

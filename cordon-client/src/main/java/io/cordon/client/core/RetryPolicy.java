@@ -59,7 +59,7 @@ final class RetryPolicy {
     int host =
         shedding || isQuorumRefusing(REFUSAL_REASON_OVERLOADED, pending, view, nowMs)
             ? proposers.selectOverloadedHost(view, getResponsiveHosts(pending, nowMs), nowMs)
-            : proposers.selectFirstHost(view, nowMs);
+            : proposers.selectFirstHost(view, () -> fallback.findAnsweringLearner(view), nowMs);
     return shedding ? new Send(host, Admission.ADMISSION_DURING_OVERLOAD) : new Send(host);
   }
 
