@@ -51,6 +51,7 @@ public final class InvariantMonitor {
   private final ObjectHistories histories;
   private final ManagementChecker management;
   private final SignatureChecker signatures;
+  private final CopyChecker copies;
   private final OutcomeChecker outcomes;
   private final RecoveryChecker recovery;
   private final Map<Integer, VoteChecker> voteCheckers = new HashMap<>();
@@ -69,9 +70,13 @@ public final class InvariantMonitor {
     histories = new ObjectHistories(identity, service, log);
     management = new ManagementChecker(identity, log, this::isCorrectDomain);
     signatures = new SignatureChecker(histories, this::isCorrectDomain, domainLostState);
+    copies = new CopyChecker(cluster, histories);
     outcomes =
         new OutcomeChecker(
-            histories, signatures, host -> isCorrectDomain(cluster.getHost(host).getDomain()));
+            histories,
+            signatures,
+            copies,
+            host -> isCorrectDomain(cluster.getHost(host).getDomain()));
     recovery = new RecoveryChecker(cluster, log, this::isCorrectDomain);
     log.getRecords().forEach(recordListener);
     log.addListener((blocks, effects) -> effects.records().forEach(recordListener));
@@ -88,6 +93,7 @@ public final class InvariantMonitor {
   public Node createNode(
       HostContext context, ServiceResolver hostServices, InitialStateSource initialStates) {
     SimulatedHost host = cluster.getHost(context.host());
+    copies.observeHost(host);
     Node node =
         new Node(
             context,
@@ -117,6 +123,7 @@ public final class InvariantMonitor {
   /** Ends all expectations of {@code domain}. */
   public void markCompromised(int domain) {
     compromisedDomains.set(domain);
+    copies.markCompromised(domain);
   }
 
   /** Sets whether correct hosts may sign different results, because the service is faulty. */

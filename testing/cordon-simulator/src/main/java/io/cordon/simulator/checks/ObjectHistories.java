@@ -120,6 +120,11 @@ final class ObjectHistories implements ReferenceLog.Listener {
         : positions.get(object).get((int) height - 1);
   }
 
+  /** Returns whether a replay of {@code entry} needs a stored batch. */
+  boolean needsBatch(OrderEntry entry) {
+    return !emptyBatchDigests.contains(entry.getBatchDigest()) && !abandonedEntries.contains(entry);
+  }
+
   @Nullable PlacedReplica findPlacedReplica(long replicaId) {
     return placedReplicas.get(replicaId);
   }

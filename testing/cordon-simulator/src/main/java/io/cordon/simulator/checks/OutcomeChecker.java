@@ -17,11 +17,17 @@ import java.util.function.IntPredicate;
 public final class OutcomeChecker {
   private final ObjectHistories histories;
   private final SignatureChecker signatures;
+  private final CopyChecker copies;
   private final IntPredicate correctHost;
   private final Map<Request, Long> heightsAtFirstSubmission = new HashMap<>();
   private final List<Request> refusedRequests = new ArrayList<>();
 
-  OutcomeChecker(ObjectHistories histories, SignatureChecker signatures, IntPredicate correctHost) {
+  OutcomeChecker(
+      ObjectHistories histories,
+      SignatureChecker signatures,
+      CopyChecker copies,
+      IntPredicate correctHost) {
+    this.copies = copies;
     this.correctHost = correctHost;
     this.histories = histories;
     this.signatures = signatures;
@@ -58,6 +64,7 @@ public final class OutcomeChecker {
         submissionHeight,
         request.getObject(),
         result.getHeight());
+    copies.checkReceipt(request.getObject(), result.getHeight());
   }
 
   void checkRefusals() {
