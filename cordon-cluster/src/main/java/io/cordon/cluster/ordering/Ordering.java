@@ -122,7 +122,8 @@ public final class Ordering {
         vote = votes.getNextVote(vote)) {
       DomainBlock block = votes.getBlock(vote);
       long replicaId = votes.getReplicaId(vote);
-      boolean isLearner = hasLearners && group.findCandidate(replicaId, block.domain()) != null;
+      var learner = hasLearners ? group.findCandidate(replicaId, block.domain()) : null;
+      boolean isLearner = learner != null;
       boolean isEndorser = hasLearners && replicaId == group.object && requiresEndorsements(group);
       MemberState member = isLearner ? null : group.findMember(replicaId, block.domain());
       if ((member == null && !isLearner && !isEndorser)
@@ -139,6 +140,9 @@ public final class Ordering {
         voters.proposerMask |= votes.isByProposer(vote) ? member.voterMask : 0;
       } else {
         voters.storageDomains.set(block.domain());
+        if (learner != null) {
+          suspicion.recordLearnerHeard(block, learner.getMember().getHost());
+        }
         if (isLearner && votes.isByProposer(vote)) {
           voters.learnerProposerDomains.set(block.domain());
         }

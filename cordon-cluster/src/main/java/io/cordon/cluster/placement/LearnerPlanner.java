@@ -8,6 +8,7 @@ import io.cordon.cluster.state.Candidates;
 import io.cordon.cluster.state.ClusterState;
 import io.cordon.cluster.state.GroupState;
 import io.cordon.protocol.Endorsements;
+import io.cordon.protocol.ProtocolFeature;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
@@ -84,6 +85,12 @@ final class LearnerPlanner {
     int configuredCount = state.getCopyCount(group) - group.placement.getTargetCount();
     int earlyCount = configuredCount == 0 ? 0 : demand.unresponsiveCount();
     int learnerCount = Math.max(configuredCount, earlyCount + demand.suspectedCount());
+    if (isFillOverdue(group)) {
+      // Of 2f + 2 domains, f + 2 finish their transfers.
+      int domainCount =
+          Endorsements.getRequiredDomainCount(state.roster) + state.roster.getMaxFaulty();
+      learnerCount = Math.max(learnerCount, domainCount - group.placement.getTargetCount());
+    }
     // Where the responsive learners can replace the unresponsive members, a silence starts no
     // transfer.
     boolean needsResponsive =
@@ -102,7 +109,7 @@ final class LearnerPlanner {
       if (group.findCandidateInDomain(domain) instanceof CandidateRecord.Builder candidate) {
         keptDomains.set(domain);
         foundCount += usableDomains.get(domain) ? 1 : 0;
-        loadedCount += usableDomains.get(domain) && candidate.getLoaded() ? 1 : 0;
+        loadedCount += usableDomains.get(domain) && hasState(candidate) ? 1 : 0;
         continue;
       }
       List<Integer> hosts = findLearnerHosts(group, domain);
@@ -131,12 +138,28 @@ final class LearnerPlanner {
     return keptDomains;
   }
 
-  private static void keepSurplus(
+  /** Returns whether settling has waited long for a learner's transfer, which may be feigned. */
+  private boolean isFillOverdue(GroupState group) {
+    long overdueMs = state.getActiveMs() - state.timeouts.fillMs;
+    return group.checkpoints.awaitsCopies()
+        && countMissingCopies(group) > 0
+        && group.candidates.stream()
+            .anyMatch(
+                learner -> !Candidates.isComplete(learner) && learner.getPlacedMs() < overdueMs);
+  }
+
+  private boolean hasState(CandidateRecord.Builder candidate) {
+    return state.isEnabled(ProtocolFeature.LEARNERS)
+        ? Candidates.isComplete(candidate)
+        : candidate.getLoaded();
+  }
+
+  private void keepSurplus(
       GroupState group, BitSet surplusDomains, int maxCount, BitSet keptDomains) {
     if (!surplusDomains.isEmpty()) {
       group.candidates.stream()
           .filter(other -> other.getState() == State.SPARE)
-          .sorted(Comparator.comparing(other -> !other.getLoaded()))
+          .sorted(Comparator.comparing(other -> !hasState(other)))
           .map(other -> other.getMember().getDomain())
           .filter(surplusDomains::get)
           .limit(maxCount)

@@ -46,6 +46,9 @@ public final class Timeouts {
   /** A vacancy's candidate without progress for this time moves to another host: 10 s. */
   public final long progressMs;
 
+  /** A group gets more learners if settling has waited this long for a transfer: 20 s. */
+  public final long fillMs;
+
   /** An overdue candidate, or a spare that sends no join, expires after this time: 60 s. */
   public final long candidateLifetimeMs;
 
@@ -77,6 +80,7 @@ public final class Timeouts {
     attemptMs = suspicionMs * 5 / 4;
     observationMs = attemptMs * 2;
     progressMs = attemptMs * 2;
+    fillMs = attemptMs * 4;
     candidateLifetimeMs = suspicionMs * 15;
     disputeMs = suspicionMs * 5;
     purgatoryMs = parameters.getPurgatoryMs();

@@ -93,6 +93,15 @@ public final class Suspicion {
     }
   }
 
+  /**
+   * Otherwise a learner that is promoted could withhold for the rest of its host's grace period.
+   */
+  public void recordLearnerHeard(DomainBlock block, int host) {
+    if (isAfterStall(block)) {
+      recordHostHeard(state.hosts.get(host));
+    }
+  }
+
   public void applyHostReport(int domain, HostReport report) {
     if (!state.isHostOfDomain(report.getHost(), domain)) {
       applyCatchUpReport(domain, report);
