@@ -1,0 +1,127 @@
+package io.cordon.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cordon.fixtures.ExpectedFailure;
+import io.cordon.fixtures.SimulatedHost;
+import io.cordon.protocol.Views;
+import io.cordon.protocol.runtime.Channel;
+import io.cordon.protocol.runtime.Table;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Only the log gives a host a copy or a replica id, by rank and never in purgatory. */
+class LearnerPlacementTest {
+  @Test
+  void aProposerThatUsesEveryDomainAsAnEndorserStartsNoCopy() {
+    RankedCluster cluster =
+        new RankedCluster(RankedCluster.createBuilder(10, 3), IntStream.range(0, 3));
+    List<Integer> outsideHosts = List.of(8, 9);
+    cluster.runSteps(
+        () -> {
+          int recordCount = cluster.simulation.monitor.getLog().getRecords().size();
+          // The proposers ignore the learners' signatures, and so send proofs to the other domains.
+          cluster.addFilter(
+              (sender, receiver, channel, _) ->
+                  !cluster.isHostile(receiver)
+                      || cluster.isHostile(sender)
+                      || outsideHosts.contains(sender)
+                      || !RankedCluster.OBJECT_CHANNELS.contains(channel));
+          cluster.simulation.runForMs(15_000);
+
+          assertThat(cluster.simulation.monitor.getLog().getRecords()).hasSize(recordCount);
+          for (int index : outsideHosts) {
+            SimulatedHost host = cluster.getHost(index);
+            assertThat(getCounter(host, "replica_endorsed_heights")).isGreaterThan(50);
+            assertThat(getCounter(host, "replica_transferred_bytes")).isZero();
+            assertThat(host.getLogStorage().listKeys(Table.REPLICA_ORDER)).isEmpty();
+            assertThat(host.getSnapshotStorage().listKeys(Table.REPLICA_SNAPSHOTS)).isEmpty();
+          }
+        });
+  }
+
+  @Test
+  void aLearnerInPurgatoryKeepsItsDataIsPassedOverAndJoinsUnderANewId() {
+    assertJoinAfterPurgatory(/* allowsTransfers= */ true);
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason =
+          "Peers serve no history to a copy in purgatory, and its host deletes it at the release.",
+      messagePattern = "time until the host has joined")
+  void aLearnerThatLeavesPurgatoryNeedsNoStateTransfer() {
+    assertJoinAfterPurgatory(/* allowsTransfers= */ false);
+  }
+
+  /** The hostile learner has the last rank, and is complete while the correct ones still fill. */
+  @Test
+  void anEarlyClaimOfACompleteCopyWinsNoVacancy() {
+    RankedCluster cluster =
+        new RankedCluster(RankedCluster.createBuilder(7, 4), IntStream.of(0, 6));
+    Runnable completeCopies =
+        cluster.addFilter(
+            (sender, _, channel, _) ->
+                channel != Channel.SUBMISSION || (sender != 4 && sender != 5));
+    cluster.runSteps(
+        () -> {
+          assertThat(cluster.listHolderDomains()).containsExactly(0, 1, 2, 3, 6);
+          cluster.getHost(0).crash();
+          cluster.waitUntil(
+              "the member has left", () -> !cluster.listMemberDomains().contains(0), 10_000);
+          cluster.simulation.runForMs(4_000);
+          assertThat(cluster.listMemberDomains()).containsExactly(1, 2, 3);
+
+          completeCopies.run();
+          cluster.waitUntil(
+              "the vacancy is filled", () -> cluster.listMemberDomains().size() == 4, 5_000);
+          assertThat(cluster.listMemberDomains()).containsExactly(1, 2, 3, 4);
+        });
+  }
+
+  private static void assertJoinAfterPurgatory(boolean allowsTransfers) {
+    RankedCluster cluster = new RankedCluster(RankedCluster.createBuilder(7, 4), IntStream.of(0));
+    int host = 4;
+    cluster.runSteps(
+        () -> {
+          long oldReplicaId = Views.findReplicaOn(cluster.getGroup(), host).getReplicaId();
+          if (!allowsTransfers) {
+            cluster.blockStateTransfers();
+          }
+          cluster.getHost(host).pause();
+          cluster.waitUntil(
+              "the learner is in purgatory", () -> isInPurgatory(cluster, host), 10_000);
+          cluster.getHost(host).resume();
+          cluster.getHost(0).crash();
+          cluster.waitUntil(
+              "the next learner has joined",
+              () -> cluster.listMemberDomains().equals(List.of(1, 2, 3, 5)),
+              10_000);
+          cluster.waitForSettling(5_000);
+          cluster.simulation.runForMs(10_000);
+          assertThat(isInPurgatory(cluster, host)).isTrue();
+          assertThat(cluster.getHost(host).getLogStorage().listKeys(Table.REPLICA_BATCHES))
+              .isNotEmpty();
+          cluster.waitUntil(
+              "the host has a replica id",
+              () -> Views.isPlacedOn(cluster.getGroup(), host),
+              40_000);
+          assertThat(isInPurgatory(cluster, host)).isFalse();
+
+          cluster.waitUntil(
+              "the host has joined", () -> cluster.listMemberDomains().contains(host), 10_000);
+          assertThat(Views.findReplicaOn(cluster.getGroup(), host).getReplicaId())
+              .isNotEqualTo(oldReplicaId);
+        });
+  }
+
+  private static boolean isInPurgatory(RankedCluster cluster, int host) {
+    return cluster.simulation.getClusterState().getStanding().getPurgatoryList().stream()
+        .anyMatch(entry -> entry.getHost() == host);
+  }
+
+  private static long getCounter(SimulatedHost host, String name) {
+    return host.getEnvironment().getMetrics().getValue(name);
+  }
+}

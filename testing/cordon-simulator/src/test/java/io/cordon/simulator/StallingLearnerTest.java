@@ -1,0 +1,128 @@
+package io.cordon.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cordon.fixtures.ExpectedFailure;
+import io.cordon.protocol.proto.Join;
+import io.cordon.protocol.proto.Payload;
+import io.cordon.protocol.runtime.Channel;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Four hostile learners leave five correct copies of nine, in 13 domains. A receipt, and settling a
+ * checkpoint, each need six domains.
+ */
+class StallingLearnerTest {
+  /** An object stops at 256 pending checkpoints. */
+  private static final int CHECKPOINT_COUNT = 300;
+
+  private static final int CHECKPOINT_INTERVAL_MS = 200;
+
+  private final RankedCluster cluster =
+      new RankedCluster(
+          RankedCluster.createBuilder(13, 5)
+              .setParameters(
+                  RankedCluster.PARAMETERS.toBuilder()
+                      .setRoundIntervalMs(100)
+                      .setCheckpointIntervalMs(CHECKPOINT_INTERVAL_MS)
+                      .build()),
+          IntStream.range(5, 9));
+
+  @Test
+  void learnersThatNeverReportStopNothingWhileNoCheckpointCanSettle() {
+    cluster.runSteps(
+        () -> {
+          Runnable resumeTransfers = cluster.blockStateTransfers();
+          cluster.payloadEditor = payload -> payload.clearCheckpointReports().clearJoins();
+          long startHeight = cluster.getHeight();
+          runCheckpoints();
+          assertThat(cluster.getGroup().getSettledHeight()).isLessThanOrEqualTo(startHeight);
+
+          resumeTransfers.run();
+          assertSettlingWithoutFailure();
+        });
+  }
+
+  /**
+   * A join without its order hash claims a loaded state, and one with only its id claims progress.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void learnersThatNeverFinishTheirTransfersDoNotPreventSettling(boolean claimsLoadedState) {
+    cluster.payloadEditor =
+        payload -> {
+          for (Join.Builder join : payload.getJoinsBuilderList()) {
+            long replicaId = join.getReplicaId();
+            (claimsLoadedState ? join.clearCheckpointOrderHash() : join.clear())
+                .setReplicaId(replicaId);
+          }
+        };
+    cluster.runSteps(
+        () -> {
+          cluster.waitForSettling(30_000);
+          runCheckpoints();
+          assertThat(cluster.listHolderDomains())
+              .doesNotContainAnyElementsOf(cluster.hostileDomains);
+          assertSettlingWithoutFailure();
+        });
+  }
+
+  @Test
+  void learnersThatReportButNeitherVoteNorEndorseFailNoRequest() {
+    cluster.runSteps(
+        () -> {
+          withholdEndorsements();
+          runCheckpoints();
+          assertThat(cluster.sumCounter("replica_sent_proof_bytes")).isPositive();
+          assertSettlingWithoutFailure();
+        });
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "The log adds learners only while too few report checkpoints.",
+      messagePattern = "proof bytes after 30 s")
+  void learnersThatReportButNeitherVoteNorEndorseCauseProofsForAtMostThirtySeconds() {
+    cluster.runSteps(
+        () -> {
+          withholdEndorsements();
+          cluster.simulation.runForMs(30_000);
+          long proofBytes = cluster.sumCounter("replica_sent_proof_bytes");
+          cluster.simulation.runForMs(2_000);
+          assertThat(cluster.sumCounter("replica_sent_proof_bytes") - proofBytes)
+              .as("proof bytes after 30 s")
+              .isZero();
+        });
+  }
+
+  private void withholdEndorsements() {
+    cluster.payloadEditor = Payload.Builder::clearVotes;
+    cluster.addFilter(
+        (sender, _, channel, _) ->
+            !cluster.isHostile(sender)
+                || (channel != Channel.REPLICA && channel != Channel.ENDORSEMENT));
+  }
+
+  /** It counts reports, because endorsers without a state certify only some checkpoints. */
+  private void runCheckpoints() {
+    Set<Long> reportedHeights = new HashSet<>();
+    cluster.waitUntil(
+        CHECKPOINT_COUNT + " checkpoints are reported",
+        () ->
+            reportedHeights.add(cluster.getGroup().getReportedHeights(0))
+                && reportedHeights.size() > CHECKPOINT_COUNT,
+        2L * CHECKPOINT_COUNT * CHECKPOINT_INTERVAL_MS);
+  }
+
+  private void assertSettlingWithoutFailure() {
+    cluster.waitForSettling(30_000);
+    cluster.assertNoFailureSince(0);
+    assertThat(cluster.listMemberDomains()).containsExactly(0, 1, 2, 3, 4);
+    assertThat(StagedAttack.listSanctionedHosts(cluster.simulation)).allMatch(cluster::isHostile);
+  }
+}
