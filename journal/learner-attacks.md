@@ -20,7 +20,17 @@ Then the correct hosts without any one of them can rebuild every receipt. It doe
 
 `LostGroupTest`: they have the first 13 ranks, so seven members and six learners. Before they erase, they get receipts for batches that only two correct learners have.
 
-TABLE
+| attack | first receipt | seven new members | 20 copies | a new checkpoint settles | failed requests |
+|---|---|---|---|---|---|
+| Erase and stop | 4.3 s | 4.1 s | 4.7 s | 24.4 s | 0 |
+| Erase and restart | 1.6 s | 16.6 s | 17.7 s | 1.9 s | 0 |
+| Withhold everything but blocks | 12.1 s | 6.6 s | 7.0 s | 11.4 s | 353 |
+| Ignore clients | 1.7 s | They stay | They stay | 1.9 s | 0 |
+
+These are of 223fd091 with the fixes below. Withholding takes two rounds of probes, because the first promotes the six hostile learners.
+
+Two figures were far lower on top of 15545488, and their causes are not established. Settling after the stop took 4.7 s; the further 20 s equal the wait of an unconfirmed checkpoint.
+The group was whole 1.7 s after the restart. Now three learners need 15 s to become complete, and one vacancy stays open until then.
 
 ## The runs
 
