@@ -87,17 +87,21 @@ class WhollyHostileGroupTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "100, REFUSAL_REASON_UNSPECIFIED",
-    "50, REFUSAL_REASON_UNSPECIFIED",
-    "100, REFUSAL_REASON_NOT_AUTHENTIC",
-    "50, REFUSAL_REASON_OVERLOADED"
-  })
+  @CsvSource({"100", "50"})
+  void requestsThatEveryMemberDropsGetReceipts(int censoredPercent) {
+    assertCensoredRequestsGetReceipts(censoredPercent, RefusalReason.REFUSAL_REASON_UNSPECIFIED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, REFUSAL_REASON_NOT_AUTHENTIC", "50, REFUSAL_REASON_OVERLOADED"})
   @ExpectedFailure(
-      reason =
-          "A client asks no learner after q rejections, or once a later request has a receipt.",
+      reason = "A client can end a request after q refusals without asking a learner.",
       messagePattern = "failed requests of")
   void requestsThatEveryMemberCensorsGetReceipts(int censoredPercent, RefusalReason reason) {
+    assertCensoredRequestsGetReceipts(censoredPercent, reason);
+  }
+
+  private void assertCensoredRequestsGetReceipts(int censoredPercent, RefusalReason reason) {
     Simulation simulation = createSimulation(/* hostsPerDomain= */ 1);
     simulation.addBehavior(_ -> new RequestCensor(censoredPercent, reason));
     StagedAttack.runStages(
