@@ -49,6 +49,27 @@ class WhollyHostileGroupTest {
         });
   }
 
+  @Test
+  @ExpectedFailure(
+      reason = "Memory reports lower the number of copies that settling requires to f or fewer.",
+      messagePattern = "settles with copies in [0-5] domains, expected 6")
+  void writesReadBackAfterEveryLearnerResignsForMemory() {
+    Simulation simulation = createSimulation(/* hostsPerDomain= */ 2);
+    List<SimulatedHost> correctHosts =
+        simulation.cluster.getHosts().stream()
+            .filter(host -> !HOSTILE_DOMAINS.contains(host.getDomain()))
+            .toList();
+    StagedAttack.runStages(
+        simulation,
+        () -> {
+          correctHosts.forEach(host -> host.getEnvironment().setStateMemoryBytes(1));
+          simulation.runForMs(85_000);
+          correctHosts.forEach(SimulatedHost::restart);
+
+          eraseMembersAndReadBack(simulation);
+        });
+  }
+
   /** Only endorsers can supply the batches that the former learners have missed. */
   @ParameterizedTest
   @ValueSource(longs = {0, 65_000})
