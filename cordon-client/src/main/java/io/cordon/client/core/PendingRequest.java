@@ -66,6 +66,9 @@ final class PendingRequest {
   boolean completed;
   String lastError = "";
 
+  /** The first attempt went to a host that was already suspected. */
+  boolean probesSuspectedHost;
+
   /** A member has refused the request although it could have queued it. */
   boolean refusedQueueing;
 

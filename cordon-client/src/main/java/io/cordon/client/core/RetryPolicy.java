@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * the budget of {@link HedgePolicy} or a member with idle capacity, and mostly both.
  */
 final class RetryPolicy {
-  /** After this, a request that is presumed lost is sent again without budget. */
+  /** From this age, a request that is presumed lost is sent again without budget. */
   private static final long RETRY_DELAY_MS = 2_000;
 
   private static final int MAX_FREE_RETRIES = 8;
@@ -56,11 +56,14 @@ final class RetryPolicy {
     if (shedding && pending.attempts.isEmpty()) {
       pushback.sampleClient(pending.request.getRequest().getClient(), nowMs);
     }
-    int host =
-        shedding || isQuorumRefusing(REFUSAL_REASON_OVERLOADED, pending, view, nowMs)
-            ? proposers.selectOverloadedHost(view, getResponsiveHosts(pending, nowMs), nowMs)
-            : proposers.selectFirstHost(view, () -> fallback.findAnsweringLearner(view), nowMs);
-    return shedding ? new Send(host, Admission.ADMISSION_DURING_OVERLOAD) : new Send(host);
+    if (shedding || isQuorumRefusing(REFUSAL_REASON_OVERLOADED, pending, view, nowMs)) {
+      return new Send(
+          proposers.selectOverloadedHost(view, getResponsiveHosts(pending, nowMs), nowMs),
+          shedding ? Admission.ADMISSION_DURING_OVERLOAD : Admission.ADMISSION_DEFAULT);
+    }
+    int host = proposers.selectFirstHost(view, () -> fallback.findAnsweringLearner(view), nowMs);
+    pending.probesSuspectedHost = health.isSuspected(host);
+    return new Send(host);
   }
 
   /** Returns null if the request must not be sent now. Otherwise its budget has been taken. */
@@ -164,10 +167,11 @@ final class RetryPolicy {
   }
 
   private @Nullable Send planHedge(PendingRequest pending, Attempt waiting, View view, long nowMs) {
-    int host = selectAnyHost(pending, view, nowMs);
+    OptionalInt proposer = findProposerAfterProbe(pending, view, nowMs);
+    int host = proposer.orElseGet(() -> selectAnyHost(pending, view, nowMs));
     boolean silent =
         !pending.isTriedInPass(host)
-            && isSilent(waiting.host, host, nowMs)
+            && (proposer.isPresent() || isSilent(waiting.host, host, nowMs))
             && !pushback.isShedding(pending.getObject(), nowMs);
     if (silent && health.getSilenceMs(waiting.host) >= RETRY_DELAY_MS) {
       return new Send(host);
@@ -186,7 +190,7 @@ final class RetryPolicy {
       host = idleHost.getAsInt();
     }
     boolean lost =
-        nowMs - waiting.lastSendMs >= RETRY_DELAY_MS
+        nowMs - pending.attempts.getFirst().firstSendMs >= RETRY_DELAY_MS
             && proposers.getOvertakenMs(pending.getObject(), waiting.lastSendMs)
                 >= hedging.getMaxSilenceMs();
     return silent || lost || hedging.tryAcquireHedge(nowMs)
@@ -194,7 +198,17 @@ final class RetryPolicy {
         : null;
   }
 
-  /** A request that tests a suspected host must not depend on a budget that slow groups use up. */
+  /**
+   * A request that probes a suspected host must not depend on a budget that slow groups use up. Its
+   * hedge adds no batch, because the object's other requests go to that member too.
+   */
+  private OptionalInt findProposerAfterProbe(PendingRequest pending, View view, long nowMs) {
+    return pending.probesSuspectedHost && pending.attempts.size() == 1
+        ? proposers.selectNextHost(
+            view, host -> pending.isTriedInPass(host) || health.isSuspected(host), nowMs)
+        : OptionalInt.empty();
+  }
+
   private boolean isSilent(int host, int nextHost, long nowMs) {
     return health.getSilenceMs(host) >= hedging.getMaxSilenceMs()
         || (health.isSuspected(host)

@@ -306,9 +306,11 @@ public final class Proposer {
       boolean slowed =
           (congested && batchCalls.size() < SMALL_BATCH_REQUESTS)
               || !listStalledBatches().isEmpty();
-      // However many proposers the clients try, a slowed object gets one batch a round.
+      // However many proposers the clients try, a congested object gets one batch a round. If
+      // members block the object instead, that debt would only delay its recovery.
+      int proposerCount = congested ? batches.countActiveProposers() : 1;
       proposalTokens.takeTokens(
-          slowed ? Math.max(ROUNDS_PER_SLOWED_BATCH, batches.countActiveProposers()) : 1,
+          slowed ? Math.max(ROUNDS_PER_SLOWED_BATCH, proposerCount) : 1,
           context.clusterState.getCommitIndex());
       proposeBatch(batchCalls);
     }
