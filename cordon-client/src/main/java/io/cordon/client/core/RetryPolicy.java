@@ -73,8 +73,12 @@ final class RetryPolicy {
         last.progress == Progress.SHED && pending.findWaitingAttempt() instanceof Attempt waiting
             ? waiting
             : last;
+    // Otherwise each silent member with an earlier receipt would cost a whole delay.
+    boolean objectSilent =
+        pending.attempts.size() > 1
+            && !proposers.hasReceiptSince(pending.getObject(), nowMs - hedging.getHedgeDelayMs());
     boolean answering =
-        health.hasRecentReceipt(current.host, nowMs)
+        (!objectSilent && health.hasRecentReceipt(current.host, nowMs))
             || health.isAnswering(current.host, current.lastSendMs - hedging.getHedgeDelayMs());
     boolean overdue =
         nowMs - last.lastSendMs
@@ -189,11 +193,7 @@ final class RetryPolicy {
       }
       host = idleHost.getAsInt();
     }
-    boolean lost =
-        nowMs - pending.attempts.getFirst().firstSendMs >= RETRY_DELAY_MS
-            && proposers.getOvertakenMs(pending.getObject(), waiting.lastSendMs)
-                >= hedging.getMaxSilenceMs();
-    return silent || lost || hedging.tryAcquireHedge(nowMs)
+    return silent || isLost(pending, waiting, nowMs) || hedging.tryAcquireHedge(nowMs)
         ? new Send(host, Admission.ADMISSION_IF_IDLE)
         : null;
   }
@@ -207,6 +207,14 @@ final class RetryPolicy {
         ? proposers.selectNextHost(
             view, host -> pending.isTriedInPass(host) || health.isSuspected(host), nowMs)
         : OptionalInt.empty();
+  }
+
+  /** Returns whether the object has answered requests that were sent after every attempt. */
+  private boolean isLost(PendingRequest pending, Attempt waiting, long nowMs) {
+    long firstSendMs = pending.attempts.getFirst().firstSendMs;
+    return nowMs - firstSendMs >= RETRY_DELAY_MS
+        && proposers.getOvertakenMs(pending.getObject(), firstSendMs) >= hedging.getMaxSilenceMs()
+        && proposers.getOvertakenMs(pending.getObject(), waiting.lastSendMs) > 0;
   }
 
   private boolean isSilent(int host, int nextHost, long nowMs) {

@@ -17,26 +17,24 @@ class LargeBatchHedgeTest {
   @ParameterizedTest
   @CsvSource({"2, 50, 30", "2, 128, 90", "4, 50, 100", "4, 50, 90", "4, 128, 30", "4, 128, 90"})
   void proposersThatDropRequestsFailNone(int hostileCount, int batchSize, int dropPercent) {
-    ScriptedHosts hosts = new ScriptedHosts(1, 1);
-    hosts.authority.setBatchSize(batchSize);
-    hosts.runLoad(1, 3_000);
-    RandomGenerator random = new SplittableRandom(1);
-    hosts.authority.getView(0).getMembersList().stream()
-        .sorted(Comparator.comparing(Member::getDomain, Views.createProposerOrder(0)))
-        .limit(hostileCount)
-        .forEach(
-            member ->
-                hosts.requestBehaviors.put(
-                    member.getHost(),
-                    request ->
-                        random.nextInt(100) < dropPercent
-                            ? null
-                            : hosts.createReceiptReply(request, ScriptedHosts.LATENCY_MS)));
+    ScriptedHosts hosts =
+        startAttack(hostileCount, batchSize, dropPercent, ScriptedHosts.LATENCY_MS);
 
     hosts.runLoad(1, 6_000);
 
     assertThat(countFailures(hosts)).isZero();
     assertThat(hosts.getP99Ms()).isLessThan(2_500);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 30", "2, 90", "2, 100", "4, 100"})
+  void proposersThatDropRequestsFailNoneAtALatencyOfOneSecond(int hostileCount, int dropPercent) {
+    ScriptedHosts hosts =
+        startAttack(hostileCount, /* batchSize= */ 16, dropPercent, /* latencyMs= */ 1_000);
+
+    hosts.runLoad(1, 10_000);
+
+    assertThat(countFailures(hosts)).isZero();
   }
 
   @Test
@@ -56,6 +54,27 @@ class LargeBatchHedgeTest {
 
     assertThat(countFailures(hosts)).isZero();
     assertThat(hosts.requestHosts.size() - requestCount).isLessThan(requestCount / batchSize / 4);
+  }
+
+  private static ScriptedHosts startAttack(
+      int hostileCount, int batchSize, int dropPercent, long latencyMs) {
+    ScriptedHosts hosts = new ScriptedHosts(1, 1);
+    hosts.authority.setBatchSize(batchSize);
+    hosts.setAllBehaviors(request -> hosts.createReceiptReply(request, latencyMs));
+    hosts.runLoad(1, 3_000);
+    RandomGenerator random = new SplittableRandom(1);
+    hosts.authority.getView(0).getMembersList().stream()
+        .sorted(Comparator.comparing(Member::getDomain, Views.createProposerOrder(0)))
+        .limit(hostileCount)
+        .forEach(
+            member ->
+                hosts.requestBehaviors.put(
+                    member.getHost(),
+                    request ->
+                        random.nextInt(100) < dropPercent
+                            ? null
+                            : hosts.createReceiptReply(request, latencyMs)));
+    return hosts;
   }
 
   private static long countFailures(ScriptedHosts hosts) {
