@@ -48,7 +48,7 @@ These had 13 domains (f = 4) and the default copy count.
 | | find | state |
 |---|---|---|
 | 1 | One accepted change removed the hosts of all learners of an object. Its members, in f domains, served no transfer and erased their disks. None of 20 writes with a receipt read back. `RemovalChecks` counted only members. | Fixed: complete copies must remain in more than f domains |
-| 2 | Learners resign for memory, and their hosts' reports lower `countRequiredHolders`. A checkpoint settled with copies in four domains. After those erased their disks, the object was not rebuilt in 30 s, although memory was back. | **Open** |
+| 2 | Learners resign for memory, and their hosts' reports lower `countRequiredHolders`. A checkpoint settled with copies in four domains. After those erased their disks, the object was not rebuilt in 30 s, although memory was back. | Fixed: only the configured capacity lowers the count |
 | 3 | A group without a correct member votes and signs correctly, and only drops or refuses requests. Any later receipt of the object turns the client's fallback off, and q rejections end a request before a learner is asked. | Dropped requests are served since d506a698. **Open** for refused ones. |
 | 4 | The correct learners were down for 12 s, and the members served no transfer. Nothing settled again, because endorsers offered the missed batches to no former learner. No write was lost. | Fixed |
 | 5 | A copy that `service recover` had not fenced probed the fenced members for headers that they must not sign. Seven correct hosts entered purgatory, and the view changes invalidated three abandonments in a row. | Fixed: no copy demands headers while certification is overdue |

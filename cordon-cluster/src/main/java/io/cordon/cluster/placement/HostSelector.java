@@ -111,8 +111,11 @@ public final class HostSelector {
 
   /** Returns whether the host can take a spare, and then still a member. */
   boolean hasSpareCapacity(int host) {
-    return !isDedicatedStandby(host)
-        && state.hostLoads[host] + 1 < getCopyLimit(host, /* lastResort= */ false);
+    return hasSpareCapacity(host, /* lastResort= */ false);
+  }
+
+  private boolean hasSpareCapacity(int host, boolean lastResort) {
+    return !isDedicatedStandby(host) && state.hostLoads[host] + 1 < getCopyLimit(host, lastResort);
   }
 
   /**
@@ -139,9 +142,10 @@ public final class HostSelector {
     return (int) capableCount - maxFaulty;
   }
 
+  /** Ignores memory reports: a learner that resigns for memory must keep its copy on disk. */
   private boolean hasLearnerCapacity(int domain) {
     for (int host : state.roster.getActiveHosts(domain).reversed()) {
-      if (hasSpareCapacity(host)) {
+      if (hasSpareCapacity(host, /* lastResort= */ true)) {
         return true;
       }
     }

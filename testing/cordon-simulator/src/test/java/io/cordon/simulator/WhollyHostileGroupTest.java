@@ -50,9 +50,6 @@ class WhollyHostileGroupTest {
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "Memory reports lower the number of copies that settling requires to f or fewer.",
-      messagePattern = "settles with copies in [0-5] domains, expected 6")
   void writesReadBackAfterEveryLearnerResignsForMemory() {
     Simulation simulation = createSimulation(/* hostsPerDomain= */ 2);
     List<SimulatedHost> correctHosts =
