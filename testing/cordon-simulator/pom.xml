@@ -15,6 +15,8 @@
   <description>Seeded whole-cluster simulation.</description>
 
   <properties>
+    <!-- Several tests run simulations of many hosts in parallel. -->
+    <test.heap.size>6g</test.heap.size>
     <test.fixture.module>true</test.fixture.module>
   </properties>
 

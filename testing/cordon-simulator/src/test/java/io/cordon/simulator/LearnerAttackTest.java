@@ -9,6 +9,8 @@ import io.cordon.adversary.ForgeReceiptBehavior.Forgery;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Member;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,6 +18,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Attacks by and on the default learners. */
 class LearnerAttackTest {
+  /** One run for each core would exceed the heap. */
+  private static final int MAX_CONCURRENT_RUNS = 3;
+
   /**
    * Each run also checks the promises under attack, and that the behavior's counters are positive.
    */
@@ -24,18 +29,22 @@ class LearnerAttackTest {
     CoreLogging.disableLogging();
     // The blocked group is object 0, because withhold-replies answers no probe of object 1.
     List<String> counters =
-        Behaviors.getNames().parallelStream()
+        Behaviors.getNames().stream()
             .filter(name -> !Behaviors.COSTLY_NAMES.contains(name))
             .map(
                 name ->
                     new Attack(name, 10, 1, 4, List.of(2, 1), false, 2)
                         .withCopyCount(Attack.DEFAULT_LEARNERS))
-            .flatMap(
-                attack -> {
-                  RunResult result = new AttackSimulation(attack, TraceOptions.SILENT).runAttack();
-                  assertThat(result.failure()).as("%s", attack).isNull();
-                  return result.counts().keySet().stream();
-                })
+            .gather(
+                Gatherers.mapConcurrent(
+                    MAX_CONCURRENT_RUNS,
+                    attack -> {
+                      RunResult result =
+                          new AttackSimulation(attack, TraceOptions.SILENT).runAttack();
+                      assertThat(result.failure()).as("%s", attack).isNull();
+                      return result.counts().keySet();
+                    }))
+            .flatMap(Set::stream)
             .toList();
 
     assertThat(counters)
