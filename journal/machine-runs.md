@@ -29,7 +29,7 @@ objects of 7 and `checkpoint_interval_ms: 3000`, except run 10 (1,000). Core-hou
 | 15 | same | 80 ms | Aborted at 45 s | 15 | It was to test a restart of all hosts, and gave way to run 16. |
 | 16 | same | 80 ms | 20,000/s, 72 s | 26 | Commit 30b042f. **Outage** under the same flood: 1 or 2 rounds a second, and 40,487 failures among the 127,500 requests of one load machine, ramp included. A liar was replaced in 9.2 s of wall time. History unchecked. |
 
-Runs 8 to 16 used about 410 core-hours.
+Runs 8 to 16 used about 410 core-hours. Later runs are in [disputes-at-scale.md](disputes-at-scale.md) and [learners.md](learners.md#runs-on-separate-machines).
 
 ## Power loss (run 2)
 

@@ -1,0 +1,121 @@
+# Journal
+
+Each entry records one decision or check, with its options and measurements as they were at the time. [bugs/](bugs) has one entry for each notable bug.
+
+## The log
+
+- [Ordering in the log against agreement inside each group](ordering-trade-off.md)
+- [Anchors, demotion and pacing](consensus-commit-rule.md)
+- [Round pacing](round-pacing.md)
+- [What limits a round](round-cost.md)
+- [What a round costs, and how many a request waits](validator-cost.md)
+- [One size limit for all blocks](fixed-block-size.md)
+- [A validator that cannot keep up](slow-validator.md)
+- [Validator failover and cold start](validator-failover.md)
+- [Log time under wrong clocks](log-time.md)
+
+## Replication and placement
+
+- [Learners](learners.md)
+- [Placement: a fixed ranking against random replacement](placement.md)
+- [One placement reconciler](reconciler.md)
+- [Block-signed checkpoint reports](block-signed-reports.md)
+- [Replica ids, copies and what must be durable](replica-identity-and-recovery.md)
+- [State transfer and stalled batches](replica-transfer-and-stalls.md)
+- [The cost of a state transfer](transfer-cost.md)
+- [Request authentication](request-authentication.md)
+- [Conflicting histories](conflicting-histories.md)
+
+## Convictions and evidence
+
+- [Probes replace disputes in the log](probes.md)
+- [Owed items and disputed checkpoints](owed-items.md)
+- [Late members, start headers and the cost of an exclusion](late-members.md)
+- [Broad attacks: late domains and urgent vacancies](late-domains.md)
+- [Recovery from a pause](pause-recovery.md)
+- [Evidence: what it proves and how it travels](evidence-relay.md)
+- [Detecting every wrong receipt of a captured group](receipt-audits.md)
+- [The latest epoch is part of the trust anchor](trust-anchor.md)
+
+## Load and floods
+
+- [One admission policy](admission.md)
+- [Hedging without amplifying overload](client-hedging.md)
+- [The host scheduler](host-scheduler.md)
+- [Floods](flood.md)
+- [The cost of the flood defences without an attack](fault-free-cost.md)
+
+## Storage and the platform
+
+- [States on disk](page-store.md)
+- [Storing object state](state-storage.md)
+- [The write-ahead log](write-ahead-log.md)
+- [The durability fixes: simulation and cost](durability-fixes.md)
+- [Transport](transport.md)
+- [JVM options](jvm-options.md)
+- [Compiling fault handling before the first fault](aot-cache.md)
+- [What the code assumes about its libraries](library-assumptions.md)
+- [Module boundaries and the runtime contract](module-boundaries.md)
+
+## Clients and services
+
+- [What a client may conclude](client-outcomes.md)
+- [A receipt's size and its client's name](receipt-size.md)
+- [Gateway access and speed](gateway.md)
+- [Explaining a slow request](request-tracing.md)
+- [Keys and the gateway's defaults](access-defaults.md)
+- [The change feed](change-feed.md)
+- [How prescriptions and claims are stored](prescription-records.md)
+- [Undo by compensation](undo.md)
+- [Service revisions, retention and history](service-revisions.md)
+- [Containing a failing service](service-failures.md)
+- [Changing the rules under which a jar runs](containment-versions.md)
+
+## Operations
+
+- [Membership changes](membership-changes.md)
+- [Changes that stall the log, and the protocol version](change-checks.md)
+- [Upgrades stop the cluster, and blocks activate the version](protocol-activation.md)
+- [Enrolling and rotating clients while the cluster serves](client-enrolment.md)
+- [Draining a host](drain.md)
+- [Backup and restore](backup-and-restore.md)
+- [Exporting and importing records](export-and-import.md)
+- [Starting `request` and `status` quickly](command-start-up.md)
+- [Documented limits, decided again](documented-limits.md)
+- [The operator trial](operator-trial.md)
+
+## Measurements
+
+- [The baseline](baseline.md)
+- [Roofline](roofline.md)
+- [Hot paths](hot-paths.md)
+- [Runs on separate machines](machine-runs.md)
+- [Overload and recovery at scale](recovery-at-scale.md)
+- [The old and the new design on 400 machines](disputes-at-scale.md)
+
+## Testing
+
+- [The simulator](simulator.md)
+- [CPU time in the simulator](simulator-cpu-model.md)
+- [Attacks and what they broke](adversary.md)
+- [Attacks on learners, in the simulator](learner-attacks.md)
+- [Checking histories with unknown outcomes](history-checker.md)
+- [Faults and measurements in the scenario runner](scenario-runner.md)
+- [Fuzzing, bounded decoding and the second verifier](fuzzing.md)
+- [Honest faults on real processes](honest-faults.md)
+- [Seeds, honest faults and the attack matrix on the probe design](seeds-and-matrix.md)
+- [Do the regression tests fail without their fixes?](regression-tests.md)
+
+## Reviews
+
+- [Review of changed tests and of batch abandonment](changed-tests.md)
+- [Review of the tests that changed since 0.3.0](changed-tests-review.md)
+- [Model review of the design and the manual](design-review.md)
+- [Independent checks of 0.4.0](independent-checks.md)
+- [Checks that were loosened before 0.3.0](loosened-checks.md)
+- [Model check of the promises, from outside](promise-check.md)
+- [Final checks of 0.3.0](release-checks.md)
+- [Model review of the fast paths and the flood limits](review-fast-paths.md)
+- [Model review of the cluster state, replicas, execution, evidence and receipts](review-groups.md)
+- [Model review of the log, the node and the platform](review-log.md)
+- [Review of probes, placement and checkpoint reports](review-probes.md)
