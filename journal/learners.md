@@ -1,6 +1,6 @@
 # Learners
 
-**dc5e1f9e is the first commit since 0.2.0 that runs the reference load,** and the first that does so with 0.3.0's guarantee.
+**At dc5e1f9e the reference load runs again,** now with 0.3.0's guarantee.
 
 **Problem.** 0.3.0 failed 724,811 of 1,100,448 requests on 400 one-core hosts, where 0.2.0 failed none. Its endorsers had no state, so each request cost 50 to 60 KB of proofs.
 At most f domains held an object, so erasing them lost confirmed writes.
@@ -85,4 +85,4 @@ These changes were not measured one by one.
 **Wrong guesses.** Run 1's hedges were taken for an effect of slow hosts, and left to the admission policy. That refused them only on saturated hosts, and they spread over all objects.
 The quota of two votes for each copy assumed one proposer for each object.
 
-**Still open.** A replica host verifies about 800 signatures a second in these runs, 10 for each request, because 72,000 sessions do not become warm in 90 s. Rounds take 80 ms, against 45 in 0.2.0.
+**Still open.** A replica host verifies about 800 signatures a second in these runs, 10 for each request, probably because 72,000 sessions do not become warm in 90 s. Rounds take 80 ms, against 45 in 0.2.0.
