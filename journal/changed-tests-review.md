@@ -27,3 +27,28 @@ The limit on a host's transfers after 300 convictions is still tested only witho
 | The unit's wait for NTP | Fixed, by reading |
 | [Feigned restarts](bugs/failover-voids-evidence.md#review), [stopped clocks](bugs/saved-clock-hides-downtime.md#review), [keys and disks of earlier epochs](trust-anchor.md#review) | In the threat model; agreed |
 | [A service's cache](bugs/cache-excludes-domain.md#review) | Not agreed; partly fixed, and a known issue |
+
+## From a265bdcc to 28d43b34
+
+A second model that wrote none of them read these changes, and two earlier ones. It ran none of these tests.
+
+| change | verdict |
+|---|---|
+| `HostRemovalTest.formerMembersAreRemovedOnlyAfterACheckpointOfALaterView`, without learners (efa91e9e) | Justified, but narrower. The assertions are unchanged, and the premise is that of 0.3.0. With learners, the last one required a removal that leaves one copy. `LearnerRemovalTest` expects such a refusal. The rule for former members is no longer tested here with learners. |
+| The split of `WhollyHostileGroupTest.requestsThatEveryMemberCensorsGetReceipts` | Stricter. All four cases keep their body, timing and seed, and the two that drop requests must now pass. |
+| `LearnerAttackTest`, three runs at a time | As strict: the attacks, seeds and assertions are the same, and `mapConcurrent` propagates a failure. |
+| The simulator's test heap, 6 GiB instead of 2 | No assertion depends on it. A growth of memory now causes an `OutOfMemoryError` later. |
+| `BlockLimitsTest` (dc5e1f9e) | As strict: both values stay exact. They rise by 150 and 247 votes of 46 bytes, which matches the doubled quota of bundle votes. |
+| `CopyChecker`, `OutcomeChecker`, `SimulatedStorage`, `ScriptedAuthority` | Stricter: one invariant is added, and the fixtures' defaults are unchanged. |
+
+### Settling without memory (257d9212)
+
+The change is right: a memory report no longer lowers `countRequiredHolders`, and the test lost only its `@ExpectedFailure`. It does not establish the invariant of
+[`learners.md`](../docs/learners.md) on nearly full hosts. This was read, and not reproduced:
+
+- A domain without a copy counts only if a host has two free slots. On a host at its `capacity`, a learner's resignation frees one, so its domain can stop counting.
+  Resignations for memory can therefore still lower the count, although `learners.md` says that a lack of memory does not.
+- With c counted domains, c - f copies suffice. Hostile holders stay counted, so at c = 2f a checkpoint can settle on them alone, and the retired copies may then be deleted.
+- `COPIES_BEFORE_SETTLING` is skipped if any host's capacity is at most the object count, which includes this case. `CopyChecker` has no such exemption.
+
+The cost of the change is that no batch is deleted while memory is short, so disk use grows meanwhile.

@@ -28,8 +28,9 @@ and restarts with kept, old and empty disks. States stayed small, no host was ho
 | 073c049c | 4 × 5 | 14 backups | 14 | 2 times | 9,428 | 23 | 581 | 0 |
 | efa91e9e and a draft of 8ca131b5 | 16 × 4, 5 or 7 | 4 backups, 3 drains, 2 resizes, a key rotation, a domain added and one removed | 12 | 2 times | 15,377 | 329 | 1,566 | 0 |
 | 732155a1 | 8 × 5 | 7 backups, 3 client changes | 10 | Once | 11,335 | 207 | 1,053 | 0 |
+| 28d43b34 | 8 × 5 | 10 backups; 2 more failed while every manager was killed | 11 | 2 times | 5,802 | 125 | 467 | 0 |
 
-The last two also killed every manager once. The first check of the first run reported 81 violations, because the model lacked the result fields of service revision 2.
+The last three also killed every manager once. A second model ran the fourth, once, on eight shared cores. The first check of the first run reported 81 violations, because the model lacked the result fields of service revision 2.
 With `fill_released` and `next_fill_at_ms` added from the documentation, the same record had none, and the checker detected all nine planted errors.
 
 ## Aimed simulations
