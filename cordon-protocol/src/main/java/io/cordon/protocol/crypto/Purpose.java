@@ -43,7 +43,11 @@ public enum Purpose {
   PROBE_RESERVATION,
   PROBE_GAP,
   REQUEST_TAG,
-  ENDORSEMENT;
+  ENDORSEMENT,
+  CHANGE_ORIGIN,
+  CHANGE_BLOCK,
+  CHANGE_WRITES,
+  CHANGE_REQUEST;
 
   @SuppressWarnings("ImmutableEnumChecker") // Never written and never leaves the package.
   final byte[] tag =
