@@ -129,7 +129,7 @@ public final class ClusterStateMachine {
     suspicion = new Suspicion(state, purgatory);
     ordering = new Ordering(state, suspicion);
     hostSelector = new HostSelector(state);
-    checkpoints = new Checkpoints(state, viewChanges, hostSelector::countRequiredHolders);
+    checkpoints = new Checkpoints(state, viewChanges);
 
     lostBatches = new LostBatches(state, viewChanges, ordering, checkpoints);
     complaints = new Complaints(state);

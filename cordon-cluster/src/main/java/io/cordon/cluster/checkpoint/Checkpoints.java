@@ -30,7 +30,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
-import java.util.function.ToIntFunction;
 
 /**
  * Certifies, disputes and voids checkpoints.
@@ -47,15 +46,8 @@ public final class Checkpoints {
   private final ClusterState state;
   private final ViewChanges viewChanges;
   private final Disputes disputes;
-  private final ToIntFunction<GroupState> requiredHolders;
 
-  /**
-   * {@code requiredHolders} gives the domains that must have a copy of a group's checkpoint before
-   * it settles.
-   */
-  public Checkpoints(
-      ClusterState state, ViewChanges viewChanges, ToIntFunction<GroupState> requiredHolders) {
-    this.requiredHolders = requiredHolders;
+  public Checkpoints(ClusterState state, ViewChanges viewChanges) {
     this.state = state;
     this.viewChanges = viewChanges;
     disputes = new Disputes(state, viewChanges);
@@ -268,7 +260,7 @@ public final class Checkpoints {
     if (!finalizeCheckpoints(group) && !checkpoints.awaitsCopies()) {
       return;
     }
-    int requiredCount = requiredHolders.applyAsInt(group);
+    int requiredCount = state.getRequiredHolderCount(group);
     checkpoints.setSettledHeight(
         checkpoints
             .certified

@@ -7,14 +7,14 @@ import io.cordon.cluster.state.ClusterState;
 import io.cordon.cluster.state.GroupState;
 import io.cordon.cluster.state.MemberState;
 import io.cordon.cluster.state.Placement;
-import io.cordon.protocol.Endorsements;
 import io.cordon.protocol.Limits;
-import io.cordon.protocol.ProtocolFeature;
 import io.cordon.protocol.proto.MemoryReport;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Chooses a candidate's host within a domain, by capacity, memory and running transfers. */
 public final class HostSelector {
@@ -111,45 +111,33 @@ public final class HostSelector {
 
   /** Returns whether the host can take a spare, and then still a member. */
   boolean hasSpareCapacity(int host) {
-    return hasSpareCapacity(host, /* lastResort= */ false);
+    return !isDedicatedStandby(host)
+        && state.hostLoads[host] + 1 < getCopyLimit(host, /* lastResort= */ false);
   }
 
-  private boolean hasSpareCapacity(int host, boolean lastResort) {
-    return !isDedicatedStandby(host) && state.hostLoads[host] + 1 < getCopyLimit(host, lastResort);
+  /** Returns whether the host can take a learner that settling needs, if need be by an eviction. */
+  boolean hasRequiredCopyCapacity(int host) {
+    int freeCount = getCopyLimit(host, /* lastResort= */ false) - state.hostLoads[host];
+    return !isDedicatedStandby(host)
+        && (freeCount > 0 || (freeCount == 0 && findSurplusOwner(host).isPresent()));
   }
 
-  /**
-   * Returns how many domains must have a complete copy of a checkpoint of {@code group} before it
-   * settles: f + 2, unless the copy count is lower, or f hostile domains could prevent it because
-   * others have no room. A hostile domain that claims to have none removes itself from the holders,
-   * so two of them remain correct.
-   */
-  public int countRequiredHolders(GroupState group) {
-    int requiredCount = Endorsements.getRequiredDomainCount(state.roster);
-    if (!state.isEnabled(ProtocolFeature.LEARNERS) || state.getCopyCount(group) < requiredCount) {
-      return 0;
-    }
-    int maxFaulty = state.roster.getMaxFaulty();
-    long capableCount =
-        state.roster.getActiveDomains().stream()
-            .filter(
-                domain ->
-                    group.findCandidateInDomain(domain) != null
-                        || group.findMemberInDomain(domain) != null
-                        || hasLearnerCapacity(domain))
-            .limit((long) requiredCount + maxFaulty)
-            .count();
-    return (int) capableCount - maxFaulty;
+  /** Returns a group that has an evictable learner on {@code host}, and can settle without it. */
+  Optional<GroupState> findSurplusOwner(int host) {
+    return streamEvictableOwners(host)
+        .filter(group -> Candidates.countCurrentCopies(group) > state.getRequiredHolderCount(group))
+        .findFirst();
   }
 
-  /** Ignores memory reports: a learner that resigns for memory must keep its copy on disk. */
-  private boolean hasLearnerCapacity(int domain) {
-    for (int host : state.roster.getActiveHosts(domain).reversed()) {
-      if (hasSpareCapacity(host, /* lastResort= */ true)) {
-        return true;
-      }
-    }
-    return false;
+  /** Returns the groups that have a spare or an expired candidate on {@code host}. */
+  Stream<GroupState> streamEvictableOwners(int host) {
+    int domain = state.roster.getDomainOf(host);
+    return state.groups.stream()
+        .filter(
+            group ->
+                group.findCandidateInDomain(domain) instanceof CandidateRecord.Builder learner
+                    && learner.getMember().getHost() == host
+                    && !Candidates.pinsCheckpoint(learner));
   }
 
   /**

@@ -68,13 +68,7 @@ final class LearnerPlanner {
 
   /** Returns how many more complete copies the group needs before a checkpoint can settle. */
   int countMissingCopies(GroupState group) {
-    int holderCount = group.members.size();
-    for (CandidateRecord.Builder candidate : group.candidates) {
-      holderCount += Candidates.hasCurrentCopy(candidate) ? 1 : 0;
-    }
-    return holderCount >= Endorsements.getRequiredDomainCount(state.roster)
-        ? 0
-        : hostSelector.countRequiredHolders(group) - holderCount;
+    return Math.max(0, state.getRequiredHolderCount(group) - Candidates.countCurrentCopies(group));
   }
 
   /**
@@ -112,12 +106,18 @@ final class LearnerPlanner {
         loadedCount += usableDomains.get(domain) && hasState(candidate) ? 1 : 0;
         continue;
       }
-      List<Integer> hosts = findLearnerHosts(group, domain);
+      boolean required =
+          group.members.size() + usableDomains.cardinality() + requestCount
+              < state.getRequiredHolderCount(group);
+      List<Integer> hosts = findLearnerHosts(group, domain, required);
       if (hosts.isEmpty()) {
         continue;
       }
       int uncoveredCount = earlyCount - usableDomains.cardinality() - requestCount;
-      if (uncoveredCount > 0) {
+      if (required) {
+        requestLearner(
+            Priority.REQUIRED_COPY, usableDomains.cardinality() + requestCount, group, hosts);
+      } else if (uncoveredCount > 0) {
         requestLearner(Priority.EARLY_SPARE, demand.quorumMargin() - uncoveredCount, group, hosts);
       } else if (countMissingCopies(group) > 0) {
         requestLearner(
@@ -185,9 +185,12 @@ final class LearnerPlanner {
         new Request(priority, margin, group, State.SPARE, hosts, /* lastResort= */ false));
   }
 
-  private List<Integer> findLearnerHosts(GroupState group, int domain) {
+  private List<Integer> findLearnerHosts(GroupState group, int domain, boolean required) {
     return Demand.isUnresponsive(state, domain) || Penalties.isIneligible(state, group, domain)
         ? List.of()
-        : hostFinder.apply(group, domain).stream().filter(hostSelector::hasSpareCapacity).toList();
+        : hostFinder.apply(group, domain).stream()
+            .filter(
+                required ? hostSelector::hasRequiredCopyCapacity : hostSelector::hasSpareCapacity)
+            .toList();
   }
 }

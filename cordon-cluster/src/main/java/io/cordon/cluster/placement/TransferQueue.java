@@ -9,9 +9,9 @@ import io.cordon.cluster.state.GroupState;
 import io.cordon.protocol.ProtocolFeature;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -38,7 +38,10 @@ final class TransferQueue {
      * against false progress reports, and needs an idle host so that it delays no transfer.
      */
     REDUNDANT,
-    /** A learner of an object that has too few copies to settle a checkpoint. */
+    /** A learner without which no checkpoint can settle. It evicts another object's surplus. */
+    REQUIRED_COPY,
+
+    /** A further learner of an object that has too few complete copies to settle a checkpoint. */
     MISSING_COPY,
     /** A move or spare of a group that has no candidate. */
     FIRST_CANDIDATE,
@@ -170,9 +173,11 @@ final class TransferQueue {
         request.hosts().stream()
             .filter(
                 host ->
-                    spare
-                        ? hostSelector.hasSpareCapacity(host)
-                        : !hostSelector.isFull(host, request.lastResort()))
+                    request.priority() == Priority.REQUIRED_COPY
+                        ? hostSelector.hasRequiredCopyCapacity(host)
+                        : spare
+                            ? hostSelector.hasSpareCapacity(host)
+                            : !hostSelector.isFull(host, request.lastResort()))
             .toList();
     if (hosts.isEmpty() && !spare) {
       hosts =
@@ -182,7 +187,8 @@ final class TransferQueue {
     }
     return switch (request.priority()) {
       case QUORUM -> hostSelector.selectUrgentHost(hosts, Integer.MAX_VALUE);
-      case VACANCY, OVERFLOW, EARLY_SPARE, MISSING_COPY -> hostSelector.selectVacancyHost(hosts);
+      case VACANCY, OVERFLOW, EARLY_SPARE, REQUIRED_COPY, MISSING_COPY ->
+          hostSelector.selectVacancyHost(hosts);
       case ALTERNATIVE -> hostSelector.selectAlternativeHost(request.group(), hosts);
       case REDUNDANT -> hostSelector.selectUrgentHost(hosts, /* maxTransferCount= */ 1);
       case FIRST_CANDIDATE, FURTHER_CANDIDATE ->
@@ -191,15 +197,13 @@ final class TransferQueue {
   }
 
   private void evictCandidate(int host) {
-    Predicate<CandidateRecord.Builder> isEvictable =
-        candidate ->
-            !Candidates.pinsCheckpoint(candidate) && candidate.getMember().getHost() == host;
     GroupState owner =
-        state.groups.stream()
-            .filter(group -> group.candidates.stream().anyMatch(isEvictable))
-            .findFirst()
+        (state.isEnabled(ProtocolFeature.LEARNERS)
+                ? hostSelector.findSurplusOwner(host)
+                : Optional.<GroupState>empty())
+            .or(() -> hostSelector.streamEvictableOwners(host).findFirst())
             .orElseThrow();
-    viewChanges.cancelCandidates(owner, isEvictable);
+    viewChanges.cancelCandidates(owner, candidate -> candidate.getMember().getHost() == host);
     hostSelector.recordEviction(host);
   }
 

@@ -54,6 +54,15 @@ public final class Candidates {
     return isComplete(candidate) && candidate.getState() != State.EXPIRED;
   }
 
+  /** Returns the number of members, and of learners with a current copy. */
+  public static int countCurrentCopies(GroupState group) {
+    int copyCount = group.members.size();
+    for (CandidateRecord.Builder candidate : group.candidates) {
+      copyCount += hasCurrentCopy(candidate) ? 1 : 0;
+    }
+    return copyCount;
+  }
+
   /**
    * From its last join's checkpoint on, the candidate reports every checkpoint, as a member does.
    */

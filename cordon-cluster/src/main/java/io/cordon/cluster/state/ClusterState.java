@@ -50,6 +50,7 @@ public final class ClusterState {
   public CommitChanges changes = new CommitChanges();
 
   private final Placement placement;
+  private int requiredHolderCount;
 
   public ClusterState(ClusterIdentity cluster, Placement placement, StateRecord record) {
     checkInvariant(
@@ -142,6 +143,13 @@ public final class ClusterState {
         : replicaCount + cluster.getParameters().getSpareCount();
   }
 
+  /** Returns how many domains must have a complete copy of a checkpoint before it settles. */
+  public int getRequiredHolderCount(GroupState group) {
+    return isEnabled(ProtocolFeature.LEARNERS) && getCopyCount(group) >= requiredHolderCount
+        ? requiredHolderCount
+        : 0;
+  }
+
   public StateRecord toRecord() {
     StateRecord.Builder record =
         StateRecord.newBuilder()
@@ -195,6 +203,7 @@ public final class ClusterState {
 
   /** Creates the state of the roster's new domains and hosts, each with a grace period. */
   public void extendToRoster() {
+    requiredHolderCount = RequiredHolders.countRequiredHolders(roster, groups.size());
     long graceEndMs = getActiveMs() + timeouts.graceMs;
     while (domains.size() < roster.getDomainCount()) {
       domains.add(DomainRecord.newBuilder().setGraceEndMs(graceEndMs));

@@ -2,6 +2,7 @@ package io.cordon.simulator.checks;
 
 import io.cordon.cluster.CommitEffects;
 import io.cordon.cluster.state.DomainBlock;
+import io.cordon.cluster.state.Placement;
 import io.cordon.cluster.state.ReplicaIds;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.Endorsements;
@@ -68,14 +69,26 @@ final class SettlingChecker implements ReferenceLog.Listener {
     statedHeights.merge(new Copy(ReplicaIds.getObject(replicaId), domain), height, Math::max);
   }
 
-  /** The log requires fewer copies if {@code copy_count} is low, or if hosts can be full. */
+  private long sumCapacity(Roster roster) {
+    long sum = 0;
+    for (int domain : roster.getActiveDomains()) {
+      long capacity =
+          roster.getActiveHosts(domain).stream()
+              .filter(host -> !Placement.isDedicatedStandby(roster, host))
+              .mapToLong(host -> roster.getHost(host).getCapacity())
+              .sum();
+      sum += Math.min(capacity, cluster.getObjectCount());
+    }
+    return sum;
+  }
+
+  /** Only a low {@code copy_count} or total capacity waives the copies. */
   private void checkHolders(int object, long height) {
     Roster roster = state.getRoster();
     int requiredCount = Math.min(roster.getActiveDomains().size(), roster.getMaxFaulty() + 2);
     int copyCount = cluster.getParameters().getCopyCount();
     if ((copyCount != 0 && copyCount < requiredCount)
-        || roster.getMembership().getHostsList().stream()
-            .anyMatch(host -> host.getCapacity() <= cluster.getObjectCount())) {
+        || sumCapacity(roster) < (long) requiredCount * cluster.getObjectCount()) {
       return;
     }
     long holderCount =

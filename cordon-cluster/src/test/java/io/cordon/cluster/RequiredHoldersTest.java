@@ -1,0 +1,101 @@
+package io.cordon.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cordon.fixtures.TestCluster;
+import io.cordon.protocol.Views;
+import io.cordon.protocol.proto.Group;
+import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.Payload;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Thirteen groups of four on 13 nearly full hosts: f is 4, so settling needs six holders. */
+class RequiredHoldersTest {
+  private static final int DOMAIN_COUNT = 13;
+  private static final int OBJECT_COUNT = 13;
+  private static final int REQUIRED_COUNT = 6;
+
+  private LogDriver driver;
+
+  @ParameterizedTest
+  @ValueSource(ints = {6, 7, 8, 10})
+  void learnersThatResignForMemoryOnFullHostsLetNoCheckpointSettle(int capacity) {
+    startCluster(capacity);
+    int object = OBJECT_COUNT - 1;
+    for (int host = 0; host < DOMAIN_COUNT; host++) {
+      driver.getPayload(host).addMemoryReportsBuilder().setHost(host).setCopyLimit(0);
+    }
+    List<Member> learners = driver.clusterState.getGroup(object).getCandidatesList();
+    for (Member learner : learners) {
+      Payload.Builder payload = driver.getPayload(learner.getDomain());
+      payload.addResignedReplicaIds(learner.getReplicaId());
+    }
+    driver.joinFilter = _ -> false;
+    driver.applyCommit();
+    long height = driver.clusterState.getHead(object).getHeight();
+    driver.orderBatch(object);
+    driver.runFor(30_000);
+
+    Group group = driver.clusterState.getGroup(object);
+    assertThat(driver.getLatestCheckpoint(object).getHeight()).isGreaterThan(height);
+    assertThat(group.getSettledHeight()).isLessThanOrEqualTo(height);
+    assertThat(group.getFormerMembersList()).isNotEmpty().containsAll(learners);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {6, 7, 8})
+  void everyObjectGetsItsRequiredCopiesBeforeAnyGetsMore(int capacity) {
+    startCluster(capacity);
+
+    assertSettledWithRequiredCopies();
+  }
+
+  @Test
+  void afterTheLossOfFDomainsMissingCopiesEvictSurplusLearners() {
+    startCluster(/* capacity= */ 9);
+    driver.silentDomains.addAll(driver.getMemberDomains(0));
+    driver.runFor(25_000);
+    IntStream.range(0, OBJECT_COUNT).forEach(driver::orderBatch);
+    driver.runFor(25_000);
+
+    assertSettledWithRequiredCopies();
+    int recordCount = driver.records.size();
+    driver.runFor(10_000);
+    assertThat(driver.records).hasSize(recordCount);
+  }
+
+  @Test
+  void aConfigurationWithoutRoomForTheCopiesSettlesWithoutThem() {
+    startCluster(/* capacity= */ 5);
+
+    assertThat(listGroups()).allMatch(group -> group.getSettledHeight() >= 1);
+  }
+
+  private void assertSettledWithRequiredCopies() {
+    for (Group group : listGroups()) {
+      assertThat(Views.listHolders(group).size()).isGreaterThanOrEqualTo(REQUIRED_COUNT);
+      assertThat(group.getSettledHeight())
+          .isEqualTo(driver.clusterState.getHead(group.getView().getObject()).getHeight());
+    }
+  }
+
+  private void startCluster(int capacity) {
+    driver =
+        new LogDriver(
+            TestCluster.newBuilder()
+                .setDomains(DOMAIN_COUNT, 1)
+                .setObjects(OBJECT_COUNT, 4)
+                .setCapacity(capacity));
+    driver.runFor(5_000);
+    IntStream.range(0, OBJECT_COUNT).forEach(driver::orderBatch);
+    driver.runFor(5_000);
+  }
+
+  private List<Group> listGroups() {
+    return IntStream.range(0, OBJECT_COUNT).mapToObj(driver.clusterState::getGroup).toList();
+  }
+}
