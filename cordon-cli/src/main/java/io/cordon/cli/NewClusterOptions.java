@@ -25,6 +25,6 @@ final class NewClusterOptions {
     } else if (basePort != null) {
       throw new IllegalArgumentException("--base-port cannot be combined with --spec");
     }
-    return spec.addBackupClient();
+    return spec.addMaintenanceClients();
   }
 }

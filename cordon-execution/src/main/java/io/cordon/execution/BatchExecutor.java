@@ -13,6 +13,7 @@ import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.crypto.MerkleTree;
 import io.cordon.protocol.proto.Batch;
+import io.cordon.protocol.proto.ChangeBlock;
 import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.Request;
@@ -22,6 +23,7 @@ import io.cordon.protocol.proto.ResultStatus;
 import io.cordon.protocol.proto.SignedRequest;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Executes ordered batches as a pure function of their inputs. It is thread-safe. */
 public final class BatchExecutor {
@@ -62,6 +64,7 @@ public final class BatchExecutor {
     boolean callsService = !UnusedService.isSufficient(clients.getConfig().getService(), batch);
     if (callsService) {
       run.applyRetention();
+      run.startRecording();
     }
     List<Result> results = new ArrayList<>(batch.getRequestsCount());
     // The log limits the sizes that votes name, so a larger batch must not add to the work or to a
@@ -72,6 +75,7 @@ public final class BatchExecutor {
       results.add(
           run.executeRequest(request, digest, results.size()).setRequestDigest(digest).build());
     }
+    ChangeBlock changeBlock = run.finishRecording();
     ObjectState newState = callsService ? run.state.commitWrites() : state;
     MerkleTree resultsTree = MessageDigests.buildResultsTree(results);
     ResultHeader header =
@@ -93,7 +97,8 @@ public final class BatchExecutor {
         run.newRequestBytes,
         List.copyOf(run.repeats),
         List.copyOf(run.retainedResults),
-        List.copyOf(run.failures));
+        List.copyOf(run.failures),
+        changeBlock);
   }
 
   /**
@@ -118,6 +123,32 @@ public final class BatchExecutor {
     run.executeRequest(request, /* digest= */ ByteString.EMPTY, /* index= */ 0);
   }
 
+  static Result.Builder setPosition(Result.Builder result, OrderEntry entry, int index) {
+    return result.setHeight(entry.getHeight()).setIndex(index).setLogTimeMs(entry.getLogTimeMs());
+  }
+
+  /** A stored result has the hash of the request's payload in the field of the request digest. */
+  static Entry createStoredResult(Request request, Result.Builder result) {
+    return new Entry(
+        result.setRequestDigest(hashPayload(request)).build().toByteArray(),
+        getResultExpiryMs(request));
+  }
+
+  private static long getResultExpiryMs(Request request) {
+    return request.getDeadlineMs() + request.getRetentionMs() + 1;
+  }
+
+  /**
+   * It is empty for a read of the head, so that a reused id cannot pass a service's answer off as
+   * one.
+   */
+  private static ByteString hashPayload(Request request) {
+    return request.getReadsChangeHead()
+        ? ByteString.EMPTY
+        : UnsafeByteOperations.unsafeWrap(
+            StateHashes.computeHash(StateHashes.PAYLOAD_TAG, request.getPayload().toByteArray()));
+  }
+
   /** The mutable part of one call of {@link #executeBatch}. */
   private final class BatchRun {
     private final BatchState state;
@@ -129,6 +160,7 @@ public final class BatchExecutor {
     private final List<ExecutedBatch.RetainedResult> retainedResults = new ArrayList<>();
     private long usedUnits;
     private int newRequestBytes;
+    private @Nullable ChangeRecorder recorder;
 
     BatchRun(ObjectState startState, OrderEntry entry, ClientDirectory clients, Service service) {
       this.state = new BatchState(startState, entry.getLogTimeMs());
@@ -142,6 +174,19 @@ public final class BatchExecutor {
           state.applyRetention(
               ExpiryHorizon.findRetentionMs(service, clients.getConfig().getService()),
               ExpiryHorizon.getMinHorizonMs(clients.getConfig()));
+    }
+
+    void startRecording() {
+      if (entry.getRecordsChanges()) {
+        recorder = new ChangeRecorder(state, cluster.getClusterId(), entry.getObject());
+        usedUnits += recorder.getUsedUnits();
+      }
+    }
+
+    @Nullable ChangeBlock finishRecording() {
+      return recorder == null
+          ? null
+          : recorder.finishBlock(entry, clients.getConfig().getService(), state.getHorizonMs());
     }
 
     Result.Builder executeRequest(SignedRequest signedRequest, ByteString digest, int index) {
@@ -166,16 +211,12 @@ public final class BatchExecutor {
       return executeOnce(signedRequest, caller, index);
     }
 
-    /** A stored result has the hash of the request's payload in the field of the request digest. */
     private Result.Builder executeOnce(SignedRequest signedRequest, Client caller, int index) {
       Request request = signedRequest.getRequest();
       KeyHash key = KeyHash.hashRequestKey(request.getClient(), request.getRequestId());
       TrieReader.Lookup lookup = state.findEntry(key);
       usedUnits += lookup.proofBytes() + TrieNode.PAGE_BYTES;
-      ByteString payloadHash =
-          UnsafeByteOperations.unsafeWrap(
-              StateHashes.computeHash(StateHashes.PAYLOAD_TAG, request.getPayload().toByteArray()));
-      long expiresAtMs = request.getDeadlineMs() + request.getRetentionMs() + 1;
+      long expiresAtMs = getResultExpiryMs(request);
       Entry stored = lookup.entry();
       if (stored.isVisible(entry.getLogTimeMs())) {
         if (expiresAtMs > stored.expiresAtMs()) {
@@ -186,11 +227,32 @@ public final class BatchExecutor {
             && request.getDeadlineMs() >= entry.getLogTimeMs()) {
           repeats.add(request);
         }
-        return answerDuplicate(stored, payloadHash, index);
+        return answerDuplicate(stored, hashPayload(request), index);
       }
       if (request.getDeadlineMs() < entry.getLogTimeMs()) {
         return createRejection(ResultStatus.RESULT_STATUS_DEADLINE_PASSED, index);
       }
+      Result.Builder result =
+          request.getReadsChangeHead()
+              ? readChangeHead(index)
+              : callService(request, caller, index);
+      newRequestBytes += signedRequest.getSerializedSize();
+      storeResult(request, key, createStoredResult(request, result));
+      return result;
+    }
+
+    private Result.Builder readChangeHead(int index) {
+      return recorder == null
+          ? createRejection(ResultStatus.RESULT_STATUS_NOT_AUTHENTIC, index)
+          : setPosition(
+              Result.newBuilder()
+                  .setStatus(ResultStatus.RESULT_STATUS_EXECUTED)
+                  .setPayload(recorder.getStartHead().toByteString()),
+              entry,
+              index);
+    }
+
+    private Result.Builder callService(Request request, Client caller, int index) {
       ServiceCall call =
           new ServiceCall(
               state,
@@ -199,14 +261,13 @@ public final class BatchExecutor {
               caller,
               cluster.getObjectCount(),
               state.getHorizonMs());
-      Result.Builder result = setPosition(call.invokeService(service, request.getPayload()), index);
-      newRequestBytes += signedRequest.getSerializedSize();
+      Result.Builder result =
+          setPosition(call.invokeService(service, request.getPayload()), entry, index);
       usedUnits += call.getUsedUnits();
       call.describeFailure().ifPresent(failures::add);
-      storeResult(
-          request,
-          key,
-          new Entry(result.setRequestDigest(payloadHash).build().toByteArray(), expiresAtMs));
+      if (recorder != null) {
+        recorder.recordCall(request, caller, result, call);
+      }
       return result;
     }
 
@@ -233,11 +294,7 @@ public final class BatchExecutor {
     }
 
     private Result.Builder createRejection(ResultStatus status, int index) {
-      return setPosition(Result.newBuilder().setStatus(status), index);
-    }
-
-    private Result.Builder setPosition(Result.Builder result, int index) {
-      return result.setHeight(entry.getHeight()).setIndex(index).setLogTimeMs(entry.getLogTimeMs());
+      return setPosition(Result.newBuilder().setStatus(status), entry, index);
     }
   }
 }

@@ -22,11 +22,26 @@ final class BatchState {
   private final long logTimeMs;
   private final NavigableMap<KeyHash, Entry> writes = new TreeMap<>();
   private long horizonMs;
+  private boolean chargesProofs = true;
 
   BatchState(ObjectState startState, long logTimeMs) {
     this.startState = startState;
     this.logTimeMs = logTimeMs;
     horizonMs = logTimeMs;
+  }
+
+  /**
+   * Returns a state that purges nothing and charges no proofs. Their size depends on the trie's
+   * shape, so a request that succeeded could otherwise exceed its budget in a replay.
+   */
+  static BatchState createForReplay(ObjectState startState) {
+    BatchState state = new BatchState(startState, /* logTimeMs= */ Long.MIN_VALUE);
+    state.chargesProofs = false;
+    return state;
+  }
+
+  ObjectState getStartState() {
+    return startState;
   }
 
   /**
@@ -54,7 +69,8 @@ final class BatchState {
   TrieReader.Lookup findEntry(KeyHash key) {
     TrieReader.Lookup stored = startState.reader.findEntry(startState.rootNode, key);
     Entry written = writes.get(key);
-    return written == null ? stored : new TrieReader.Lookup(written, stored.proofBytes());
+    return new TrieReader.Lookup(
+        written == null ? stored.entry() : written, chargesProofs ? stored.proofBytes() : 0);
   }
 
   /** The caller has paid for a lookup of {@code key} and for a page that the write may merge. */

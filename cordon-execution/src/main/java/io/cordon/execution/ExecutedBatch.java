@@ -1,10 +1,12 @@
 package io.cordon.execution;
 
 import io.cordon.protocol.crypto.MerkleTree;
+import io.cordon.protocol.proto.ChangeBlock;
 import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.Result;
 import io.cordon.protocol.proto.ResultHeader;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The outcome of one height.
@@ -16,6 +18,7 @@ import java.util.List;
  * @param repeats the unexpired requests whose id has also been signed with another expiry
  * @param retainedResults the results that requests with a retention have stored or extended
  * @param failures the class and location of each exception of the service, for this host's log
+ * @param changeBlock the requests that wrote, or null if there is none
  */
 public record ExecutedBatch(
     ObjectState state,
@@ -26,7 +29,8 @@ public record ExecutedBatch(
     int newRequestBytes,
     List<Request> repeats,
     List<RetainedResult> retainedResults,
-    List<String> failures) {
+    List<String> failures,
+    @Nullable ChangeBlock changeBlock) {
   /** An entry of the deduplication table, which does not itself name its client. */
   public record RetainedResult(int client, int byteCount, long expiresAtMs) {}
 }

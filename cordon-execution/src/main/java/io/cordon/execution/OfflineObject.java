@@ -50,7 +50,7 @@ public final class OfflineObject {
     Result result = serviceCall.invokeService(service, call.payload()).build();
     lastFailure = serviceCall.describeFailure();
     lastDeletionTimeMs =
-        serviceCall.listWrites().stream()
+        serviceCall.getWrites().values().stream()
             .mapToLong(write -> computeDeletionTimeMs(write, retentionMs))
             .max();
     countOperation();

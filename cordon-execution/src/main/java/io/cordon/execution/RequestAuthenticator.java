@@ -10,6 +10,7 @@ import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.Request;
+import io.cordon.protocol.proto.Role;
 import io.cordon.protocol.proto.SignedRequest;
 import java.util.List;
 
@@ -98,6 +99,10 @@ public final class RequestAuthenticator {
     Client client = clients.findActiveClient(request.getClient());
     if (client == null) {
       throw new InvalidMessageException("client %d is unknown or revoked", request.getClient());
+    }
+    if (request.getReadsChangeHead() && !client.getRolesList().contains(Role.ROLE_CHANGEFEED)) {
+      throw new InvalidMessageException(
+          "client %s does not have the changefeed role", client.getName());
     }
     return client;
   }

@@ -12,7 +12,6 @@ import io.cordon.protocol.proto.ResultStatus;
 import io.cordon.protocol.proto.Role;
 import io.cordon.protocol.proto.ServiceSetting;
 import io.cordon.protocol.proto.ServiceVersion;
-import java.util.Collection;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
@@ -146,8 +145,8 @@ final class ServiceCall implements ServiceContext {
     return true;
   }
 
-  Collection<Entry> listWrites() {
-    return writes.values();
+  NavigableMap<KeyHash, Entry> getWrites() {
+    return writes;
   }
 
   /** Returns the class and location of what ended the call, if it failed. */

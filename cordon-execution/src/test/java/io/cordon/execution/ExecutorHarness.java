@@ -32,6 +32,7 @@ final class ExecutorHarness {
   long logTimeMs = START_MS;
   long height;
   boolean authenticated;
+  boolean recordsChanges;
   OptionalLong retentionMs = OptionalLong.empty();
   int batchKib;
   Consumer<ServiceContext> firstAttemptPrefix = _ -> {};
@@ -69,6 +70,7 @@ final class ExecutorHarness {
             .setHeight(height)
             .setBatchKib(batchKib)
             .setAuthenticated(authenticated)
+            .setRecordsChanges(recordsChanges)
             .setLogTimeMs(logTimeMs)
             .setBatchDigest(MessageDigests.hashBatch(batch))
             .setConfigDigest(clients.getConfigDigest())

@@ -57,6 +57,8 @@ public enum ProtocolFeature {
   INDEPENDENT_CHANGES(4),
   /** The votes of a block that is far ahead of log time count later. */
   DEFERRED_VOTES(4),
+  /** An object's state commits to the history of its changes. */
+  CHANGE_CHAINS(4),
   /** Domains outside a group hold complete copies of its object. */
   LEARNERS(4);
 

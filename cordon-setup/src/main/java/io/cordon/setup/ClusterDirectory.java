@@ -14,6 +14,8 @@ public final class ClusterDirectory {
   /** The backup key's file name, next to the genesis file. */
   public static final String BACKUP_KEY_FILE_NAME = "backup.key";
 
+  public static final String CHANGEFEED_KEY_FILE_NAME = "changefeed.key";
+
   private final Path root;
   private volatile @Nullable Genesis genesis;
 

@@ -8,6 +8,7 @@ import io.cordon.protocol.files.KeyFile;
 import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.Genesis;
 import io.cordon.protocol.proto.Host;
+import io.cordon.protocol.proto.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -55,6 +56,10 @@ public final class ClusterInitializer {
                   case GenesisBuilder.AUDITOR_NAME -> directory.getAuditorKeyFile();
                   case GenesisBuilder.BACKUP_NAME ->
                       directory.getRoot().resolve(ClusterDirectory.BACKUP_KEY_FILE_NAME);
+                  case String name
+                      when name.equals(GenesisBuilder.CHANGEFEED_NAME)
+                          && client.getRolesList().contains(Role.ROLE_CHANGEFEED) ->
+                      directory.getRoot().resolve(ClusterDirectory.CHANGEFEED_KEY_FILE_NAME);
                   default -> directory.getClientKeyFile(client.getId());
                 });
       }

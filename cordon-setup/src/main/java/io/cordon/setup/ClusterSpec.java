@@ -52,6 +52,7 @@ public final class ClusterSpec {
               .build(),
           null);
   private boolean hasExplicitService;
+  boolean needsChangefeedClient;
   Parameters parameters = Limits.DEFAULT_PARAMETERS;
   int objectCount;
   List<Integer> replicaCounts = List.of();
@@ -207,11 +208,17 @@ public final class ClusterSpec {
     return objectCount;
   }
 
-  /** Enrols a client named {@code backup}, unless a client has the backup role already. */
-  public ClusterSpec addBackupClient() {
+  /** Enrols clients named {@code backup} and {@code changefeed}, unless others have those roles. */
+  public ClusterSpec addMaintenanceClients() {
     if (clients.stream().noneMatch(client -> client.roles().contains(Role.ROLE_BACKUP))) {
       clients.add(new ClientSpec(GenesisBuilder.BACKUP_NAME, List.of(Role.ROLE_BACKUP), 0, null));
     }
+    needsChangefeedClient =
+        clients.stream()
+            .noneMatch(
+                client ->
+                    client.roles().contains(Role.ROLE_CHANGEFEED)
+                        || GenesisBuilder.CHANGEFEED_NAME.equals(client.name()));
     return this;
   }
 

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** Turns a spec into a valid genesis, and generates the keys that the spec does not supply. */
 public final class GenesisBuilder {
   static final String BACKUP_NAME = "backup";
+  static final String CHANGEFEED_NAME = "changefeed";
   static final int MAX_CLIENTS = 200_000;
   static final String AUDITOR_NAME = "auditor";
 
@@ -180,6 +181,10 @@ public final class GenesisBuilder {
     }
     List<ClusterSpec.ClientSpec> specs = new ArrayList<>(spec.clients);
     specs.add(new ClusterSpec.ClientSpec(AUDITOR_NAME, List.of(Role.ROLE_AUDIT), 0, null));
+    if (spec.needsChangefeedClient) {
+      specs.add(
+          new ClusterSpec.ClientSpec(CHANGEFEED_NAME, List.of(Role.ROLE_CHANGEFEED), 0, null));
+    }
     Set<String> names = new HashSet<>();
     List<Client> clients = new ArrayList<>();
     for (ClusterSpec.ClientSpec client : specs) {

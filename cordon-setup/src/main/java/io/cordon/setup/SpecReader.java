@@ -221,9 +221,12 @@ public final class SpecReader {
       case "dispense" -> Role.ROLE_DISPENSE;
       case "audit" -> Role.ROLE_AUDIT;
       case "backup" -> Role.ROLE_BACKUP;
+      case "changefeed" -> Role.ROLE_CHANGEFEED;
       default ->
           throw role.createError(
-              "role is '" + role.getText() + "', expected register, dispense, audit or backup");
+              "role is '"
+                  + role.getText()
+                  + "', expected register, dispense, audit, backup or changefeed");
     };
   }
 

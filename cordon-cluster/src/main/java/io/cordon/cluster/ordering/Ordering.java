@@ -402,6 +402,7 @@ public final class Ordering {
     long configVersion = state.configs.getCurrent().getVersion();
     entry
         .setView(group.getViewNumber())
+        .setRecordsChanges(state.isEnabled(ProtocolFeature.CHANGE_CHAINS))
         .setLogTimeMs(state.getLogTimeMs())
         .setConfigDigest(state.configs.getDigest(configVersion))
         .setCheckpoint(checkpoint);

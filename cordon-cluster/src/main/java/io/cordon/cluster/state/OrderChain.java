@@ -28,6 +28,7 @@ public final class OrderChain {
   private static final int AUTHENTICATED_FLAG = 2;
   private static final int MARKER_FLAG = 4;
   private static final int RANGE_FLAG = 8;
+  private static final int RECORDS_CHANGES_FLAG = 16;
 
   // The fields of a row, whose digest is that of the batch.
   private static final int VOTER_MASK = 0;
@@ -131,6 +132,7 @@ public final class OrderChain {
         FLAGS,
         (linked.getAbandonsRange() ? RANGE_FLAG : 0)
             | (linked.getCheckpoint() ? CHECKPOINT_FLAG : 0)
+            | (linked.getRecordsChanges() ? RECORDS_CHANGES_FLAG : 0)
             | (linked.getAuthenticated() ? AUTHENTICATED_FLAG : 0));
     rows.setField(row, BATCH_KIB, linked.getBatchKib());
     rows.setField(row, LOG_TIME_MS, linked.getLogTimeMs());
@@ -239,6 +241,7 @@ public final class OrderChain {
         .setConfigDigest(configs.getDigest(table.getField(row, CONFIG_VERSION)))
         .setAbandonedHeight(table.getField(row, ABANDONED_HEIGHT))
         .setAbandonsRange((flags & RANGE_FLAG) != 0)
+        .setRecordsChanges((flags & RECORDS_CHANGES_FLAG) != 0)
         .setAuthenticated((flags & AUTHENTICATED_FLAG) != 0)
         .setCheckpoint((flags & CHECKPOINT_FLAG) != 0);
   }

@@ -1,0 +1,122 @@
+package io.cordon.execution;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnsafeByteOperations;
+import io.cordon.protocol.ChangeChains;
+import io.cordon.protocol.crypto.Digests;
+import io.cordon.protocol.crypto.Purpose;
+import io.cordon.protocol.proto.Change;
+import io.cordon.protocol.proto.ChangeBlock;
+import io.cordon.protocol.proto.ChangeHead;
+import io.cordon.protocol.proto.Client;
+import io.cordon.protocol.proto.OrderEntry;
+import io.cordon.protocol.proto.Request;
+import io.cordon.protocol.proto.Result;
+import io.cordon.protocol.proto.ResultStatus;
+import io.cordon.protocol.proto.ServiceVersion;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Collects the changes of one batch, and appends their block to the object's chain. */
+final class ChangeRecorder {
+  private static final int MAX_HEAD_BYTES = 256;
+
+  private final BatchState state;
+  private final ChangeHead startHead;
+  private final boolean headStored;
+  private final long usedUnits;
+  private final List<Change> changes = new ArrayList<>();
+  private final ByteArrayOutputStream encodedWrites = new ByteArrayOutputStream();
+
+  ChangeRecorder(BatchState state, ByteString clusterId, int object) {
+    this.state = state;
+    TrieReader.Lookup lookup = state.findEntry(ChangeHeads.KEY);
+    usedUnits = (long) lookup.proofBytes() + TrieNode.PAGE_BYTES;
+    ChangeHead stored = decodeHead(lookup.entry());
+    headStored = stored.getClusterId().equals(clusterId);
+    ObjectState start = state.getStartState();
+    startHead =
+        headStored
+            ? stored
+            : ChangeChains.createOrigin(
+                clusterId, object, start.getEntryCount() == 0 ? ByteString.EMPTY : start.getRoot());
+  }
+
+  ChangeHead getStartHead() {
+    return startHead;
+  }
+
+  long getUsedUnits() {
+    return usedUnits;
+  }
+
+  /** Records the request if its {@code call} has succeeded and written. */
+  void recordCall(Request request, Client caller, Result.Builder result, ServiceCall call) {
+    if (result.getStatus() != ResultStatus.RESULT_STATUS_EXECUTED || call.getWrites().isEmpty()) {
+      return;
+    }
+    changes.add(
+        Change.newBuilder()
+            .setIndex(result.getIndex())
+            .setRequest(request.toBuilder().clearObject().clearSessionId())
+            .setResult(result.getPayload())
+            .addAllRolesValue(caller.getRolesValueList())
+            .build());
+    call.getWrites().forEach(this::encodeWrite);
+  }
+
+  /** Stores the new head, and returns the batch's block if it has a change. */
+  @Nullable ChangeBlock finishBlock(OrderEntry entry, ServiceVersion service, long horizonMs) {
+    if (changes.isEmpty()) {
+      if (!headStored) {
+        // The batch changes the root, from which the origin derives.
+        storeHead(startHead);
+      }
+      return null;
+    }
+    ChangeBlock block =
+        ChangeChains.startBlock(startHead)
+            .setObject(entry.getObject())
+            .setHeight(entry.getHeight())
+            .setLogTimeMs(entry.getLogTimeMs())
+            .addAllChanges(changes)
+            .setService(service)
+            .setHorizonMs(horizonMs)
+            .setWritesDigest(
+                Digests.computeDigest(
+                    Purpose.CHANGE_WRITES,
+                    UnsafeByteOperations.unsafeWrap(encodedWrites.toByteArray())))
+            .build();
+    storeHead(ChangeChains.appendBlock(startHead, block));
+    return block;
+  }
+
+  private void encodeWrite(KeyHash key, Entry entry) {
+    ByteBuffer prefix = ByteBuffer.allocate(KeyHash.BYTES + Long.BYTES + Integer.BYTES);
+    key.writeHash(prefix);
+    encodedWrites.writeBytes(
+        prefix.putLong(entry.expiresAtMs()).putInt(entry.value().length).array());
+    encodedWrites.writeBytes(entry.value());
+  }
+
+  private void storeHead(ChangeHead head) {
+    state.putEntry(ChangeHeads.KEY, new Entry(head.toByteArray(), Entry.NEVER_EXPIRES));
+  }
+
+  /** Evidence can carry a state that a liar invented, so a malformed head counts as absent. */
+  private static ChangeHead decodeHead(Entry entry) {
+    try {
+      ChangeHead head = ChangeHead.parseFrom(entry.value());
+      return head.getDigestsCount() == ChangeChains.LEVEL_COUNT
+              && entry.value().length <= MAX_HEAD_BYTES
+          ? head
+          : ChangeHead.getDefaultInstance();
+    } catch (InvalidProtocolBufferException e) {
+      return ChangeHead.getDefaultInstance();
+    }
+  }
+}
