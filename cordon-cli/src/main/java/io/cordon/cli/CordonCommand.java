@@ -51,6 +51,7 @@ public final class CordonCommand {
           ChangeCommand.class,
           EpochsCommand.class,
           DrainCommand.class,
+          ChangefeedCommand.class,
           BackupCommand.class,
           ExportCommand.class,
           RestoreCommand.class,

@@ -3,8 +3,12 @@ package io.cordon.client;
 import com.google.protobuf.ByteString;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.MessageDigests;
+import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.crypto.Signer;
+import io.cordon.protocol.proto.ChangePath;
+import io.cordon.protocol.proto.ChangeQuery;
+import io.cordon.protocol.proto.ChangeRequest;
 import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.SignedRequest;
@@ -17,6 +21,21 @@ public record ClientKey(int clientId, Signer signer) {
     return SignedRequest.newBuilder()
         .setRequest(complete)
         .setSignature(signer.signDigest(Purpose.REQUEST, MessageDigests.hashRequest(complete)))
+        .build();
+  }
+
+  public ChangeQuery signChangeQuery(int host, long deadlineMs, ChangePath path) {
+    ChangeRequest request =
+        ChangeRequest.newBuilder()
+            .setClient(clientId)
+            .setHost(host)
+            .setDeadlineMs(deadlineMs)
+            .setPath(path)
+            .build();
+    ByteString digest = Digests.computeDigest(Purpose.CHANGE_REQUEST, request);
+    return ChangeQuery.newBuilder()
+        .setRequest(request)
+        .setSignature(signer.signDigest(Purpose.CHANGE_REQUEST, digest))
         .build();
   }
 

@@ -12,6 +12,7 @@ import io.cordon.protocol.files.EpochFile;
 import io.cordon.protocol.files.GenesisFile;
 import io.cordon.protocol.files.InvalidFileException;
 import io.cordon.protocol.files.KeyFile;
+import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.Genesis;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.OperatorChangeOutcome;
@@ -237,6 +238,11 @@ public final class CordonClient implements AutoCloseable {
     return revocations.findClientId(publicKey);
   }
 
+  /** As {@link #findClientId}, for the entry of a client, even if that is revoked. */
+  public Optional<Client> findClient(int clientId) {
+    return Optional.ofNullable(revocations.findClient(clientId));
+  }
+
   /**
    * Learns the clients of a state that is fetched after this call, and returns whether that
    * succeeded. Concurrent calls share a query.
@@ -264,6 +270,24 @@ public final class CordonClient implements AutoCloseable {
   /** Also tells {@code observer} of the request's progress. */
   public CompletableFuture<Outcome> submitRequest(
       ClientKey key, int object, byte[] payload, RequestOptions options, RequestObserver observer) {
+    return sendRequest(
+        key,
+        Request.newBuilder().setObject(object).setPayload(ByteString.copyFrom(payload)),
+        options,
+        observer);
+  }
+
+  /** Requests the end of an object's changes, for the change feed. */
+  public CompletableFuture<Outcome> readChangeHead(ClientKey key, int object, long timeoutMs) {
+    return sendRequest(
+        key,
+        Request.newBuilder().setObject(object).setReadsChangeHead(true),
+        new RequestOptions(timeoutMs),
+        RequestObserver.NONE);
+  }
+
+  private CompletableFuture<Outcome> sendRequest(
+      ClientKey key, Request.Builder request, RequestOptions options, RequestObserver observer) {
     if (!pendingPermits.tryAcquire()) {
       return CompletableFuture.completedFuture(
           new Outcome.Refused(
@@ -280,13 +304,10 @@ public final class CordonClient implements AutoCloseable {
     long timeoutMs = Math.min(options.timeoutMs(), maxTimeoutMs);
     long expiryNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMs);
     long sequence = requestCount.getAndIncrement();
-    Request.Builder request =
-        Request.newBuilder()
-            .setRequestId(options.requestId() != null ? options.requestId() : createId(sequence))
-            .setObject(object)
-            .setSessionId(session.getId().concat(options.annotation()))
-            .setPayload(ByteString.copyFrom(payload))
-            .setRetentionMs(options.retentionMs());
+    request
+        .setRequestId(options.requestId() != null ? options.requestId() : createId(sequence))
+        .setSessionId(session.getId().concat(options.annotation()))
+        .setRetentionMs(options.retentionMs());
     keyFilter.submitRequest(
         new SigningQueue.Submission(key, request, expiryNs, observer, callback));
     return future;

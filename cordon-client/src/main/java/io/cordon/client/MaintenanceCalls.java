@@ -8,6 +8,9 @@ import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.BackupChunk;
 import io.cordon.protocol.proto.BackupQuery;
 import io.cordon.protocol.proto.BackupRequest;
+import io.cordon.protocol.proto.ChangeBlocks;
+import io.cordon.protocol.proto.ChangePath;
+import io.cordon.protocol.proto.ChangeQuery;
 import io.cordon.protocol.proto.ClientMessage;
 import io.cordon.protocol.proto.DrainCommand;
 import io.cordon.protocol.proto.DrainInstruction;
@@ -96,6 +99,15 @@ public final class MaintenanceCalls {
             signBackupQuery(host, backupKey, BackupRequest.newBuilder().setOfferedObject(object)),
             ReplyCase.STATE_OFFERS)
         .getStateOffers();
+  }
+
+  /** Returns the start of {@code path}, as far as the host has it. The caller verifies it. */
+  public ChangeBlocks fetchChangeBlocks(int host, ClientKey changefeedKey, ChangePath path)
+      throws IOException {
+    ChangeQuery query =
+        changefeedKey.signChangeQuery(host, queries.getLogTimeMs() + QUERY_LIFETIME_MS, path);
+    return callHost(host, ClientMessage.newBuilder().setChangeQuery(query), ReplyCase.CHANGE_BLOCKS)
+        .getChangeBlocks();
   }
 
   /** Returns the standbys of the newest known membership in random order. */

@@ -3,6 +3,7 @@ package io.cordon.client;
 import com.google.protobuf.ByteString;
 import io.cordon.protocol.ClientActions;
 import io.cordon.protocol.ClusterIdentity;
+import io.cordon.protocol.EnrolledClients;
 import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.ManagementRecord;
 import java.io.IOException;
@@ -103,17 +104,7 @@ final class Revocations {
    * deadlineMs}. It does not block.
    */
   boolean isKnownAsRevoked(ClientKey key, long deadlineMs) {
-    Changes known = changes;
-    if (known == null) {
-      return false;
-    }
-    Client client =
-        known.clients().get(key.clientId()) instanceof KeyChange change ? change.client() : null;
-    if (client == null
-        && Integer.compareUnsigned(key.clientId(), cluster.getGenesis().getClientsCount()) < 0) {
-      // The genesis file of a restored cluster has the revocations of its predecessor.
-      client = cluster.getGenesis().getClients(key.clientId());
-    }
+    Client client = changes == null ? null : findClient(key.clientId());
     if (client == null) {
       return false;
     }
@@ -123,6 +114,18 @@ final class Revocations {
       checksByClient.put(key.clientId(), check);
     }
     return deadlineMs > check.maxDeadlineMs();
+  }
+
+  /** It does not block. */
+  @Nullable Client findClient(int clientId) {
+    if (changes instanceof Changes known
+        && known.clients().get(clientId) instanceof KeyChange change) {
+      return change.client();
+    }
+    // The genesis file of a restored cluster has the revocations of its predecessor.
+    return EnrolledClients.isInGenesis(cluster.getGenesis(), clientId)
+        ? cluster.getGenesis().getClients(clientId)
+        : null;
   }
 
   static String describeRevocation(ClientKey key) {

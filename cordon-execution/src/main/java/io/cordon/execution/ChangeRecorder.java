@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects the changes of one batch, and appends their block to the object's chain. */
 final class ChangeRecorder {
-  private static final int MAX_HEAD_BYTES = 256;
+  private static final int MAX_HEAD_BYTES = 512;
 
   private final BatchState state;
   private final ChangeHead startHead;
@@ -79,10 +79,9 @@ final class ChangeRecorder {
       return null;
     }
     ChangeBlock block =
-        ChangeChains.startBlock(startHead)
+        ChangeChains.startBlock(startHead, entry.getLogTimeMs())
             .setObject(entry.getObject())
             .setHeight(entry.getHeight())
-            .setLogTimeMs(entry.getLogTimeMs())
             .addAllChanges(changes)
             .setService(service)
             .setHorizonMs(horizonMs)
@@ -112,6 +111,7 @@ final class ChangeRecorder {
     try {
       ChangeHead head = ChangeHead.parseFrom(entry.value());
       return head.getDigestsCount() == ChangeChains.LEVEL_COUNT
+              && head.getLogTimesMsCount() == ChangeChains.LEVEL_COUNT
               && entry.value().length <= MAX_HEAD_BYTES
           ? head
           : ChangeHead.getDefaultInstance();

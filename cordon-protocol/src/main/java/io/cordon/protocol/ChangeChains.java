@@ -1,14 +1,15 @@
 package io.cordon.protocol;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.ChangeBlock;
+import io.cordon.protocol.proto.ChangeBlocks;
 import io.cordon.protocol.proto.ChangeHead;
 import io.cordon.protocol.proto.ChangePath;
+import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Optional;
+import java.util.List;
 
 /**
  * The rules of an object's chain of {@link ChangeBlock}s. It is a skip list: each block names its
@@ -20,6 +21,9 @@ public final class ChangeChains {
   public static final int SKIP_FACTOR = 64;
 
   public static final int LEVEL_COUNT = 5;
+
+  /** A host adds no further block to a reply of this size. */
+  public static final int FULL_REPLY_BYTES = 256 << 10;
 
   private ChangeChains() {}
 
@@ -35,16 +39,20 @@ public final class ChangeChains {
     return ChangeHead.newBuilder()
         .setClusterId(clusterId)
         .addAllDigests(Collections.nCopies(LEVEL_COUNT, digest))
+        .addAllLogTimesMs(Collections.nCopies(LEVEL_COUNT, 0L))
         .build();
   }
 
-  /** Returns the block after {@code head}, with only its sequence and previous digests. */
-  public static ChangeBlock.Builder startBlock(ChangeHead head) {
-    ChangeBlock.Builder block = ChangeBlock.newBuilder().setSequence(head.getSequence() + 1);
+  /** Returns the block after {@code head}, with only its position and its links. */
+  public static ChangeBlock.Builder startBlock(ChangeHead head, long logTimeMs) {
+    ChangeBlock.Builder block =
+        ChangeBlock.newBuilder().setSequence(head.getSequence() + 1).setLogTimeMs(logTimeMs);
     for (int level = 0;
         level < LEVEL_COUNT && block.getSequence() % getDistance(level) == 0;
         level++) {
-      block.addPreviousDigests(head.getDigests(level));
+      block
+          .addPreviousDigests(head.getDigests(level))
+          .addPreviousAgesMs(logTimeMs - head.getLogTimesMs(level));
     }
     return block;
   }
@@ -54,7 +62,7 @@ public final class ChangeChains {
     ByteString digest = hashBlock(block);
     ChangeHead.Builder next = head.toBuilder().setSequence(block.getSequence());
     for (int level = 0; level < block.getPreviousDigestsCount(); level++) {
-      next.setDigests(level, digest);
+      next.setDigests(level, digest).setLogTimesMs(level, block.getLogTimeMs());
     }
     return next.build();
   }
@@ -63,29 +71,41 @@ public final class ChangeChains {
     return Digests.computeDigest(Purpose.CHANGE_BLOCK, block);
   }
 
-  /** Returns the first block of {@code path}, if the untrusted {@code encoding} is that block. */
-  public static Optional<ChangeBlock> decodeFirstBlock(ChangePath path, ByteString encoding) {
-    try {
-      return Digests.computeDigest(Purpose.CHANGE_BLOCK, encoding).equals(path.getDigest())
-          ? Optional.of(ChangeBlock.parseFrom(encoding))
-          : Optional.empty();
-    } catch (InvalidProtocolBufferException e) {
-      return Optional.empty();
+  /**
+   * Returns the blocks of an untrusted {@code reply} up to the first that is not on {@code path}.
+   */
+  public static List<ChangeBlock> verifyBlocks(ChangePath path, ChangeBlocks reply) {
+    List<ChangeBlock> blocks = new ArrayList<>();
+    ChangePath rest = path;
+    for (ByteString encoding : reply.getBlocksList()) {
+      if (isEmpty(rest) || !startsWith(rest, encoding)) {
+        break;
+      }
+      blocks.add(Messages.parseTrusted(ChangeBlock.parser(), encoding));
+      rest = continuePath(rest, blocks.getLast());
     }
+    return blocks;
   }
 
-  /** Returns the path from {@code block} down to {@code afterSequence}, without that block. */
-  public static ChangePath continuePath(ChangeBlock block, long afterSequence) {
-    int level = block.getPreviousDigestsCount() - 1;
-    while (level > 0 && block.getSequence() - getDistance(level) <= afterSequence) {
-      level--;
+  public static boolean startsWith(ChangePath path, ByteString encodedBlock) {
+    return Digests.computeDigest(Purpose.CHANGE_BLOCK, encodedBlock).equals(path.getDigest());
+  }
+
+  /**
+   * Returns the part of {@code path} after {@code block}. An empty one names the block's
+   * predecessor.
+   */
+  public static ChangePath continuePath(ChangePath path, ChangeBlock block) {
+    ChangePath.Builder rest = path.toBuilder();
+    for (int level = block.getPreviousDigestsCount() - 1; level >= 0; level--) {
+      rest.setSequence(block.getSequence() - getDistance(level))
+          .setDigest(block.getPreviousDigests(level));
+      if (rest.getSequence() > path.getAfterSequence()
+          && block.getLogTimeMs() - block.getPreviousAgesMs(level) > path.getAfterTimeMs()) {
+        return rest.build();
+      }
     }
-    return ChangePath.newBuilder()
-        .setObject(block.getObject())
-        .setSequence(block.getSequence() - getDistance(level))
-        .setDigest(block.getPreviousDigests(level))
-        .setAfterSequence(afterSequence)
-        .build();
+    return rest.setAfterSequence(rest.getSequence()).build();
   }
 
   public static boolean isEmpty(ChangePath path) {

@@ -11,7 +11,7 @@ import io.cordon.protocol.proto.Result;
 import io.cordon.protocol.proto.VerifiableRecord;
 
 /** The end of an object's chain according to a receipt. It commits to every earlier change. */
-public record CertifiedHead(int object, ObjectCursor cursor) {
+public record CertifiedHead(int object, ObjectCursor cursor, long lastChangeTimeMs) {
   /**
    * Verifies a record of {@link ChangeRange#headReceipt} offline, as {@code cordon verify} does.
    */
@@ -19,18 +19,20 @@ public record CertifiedHead(int object, ObjectCursor cursor) {
       throws InvalidMessageException {
     ReceiptRecords.verifyRecord(cluster, record);
     ReceiptRecord content = record.getReceipt();
-    return decodeResult(content.getRequest().getRequest(), content.getReceipt().getResult());
-  }
-
-  /** {@code result} is that of a verified receipt for {@code request}. */
-  static CertifiedHead decodeResult(Request request, Result result) throws InvalidMessageException {
+    Request request = content.getRequest().getRequest();
     if (!request.getReadsChangeHead()) {
       throw new InvalidMessageException("the receipt's request does not set reads_change_head");
     }
-    ChangeHead head = Messages.parseMessage(ChangeHead.parser(), result.getPayload());
+    return decodeResult(request.getObject(), content.getReceipt().getResult());
+  }
+
+  /** {@code result} is that of a verified receipt for a read of the head. */
+  static CertifiedHead decodeResult(int object, Result result) {
+    ChangeHead head = Messages.parseTrusted(ChangeHead.parser(), result.getPayload());
     // The head precedes the changes of the request's own batch.
     return new CertifiedHead(
-        request.getObject(),
-        new ObjectCursor(head.getSequence(), head.getDigests(0), result.getLogTimeMs() - 1));
+        object,
+        new ObjectCursor(head.getSequence(), head.getDigests(0), result.getLogTimeMs() - 1),
+        head.getLogTimesMs(0));
   }
 }

@@ -21,9 +21,16 @@ public record FeedCursor(ByteString clusterId, List<ObjectCursor> objects) {
 
   /** Returns the position before each object's first recorded change, whatever data it had then. */
   public static FeedCursor createAtFirstChange(ClusterIdentity cluster) {
+    return createAfterTime(cluster, 0);
+  }
+
+  /** Returns the position after the past {@code logTimeMs}. The feed needs no earlier block. */
+  public static FeedCursor createAfterTime(ClusterIdentity cluster, long logTimeMs) {
     return new FeedCursor(
         cluster.getClusterId(),
-        Collections.nCopies(cluster.getObjectCount(), new ObjectCursor(0, ByteString.EMPTY, 0)));
+        Collections.nCopies(
+            cluster.getObjectCount(),
+            new ObjectCursor(0, ByteString.EMPTY, Math.max(0, logTimeMs))));
   }
 
   /**
@@ -44,6 +51,13 @@ public record FeedCursor(ByteString clusterId, List<ObjectCursor> objects) {
     if (record.getFormatVersion() != FORMAT_VERSION) {
       throw new InvalidMessageException(
           "cursor has format_version %d, expected %d", record.getFormatVersion(), FORMAT_VERSION);
+    }
+    if (record.getObjectsList().stream()
+        .anyMatch(
+            item ->
+                item.getSequence() < 0 || (item.getSequence() > 0 && item.getDigest().isEmpty()))) {
+      throw new InvalidMessageException(
+          "cursor has a sequence of 2^63 or more, or one without a digest");
     }
     return new FeedCursor(
         record.getClusterId(),

@@ -9,7 +9,8 @@ import io.cordon.protocol.proto.ChangeHead;
  * A consumer's position in one object's changes.
  *
  * @param sequence of the last consumed block, or 0
- * @param digest of that block, or the chain's origin; empty accepts any origin
+ * @param digest of that block, or the chain's origin; if empty, the position is just after the
+ *     watermark
  * @param watermarkMs every change with a log time up to this one has been consumed
  */
 public record ObjectCursor(long sequence, ByteString digest, long watermarkMs) {

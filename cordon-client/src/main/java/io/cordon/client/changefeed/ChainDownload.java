@@ -1,0 +1,87 @@
+package io.cordon.client.changefeed;
+
+import com.google.protobuf.ByteString;
+import io.cordon.client.Outcome;
+import io.cordon.protocol.ChangeChains;
+import io.cordon.protocol.proto.ChangeBlock;
+import io.cordon.protocol.proto.ChangePath;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * Verifies the blocks between a cursor and a certified head. They arrive backwards, so that each is
+ * checked at once against a digest that is already trusted, and leave forwards.
+ */
+final class ChainDownload {
+  final Outcome.Certified receipt;
+  private final CertifiedHead head;
+
+  /** By sequence. A path from the head has at most 63 steps up and down each level. */
+  private final TreeMap<Long, ByteString> unfetchedDigests = new TreeMap<>();
+
+  private final Map<Long, ChangeBlock> fetchedBlocks = new HashMap<>();
+  private ObjectCursor cursor;
+
+  ChainDownload(ObjectCursor cursor, CertifiedHead head, Outcome.Certified receipt) {
+    this.cursor =
+        cursor.digest().isEmpty() && head.lastChangeTimeMs() <= cursor.watermarkMs()
+            ? head.cursor()
+            : cursor;
+    this.head = head;
+    this.receipt = receipt;
+    if (getRemainingCount() > 0) {
+      unfetchedDigests.put(head.cursor().sequence(), head.cursor().digest());
+    }
+  }
+
+  long getRemainingCount() {
+    return Math.max(0, head.cursor().sequence() - cursor.sequence());
+  }
+
+  /** Returns whether {@link #takeRange} is next, and not {@link #getNextPath}. */
+  boolean hasRange() {
+    return getRemainingCount() == 0 || fetchedBlocks.containsKey(cursor.sequence() + 1);
+  }
+
+  ChangePath getNextPath() {
+    return ChangePath.newBuilder()
+        .setObject(head.object())
+        .setSequence(unfetchedDigests.firstKey())
+        .setDigest(unfetchedDigests.firstEntry().getValue())
+        .setAfterSequence(cursor.sequence())
+        .setAfterTimeMs(cursor.digest().isEmpty() ? cursor.watermarkMs() : 0)
+        .build();
+  }
+
+  /** Takes the verified start of the next path. Of a distant block it keeps only the digest. */
+  void addBlocks(List<ChangeBlock> blocks) {
+    ChangePath path = getNextPath();
+    for (ChangeBlock block : blocks) {
+      if (block.getSequence() - cursor.sequence() <= ChangeChains.SKIP_FACTOR) {
+        unfetchedDigests.remove(block.getSequence());
+        fetchedBlocks.put(block.getSequence(), block);
+      }
+      ChangePath rest = ChangeChains.continuePath(path, block);
+      if (!ChangeChains.isEmpty(rest)) {
+        unfetchedDigests.put(rest.getSequence(), rest.getDigest());
+      } else if (cursor.digest().isEmpty()) {
+        cursor = new ObjectCursor(rest.getSequence(), rest.getDigest(), cursor.watermarkMs());
+      }
+    }
+  }
+
+  ChangeRange takeRange() throws FeedException {
+    List<ChangeBlock> blocks = new ArrayList<>();
+    while (fetchedBlocks.remove(cursor.sequence() + 1) instanceof ChangeBlock block) {
+      cursor = cursor.consumeBlock(block);
+      blocks.add(block);
+    }
+    return getRemainingCount() > 0
+        ? new ChangeRange(head.object(), blocks, cursor, Optional.empty())
+        : new ChangeRange(head.object(), blocks, cursor.confirmHead(head), Optional.of(receipt));
+  }
+}
