@@ -1,6 +1,7 @@
 package io.cordon.protocol;
 
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,11 @@ public final class LruCache<K, V> {
     while (!entries.isEmpty() && isStale.test(entries.firstEntry().getValue())) {
       entries.pollFirstEntry();
     }
+  }
+
+  /** Returns a copy, from the least to the most recently used entry. */
+  public synchronized Map<K, V> copyEntries() {
+    return new LinkedHashMap<>(entries);
   }
 
   public synchronized void put(K key, V value) {

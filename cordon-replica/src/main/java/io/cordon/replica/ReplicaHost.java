@@ -33,6 +33,7 @@ import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.ClientConnection;
 import io.cordon.protocol.runtime.HostContext;
 import io.cordon.replica.endorsement.Endorser;
+import io.cordon.replica.host.GrantExchange;
 import io.cordon.replica.host.InitialStateSource;
 import io.cordon.replica.host.ReplicaContext;
 import io.cordon.replica.host.ReplicaOutputs;
@@ -63,6 +64,7 @@ public final class ReplicaHost {
   private final ReplicaContext context;
   private final ReplicaSet replicas;
   private final RequestIntake intake;
+  private final GrantExchange grants;
   private final RequestStatistics requestStatistics;
   private final TransferServer transferServer;
   private final LocalStates localStates;
@@ -84,6 +86,7 @@ public final class ReplicaHost {
     replicas = new ReplicaSet(context);
     requestStatistics = new RequestStatistics(context.environment);
     intake = new RequestIntake(context, replicas);
+    grants = new GrantExchange(context);
     startTimeMs = context.getNowMs();
     processId = context.environment.getRandom().nextLong() | 1;
     candidateReports = new CandidateReports(context, replicas);
@@ -107,6 +110,7 @@ public final class ReplicaHost {
     replicas.recoverCopies();
     witness.start();
     endorser.start();
+    grants.start();
     new ProgressReporter(context, replicas).start();
     context.environment.scheduleRepeating(
         ReplicaContext.TICK_MS,
@@ -339,6 +343,7 @@ public final class ReplicaHost {
   }
 
   private void handleReplicaMessage(int host, ReplicaMessage message) {
+    grants.handleMessage(host, message);
     for (Proposal proposal : Proposal.listProposals(host, message)) {
       for (Replica copy : replicas.getCopies(proposal.batch().getObject())) {
         if (copy.role.isRecentPeer(host)) {

@@ -32,6 +32,12 @@ public final class SessionKeys {
     return Digests.computeDigest(Purpose.SESSION_KEY, Digests.encodeLong(host), key);
   }
 
+  /** Returns the id of the statement that a client's key has signed a request of the session. */
+  public static ByteString hashGrant(ByteString sessionRoot, int client, ByteString publicKey) {
+    return Digests.computeDigest(
+        Purpose.SESSION_GRANT, sessionRoot, Digests.encodeLong(client), publicKey);
+  }
+
   /** Returns {@code session_id} without the annotation. */
   public static ByteString getSessionRoot(Request request) {
     ByteString id = request.getSessionId();

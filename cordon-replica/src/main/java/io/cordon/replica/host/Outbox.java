@@ -14,12 +14,14 @@ import io.cordon.protocol.runtime.Environment;
 import io.cordon.replica.proto.EndorsementMessage;
 import io.cordon.replica.proto.ProbeMessage;
 import io.cordon.replica.proto.ReplicaMessage;
+import io.cordon.replica.proto.SessionGrant;
 import io.cordon.replica.proto.TransferMessage;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +34,8 @@ public final class Outbox {
 
   /** A bundle with fewer recipients saves the log no bytes. */
   private static final int MIN_BUNDLE_RECIPIENTS = 4;
+
+  private static final int GRANTS_PER_ITEM = 4_096;
 
   private record Destination(int host, Channel channel) {}
 
@@ -63,6 +67,19 @@ public final class Outbox {
 
   public void sendHeader(int host, SignedHeader header) {
     MessageLite item = ReplicaMessage.newBuilder().addHeaders(header).build();
+    appendItem(new Destination(host, Channel.REPLICA), item.toByteString());
+  }
+
+  void sendGrants(List<Integer> hosts, List<SessionGrant> grants) {
+    for (List<SessionGrant> part :
+        grants.stream().gather(Gatherers.windowFixed(GRANTS_PER_ITEM)).toList()) {
+      ByteString item = ReplicaMessage.newBuilder().addAllGrants(part).build().toByteString();
+      hosts.forEach(host -> appendItem(new Destination(host, Channel.REPLICA), item));
+    }
+  }
+
+  void requestGrants(int host) {
+    MessageLite item = ReplicaMessage.newBuilder().setRequestsGrants(true).build();
     appendItem(new Destination(host, Channel.REPLICA), item.toByteString());
   }
 

@@ -15,14 +15,20 @@ import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.SessionKey;
 import io.cordon.protocol.proto.SignedRequest;
+import io.cordon.replica.proto.SessionGrant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 
 /**
  * Authenticates other proposers' batches, by session tags where it can and otherwise by signatures.
  * It is thread-safe.
  *
- * <p>A tag counts only after this host has verified a signature of the same client key on a request
- * that names the session. The session id commits to this host's key, which only the session's
- * holder and this host know. Both tables are caches: a miss costs one signature verification.
+ * <p>A tag counts only with a <em>grant</em>: a host of this domain has verified a signature of the
+ * same client key on a request that names the session. The session id commits to this host's key,
+ * which only the session's holder and this host know. Both tables are caches: a miss costs one
+ * signature verification.
  */
 public final class SessionAuthenticator {
   /** A signature authorizes its session for deadlines up to this much later than its own. */
@@ -39,12 +45,11 @@ public final class SessionAuthenticator {
     NOT_AUTHENTIC
   }
 
-  private record Grant(ByteString sessionId, int client, ByteString publicKey) {}
-
   private final int localHost;
   private final RequestAuthenticator signatures;
   private final LruCache<ByteString, ByteString> keysBySession = new LruCache<>(MAX_SESSIONS);
-  private final LruCache<Grant, Long> signedDeadlinesMs = new LruCache<>(MAX_GRANTS);
+  private final LruCache<ByteString, Long> signedDeadlinesMs = new LruCache<>(MAX_GRANTS);
+  private final BlockingQueue<SessionGrant> newGrants = new LinkedBlockingQueue<>(MAX_GRANTS);
 
   SessionAuthenticator(int localHost, RequestAuthenticator signatures) {
     this.localHost = localHost;
@@ -60,6 +65,24 @@ public final class SessionAuthenticator {
     }
     keysBySession.put(
         MerkleTree.computeRoot(SessionKeys.hashKey(localHost, key), message.getPath()), key);
+  }
+
+  /** The grant must come from this host's domain. */
+  void addGrant(SessionGrant grant) {
+    signedDeadlinesMs.put(grant.getId(), grant.getSignedDeadlineMs());
+  }
+
+  List<SessionGrant> listGrants() {
+    return signedDeadlinesMs.copyEntries().entrySet().stream()
+        .map(entry -> createGrant(entry.getKey(), entry.getValue()))
+        .toList();
+  }
+
+  /** Returns the grants whose signatures this host has verified since the last call. */
+  List<SessionGrant> takeNewGrants() {
+    List<SessionGrant> grants = new ArrayList<>();
+    newGrants.drainTo(grants);
+    return grants;
   }
 
   /** {@code tags} is untrusted. It is ignored unless it has one tag for each request. */
@@ -105,7 +128,7 @@ public final class SessionAuthenticator {
     ByteString key = keysBySession.get(sessionRoot);
     for (ByteString publicKey : ClientDirectory.listValidKeys(client, request.getDeadlineMs())) {
       if (key != null
-          && signedDeadlinesMs.get(new Grant(sessionRoot, client.getId(), publicKey))
+          && signedDeadlinesMs.get(SessionKeys.hashGrant(sessionRoot, client.getId(), publicKey))
               instanceof Long signedDeadlineMs
           && request.getDeadlineMs() <= signedDeadlineMs + GRANT_LIFETIME_MS
           && SessionKeys.isValidTag(key, digest, tag)) {
@@ -114,9 +137,17 @@ public final class SessionAuthenticator {
     }
     ByteString signingKey = signatures.findSigningKey(signedRequest, digest, client);
     if (key != null) {
-      signedDeadlinesMs.put(
-          new Grant(sessionRoot, client.getId(), signingKey), request.getDeadlineMs());
+      SessionGrant grant =
+          createGrant(
+              SessionKeys.hashGrant(sessionRoot, client.getId(), signingKey),
+              request.getDeadlineMs());
+      addGrant(grant);
+      newGrants.offer(grant);
     }
     return false;
+  }
+
+  private static SessionGrant createGrant(ByteString id, long signedDeadlineMs) {
+    return SessionGrant.newBuilder().setId(id).setSignedDeadlineMs(signedDeadlineMs).build();
   }
 }

@@ -39,7 +39,7 @@ class RequestCostTest {
   void aRequestNeedsNoProofAndBoundedBytesFramesVotesAndVerifications() {
     CoreLogging.disableLogging();
     CountingScheme scheme = new CountingScheme();
-    Scenario scenario = createScenario(scheme);
+    Scenario scenario = createScenario(createCopyset(scheme));
     Simulation simulation = new Simulation(scenario, TraceOptions.SILENT);
     simulation.workload.usesOneClient = true;
     AtomicInteger warmUpCount = new AtomicInteger();
@@ -84,6 +84,44 @@ class RequestCostTest {
         .isLessThan(2.5);
   }
 
+  /** Without shared grants, each key would cost a verification on each host. */
+  @Test
+  void aColdSessionCostsEachKeyAboutOneVerificationInEachDomain() {
+    CoreLogging.disableLogging();
+    int domainCount = 7;
+    int keyCount = 2_000;
+    CountingScheme scheme = new CountingScheme();
+    TestCluster cluster =
+        TestCluster.newBuilder()
+            .setDomains(domainCount, 7)
+            .setObjects(28, 7)
+            .setClientCount(keyCount)
+            .setScheme(scheme)
+            .setParameters(
+                Limits.DEFAULT_PARAMETERS.toBuilder().setRoundIntervalMs(ROUND_MS).build())
+            .build();
+    Simulation simulation = new Simulation(createScenario(cluster), TraceOptions.SILENT);
+    simulation.workload.usesOneClient = true;
+
+    RunResult result =
+        simulation.runScenario(
+            () -> {
+              simulation.cluster.startAll(simulation::createHandler);
+              simulation.waitUntilServing("the start", /* outage= */ false);
+              simulation.workload.startLoad(500);
+              simulation.runForMs(15_000);
+            });
+
+    assertThat(result.failure()).isNull();
+    int requestCount = simulation.workload.getCertifiedCount();
+    assertThat(requestCount).isGreaterThan(4 * keyCount);
+    assertThat(
+            (scheme.countsByPurpose.get(Purpose.REQUEST) - requestCount)
+                / (double) (keyCount * domainCount))
+        .as("further verifications for each key and domain")
+        .isBetween(0.8, 1.2);
+  }
+
   /** A validator makes one record of a submission's votes for one bundle. */
   private boolean countFrame(Channel channel, ByteString message) {
     bytesByChannel.merge(channel, (long) message.size(), Long::sum);
@@ -104,21 +142,22 @@ class RequestCostTest {
     return true;
   }
 
-  private static Scenario createScenario(SignatureScheme scheme) {
+  private static TestCluster createCopyset(SignatureScheme scheme) {
     List<Integer> domains = IntStream.range(0, COPY_COUNT).boxed().toList();
-    TestCluster cluster =
-        TestCluster.newBuilder()
-            .setDomains(DOMAIN_COUNT, 1)
-            .setObjects(OBJECT_COUNT, 7)
-            .setScheme(scheme)
-            .setParameters(
-                Limits.DEFAULT_PARAMETERS.toBuilder().setRoundIntervalMs(ROUND_MS).build())
-            .customizeGenesis(
-                genesis ->
-                    genesis
-                        .getObjectsBuilderList()
-                        .forEach(object -> object.addAllPinnedDomains(domains)))
-            .build();
+    return TestCluster.newBuilder()
+        .setDomains(DOMAIN_COUNT, 1)
+        .setObjects(OBJECT_COUNT, 7)
+        .setScheme(scheme)
+        .setParameters(Limits.DEFAULT_PARAMETERS.toBuilder().setRoundIntervalMs(ROUND_MS).build())
+        .customizeGenesis(
+            genesis ->
+                genesis
+                    .getObjectsBuilderList()
+                    .forEach(object -> object.addAllPinnedDomains(domains)))
+        .build();
+  }
+
+  private static Scenario createScenario(TestCluster cluster) {
     return new Scenario(
         /* seed= */ 1,
         cluster,
