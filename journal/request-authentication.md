@@ -60,3 +60,17 @@ batch would add latency where there is CPU time to spare, so only busy hosts ask
 lowest bit of the expiry, which every vote already carries and agrees on.
 
 [hot-paths.md](hot-paths.md) has the measurements.
+
+## Cold sessions
+
+In [the third run on 400 hosts](learners.md#runs-on-separate-machines), the 280 replica hosts verified 280,000 signatures a second after 30 s, and 150,000 after 78 s. That decay fits one verification for
+each of 72,000 pairs of key and process on each host, which sees 1,430 requests a second. Grants last 10 minutes, so it would have settled near 1.6 further verifications a request.
+
+| option | further verifications a request in that steady state, computed | verdict |
+|---|---|---|
+| Grants that never expire | 0 | The cold start stays, and a finished session's keys would stay valid |
+| A session for each key, derived from its private key | 0.2 | 2.5 million key messages from each process |
+| Only f + 1 voters authenticate | 1.1 | Small gain |
+| **The hosts of a domain share their grants** | 0.24 | Chosen. They already trust each other, and a cold start decays in 7 s instead of 50. |
+
+No scheme with a session for each process avoids one verification for each pair in f + 1 domains. In `RequestCostTest`, with 7 domains of 7 hosts, a pair cost 2.77 verifications in each domain before and 1.07 after.
