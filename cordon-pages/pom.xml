@@ -18,5 +18,10 @@
       <groupId>io.cordon</groupId>
       <artifactId>cordon-execution</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.cordon</groupId>
+      <artifactId>cordon-storage</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -20,6 +20,10 @@
     </dependency>
     <dependency>
       <groupId>io.cordon</groupId>
+      <artifactId>cordon-pages</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.cordon</groupId>
       <artifactId>cordon-fixtures</artifactId>
       <scope>test</scope>
     </dependency>

@@ -41,6 +41,10 @@
       <artifactId>cordon-pages</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.cordon</groupId>
+      <artifactId>cordon-storage</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.apache.commons</groupId>
       <artifactId>commons-math3</artifactId>
       <version>3.6.1</version>

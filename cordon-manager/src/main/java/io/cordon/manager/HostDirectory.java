@@ -136,7 +136,7 @@ public final class HostDirectory {
   }
 
   public InitialStateSource getInitialStates() {
-    return new InitialStateFiles(getInitialStateDirectory(), getGenesis());
+    return new InitialStateFiles(getInitialStateDirectory());
   }
 
   public HostDirectory withDataDirectory(Path dataDirectory) {

@@ -42,6 +42,8 @@ public final class Manager implements AutoCloseable {
   private final EventLoop loop = new EventLoop(ioLoop);
   private final WorkerPool workers =
       new WorkerPool(loop, Runtime.getRuntime().availableProcessors());
+  private final WorkerPool diskWorkers =
+      new WorkerPool(loop, "cordon-disk-", /* processorCount= */ 1);
   private final MetricRegistry metrics = new MetricRegistry();
   private @Nullable DataDirectory data;
   private @Nullable MonitoringServer monitoring;
@@ -151,6 +153,9 @@ public final class Manager implements AutoCloseable {
     }
     ioLoop.close();
     workers.close();
+    diskWorkers.close();
+    // The next owner of the directory must be its only writer.
+    diskWorkers.awaitTermination();
     if (data != null) {
       data.close();
     }
@@ -205,7 +210,9 @@ public final class Manager implements AutoCloseable {
             + " of cluster "
             + HexFormat.of().formatHex(cluster.getClusterId().toByteArray());
     DataDirectory.Stores stores = data.openStores(owner, loop, metrics);
-    Environment environment = new SystemEnvironment(loop, workers, transport, stores, metrics);
+    DiskSpaceMonitor diskSpace = new DiskSpaceMonitor(config.dataDirectory(), stores.states());
+    Environment environment =
+        new SystemEnvironment(loop, workers, diskWorkers, transport, stores, diskSpace, metrics);
     HostContext context =
         new HostContext(
             cluster, config.host(), config.domain(), directory.getSigner(), environment);
@@ -217,6 +224,7 @@ public final class Manager implements AutoCloseable {
           requireNonNull(data).acknowledgeLoss();
           transport.startAccepting();
           LoopMonitor.startMonitoring(environment, workers);
+          diskSpace.startSampling(environment);
           if (handler instanceof Node node) {
             epochRecorder.startRecording(environment, node::getEpochChain);
           }

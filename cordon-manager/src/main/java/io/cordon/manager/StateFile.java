@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.cordon.execution.ChunkReader;
 import io.cordon.execution.ObjectState;
 import io.cordon.execution.StateAssembler;
 import io.cordon.execution.StateChunk;
@@ -80,18 +81,26 @@ public final class StateFile {
     }
   }
 
-  /**
-   * Returns the size of the state, rounded up to whole chunks, or 0 unless {@code file} can be read
-   * and starts with a chunk of {@code expectedRoot}.
-   */
-  static long readStateBytes(Path file, ByteString expectedRoot) {
-    try (DataInputStream input = new DataInputStream(Files.newInputStream(file))) {
-      readHeader(input);
-      StateChunk first = StateChunk.verifyChunk(expectedRoot, 0, readChunk(input));
-      return (long) first.getChunkCount() * StateChunk.SPAN_BYTES;
-    } catch (IOException | InvalidMessageException e) {
-      return 0;
-    }
+  /** Returns a reader that opens {@code file} for each chunk, and so needs no closing. */
+  static ChunkReader createReader(Path file) {
+    return new ChunkReader() {
+      private long offset;
+
+      @Override
+      public ByteString readNextChunk() throws IOException {
+        try (DataInputStream input = new DataInputStream(Files.newInputStream(file))) {
+          readHeader(input);
+          input.skipNBytes(offset);
+          ByteString chunk = readChunk(input);
+          offset += Integer.BYTES + chunk.size();
+          return chunk;
+        } catch (EOFException e) {
+          throw new InvalidFileException(file, "is truncated");
+        } catch (InvalidMessageException e) {
+          throw new InvalidFileException(file, String.valueOf(e.getMessage()));
+        }
+      }
+    };
   }
 
   private static void readHeader(DataInputStream input)

@@ -3,6 +3,7 @@ package io.cordon.manager;
 import io.cordon.protocol.runtime.Environment;
 import io.cordon.protocol.runtime.Metrics;
 import io.cordon.protocol.runtime.Network;
+import io.cordon.protocol.runtime.StateDisk;
 import io.cordon.protocol.runtime.Storage;
 import io.cordon.protocol.runtime.TrafficClass;
 import io.cordon.storage.DataDirectory;
@@ -18,11 +19,15 @@ import java.util.random.RandomGenerator;
 
 /** The {@link Environment} of a real process. */
 final class SystemEnvironment implements Environment {
-  /** The rest is for the tries' nodes, older versions, one retired copy and the collector. */
-  private static final int STATE_HEAP_PERCENT = 65;
+  private static final int STATE_HEAP_PERCENT = 30;
+
+  /** The kernel's page cache holds pages at a lower cost, in the memory that the heap leaves. */
+  private static final int CACHE_HEAP_PERCENT = 12;
 
   private final EventLoop loop;
   private final WorkerPool workers;
+  private final WorkerPool diskWorkers;
+  private final DiskSpaceMonitor diskSpace;
   private final HostTransport network;
   private final DataDirectory.Stores stores;
   private final Metrics metrics;
@@ -33,11 +38,15 @@ final class SystemEnvironment implements Environment {
   SystemEnvironment(
       EventLoop loop,
       WorkerPool workers,
+      WorkerPool diskWorkers,
       HostTransport network,
       DataDirectory.Stores stores,
+      DiskSpaceMonitor diskSpace,
       Metrics metrics) {
     this.loop = loop;
     this.workers = workers;
+    this.diskWorkers = diskWorkers;
+    this.diskSpace = diskSpace;
     this.network = network;
     this.stores = stores;
     this.metrics = metrics;
@@ -91,6 +100,26 @@ final class SystemEnvironment implements Environment {
   @Override
   public long getStateMemoryBytes() {
     return Runtime.getRuntime().maxMemory() / 100 * STATE_HEAP_PERCENT;
+  }
+
+  @Override
+  public <T> void performIo(Supplier<T> task, Consumer<T> callback) {
+    diskWorkers.submitTask(task, callback);
+  }
+
+  @Override
+  public long getStateCacheBytes() {
+    return Runtime.getRuntime().maxMemory() / 100 * CACHE_HEAP_PERCENT;
+  }
+
+  @Override
+  public long getStateCapacityBytes() {
+    return diskSpace.getStateCapacityBytes();
+  }
+
+  @Override
+  public StateDisk getStateDisk() {
+    return stores.states();
   }
 
   @Override

@@ -8,9 +8,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** The threads behind {@link Environment#compute}. */
+/** The threads behind {@link Environment#compute} or {@link Environment#performIo}. */
 final class WorkerPool implements AutoCloseable {
-  /** Even on one core, a long task such as a snapshot must not delay a batch's execution. */
+  /** Even on one core, a long task such as a proof must not delay a batch's execution. */
   static final int MIN_THREADS = 3;
 
   private static final int MAX_BASE_THREADS = 16;
@@ -24,6 +24,10 @@ final class WorkerPool implements AutoCloseable {
   private long lastCompletedCount = -1;
 
   WorkerPool(EventLoop loop, int processorCount) {
+    this(loop, "cordon-worker-", processorCount);
+  }
+
+  WorkerPool(EventLoop loop, String threadPrefix, int processorCount) {
     this.loop = loop;
     baseThreadCount = Math.clamp(processorCount, MIN_THREADS, MAX_BASE_THREADS);
     executor =
@@ -33,7 +37,7 @@ final class WorkerPool implements AutoCloseable {
             10,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
-            Thread.ofPlatform().name("cordon-worker-", 0).daemon().factory(),
+            Thread.ofPlatform().name(threadPrefix, 0).daemon().factory(),
             new ThreadPoolExecutor.DiscardPolicy());
   }
 
@@ -67,6 +71,11 @@ final class WorkerPool implements AutoCloseable {
       executor.setCorePoolSize(threadCount - 1);
     }
     lastCompletedCount = waiting ? completedCount : -1;
+  }
+
+  /** Waits for the tasks that were running at {@link #close}. */
+  void awaitTermination() {
+    executor.close();
   }
 
   @Override

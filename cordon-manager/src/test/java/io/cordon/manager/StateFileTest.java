@@ -4,11 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cordon.execution.ChunkReader;
 import io.cordon.execution.ObjectState;
 import io.cordon.execution.StateBuilder;
 import io.cordon.protocol.files.InvalidFileException;
-import io.cordon.protocol.proto.Genesis;
-import io.cordon.protocol.proto.ObjectSpec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -63,15 +62,16 @@ class StateFileTest {
   }
 
   @Test
-  void suppliesOnlyAnExistingFileWithTheGenesisRoot() throws IOException {
-    ObjectSpec spec = ObjectSpec.newBuilder().setInitialStateRoot(state.getRoot()).build();
-    Genesis genesis =
-        Genesis.newBuilder().addObjects(spec).addObjects(spec).addObjects(spec).build();
+  void suppliesTheChunksOfAnExistingFileInOrder() throws IOException {
+    InitialStateFiles source = new InitialStateFiles(directory);
+    ChunkReader reader = source.openState(0);
+    for (int index = 0; index < state.getChunkCount(); index++) {
+      assertThat(reader.readNextChunk()).isEqualTo(state.exportChunk(index));
+    }
     StateFile.writeState(StateFile.getPath(directory, 1), ObjectState.EMPTY);
-    InitialStateFiles source = new InitialStateFiles(directory, genesis);
-    assertThat(source.loadState(0).map(ObjectState::getRoot)).contains(state.getRoot());
-    assertThat(source.loadState(1)).isEmpty();
-    assertThat(source.loadState(2)).isEmpty();
+    assertThat(source.hasState(0, state.getRoot())).isTrue();
+    assertThat(source.hasState(1, state.getRoot())).isFalse();
+    assertThat(source.hasState(2, state.getRoot())).isFalse();
   }
 
   private void assertRejected(byte[] bytes, String reason) throws IOException {

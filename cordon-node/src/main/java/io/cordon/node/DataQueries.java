@@ -99,7 +99,13 @@ final class DataQueries {
     } else if (!replicas.exportBackupChunk(
         request.getClient(),
         request.getChunk(),
-        chunk -> replier.accept(ManagerMessage.newBuilder().setBackupChunk(chunk)))) {
+        chunk ->
+            replier.accept(
+                chunk.isEmpty()
+                    ? createRefusal(
+                        RefusalReason.REFUSAL_REASON_NOT_FOUND,
+                        "the host cannot read that checkpoint")
+                    : ManagerMessage.newBuilder().setBackupChunk(chunk)))) {
       replier.accept(
           createRefusal(
               RefusalReason.REFUSAL_REASON_NOT_FOUND, "the host does not have that checkpoint"));

@@ -224,7 +224,7 @@ public final class Node implements EventHandler {
             .setLogTimeMs(clusterState.getLogTimeMs())
             .setClockOffsetMs(clockMonitor.getOffsetMs())
             .setDrainNonce(drain.getNonce())
-            .setStateMemoryBytes(context.environment().getStateMemoryBytes())
+            .setStateMemoryBytes(context.environment().getStateCapacityBytes())
             .addAllServiceJarDigests(services.listJarDigests())
             .addAllReplicas(replicaStatuses);
     standby.addStatus(status);

@@ -6,6 +6,7 @@ import io.cordon.execution.NodeRecord;
 import io.cordon.execution.PageStore;
 import io.cordon.execution.Subtree;
 import io.cordon.protocol.crypto.Digests;
+import io.cordon.protocol.runtime.StoreFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -95,6 +96,7 @@ public final class FilePageStore implements PageStore, Closeable {
     NodePosition position = subtree.getPosition();
     runTransaction(
         () -> {
+          log.useLargeSegments();
           RecordAddress address =
               trees.writeSubtree(subtree, sharesRecords ? findBase(position) : null, staged);
           List<StoredRoot> replaced =

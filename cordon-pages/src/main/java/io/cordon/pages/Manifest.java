@@ -3,6 +3,7 @@ package io.cordon.pages;
 import com.google.protobuf.ByteString;
 import io.cordon.execution.NodePosition;
 import io.cordon.protocol.crypto.Digests;
+import io.cordon.protocol.runtime.StoreFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

@@ -1,18 +1,15 @@
 package io.cordon.pages;
 
-import io.cordon.protocol.files.DurableFiles;
+import io.cordon.protocol.runtime.StateDisk;
+import io.cordon.protocol.runtime.StoreFiles;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
 
 /**
  * A host's page stores, each in a subdirectory that is named by its id, and the choice of which one
@@ -27,39 +24,33 @@ public final class PageDirectory implements Closeable {
 
   private static final long MIN_GARBAGE_BYTES = 256 << 10;
 
-  private final Path directory;
+  private final StateDisk disk;
   private final GroupCache cache;
   private final Map<Long, FilePageStore> storesById = new ConcurrentHashMap<>();
 
   /** The stores whose last step failed. They are tried again once no other store has work. */
   private final Set<FilePageStore> failedStores = ConcurrentHashMap.newKeySet();
 
-  public PageDirectory(Path directory, long groupCacheBytes) throws IOException {
-    this.directory = DurableFiles.createDirectories(directory);
+  public PageDirectory(StateDisk disk, long groupCacheBytes) {
+    this.disk = disk;
     cache = new GroupCache(groupCacheBytes);
   }
 
   public List<Long> listStoreIds() throws IOException {
-    try (Stream<Path> paths = Files.list(directory)) {
-      return paths
-          .map(path -> path.getFileName().toString())
-          .filter(name -> name.matches("[0-9a-f]{16}"))
-          .map(HexFormat::fromHexDigitsToLong)
-          .sorted()
-          .toList();
-    }
+    return disk.listDirectories();
   }
 
-  /** Returns the store, and creates it if it is missing. */
+  /** Returns the store, which is empty if it is missing. */
   public synchronized FilePageStore openStore(long id) throws IOException {
     FilePageStore store = storesById.get(id);
     if (store == null) {
-      StoreFiles files = new DirectoryFiles(DurableFiles.createDirectories(getPath(id)));
+      StoreFiles files = disk.openDirectory(id);
       try {
         store = new FilePageStore(files, cache);
       } catch (IOException e) {
         files.close();
-        throw new IOException(getPath(id) + " cannot be opened: " + e.getMessage(), e);
+        throw new IOException(
+            "the page store %016x cannot be opened: %s".formatted(id, e.getMessage()), e);
       }
       storesById.put(id, store);
     }
@@ -67,7 +58,7 @@ public final class PageDirectory implements Closeable {
   }
 
   /** Deletes the store, even a damaged one. After a crash the caller must repeat this. */
-  public synchronized void deleteStore(long id) throws IOException {
+  public void deleteStore(long id) throws IOException {
     if (storesById.remove(id) instanceof FilePageStore store) {
       try {
         store.close();
@@ -75,17 +66,12 @@ public final class PageDirectory implements Closeable {
         // A full disk must not prevent a deletion.
       }
     }
-    if (Files.exists(getPath(id))) {
-      try (StoreFiles files = new DirectoryFiles(getPath(id))) {
-        // Without its manifest, a partly deleted store cannot be opened.
-        files.deleteFile(Manifest.FILE_NAME);
-        files.syncDirectory();
-        for (String name : files.listFiles().keySet()) {
-          files.deleteFile(name);
-        }
+    try (StoreFiles files = disk.openDirectory(id)) {
+      for (String name : files.listFiles().keySet()) {
+        files.deleteFile(name);
       }
-      Files.delete(getPath(id));
     }
+    disk.deleteDirectory(id);
   }
 
   /** Returns the size of the open stores' segment files. */
@@ -143,9 +129,5 @@ public final class PageDirectory implements Closeable {
     return store.getFileBytes()
         - Math.max(
             liveBytes * MAX_FILE_BYTES_PER_LIVE_BYTE, (double) (liveBytes + MIN_GARBAGE_BYTES));
-  }
-
-  private Path getPath(long id) {
-    return directory.resolve(HexFormat.of().toHexDigits(id));
   }
 }

@@ -2,6 +2,7 @@ package io.cordon.pages;
 
 import static io.cordon.protocol.Invariants.checkInvariant;
 
+import io.cordon.protocol.runtime.StoreFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.EnumMap;
@@ -34,12 +35,15 @@ final class SegmentLog {
   private static final int SEGMENTS_PER_STATE = 32;
   private static final int WRITE_BUFFER_BYTES = 64 << 10;
 
+  /** A sync of the write-ahead log can wait for the writeback of a segment. */
+  private static final int MAX_UNSYNCED_BYTES = 4 << 20;
+
   private static final class Segment {
     final int id;
     final String fileName;
     int fileBytes;
     int liveBytes;
-    boolean synced = true;
+    int unsyncedBytes;
 
     Segment(int id) {
       this.id = id;
@@ -54,6 +58,8 @@ final class SegmentLog {
   private @Nullable Segment bufferedSegment;
   private int lastSegmentId;
   private boolean hasNewFiles;
+  private boolean hasManifest;
+  private int minSegmentBytes = MIN_SEGMENT_BYTES;
 
   /** Whether a commit failed so late that the disk may have its manifest. */
   private boolean manifestUncertain;
@@ -71,11 +77,11 @@ final class SegmentLog {
       // The previous process can have ended between the rename and its sync.
       files.syncDirectory();
       committed = Manifest.readManifest(files, manifestBytes);
+      hasManifest = true;
       committed.liveBytesBySegment().keySet().forEach(this::registerSegment);
       rollBackChanges();
     } else if (segmentsById.isEmpty()) {
       committed = Manifest.EMPTY;
-      commitChanges(List.of());
     } else {
       throw new IOException("the page store has segments and no manifest");
     }
@@ -103,6 +109,7 @@ final class SegmentLog {
 
   RecordAddress appendRecord(Generation generation, byte[] bytes, boolean isGroup)
       throws IOException {
+    createManifest();
     Segment head = heads.get(generation);
     if (head == null || !head.equals(bufferedSegment) || bytes.length > writeBuffer.remaining()) {
       flushRecords();
@@ -117,8 +124,22 @@ final class SegmentLog {
     writeBuffer.put(bytes);
     head.fileBytes += bytes.length;
     head.liveBytes += bytes.length;
-    head.synced = false;
+    head.unsyncedBytes += bytes.length;
+
     return address;
+  }
+
+  /** Each segment costs a sync, so a transaction that writes a whole state starts no small ones. */
+  void useLargeSegments() throws IOException {
+    createManifest();
+    minSegmentBytes = MAX_UNSYNCED_BYTES;
+  }
+
+  /** Segments without a manifest would be taken for damage. */
+  private void createManifest() throws IOException {
+    if (!hasManifest) {
+      commitChanges(List.of());
+    }
   }
 
   void flushRecords() throws IOException {
@@ -127,7 +148,15 @@ final class SegmentLog {
           segment.fileName, segment.fileBytes - writeBuffer.position(), writeBuffer.flip());
       writeBuffer.clear();
       bufferedSegment = null;
+      if (segment.unsyncedBytes >= MAX_UNSYNCED_BYTES) {
+        syncSegment(segment);
+      }
     }
+  }
+
+  private void syncSegment(Segment segment) throws IOException {
+    files.syncFile(segment.fileName);
+    segment.unsyncedBytes = 0;
   }
 
   /** The caller has established that nothing reaches the record any more. */
@@ -160,9 +189,8 @@ final class SegmentLog {
     flushRecords();
     Map<Integer, Integer> liveBytesBySegment = new TreeMap<>();
     for (Segment segment : segmentsById.values()) {
-      if (!segment.synced) {
-        files.syncFile(segment.fileName);
-        segment.synced = true;
+      if (segment.unsyncedBytes > 0) {
+        syncSegment(segment);
       }
       if (segment.liveBytes > 0) {
         liveBytesBySegment.put(segment.id, segment.liveBytes);
@@ -178,6 +206,8 @@ final class SegmentLog {
     files.renameFile(Manifest.DRAFT_FILE_NAME, Manifest.FILE_NAME);
     files.syncDirectory();
     manifestUncertain = false;
+    hasManifest = true;
+    minSegmentBytes = MIN_SEGMENT_BYTES;
     committed = manifest;
     deleteDeadSegments();
   }
@@ -188,8 +218,9 @@ final class SegmentLog {
     bufferedSegment = null;
     for (Segment segment : segmentsById.values()) {
       segment.liveBytes = committed.liveBytesBySegment().getOrDefault(segment.id, 0);
-      segment.synced = true;
+      segment.unsyncedBytes = 0;
     }
+    minSegmentBytes = MIN_SEGMENT_BYTES;
     if (!manifestUncertain) {
       deleteDeadSegments();
     }
@@ -217,7 +248,7 @@ final class SegmentLog {
   }
 
   private int computeSegmentBytes() {
-    return Math.clamp(countLiveBytes() / SEGMENTS_PER_STATE, MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES);
+    return Math.clamp(countLiveBytes() / SEGMENTS_PER_STATE, minSegmentBytes, MAX_SEGMENT_BYTES);
   }
 
   private void addExistingFile(String name, long fileBytes) {

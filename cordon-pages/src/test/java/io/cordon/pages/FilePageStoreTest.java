@@ -12,6 +12,7 @@ import io.cordon.execution.ObjectState;
 import io.cordon.execution.StateImporter;
 import io.cordon.execution.StateReadException;
 import io.cordon.execution.StoredStates;
+import io.cordon.protocol.runtime.StoreFiles;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

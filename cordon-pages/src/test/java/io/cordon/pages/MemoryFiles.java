@@ -2,6 +2,7 @@ package io.cordon.pages;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cordon.protocol.runtime.StoreFiles;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;

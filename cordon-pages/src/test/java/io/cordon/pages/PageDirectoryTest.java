@@ -12,6 +12,7 @@ import io.cordon.execution.NodeCache;
 import io.cordon.execution.ObjectState;
 import io.cordon.execution.StateReadException;
 import io.cordon.execution.StoredStates;
+import io.cordon.storage.StateDirectories;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -42,7 +43,7 @@ class PageDirectoryTest {
     Random random = new Random(1);
     ObjectState[] states = new ObjectState[8];
     Arrays.fill(states, buildState(KEY_COUNT));
-    try (PageDirectory pages = new PageDirectory(directory, 1 << 20)) {
+    try (PageDirectory pages = new PageDirectory(new StateDirectories(directory), 1 << 20)) {
       for (int step = 0; step < 400; step++) {
         int id = step % states.length;
         states[id] =
@@ -55,7 +56,7 @@ class PageDirectoryTest {
         } while (pages.runCompactionStep());
       }
     }
-    try (PageDirectory pages = new PageDirectory(directory, 0)) {
+    try (PageDirectory pages = new PageDirectory(new StateDirectories(directory), 0)) {
       for (int id = 0; id < states.length; id++) {
         assertThat(pages.listStoreIds()).hasSize(states.length - id).startsWith((long) id);
         assertThat(pages.openStore(id).listRoots()).containsExactly(states[id].getRoot());
@@ -70,7 +71,7 @@ class PageDirectoryTest {
   void readersGetRightAnswersDuringWritesCompactionAndEviction() throws Exception {
     ObjectState expected = buildState(KEY_COUNT);
     AtomicBoolean finished = new AtomicBoolean();
-    try (PageDirectory pages = new PageDirectory(directory, 20_000);
+    try (PageDirectory pages = new PageDirectory(new StateDirectories(directory), 20_000);
         ExecutorService executor = Executors.newFixedThreadPool(2)) {
       FilePageStore store = pages.openStore(-1);
       StoredStates states = new StoredStates(store, new NodeCache(50_000));
@@ -105,7 +106,7 @@ class PageDirectoryTest {
 
   @Test
   void anInterruptedReadDoesNotCloseTheStore() throws IOException {
-    try (PageDirectory pages = new PageDirectory(directory, 0)) {
+    try (PageDirectory pages = new PageDirectory(new StateDirectories(directory), 0)) {
       ObjectState state =
           new StoredStates(pages.openStore(0), new NodeCache(0)).writeState(buildState(100));
       Thread.currentThread().interrupt();

@@ -109,7 +109,6 @@ final class CandidateReports {
         .filter(host -> host != context.localHost && findCandidate(object, host) != null)
         .forEach(
             host -> {
-              replicas.getLoadRequests().addRequest(object);
               context.outbox.sendTransfer(
                   host, TransferMessage.newBuilder().addOfferedObjects(object));
             });

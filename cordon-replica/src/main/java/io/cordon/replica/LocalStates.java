@@ -24,8 +24,10 @@ final class LocalStates {
   /** A chunk takes 8 s on the slowest supported link, and shares that link with hedged calls. */
   private static final long PIN_IDLE_MS = 30_000;
 
+  private static final long LEASE_MS = 1_000;
+
   /** The one state that a client is downloading. A busy copy drops it within seconds. */
-  private record Pin(int object, ObjectState state, long expiryMs) {}
+  private record Pin(int object, long height, ObjectState state, long expiryMs) {}
 
   private final Map<Integer, Pin> pinsByClient = new HashMap<>();
   private final ReplicaContext context;
@@ -37,7 +39,7 @@ final class LocalStates {
   }
 
   StateOffers listOffers(int object) {
-    replicas.getLoadRequests().addRequest(object);
+
     List<StateOffer> offers = new ArrayList<>();
     for (Replica copy : replicas.getCopies(object)) {
       collectStates(copy)
@@ -52,8 +54,7 @@ final class LocalStates {
     offers.sort(Comparator.comparingLong(StateOffer::getHeight).reversed());
     return StateOffers.newBuilder()
         .addAllOffers(offers.stream().distinct().limit(MAX_OFFERS).toList())
-        .setLoading(
-            replicas.getLoadRequests().isLoading(object) || hasNewerCopyOnDisk(object, offers))
+        .setLoading(replicas.getCopies(object).stream().anyMatch(LocalStates::isLoading))
         .setBlockedCopyHeight(getBlockedCopyHeight(object))
         .build();
   }
@@ -66,26 +67,31 @@ final class LocalStates {
     if (state == null || chunk.getIndex() < 0 || chunk.getIndex() >= state.getChunkCount()) {
       return false;
     }
-    replicas.getLoadRequests().recordUse(chunk.getObject());
-    Pin pin = new Pin(chunk.getObject(), state, context.getNowMs() + PIN_IDLE_MS);
+
+    Pin pin =
+        new Pin(chunk.getObject(), chunk.getHeight(), state, context.getNowMs() + PIN_IDLE_MS);
     if (pinsByClient.put(client, pin) == null) {
       expirePin(client);
     }
-    context.exportQueue.addJob(-1 - client, () -> state.exportChunk(chunk.getIndex()), callback);
+    context.exportQueue.addJob(
+        -1 - client, () -> TransferServer.tryExportChunk(state, chunk.getIndex()), callback);
     return true;
   }
 
-  /** Frees the states of objects that a host without a feed has unloaded for other requests. */
-  void dropEvictedPins() {
-    pinsByClient.values().removeIf(pin -> replicas.getLoadRequests().isOnDiskOnly(pin.object()));
+  /** Keeps the pinned states readable until a later tick. */
+  void renewLeases() {
+    for (Pin pin : pinsByClient.values()) {
+      replicas
+          .getCopies(pin.object())
+          .forEach(copy -> copy.store.versions.retainState(pin.height(), LEASE_MS));
+    }
   }
 
-  /** Returns whether a copy that waits for memory stores a height above all {@code offers}. */
-  private boolean hasNewerCopyOnDisk(int object, List<StateOffer> offers) {
-    return replicas.getCopies(object).stream()
-        .filter(copy -> copy.role.hasGroup() && !copy.loader.isStarted())
-        .mapToLong(RetirementPolicy::getLastStoredHeight)
-        .anyMatch(height -> offers.stream().allMatch(offer -> offer.getHeight() < height));
+  /** Returns whether the host's disk is yet to yield further states of the copy. */
+  private static boolean isLoading(Replica copy) {
+    return copy.execution.isWaitingForService()
+        || (!RetirementPolicy.lacksState(copy)
+            && (!copy.execution.hasState() || copy.execution.isReplaying()));
   }
 
   private long getBlockedCopyHeight(int object) {

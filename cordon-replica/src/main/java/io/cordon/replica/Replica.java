@@ -125,8 +125,8 @@ final class Replica implements ExecutionPipeline.Listener {
     responder = new Responder(context.probes, adapter);
     asker = new Asker(context.probes, adapter, context.metrics.probeRequests);
     overdueReports = new OverdueReports(context.cluster.getParameters());
-    joiner = new JoinRequester(context, role, store, execution, checkpoints, loader);
-    prover = new ExecutionProver(context, execution, checkpoints);
+    joiner = new JoinRequester(context, role, store, execution, checkpoints);
+    prover = new ExecutionProver(context, execution, checkpoints, store.versions);
 
     headerDisputes = new HeaderDisputes(context, role, order, prover);
     checkpointDispute = new CheckpointDispute(context, role, checkpoints, reporter, prover);
@@ -229,6 +229,12 @@ final class Replica implements ExecutionPipeline.Listener {
   @Override
   public void handleExecuted(OrderEntry entry, ExecutedBatch executed) {
     checkpoints.recordExecuted(entry, executed.state());
+    store.versions.recordExecuted(
+        entry,
+        executed,
+        batches.findBatch(entry.getBatchDigest()) instanceof StoredBatch batch
+            ? batch.sizeBytes
+            : 0);
     proposer.recordExecuted(entry, executed);
     endorsements.recordExecuted(entry, executed.state());
     clientResults.recordExecuted(executed, entry.getLogTimeMs());
@@ -264,7 +270,7 @@ final class Replica implements ExecutionPipeline.Listener {
     proposer.abortCalls();
     loader.stopLoading();
     execution.stopExecution();
-    store.snapshots.stopWork();
+
     prover.stopProofs();
     endorsements.stopRequests();
   }
@@ -292,6 +298,11 @@ final class Replica implements ExecutionPipeline.Listener {
             >= Math.max(store.getBase().getHeight(), store.snapshots.getCommittedHeight())
         && checkpoints.findState(checkpoint.getHeight()) == null
         && checkpoints.isAgreed(checkpoint);
+  }
+
+  /** Returns the size of the copy's state, or of the one that it is importing. */
+  long getStateBytes() {
+    return execution.hasState() ? execution.getStateBytes() : loader.getExpectedBytes();
   }
 
   /** The log lists a removed replica until a checkpoint that it ordered afterwards has settled. */
@@ -434,6 +445,7 @@ final class Replica implements ExecutionPipeline.Listener {
   private void startExecution(ObjectState state) {
     fetcher.resetStall();
     checkpoints.addBaseState(store.getBase().getHeight(), state);
+    store.versions.addBaseState(store.getBase().getHeight(), state);
     execution.startExecution(state);
     handleProgress();
   }

@@ -115,8 +115,8 @@ public final class ReplicaHost {
     context.environment.scheduleRepeating(
         ReplicaContext.TICK_MS,
         () -> {
+          localStates.renewLeases();
           replicas.handleTick();
-          localStates.dropEvictedPins();
         });
     context.environment.scheduleRepeating(
         UnlistedSources.OFFER_INTERVAL_MS, unlistedSources::sendOffers);

@@ -37,7 +37,7 @@ final class ReplicaSet {
   private final ReplicaStores stores;
   private final MissingBatchClaims missingBatchClaims;
   private final StoredResultLimit storedResults;
-  private final LoadRequests loadRequests;
+  private final MemoryPolicy memory;
 
   /** Each list is immutable, and the oldest copy comes first. */
   private final TreeMap<Integer, List<Replica>> copiesByObject = new TreeMap<>();
@@ -52,38 +52,32 @@ final class ReplicaSet {
   private @Nullable MemoryReport memoryReport;
 
   private long nextResignationMs = Long.MIN_VALUE;
-  private long nextVersionCheckMs = Long.MIN_VALUE;
+
   private boolean placementSeen;
-  private boolean hasExcessVersions;
 
   ReplicaSet(ReplicaContext context) {
     this.context = context;
     stores = new ReplicaStores(context.environment, context.batchCache, context.metrics.snapshots);
     missingBatchClaims = new MissingBatchClaims(context, this::getCopies);
-    loadRequests = new LoadRequests(context, this::getCopies);
+    memory = new MemoryPolicy(context);
     storedResults = new StoredResultLimit(context, this);
   }
 
   void recoverCopies() {
     stores.recoverStores().forEach(this::openCopy);
-    balanceMemory();
+    listCopies().forEach(this::loadState);
   }
 
   List<Replica> getCopies(int object) {
     return copiesByObject.getOrDefault(object, List.of());
   }
 
-  LoadRequests getLoadRequests() {
-    return loadRequests;
-  }
-
   StoredResultLimit getStoredResultLimit() {
     return storedResults;
   }
 
-  /** Uncertified versions cannot be dropped, so a host without memory admits no further ones. */
   boolean lacksVersionMemory(Replica member) {
-    return hasExcessVersions && member.checkpoints.hasCertificationBacklog();
+    return memory.lacksVersionMemory(member);
   }
 
   List<Replica> listCopies() {
@@ -142,9 +136,8 @@ final class ReplicaSet {
             instanceof Replica excess) {
       deleteCopy(excess, "the host has too many retired copies");
     }
-    loadRequests.expireRequests();
-    balanceMemory();
-    limitStateVersions();
+    resignExcessCandidate();
+    memory.handleTick(listCopies());
     if (context.getNowMs() >= nextResignationMs) {
       submitResignations();
     }
@@ -168,58 +161,28 @@ final class ReplicaSet {
     }
   }
 
-  /** Loads, unloads and resigns copies as {@link MemoryPolicy} says. */
-  private void balanceMemory() {
-    long limitBytes = context.environment.getStateMemoryBytes();
-    long logTimeMs = context.clusterState.getLogTimeMs();
-    Replica excess = MemoryPolicy.selectExcessCandidate(listCopies(), limitBytes);
-    if (excess == null) {
-      excess = MemoryPolicy.selectYieldingCopy(listCopies(), limitBytes, logTimeMs);
-    }
-    if (excess != null) {
-      String reason = "the host's states exceed " + limitBytes + " bytes of memory";
+  /** The report makes the log place the candidate, and further ones, on other hosts. */
+  private void resignExcessCandidate() {
+    long capacityBytes = context.environment.getStateCapacityBytes();
+    if (RetirementPolicy.selectExcessCandidate(listCopies(), capacityBytes)
+        instanceof Replica excess) {
+      String reason = "the host's disk can hold only " + capacityBytes + " bytes of states";
       excess.role.resignId();
       resignId(excess.role.getObject(), excess.role.getReplicaId(), reason);
       memoryReport =
           MemoryReport.newBuilder()
               .setHost(context.localHost)
-              .setCopyLimit(MemoryPolicy.countActiveCopies(listCopies()))
+              .setCopyLimit((int) listCopies().stream().filter(RetirementPolicy::isActive).count())
               .build();
       context.outbox.getPayload().addMemoryReports(memoryReport);
       if (RetirementPolicy.isDeletable(excess)) {
         deleteCopy(excess, reason);
       }
     }
-    List<Replica> copies = listCopies();
-    List<Replica> evictedCopies =
-        MemoryPolicy.selectEvictedCopies(copies, limitBytes, logTimeMs, loadRequests.listCopies());
-    for (Replica copy : copies) {
-      if (!evictedCopies.contains(copy)) {
-        loadState(copy);
-      } else if (copy.loader.isStarted()) {
-        LOG.info("A copy of object {} stays on disk only", copy.role.getObject());
-        reopenCopy(copy);
-      }
-    }
-  }
-
-  /** Measuring versions traverses them, and each copy adds about one in a checkpoint interval. */
-  private void limitStateVersions() {
-    if (context.getNowMs() >= nextVersionCheckMs) {
-      nextVersionCheckMs =
-          context.getNowMs() + context.cluster.getParameters().getCheckpointIntervalMs();
-      hasExcessVersions =
-          MemoryPolicy.hasExcessVersions(listCopies(), context.environment.getStateMemoryBytes());
-      if (hasExcessVersions) {
-        listCopies().forEach(copy -> copy.checkpoints.dropIntermediateStates());
-      }
-    }
   }
 
   private void loadState(Replica copy) {
-    if (!copy.loader.isStarted()) {
-      copy.loader.startLoading(/* hasOtherCopy= */ getCopies(copy.role.getObject()).size() > 1);
-    }
+    copy.loader.startLoading(/* hasOtherCopy= */ getCopies(copy.role.getObject()).size() > 1);
   }
 
   /** After a restart the feed can begin before the commit at which the copy took its id. */
@@ -368,8 +331,7 @@ final class ReplicaSet {
     } else if (findSupersedingCopy(copy) instanceof Replica retired) {
       long replicaId = role.getReplicaId();
       role.rebindId(/* replicaId= */ 0, context.clusterState.getCommitIndex());
-      // This ends the download, so that its memory is free before the retired copy loads.
-      copy.loader.handleTick();
+
       reuseCopy(retired, replicaId);
     }
   }
@@ -411,6 +373,7 @@ final class ReplicaSet {
     if (resigned) {
       reopened.role.resignId();
     }
+    loadState(reopened);
     if (copy.role.hasGroup()) {
       reopened.applyUpdate(context.clusterState.getGroup(object), createHeadUpdate(object));
     }

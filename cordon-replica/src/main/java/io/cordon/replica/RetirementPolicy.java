@@ -25,7 +25,7 @@ final class RetirementPolicy {
 
   /** Returns why the copy's member or candidate cannot continue with it, or null. */
   static @Nullable String findFailure(Replica copy) {
-    if (!copy.role.isMember() && !copy.role.isCandidate()) {
+    if (!isActive(copy)) {
       return null;
     }
     if (copy.order.isForked()) {
@@ -66,7 +66,7 @@ final class RetirementPolicy {
 
   /**
    * Returns whether {@code candidate} should end its download and reuse {@code retired}. Without a
-   * quorum that copy may be the only source, and the two need not fit in memory together.
+   * quorum that copy may be the only source, and the two need not fit on the disk together.
    */
   static boolean supersedesDownload(Replica retired, Replica candidate) {
     return candidate.loader.isDownloading()
@@ -176,7 +176,7 @@ final class RetirementPolicy {
     long abandonedBytes =
         retired.stream()
             .filter(RetirementPolicy::isAbandoned)
-            .mapToLong(MemoryPolicy::getMemoryBytes)
+            .mapToLong(Replica::getStateBytes)
             .sum();
     if (retired.size() <= Math.max(capacity, MIN_RETIRED_COPIES)
         && abandonedBytes <= MAX_ABANDONED_BYTES) {
@@ -188,6 +188,28 @@ final class RetirementPolicy {
         .orElse(null);
   }
 
+  /**
+   * Returns a candidate that is importing its state, if the active copies exceed {@code
+   * capacityBytes}. A copy that has its state never resigns for space, so no group loses a holder.
+   */
+  static @Nullable Replica selectExcessCandidate(List<Replica> copies, long capacityBytes) {
+    if (copies.stream().filter(RetirementPolicy::isActive).mapToLong(Replica::getStateBytes).sum()
+        <= capacityBytes) {
+      return null;
+    }
+    return copies.stream()
+        .filter(copy -> copy.role.isCandidate() && copy.getStateBytes() > 0)
+        .filter(copy -> copy.loader.isDownloading() || copy.loader.isReadingFile())
+        .max(
+            Comparator.<Replica, Boolean>comparing(copy -> copy.role.isSpare())
+                .thenComparingLong(copy -> copy.store.getRecord().getCommitIndex()))
+        .orElse(null);
+  }
+
+  static boolean isActive(Replica copy) {
+    return copy.role.isMember() || copy.role.isCandidate();
+  }
+
   /** Returns whether the copy has been unable for {@code stallMs} to do what a transfer can. */
   static boolean isStuck(Replica copy, long stallMs) {
     return lacksHistory(copy, stallMs) || cannotExecute(copy, stallMs);
@@ -195,7 +217,7 @@ final class RetirementPolicy {
 
   /**
    * During a download, replies wait behind chunks, so their delay means nothing. A replacement for
-   * a copy that reads its state file would take memory beside it.
+   * a copy that reads its state file would take disk space beside it.
    */
   private static boolean lacksHistory(Replica copy, long stallMs) {
     return !copy.loader.isDownloading()
@@ -230,7 +252,7 @@ final class RetirementPolicy {
 
   /** A copy that has lost its state still has the batches that it voted for. */
   private static boolean isEmpty(Replica copy) {
-    return copy.store.isUnused() && (lacksState(copy) || copy.loader.hasUnreadFile());
+    return copy.store.isUnused() && (lacksState(copy) || copy.loader.isReadingFile());
   }
 
   private static boolean hasReproducedSuccessor(Replica copy) {

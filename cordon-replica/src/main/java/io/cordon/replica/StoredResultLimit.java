@@ -4,6 +4,7 @@ import static io.cordon.replica.probe.StoredResultExcuses.RESERVE_DIVISOR;
 
 import com.google.protobuf.ByteString;
 import io.cordon.execution.ObjectState;
+import io.cordon.execution.StateReadException;
 import io.cordon.execution.StateSizes;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.Request;
@@ -16,9 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Limits the results that objects store for repeats, whose number and lifetime clients choose. A
- * host that is short of memory admits no request, and votes for no batch, of an object that stores
- * more than its share of them. Repeats are exempt: they store nothing, and a request whose repeats
- * were refused for its whole retention would execute again.
+ * host that is short of disk space admits no request, and votes for no batch, of an object that
+ * stores more than its share of them. Repeats are exempt: they store nothing, and a request whose
+ * repeats were refused for its whole retention would execute again.
  */
 final class StoredResultLimit {
 
@@ -38,7 +39,7 @@ final class StoredResultLimit {
 
   boolean admitsRequest(Replica member, Request request) {
     measureCopies();
-    long limitBytes = context.environment.getStateMemoryBytes();
+    long limitBytes = context.environment.getStateCapacityBytes();
     long reserveBytes = limitBytes / RESERVE_DIVISOR;
     if (usedBytes <= limitBytes - (request.getRetentionMs() == 0 ? 0 : reserveBytes)
         || !(member.execution.findState() instanceof ObjectState state)
@@ -59,7 +60,7 @@ final class StoredResultLimit {
    */
   boolean refusesBatch(Replica member, ByteString digest, Batch batch) {
     measureCopies();
-    long limitBytes = context.environment.getStateMemoryBytes();
+    long limitBytes = context.environment.getStateCapacityBytes();
     if (hasHalfReserve()
         || member.batches.findBatch(digest) != null
         || !(member.execution.findState() instanceof ObjectState state)
@@ -112,16 +113,21 @@ final class StoredResultLimit {
         context.clusterState.getLogTimeMs()
             + context.cluster.getParameters().getMaxRequestLifetimeMs();
     boolean retainsReserve = request.getRetentionMs() != 0 && !hasHalfReserve();
-    return state.hasStoredResult(
-        request, Math.max(request.getDeadlineMs(), retainsReserve ? maxDeadlineMs + 1 : 0));
+    try {
+      return state.hasStoredResult(
+          request, Math.max(request.getDeadlineMs(), retainsReserve ? maxDeadlineMs + 1 : 0));
+    } catch (StateReadException _) {
+      return false;
+    }
   }
 
   /**
    * A client's share falls from the size of the reserve to 0 as the reserve's first part fills. So
-   * the clients with the most stored results are refused first, and leave memory for the others.
+   * the clients with the most stored results are refused first, and leave disk space for the
+   * others.
    */
   private boolean isWithinClientShare(int client) {
-    long limitBytes = context.environment.getStateMemoryBytes();
+    long limitBytes = context.environment.getStateCapacityBytes();
     long reserveBytes = limitBytes / RESERVE_DIVISOR;
     long shareBytes =
         reserveBytes - SHARED_RESERVE_DIVISOR * (usedBytes - (limitBytes - reserveBytes));
@@ -135,11 +141,13 @@ final class StoredResultLimit {
   }
 
   private boolean hasHalfReserve() {
-    long limitBytes = context.environment.getStateMemoryBytes();
+    long limitBytes = context.environment.getStateCapacityBytes();
     return usedBytes <= limitBytes - limitBytes / RESERVE_DIVISOR / 2;
   }
 
-  /** Returns whether {@link #admitsRequest} lets a proposer without memory send {@code batch}. */
+  /**
+   * Returns whether {@link #admitsRequest} lets a proposer without disk space send {@code batch}.
+   */
   private boolean isPurgingBatch(Replica member, Batch batch) {
     return member.batches.getUnorderedCount(batch.getProposerReplicaId()) == 0
         && member.execution.findState() instanceof ObjectState state
@@ -159,7 +167,7 @@ final class StoredResultLimit {
       usedBytes =
           copies.stream()
               .filter(copy -> copy.role.isMember())
-              .mapToLong(MemoryPolicy::getMemoryBytes)
+              .mapToLong(Replica::getStateBytes)
               .sum();
     }
   }

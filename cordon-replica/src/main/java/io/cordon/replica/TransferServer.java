@@ -2,6 +2,7 @@ package io.cordon.replica;
 
 import com.google.protobuf.ByteString;
 import io.cordon.execution.ObjectState;
+import io.cordon.execution.StateReadException;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.BackupChunk;
 import io.cordon.protocol.proto.Member;
@@ -81,11 +82,11 @@ final class TransferServer {
               reported != null || isUrgent(replica.role, requester),
               reported != null || RetirementPolicy.mayBeOnlySource(replica),
               state)) {
-        replicas.getLoadRequests().recordUse(request.getObject());
+
         int index = request.getIndex() % state.getChunkCount();
         context.exportQueue.addJob(
             host,
-            () -> state.exportChunk(index),
+            () -> tryExportChunk(state, index),
             chunk -> sendReply(host, reply.setIndex(index).setChunk(chunk)));
         return;
       }
@@ -105,11 +106,21 @@ final class TransferServer {
               instanceof ObjectState state
           && chunk.getIndex() >= 0
           && chunk.getIndex() < state.getChunkCount()) {
-        context.exportQueue.addJob(requester, () -> state.exportChunk(chunk.getIndex()), callback);
+        context.exportQueue.addJob(
+            requester, () -> tryExportChunk(state, chunk.getIndex()), callback);
         return true;
       }
     }
     return false;
+  }
+
+  /** Returns the chunk, or no bytes, which are a refusal, if this host cannot read it. */
+  static ByteString tryExportChunk(ObjectState state, int index) {
+    try {
+      return state.exportChunk(index);
+    } catch (StateReadException _) {
+      return ByteString.EMPTY;
+    }
   }
 
   /** A member that needs any state after its origin resigns, and returns as a candidate. */

@@ -71,7 +71,7 @@ final class UnlistedSources {
         && (!Views.hasQuorum(group.getView()) || isFormerMember(group))
         && replicas.getCopies(object).stream().noneMatch(copy -> coversCheckpoint(copy, group))
         && hasStateFile(object, group)
-        // A read of a file cannot be cancelled, so files are loaded one at a time.
+        // One at a time, the first file is a source sooner.
         && replicas.listCopies().stream().noneMatch(UnlistedSources::isLoadingFile)) {
       Checkpoint checkpoint = Views.getLastUndisputed(group);
       // A file with a damaged later chunk is not read again until the next check.
@@ -119,7 +119,6 @@ final class UnlistedSources {
 
   private static boolean isLoadingFile(Replica copy) {
     return copy.role.isRetired()
-        && copy.loader.isStarted()
         && copy.store.snapshots.getManifest() == null
         && !copy.execution.hasState()
         && !RetirementPolicy.lacksState(copy);

@@ -4,7 +4,6 @@ import static io.cordon.replica.TransferTest.INITIAL_STATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.cordon.execution.ObjectState;
 import io.cordon.execution.StateChunk;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.Messages;
@@ -20,30 +19,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A host that replaces a copy stays within its memory, and reports only real progress. */
+/** A host that replaces a copy stays within its disk, and reports only real progress. */
 class CopyReplacementTest {
   private static final int HOST = 3;
   private static final int NEW_HOST = 5;
   private static final long COPY_BYTES =
       (long) INITIAL_STATE.getChunkCount() * StateChunk.SPAN_BYTES;
-
-  /** Every host has this state file. */
-  private static final class FileSource implements InitialStateSource {
-    @Override
-    public Optional<ObjectState> loadState(int object) {
-      return Optional.of(INITIAL_STATE);
-    }
-
-    @Override
-    public Optional<ObjectState> loadRestoredState(int object, ByteString root) {
-      return loadState(object);
-    }
-
-    @Override
-    public long getStateBytes(int object, ByteString root) {
-      return COPY_BYTES;
-    }
-  }
 
   private final ReplicaHarness harness =
       new ReplicaHarness(
@@ -51,7 +32,7 @@ class CopyReplacementTest {
               .customizeGenesis(
                   genesis ->
                       genesis.getObjectsBuilder(0).setInitialStateRoot(INITIAL_STATE.getRoot())),
-          _ -> new FileSource(),
+          _ -> InitialStateSource.createFromStates(_ -> Optional.of(INITIAL_STATE)),
           1);
 
   private boolean deliversHistory;
@@ -60,37 +41,37 @@ class CopyReplacementTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void anOldCopyStaysOnDiskBesideItsReplacementWithoutAQuorum(boolean catchesUp) {
+  void aReplacementJoinsBesideAnOldCopyWithoutAQuorum(boolean catchesUp) {
     startDownloadWithoutQuorum();
     harness.group.acceptsJoins = false;
 
     remainingChunkCount = Integer.MAX_VALUE;
     deliversHistory = catchesUp;
 
-    assertThat(harness.cluster.runUntil(() -> countLoadedCopies(HOST) > 1, 30_000)).isFalse();
+    harness.cluster.runForMs(30_000);
     harness.group.acceptsJoins = true;
     harness.waitUntil(() -> harness.group.findMember(HOST) != null, 1_000);
   }
 
   @Test
-  void aCandidateReturnsToItsEvictedCopyIfTheSourcesFailAfterSupplyingTheHistory() {
+  void aCandidateReturnsToItsOldCopyIfTheSourcesFailAfterSupplyingTheHistory() {
     startDownloadWithoutQuorum();
     remainingChunkCount = 1;
-    harness.waitUntil(() -> countLoadedCopies(HOST) == 0, 3_000);
+    harness.waitUntil(() -> harness.getMetric(HOST, "replica_transferred_bytes") > 0, 3_000);
 
     deliversHistory = true;
     harness.cluster.runForMs(1_500);
     IntStream.range(0, HOST).forEach(host -> harness.getHost(host).crash());
 
-    assertThat(harness.cluster.runUntil(() -> countLoadedCopies(HOST) > 1, 8_000)).isFalse();
+    harness.cluster.runForMs(8_000);
     assertThat(harness.group.findMember(HOST)).isNotNull();
   }
 
   @Test
-  void anOldCopyIsUnloadedBeforeARestoredStateIsRead() {
+  void aRestoredStateIsImportedBesideAnOldCopy() {
     harness.waitForJoin(HOST, 5_000);
     harness.runLoad(0, 1_500);
-    setMemoryLimit(HOST, COPY_BYTES * 3 / 2);
+    setCapacity(HOST, COPY_BYTES * 3 / 2);
     IntStream.rangeClosed(0, HOST).forEach(harness::removeMember);
     harness.group.restoreState(INITIAL_STATE.getRoot());
     harness.cluster.runForMs(2_000);
@@ -99,13 +80,13 @@ class CopyReplacementTest {
     harness.group.addCandidate(HOST);
 
     harness.waitUntil(() -> harness.getMetric(HOST, "replica_snapshots") > snapshotCount, 3_000);
-    assertThat(countLoadedCopies(HOST)).isEqualTo(1);
+
     harness.waitUntil(() -> harness.group.findMember(HOST) != null, 1_000);
   }
 
   @Test
-  void aCandidateResignsIfItsStateFileDoesNotFitInMemory() {
-    setMemoryLimit(NEW_HOST, COPY_BYTES / 2);
+  void aCandidateResignsIfItsStateFileDoesNotFitOnTheDisk() {
+    setCapacity(NEW_HOST, COPY_BYTES / 2);
     IntStream.rangeClosed(0, HOST).forEach(harness::removeMember);
 
     long replicaId = harness.group.addCandidate(NEW_HOST);
@@ -138,7 +119,7 @@ class CopyReplacementTest {
   private void startDownloadWithoutQuorum() {
     harness.waitForJoin(HOST, 5_000);
     harness.cluster.getNetwork().addFilter(this::isDelivered);
-    setMemoryLimit(HOST, COPY_BYTES * 3 / 2);
+    setCapacity(HOST, COPY_BYTES * 3 / 2);
     harness.removeMember(HOST);
     harness.cluster.runForMs(100);
     harness.runLoad(0, 1_500);
@@ -172,8 +153,8 @@ class CopyReplacementTest {
     return harness.listPayloads(NEW_HOST).stream().mapToLong(Payload::getJoinsCount).sum();
   }
 
-  private void setMemoryLimit(int host, long limitBytes) {
-    harness.getHost(host).getHandler(TestHost.class).stateMemoryBytes = limitBytes;
+  private void setCapacity(int host, long limitBytes) {
+    harness.getHost(host).getHandler(TestHost.class).stateCapacityBytes = limitBytes;
   }
 
   private long countLoadedCopies(int host) {

@@ -2,7 +2,6 @@ package io.cordon.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import io.cordon.execution.ObjectState;
 import io.cordon.fixtures.Latency;
 import io.cordon.fixtures.SimulatedHost;
@@ -32,7 +31,7 @@ class DurabilityTest {
 
   @Test
   void membersThatJoinedFromARestoredFileKeepTheirWritesWithoutTheFile() {
-    harness = new ReplicaHarness(ReplicaHarness.createBuilder(4), _ -> new StateFileSource(), 1);
+    harness = new ReplicaHarness(ReplicaHarness.createBuilder(4), _ -> createStateFileSource(), 1);
     rebuildGroup(
         Checkpoint.newBuilder()
             .setStateRoot(TransferTest.INITIAL_STATE.getRoot())
@@ -79,15 +78,8 @@ class DurabilityTest {
     assertThat(harness.incrementCounter(hosts.getFirst())).isEqualTo(count + 1);
   }
 
-  private final class StateFileSource implements InitialStateSource {
-    @Override
-    public Optional<ObjectState> loadState(int object) {
-      return stateFileExists ? Optional.of(TransferTest.INITIAL_STATE) : Optional.empty();
-    }
-
-    @Override
-    public Optional<ObjectState> loadRestoredState(int object, ByteString root) {
-      return loadState(object);
-    }
+  private InitialStateSource createStateFileSource() {
+    return InitialStateSource.createFromStates(
+        _ -> Optional.of(TransferTest.INITIAL_STATE).filter(_ -> stateFileExists));
   }
 }

@@ -10,14 +10,16 @@ import io.cordon.fixtures.Latency;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.proto.ReplicaStatus;
 import io.cordon.protocol.proto.StateOffer;
+import io.cordon.replica.host.InitialStateSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Copies are limited by the host's memory, and downloads by its load. */
+/** New copies are limited by the host's disk, and downloads by its load. */
 class HostResourceTest {
   private static final int OBJECT_COUNT = 3;
   private static final int CANDIDATE = 8;
@@ -28,9 +30,9 @@ class HostResourceTest {
 
   @ParameterizedTest
   @CsvSource({"0, false", "1, true"})
-  void aCandidateThatDoesNotFitInMemoryResigns(long missingBytes, boolean resigns) {
+  void aCandidateThatDoesNotFitOnTheDiskResigns(long missingBytes, boolean resigns) {
     harness.runLoad(0, 1_500);
-    setMemory(CANDIDATE, COPY_BYTES - missingBytes);
+    setLimits(CANDIDATE, COPY_BYTES - missingBytes);
     // The limit is checked once a tick, so the download must last longer than that.
     harness.getHost(CANDIDATE).setComputeLatency(Latency.ofMs(100, 100));
     long replicaId = harness.group.addCandidate(CANDIDATE);
@@ -46,18 +48,18 @@ class HostResourceTest {
   }
 
   @Test
-  void membersStayInMemoryBeyondTheLimit() {
-    setMemory(4, 1);
+  void membersServeBeyondTheLimits() {
+    setLimits(4, 1);
     assertThat(harness.runLoad(4, 3_000)).isPositive();
     assertThat(listLoadedObjects(4)).hasSize(OBJECT_COUNT);
     assertThat(harness.log.resignedIds).isEmpty();
   }
 
   @Test
-  void retiredCopiesBeyondTheLimitStayOnDiskAndTakeTurnsUntilAllAreDeletable() {
+  void retiredCopiesBeyondTheLimitsStayOpenUntilAllAreDeletable() {
     retireCopiesOfHost4();
     assertThat(harness.getReplicas(4).getStatuses()).hasSize(OBJECT_COUNT);
-    assertThat(listLoadedObjects(4)).hasSize(1);
+    assertThat(listLoadedObjects(4)).hasSize(OBJECT_COUNT);
     for (int object = 0; object < OBJECT_COUNT; object++) {
       harness.sendRequest(0, harness.createRequest(0, object, ""));
     }
@@ -65,24 +67,12 @@ class HostResourceTest {
   }
 
   @Test
-  void aRetiredCopyOnDiskIsReportedToBackupsAsLoading() {
-    int object = OBJECT_COUNT - 1;
-    retireCopiesOfHost4();
-    assertThat(harness.getReplicas(4).listStateOffers(object).getLoading()).isTrue();
-
-    setMemory(4, OBJECT_COUNT * COPY_BYTES);
-    harness.waitUntil(() -> !harness.getReplicas(4).listStateOffers(object).getLoading(), 3_000);
-    assertThat(harness.getReplicas(4).listStateOffers(object).getOffersList()).isNotEmpty();
-  }
-
-  @Test
-  void aGroupIsRebuiltFromACopyThatWasOnDiskOnly() {
-    // The stable order keeps the lowest loaded object, so the last one is evicted.
+  void aGroupIsRebuiltFromARetiredCopyBeyondTheLimits() {
     ScriptedGroup group = harness.log.groups.getLast();
     int object = OBJECT_COUNT - 1;
     harness.waitForCount(harness.sendRequest(0, harness.createRequest(0, object, "")));
     retireCopiesOfHost4();
-    assertThat(listLoadedObjects(4)).doesNotContain(object);
+
     for (int host = 0; host < 4; host++) {
       harness.getHost(host).crash();
       group.removeReplica(group.findMember(host).getReplicaId());
@@ -95,78 +85,7 @@ class HostResourceTest {
   }
 
   @Test
-  void aSpareYieldsItsMemoryToTheOnlySourceOfAnotherObject() {
-    harness.waitUntil(() -> harness.getMetric(4, "replica_snapshots") == OBJECT_COUNT, 10_000);
-    harness.group.removeReplica(harness.group.findMember(4).getReplicaId());
-    harness.group.acceptsJoins = false;
-    harness.group.spareReplicaId = harness.group.addCandidate(4);
-
-    loadOnlySourceOnHost4();
-
-    assertThat(listLoadedObjects(4)).containsExactly(1, 2);
-  }
-
-  @Test
-  void anOnlySourceBesideMembersStaysWithinTheMemoryLimit() {
-    harness.waitUntil(() -> harness.getMetric(4, "replica_snapshots") == OBJECT_COUNT, 10_000);
-
-    loadOnlySourceOnHost4();
-
-    assertThat(listLoadedObjects(4)).as("states in memory").hasSizeLessThanOrEqualTo(2);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"0, 1", "3, 4"})
-  void membersThatYieldToOnlySourcesKeepTheirGroupsQuorum(int firstHost, int secondHost) {
-    harness.cluster.runForMs(10_000);
-    // Object 1 has no member to spare, so both hosts can only yield a member of object 0.
-    ScriptedGroup shortGroup = harness.log.groups.get(1);
-    shortGroup.removeReplica(shortGroup.findMember(2).getReplicaId());
-    ScriptedGroup lostGroup = harness.log.groups.getLast();
-    for (int host : List.of(firstHost, secondHost)) {
-      setMemory(host, 2 * COPY_BYTES);
-      lostGroup.removeReplica(lostGroup.findMember(host).getReplicaId());
-    }
-
-    harness.cluster.runForMs(10_000);
-
-    assertThat(harness.group.getView().getMembersCount()).isEqualTo(4);
-    assertThat(List.of(listLoadedObjects(firstHost), listLoadedObjects(secondHost)))
-        .containsExactlyInAnyOrder(List.of(0, 1), List.of(1, 2));
-  }
-
-  @Test
-  void anOnlySourceStaysOnDiskUntilAnotherGroupCanLoseItsMember() {
-    harness.waitUntil(() -> harness.getMetric(4, "replica_snapshots") == OBJECT_COUNT, 10_000);
-    int object = OBJECT_COUNT - 1;
-    harness.waitForCount(harness.sendRequest(0, harness.createRequest(0, object, "")));
-    for (ScriptedGroup group : harness.log.groups.subList(0, object)) {
-      group.removeReplica(group.findMember(0).getReplicaId());
-    }
-    loadOnlySourceOnHost4();
-    assertThat(listLoadedObjects(4)).containsExactly(0, 1);
-
-    ScriptedGroup lostGroup = harness.log.groups.getLast();
-    long reusingId = lostGroup.addCandidate(4);
-    harness.cluster.runForMs(1_000);
-    assertThat(listLoadedObjects(4)).containsExactly(0, 1);
-    assertThat(harness.log.resignedIds).containsOnly(reusingId);
-
-    harness.group.addCandidate(0);
-    harness.waitUntil(() -> listLoadedObjects(4).equals(List.of(1, object)), 3_000);
-    for (int host = 0; host < 4; host++) {
-      harness.getHost(host).crash();
-      lostGroup.addCandidate(host + 5);
-    }
-    harness.waitUntil(() -> lostGroup.getView().getMembersCount() == 4, 5_000);
-    harness.cluster.runForMs(100);
-    assertThat(harness.waitForCount(harness.sendRequest(5, harness.createRequest(0, object, ""))))
-        .isEqualTo(2);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"0, 1", "2, 2"})
-  void aHostWithoutAFeedLoadsEachCopyThatABackupRequests(int fittingCount, int maxLoadedCount) {
+  void aHostWithoutAFeedOffersEachCopyToABackup() {
     harness.waitUntil(() -> harness.getMetric(4, "replica_snapshots") == OBJECT_COUNT, 10_000);
     List<StateOffer> expectedOffers = new ArrayList<>();
     for (int object = 0; object < OBJECT_COUNT; object++) {
@@ -175,16 +94,11 @@ class HostResourceTest {
       expectedOffers.add(harness.getReplicas(4).listStateOffers(object).getOffers(0));
     }
     harness.log.hostsWithoutFeed.add(4);
-    harness.stateMemoryBytesAtStart = fittingCount * COPY_BYTES;
+    harness.stateMemoryBytesAtStart = 0;
     harness.getHost(4).restart();
 
     for (int object : List.of(0, 1, 2, 0, 1)) {
-      harness.waitUntil(
-          () -> {
-            assertThat(listLoadedObjects(4)).hasSizeLessThanOrEqualTo(maxLoadedCount);
-            return !harness.getReplicas(4).listStateOffers(object).getLoading();
-          },
-          15_000);
+      harness.waitUntil(() -> !harness.getReplicas(4).listStateOffers(object).getLoading(), 15_000);
       assertThat(harness.getReplicas(4).listStateOffers(object).getOffersList())
           .startsWith(expectedOffers.get(object));
     }
@@ -199,22 +113,7 @@ class HostResourceTest {
   }
 
   @Test
-  void aHostWithoutAFeedStaysWithinTheMemoryLimit() {
-    harness.waitUntil(() -> harness.getMetric(4, "replica_snapshots") == OBJECT_COUNT, 10_000);
-    harness.log.hostsWithoutFeed.add(4);
-    harness.stateMemoryBytesAtStart = 2 * COPY_BYTES;
-    harness.getHost(4).restart();
-    harness.cluster.runForMs(10_000);
-    assertThat(listLoadedObjects(4)).as("states in memory").hasSize(2);
-    harness.cluster.runForMs(10_000);
-    assertThat(listLoadedObjects(4)).as("states in memory").hasSize(2);
-  }
-
-  @Test
-  void aSpareBesideSmallStatesSurvivesARestart() {
-    StateBuilder smallState = new StateBuilder();
-    smallState.put(new byte[8], new byte[1_000]);
-    harness = createHarness(smallState.buildState());
+  void aCompleteSpareBeyondTheLimitsSurvivesARestart() {
     harness.waitUntil(() -> harness.getMetric(4, "replica_snapshots") == OBJECT_COUNT, 10_000);
     harness.group.removeReplica(harness.group.findMember(4).getReplicaId());
     harness.group.acceptsJoins = false;
@@ -226,7 +125,7 @@ class HostResourceTest {
     harness.getHost(4).crash();
     harness.getHost(4).restart();
     harness.cluster.runForMs(1);
-    setMemory(4, StateChunk.SPAN_BYTES);
+    setLimits(4, StateChunk.SPAN_BYTES);
     harness.cluster.runForMs(5_000);
 
     assertThat(harness.log.resignedIds).isEmpty();
@@ -320,41 +219,37 @@ class HostResourceTest {
   }
 
   private static ReplicaHarness createHarness(ObjectState initialState) {
-    return new ReplicaHarness(
-        ReplicaHarness.createBuilder(5)
-            .setObjects(OBJECT_COUNT, 5)
-            .customizeGenesis(
-                genesis ->
-                    genesis
-                        .getObjectsBuilderList()
-                        .forEach(object -> object.setInitialStateRoot(initialState.getRoot()))),
-        host -> _ -> Optional.of(initialState).filter(_ -> host != CANDIDATE),
-        1);
+    ReplicaHarness created =
+        new ReplicaHarness(
+            ReplicaHarness.createBuilder(5)
+                .setObjects(OBJECT_COUNT, 5)
+                .customizeGenesis(
+                    genesis ->
+                        genesis
+                            .getObjectsBuilderList()
+                            .forEach(object -> object.setInitialStateRoot(initialState.getRoot()))),
+            host ->
+                InitialStateSource.createFromStates(
+                    _ -> Optional.of(initialState).filter(_ -> host != CANDIDATE)),
+            1);
+    created.waitUntil(
+        () ->
+            IntStream.range(0, 5)
+                .allMatch(host -> created.getMetric(host, "replica_snapshots") == OBJECT_COUNT),
+        500);
+    return created;
   }
 
   private void retireCopiesOfHost4() {
     harness.waitUntil(() -> harness.getMetric(4, "replica_snapshots") == OBJECT_COUNT, 10_000);
-    setMemory(4, COPY_BYTES);
+    setLimits(4, COPY_BYTES);
     harness.log.groups.forEach(group -> group.removeReplica(group.findMember(4).getReplicaId()));
     harness.cluster.runForMs(500);
   }
 
-  /** The host has memory for two states, and its copy of the last object starts on disk only. */
-  private void loadOnlySourceOnHost4() {
-    ScriptedGroup group = harness.log.groups.getLast();
-    group.removeReplica(group.findMember(4).getReplicaId());
-    harness.cluster.runForMs(100);
-    setMemory(4, 2 * COPY_BYTES);
-    harness.cluster.runForMs(500);
-    assertThat(listLoadedObjects(4)).containsExactly(0, 1);
-    for (int host = 0; host < 4; host++) {
-      group.removeReplica(group.findMember(host).getReplicaId());
-    }
-    harness.cluster.runForMs(1_000);
-  }
-
-  private void setMemory(int host, long byteCount) {
+  private void setLimits(int host, long byteCount) {
     harness.getHost(host).getHandler(TestHost.class).stateMemoryBytes = byteCount;
+    harness.getHost(host).getHandler(TestHost.class).stateCapacityBytes = byteCount;
   }
 
   private List<Integer> listLoadedObjects(int host) {

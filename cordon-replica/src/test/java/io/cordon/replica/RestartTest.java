@@ -2,20 +2,19 @@ package io.cordon.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import io.cordon.fixtures.Latency;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.fixtures.SimulatedNetwork;
 import io.cordon.fixtures.SimulatedStorage;
 import io.cordon.protocol.Limits;
+import io.cordon.protocol.Messages;
 import io.cordon.protocol.proto.ClusterUpdate;
 import io.cordon.protocol.proto.Payload;
-import io.cordon.protocol.runtime.StorageKey;
 import io.cordon.protocol.runtime.Table;
 import io.cordon.replica.host.InitialStateSource;
+import io.cordon.replica.proto.SnapshotManifest;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -66,11 +65,12 @@ class RestartTest {
   @Test
   void diskUseStaysFlatUnderSteadyLoad() {
     harness.runLoad(0, COMPACTION_MS);
+
     int earlierCount = countLogKeys();
     harness.runLoad(0, COMPACTION_MS);
     assertThat(countLogKeys()).isLessThan(earlierCount * 11 / 10);
-    assertThat(harness.getHost(1).getSnapshotStorage().listKeys(Table.REPLICA_SNAPSHOTS))
-        .hasSize(1);
+    assertThat(harness.getHost(1).getStateDisk().countBytes())
+        .isLessThan(MAX_STATE_VERSIONS * harness.getMetric(1, "replica_state_bytes") * 2);
     assertThat(harness.getMetric(1, "replica_state_versions"))
         .isLessThanOrEqualTo(MAX_STATE_VERSIONS);
   }
@@ -173,13 +173,16 @@ class RestartTest {
     long count = harness.runLoad(0, 10_000);
     harness.getHost(3).crash();
     SimulatedStorage snapshots = harness.getHost(3).getSnapshotStorage();
-    SimulatedStorage.Image image = snapshots.copyImage();
-    var entries = new TreeMap<>(image.entries());
-    StorageKey key = snapshots.listKeys(Table.REPLICA_SNAPSHOTS).getFirst();
-    byte[] chunk = entries.get(key).toByteArray();
-    chunk[chunk.length / 2] ^= 1;
-    entries.put(key, ByteString.copyFrom(chunk));
-    snapshots.restoreImage(new SimulatedStorage.Image(image.origin(), entries));
+    SnapshotManifest manifest =
+        Messages.parseTrusted(
+            SnapshotManifest.parser(),
+            snapshots.get(snapshots.listKeys(Table.REPLICA_STATE).getFirst()));
+    assertThat(
+            harness
+                .getHost(3)
+                .getStateDisk()
+                .flipBits(manifest.getCheckpoint().getStateRoot().toByteArray()))
+        .isPositive();
     assertResignsAndReturns(count);
   }
 

@@ -8,7 +8,7 @@ import io.cordon.replica.host.InitialStateSource;
 import org.junit.jupiter.api.Test;
 
 class RetentionExtensionTest {
-  private static final int MEMORY_BYTES = 8 << 10;
+  private static final int CAPACITY_BYTES = 8 << 10;
   private static final int MIN_RESULT_BYTES = 80;
 
   private final ReplicaHarness harness =
@@ -17,8 +17,8 @@ class RetentionExtensionTest {
   @Test
   void repeatsThatAddARetentionLeaveTheReserveToRequestsWithoutOne() {
     harness.log.protocolVersion = Limits.MAX_PROTOCOL_VERSION;
-    harness.getHost(0).getHandler(TestHost.class).stateMemoryBytes = MEMORY_BYTES;
-    for (int count = 0; count * MIN_RESULT_BYTES < MEMORY_BYTES; count++) {
+    harness.getHost(0).getHandler(TestHost.class).stateCapacityBytes = CAPACITY_BYTES;
+    for (int count = 0; count * MIN_RESULT_BYTES < CAPACITY_BYTES; count++) {
       Request request = harness.createRequest(0, 0, "").getRequest();
       sendRequest(request);
       sendRequest(request.toBuilder().setRetentionMs(600_000).build());

@@ -5,14 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.execution.StateChunk;
 import io.cordon.fixtures.SimulatedNetwork;
-import io.cordon.fixtures.SimulatedStorage;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.proto.ClusterUpdate;
 import io.cordon.protocol.proto.PurgatoryEntry;
 import io.cordon.protocol.proto.ReplicaStatus;
 import io.cordon.protocol.proto.Standing;
 import io.cordon.protocol.runtime.Channel;
-import io.cordon.protocol.runtime.Table;
+import io.cordon.replica.host.InitialStateSource;
 import io.cordon.replica.proto.TransferMessage;
 import java.util.List;
 import java.util.Optional;
@@ -160,21 +159,21 @@ class RetirementTest {
   }
 
   @Test
-  void aStaleCopyIsUnloadedIfItDoesNotFitBesideItsReplacement() {
+  void aStaleCopyDoesNotCountAgainstItsReplacement() {
     // The peers delete the history that the copy lacks.
     harness.cluster.getNetwork().removeFilter(retireStaleCopy(50_000));
-    harness.getHost(HOST).getHandler(TestHost.class).stateMemoryBytes = COPY_BYTES * 3 / 2;
+    harness.getHost(HOST).getHandler(TestHost.class).stateCapacityBytes = COPY_BYTES * 3 / 2;
 
     harness.group.addCandidate(HOST);
 
     harness.waitUntil(() -> harness.group.findMember(HOST) != null, 2_000);
-    assertThat(listCopies()).hasSize(2).filteredOn(copy -> copy.getStateBytes() > 0).hasSize(1);
+    assertThat(listCopies()).hasSize(2);
   }
 
   @Test
-  void aCandidateResignsIfTheCopyThatItReusesDoesNotFitInMemory() {
+  void aCandidateReusesACopyBeyondTheCapacity() {
     harness = createHarness(3);
-    harness.getHost(HOST).getHandler(TestHost.class).stateMemoryBytes = COPY_BYTES;
+    harness.getHost(HOST).getHandler(TestHost.class).stateCapacityBytes = COPY_BYTES;
     List<ScriptedGroup> groups = harness.log.groups.subList(1, 3);
     groups.forEach(group -> group.removeReplica(group.findMember(HOST).getReplicaId()));
     harness.cluster.runForMs(500);
@@ -182,8 +181,8 @@ class RetirementTest {
     long replicaId = groups.getLast().addCandidate(HOST);
     harness.cluster.runForMs(1_000);
 
-    assertThat(harness.log.resignedIds).containsExactly(replicaId);
-    assertThat(listCopies()).hasSize(3).filteredOn(copy -> copy.getStateBytes() > 0).hasSize(1);
+    assertThat(groups.getLast().findMember(HOST).getReplicaId()).isEqualTo(replicaId);
+    assertThat(listCopies()).hasSize(3);
   }
 
   /** Leaves the state on host 2 and the last batch on {@link #HOST}, and returns the count. */
@@ -196,10 +195,7 @@ class RetirementTest {
     long count = harness.incrementCounter(0);
     harness.getHost(HOST).crash();
     removeAllMembers();
-    SimulatedStorage storage = harness.getHost(HOST).getSnapshotStorage();
-    SimulatedStorage.Image image = storage.copyImage();
-    image.entries().keySet().removeIf(key -> key.table() == Table.REPLICA_SNAPSHOTS);
-    storage.restoreImage(image);
+    harness.getHost(HOST).getStateDisk().erase();
     harness.getHost(HOST).restart();
     harness.cluster.runForMs(1_000);
     harness.getHost(2).restart();
@@ -257,7 +253,9 @@ class RetirementTest {
                         genesis
                             .getObjectsBuilderList()
                             .forEach(spec -> spec.setInitialStateRoot(INITIAL_STATE.getRoot()))),
-            host -> _ -> Optional.of(INITIAL_STATE).filter(_ -> host <= HOST),
+            host ->
+                InitialStateSource.createFromStates(
+                    _ -> Optional.of(INITIAL_STATE).filter(_ -> host <= HOST)),
             1);
     created.waitUntil(() -> created.getMetric(HOST, "replica_snapshots") == objectCount, 20_000);
     created.cluster.runForMs(500);

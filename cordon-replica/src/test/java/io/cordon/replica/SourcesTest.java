@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cordon.fixtures.Latency;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.protocol.runtime.Channel;
+import io.cordon.replica.host.InitialStateSource;
 import io.cordon.replica.proto.TransferMessage;
 import java.util.HashSet;
 import java.util.Optional;
@@ -26,7 +27,9 @@ class SourcesTest {
               .customizeGenesis(
                   genesis ->
                       genesis.getObjectsBuilder(0).setInitialStateRoot(INITIAL_STATE.getRoot())),
-          host -> _ -> Optional.of(INITIAL_STATE).filter(_ -> hostsWithFile.contains(host)),
+          host ->
+              InitialStateSource.createFromStates(
+                  _ -> Optional.of(INITIAL_STATE).filter(_ -> hostsWithFile.contains(host))),
           1);
 
   @Test

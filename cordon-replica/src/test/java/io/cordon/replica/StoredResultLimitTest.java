@@ -15,7 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class StoredResultLimitTest {
-  private static final int MEMORY_BYTES = 8 << 10;
+  private static final int CAPACITY_BYTES = 8 << 10;
   private static final int MIN_RESULT_BYTES = 80;
   private static final int RETENTION_MS = 60_000;
 
@@ -29,12 +29,12 @@ class StoredResultLimitTest {
 
   @Test
   void requestsWithARetentionAreRefusedBeforeMemoryIsFullAndAdmittedAfterTheExpiry() {
-    harness.getHost(0).getHandler(TestHost.class).stateMemoryBytes = MEMORY_BYTES;
+    harness.getHost(0).getHandler(TestHost.class).stateCapacityBytes = CAPACITY_BYTES;
     int admittedCount = 0;
     while (sendRetainedRequest().hasReceipt()) {
-      assertThat(++admittedCount * MIN_RESULT_BYTES).isLessThan(MEMORY_BYTES);
+      assertThat(++admittedCount * MIN_RESULT_BYTES).isLessThan(CAPACITY_BYTES);
     }
-    assertThat(admittedCount * MIN_RESULT_BYTES).isGreaterThan(MEMORY_BYTES / 2);
+    assertThat(admittedCount * MIN_RESULT_BYTES).isGreaterThan(CAPACITY_BYTES / 2);
     harness.waitForReceipt(harness.sendIncrement(0));
 
     harness.cluster.runForMs(RETENTION_MS + 10_000);
@@ -48,7 +48,7 @@ class StoredResultLimitTest {
   @ValueSource(ints = {0, 1})
   void aRepeatGetsItsStoredResultWhileNewRequestsAreRefused(int firstLimitedHost) {
     for (int host = firstLimitedHost; host < 10; host++) {
-      harness.getHost(host).getHandler(TestHost.class).stateMemoryBytes = MEMORY_BYTES;
+      harness.getHost(host).getHandler(TestHost.class).stateCapacityBytes = CAPACITY_BYTES;
     }
     ByteString requestId = ByteString.copyFromUtf8("repeated");
     Receipt first =
@@ -64,7 +64,7 @@ class StoredResultLimitTest {
 
   @Test
   void oneClientsStoredResultsGetNoOtherClientRefused() {
-    harness.getHost(0).getHandler(TestHost.class).stateMemoryBytes = MEMORY_BYTES;
+    harness.getHost(0).getHandler(TestHost.class).stateCapacityBytes = CAPACITY_BYTES;
     storeResultsUntilRefusal();
 
     ManagerMessage reply = harness.waitForReply(startRequest(createRetainedRequest().setClient(1)));
@@ -75,7 +75,7 @@ class StoredResultLimitTest {
   @Test
   void aSecondClientLeavesMemoryForRequestsWithoutARetentionAndTheirSharesExpire() {
     for (int host = 0; host < 4; host++) {
-      harness.getHost(host).getHandler(TestHost.class).stateMemoryBytes = MEMORY_BYTES;
+      harness.getHost(host).getHandler(TestHost.class).stateCapacityBytes = CAPACITY_BYTES;
     }
     for (int firstClient : new int[] {0, 1}) {
       int firstCount = countAdmittedRequests(firstClient);
@@ -90,19 +90,19 @@ class StoredResultLimitTest {
   @Test
   void aHostileProposerCannotStoreResultsBeyondTheMemoryOfItsVoters() {
     for (int host = 1; host < 4; host++) {
-      harness.getHost(host).getHandler(TestHost.class).stateMemoryBytes = MEMORY_BYTES;
+      harness.getHost(host).getHandler(TestHost.class).stateCapacityBytes = CAPACITY_BYTES;
     }
     int storedBytes = 0;
-    while (storedBytes < 2 * MEMORY_BYTES && isRetainedRequestCertified()) {
+    while (storedBytes < 2 * CAPACITY_BYTES && isRetainedRequestCertified()) {
       storedBytes += MIN_RESULT_BYTES;
     }
-    assertThat(storedBytes).as("stored result bytes").isLessThan(MEMORY_BYTES);
+    assertThat(storedBytes).as("stored result bytes").isLessThan(CAPACITY_BYTES);
   }
 
   @Test
   void votersWithoutMemoryGetNoComplaintsAndVoteAgainAfterTheExpiry() {
     for (int host = 1; host < 10; host++) {
-      harness.getHost(host).getHandler(TestHost.class).stateMemoryBytes = MEMORY_BYTES;
+      harness.getHost(host).getHandler(TestHost.class).stateCapacityBytes = CAPACITY_BYTES;
     }
     storeResultsUntilRefusal();
 
@@ -120,8 +120,8 @@ class StoredResultLimitTest {
   @Test
   void membersThatFeignALackOfMemoryGetComplaints() {
     for (int host = 0; host < 10; host++) {
-      harness.getHost(host).getHandler(TestHost.class).stateMemoryBytes =
-          host == 2 || host == 3 ? MEMORY_BYTES : 2 * MEMORY_BYTES;
+      harness.getHost(host).getHandler(TestHost.class).stateCapacityBytes =
+          host == 2 || host == 3 ? CAPACITY_BYTES : 2 * CAPACITY_BYTES;
     }
     storeResultsUntilRefusal();
 
@@ -135,14 +135,14 @@ class StoredResultLimitTest {
     while (harness
         .waitForReply(startRequest(createRetainedRequest().setClient(client)))
         .hasReceipt()) {
-      assertThat(++admittedCount * MIN_RESULT_BYTES).isLessThan(MEMORY_BYTES);
+      assertThat(++admittedCount * MIN_RESULT_BYTES).isLessThan(CAPACITY_BYTES);
     }
     return admittedCount;
   }
 
   private void storeResultsUntilRefusal() {
     for (int count = 0; isRetainedRequestCertified(); count++) {
-      assertThat(count * MIN_RESULT_BYTES).isLessThan(MEMORY_BYTES);
+      assertThat(count * MIN_RESULT_BYTES).isLessThan(CAPACITY_BYTES);
     }
   }
 

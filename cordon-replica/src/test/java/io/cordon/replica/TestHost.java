@@ -25,6 +25,7 @@ final class TestHost implements EventHandler {
 
   boolean serviceInstalled = true;
   long stateMemoryBytes = Long.MAX_VALUE;
+  long stateCapacityBytes = Long.MAX_VALUE;
 
   private final LocalClusterState clusterState;
 
@@ -79,6 +80,11 @@ final class TestHost implements EventHandler {
   private final class HangingEnvironment extends ForwardingEnvironment {
     HangingEnvironment(Environment delegate) {
       super(delegate);
+    }
+
+    @Override
+    public long getStateCapacityBytes() {
+      return stateCapacityBytes;
     }
 
     @Override

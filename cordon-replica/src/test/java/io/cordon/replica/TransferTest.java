@@ -184,8 +184,8 @@ class TransferTest {
     harness.getHost(CANDIDATE).crash();
     harness.getHost(CANDIDATE).restart();
     harness.waitForJoin(CANDIDATE, 1_000);
-    assertThat(harness.getHost(CANDIDATE).getSnapshotStorage().listKeys(Table.REPLICA_SNAPSHOTS))
-        .hasSize(INITIAL_STATE.getChunkCount());
+    assertThat(harness.getHost(CANDIDATE).getStateDisk().countBytes())
+        .isBetween(INITIAL_STATE.getByteCount(), INITIAL_STATE.getByteCount() * 5 / 4);
   }
 
   @Test
@@ -203,6 +203,7 @@ class TransferTest {
           .allMatch(key -> key.partition() == ConfigStore.PARTITION);
       assertThat(harness.getHost(4).getSnapshotStorage().listKeys(table)).isEmpty();
     }
+    harness.waitUntil(() -> harness.getHost(4).getStateDisk().listDirectories().isEmpty(), 100);
   }
 
   @Test
@@ -387,7 +388,9 @@ class TransferTest {
         ReplicaHarness.createBuilder(5)
             .customizeGenesis(
                 genesis -> genesis.getObjectsBuilder(0).setInitialStateRoot(state.getRoot())),
-        host -> _ -> Optional.of(state).filter(_ -> hasInitialState.test(host)),
+        host ->
+            InitialStateSource.createFromStates(
+                _ -> Optional.of(state).filter(_ -> hasInitialState.test(host))),
         1);
   }
 

@@ -30,21 +30,22 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Everything mutable of one host: its two stores, which are kept or lost together. An instance
- * holds the directory's lock until it is closed.
+ * Everything mutable of one host: its two stores and its states, which are kept or lost together.
+ * An instance holds the directory's lock until it is closed.
  */
 public final class DataDirectory implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
   private static final String LOCK_FILE = "lock";
   private static final String FIRST_START_FILE = "first-start";
   private static final String STORES_DIRECTORY = "stores";
+  private static final String PAGES_DIRECTORY = "pages";
   private static final String LOSS_FILE = "lost";
   private static final StorageKey OWNER_KEY = new StorageKey(Table.STORE_OWNER, 0, 0);
 
   /** Closing any descriptor of a file drops a process's POSIX lock, so it is opened only once. */
   private static final Set<Path> LOCKED_DIRECTORIES = ConcurrentHashMap.newKeySet();
 
-  public record Stores(Storage log, Storage snapshots) {}
+  public record Stores(Storage log, Storage snapshots, StateDirectories states) {}
 
   /** Keeps its symbolic links, so that the stores check the path that the next start resolves. */
   private final Path directory;
@@ -139,7 +140,10 @@ public final class DataDirectory implements Closeable {
       }
       store.startThreads();
     }
-    return new Stores(openLogs.getFirst(), openLogs.getLast());
+    return new Stores(
+        openLogs.getFirst(),
+        openLogs.getLast(),
+        new StateDirectories(directory.resolve(STORES_DIRECTORY).resolve(PAGES_DIRECTORY)));
   }
 
   /**

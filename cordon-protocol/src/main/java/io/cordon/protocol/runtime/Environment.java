@@ -54,6 +54,9 @@ public interface Environment {
    */
   <T> void compute(Supplier<T> task, Consumer<T> callback);
 
+  /** Like {@link #compute}, for a task that waits for the disk. It delays no computation. */
+  <T> void performIo(Supplier<T> task, Consumer<T> callback);
+
   /**
    * Runs {@code task} repeatedly, {@code intervalMs} after its previous run, until the host stops.
    */
@@ -66,10 +69,16 @@ public interface Environment {
         });
   }
 
-  /** Returns how many bytes of object state the host can keep in memory. */
+  /** Returns how many bytes the states' unwritten pages and proofs may take in memory. */
   default long getStateMemoryBytes() {
     return Long.MAX_VALUE;
   }
+
+  /** Returns the size of the caches of written states. It is constant. */
+  long getStateCacheBytes();
+
+  /** Returns how many bytes of object state the disk can hold, with those that it has. */
+  long getStateCapacityBytes();
 
   Network getNetwork();
 
@@ -78,6 +87,8 @@ public interface Environment {
 
   /** Returns the store for bulk data. Its writes are not ordered with those of the log storage. */
   Storage getSnapshotStorage();
+
+  StateDisk getStateDisk();
 
   Metrics getMetrics();
 }

@@ -3,6 +3,7 @@ package io.cordon.replica.dispute;
 import io.cordon.evidence.ExecutionInput;
 import io.cordon.execution.ObjectState;
 import io.cordon.execution.ServiceFailures;
+import io.cordon.execution.StateReadException;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.proto.Evidence;
 import io.cordon.protocol.proto.WrongExecution;
@@ -10,6 +11,7 @@ import io.cordon.replica.execution.ExecutionPipeline;
 import io.cordon.replica.execution.ExecutionPipeline.Step;
 import io.cordon.replica.host.ReplicaContext;
 import io.cordon.replica.store.CheckpointTracker;
+import io.cordon.replica.store.StateVersions;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -27,6 +29,9 @@ public final class ExecutionProver {
   private static final Logger LOG = LoggerFactory.getLogger(ExecutionProver.class);
   private static final int MAX_REPLAYED_HEIGHTS = 8192;
 
+  /** For how long a proof that waits or replays can read its start state. */
+  private static final long STATE_LEASE_MS = 30_000;
+
   /** Bounds the execution that one host causes with statements that cannot be proven. */
   private static final long ATTEMPT_INTERVAL_MS = 5_000;
 
@@ -36,11 +41,16 @@ public final class ExecutionProver {
   private final ReplicaContext context;
   private final ExecutionPipeline execution;
   private final CheckpointTracker checkpoints;
+  private final StateVersions versions;
   private final Set<Attempt> recentAttempts = new HashSet<>();
   private boolean stopped;
 
   public ExecutionProver(
-      ReplicaContext context, ExecutionPipeline execution, CheckpointTracker checkpoints) {
+      ReplicaContext context,
+      ExecutionPipeline execution,
+      CheckpointTracker checkpoints,
+      StateVersions versions) {
+    this.versions = versions;
     this.context = context;
     this.execution = execution;
     this.checkpoints = checkpoints;
@@ -84,6 +94,7 @@ public final class ExecutionProver {
     recentAttempts.add(attempt);
     context.environment.schedule(ATTEMPT_INTERVAL_MS, () -> recentAttempts.remove(attempt));
     ObjectState floorState = floor.getValue();
+    versions.retainState(floor.getKey(), STATE_LEASE_MS);
     context.evidenceQueue.addJob(
         host,
         () -> buildEvidence(statements, floorState, replayedSteps, inputs),
@@ -104,7 +115,7 @@ public final class ExecutionProver {
     } catch (VirtualMachineError | LinkageError e) {
       LOG.warn("The service failed in a replay: {}", ServiceFailures.describeFailure(e));
       return Optional.empty();
-    } catch (InvalidMessageException e) {
+    } catch (InvalidMessageException | StateReadException e) {
       LOG.warn("A differing result or report gives no evidence: {}", e.getMessage());
       return Optional.empty();
     }

@@ -5,6 +5,7 @@ import io.cordon.evidence.ExecutionInput;
 import io.cordon.execution.ObjectState;
 import io.cordon.execution.ProofRecorder;
 import io.cordon.execution.ServiceFailures;
+import io.cordon.execution.StateReadException;
 import io.cordon.replica.execution.ExecutionPipeline;
 import io.cordon.replica.execution.ExecutionPipeline.Step;
 import io.cordon.replica.host.ReplicaContext;
@@ -174,6 +175,8 @@ final class ProofSender {
           byteCount += built.getLast().getSerializedSize();
         }
       }
+    } catch (StateReadException e) {
+      LOG.warn("A proof cannot be built: {}", e.getMessage());
     } catch (VirtualMachineError | LinkageError e) {
       LOG.warn(
           "The service failed while a proof was built: {}", ServiceFailures.describeFailure(e));

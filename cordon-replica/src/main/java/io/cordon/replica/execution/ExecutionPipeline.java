@@ -6,6 +6,7 @@ import io.cordon.execution.BatchExecutor;
 import io.cordon.execution.ExecutedBatch;
 import io.cordon.execution.ObjectState;
 import io.cordon.execution.ServiceFailures;
+import io.cordon.execution.StateReadException;
 import io.cordon.protocol.ClientDirectory;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.OrderEntry;
@@ -38,6 +39,7 @@ public final class ExecutionPipeline {
   /** A shorter task may only be slow, and a transfer would slow its host further. */
   private static final int HANG_TICKS = (int) (60_000 / ReplicaContext.TICK_MS);
 
+  private static final long READ_RETRY_DELAY_MS = 200;
   private static final int MAX_TASK_HEIGHTS = 64;
   private static final int MAX_TASK_REQUESTS = 512;
 
@@ -64,6 +66,9 @@ public final class ExecutionPipeline {
     int tickCount;
     @Nullable OrderEntry hungEntry;
 
+    /** Whether a read voided the height after the outcomes. That is no fault of the service. */
+    boolean readFailed;
+
     /** Returns the failure of this host, such as a lack of memory, that ended the task early. */
     Optional<String> executeSteps(ObjectState startState, List<Step> steps) {
       ObjectState state = startState;
@@ -73,6 +78,9 @@ public final class ExecutionPipeline {
           outcomes.add(executed);
           state = executed.state();
         }
+        return Optional.empty();
+      } catch (StateReadException _) {
+        readFailed = true;
         return Optional.empty();
       } catch (VirtualMachineError | LinkageError e) {
         return Optional.of(ServiceFailures.describeFailure(e));
@@ -96,6 +104,8 @@ public final class ExecutionPipeline {
 
   private @Nullable Task task;
   private int blockedTicks;
+  private long retryAtMs = Long.MIN_VALUE;
+  private boolean paused;
   private boolean failed;
   private boolean stopped;
 
@@ -121,6 +131,11 @@ public final class ExecutionPipeline {
     advanceExecution();
   }
 
+  /** While paused, no task starts. */
+  public void setPaused(boolean isPaused) {
+    paused = isPaused;
+  }
+
   public void stopExecution() {
     stopped = true;
   }
@@ -136,7 +151,7 @@ public final class ExecutionPipeline {
       return;
     }
     releaseHeaders();
-    if (task == null && !failed) {
+    if (task == null && !failed && !isWaitingForDisk()) {
       startTask(state);
     }
   }
@@ -165,8 +180,13 @@ public final class ExecutionPipeline {
     return blockedTicks * ReplicaContext.TICK_MS;
   }
 
+  private boolean isWaitingForDisk() {
+    return paused || context.getNowMs() < retryAtMs;
+  }
+
   private boolean isBlocked() {
     return state != null
+        && !isWaitingForDisk()
         && (task == null || task.tickCount >= HANG_TICKS)
         && order.findPosition(executedHeight + 1) instanceof Position next
         && !batches.isMissing(next.entry.getBatchDigest())
@@ -313,6 +333,9 @@ public final class ExecutionPipeline {
       return;
     }
     acceptOutcomes(finished);
+    if (finished.readFailed) {
+      retryAtMs = context.getNowMs() + READ_RETRY_DELAY_MS;
+    }
     if (failure.isPresent() && !failed) {
       failed = true;
       context.serviceFaults.reportFault(order.getPosition(executedHeight + 1).entry, failure.get());

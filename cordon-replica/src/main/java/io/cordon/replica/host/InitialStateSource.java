@@ -1,41 +1,49 @@
 package io.cordon.replica.host;
 
 import com.google.protobuf.ByteString;
+import io.cordon.execution.ChunkReader;
 import io.cordon.execution.ObjectState;
+import io.cordon.execution.StateChunk;
+import io.cordon.protocol.InvalidMessageException;
+import java.io.IOException;
 import java.util.Optional;
+import java.util.function.IntFunction;
 
-/** Supplies the height-0 state of objects whose specification has an initial state root. */
+/** Supplies the states that operators have installed: those of height 0, and restored ones. */
 @FunctionalInterface
 public interface InitialStateSource {
   /** The source of a host that has no preloaded data. */
-  InitialStateSource NONE = object -> Optional.empty();
+  InitialStateSource NONE = createFromStates(_ -> Optional.empty());
 
-  /**
-   * Returns the state, or empty if this host lacks it. It runs off the event loop, possibly for
-   * several objects at once. A state that is absent or has another root is fetched from peers.
-   */
-  Optional<ObjectState> loadState(int object);
+  /** Returns a source of states that are in memory. */
+  static InitialStateSource createFromStates(IntFunction<Optional<ObjectState>> statesByObject) {
+    return object ->
+        new ChunkReader() {
+          private int nextIndex;
 
-  /**
-   * Returns the state that operators have restored to {@code root}, or empty if this host lacks it.
-   */
-  default Optional<ObjectState> loadRestoredState(int object, ByteString root) {
-    return Optional.empty();
+          @Override
+          public ByteString readNextChunk() throws IOException {
+            return statesByObject
+                .apply(object)
+                .orElseThrow(() -> new IOException("object " + object + " has no installed state"))
+                .exportChunk(nextIndex++);
+          }
+        };
   }
 
   /**
-   * Returns the size of the state with {@code root} without loading it, or 0 if that is unknown. It
-   * runs off the event loop.
+   * Returns a reader without blocking. A state that is unreadable or has another root is fetched
+   * from peers.
    */
-  default long getStateBytes(int object, ByteString root) {
-    return 0;
-  }
+  ChunkReader openState(int object);
 
-  /** Returns whether a state with {@code root} is likely to load. It runs off the event loop. */
+  /** Returns whether the first chunk is one of {@code root}. It runs off the event loop. */
   default boolean hasState(int object, ByteString root) {
-    return loadRestoredState(object, root)
-        .or(() -> loadState(object))
-        .filter(state -> state.hasRoot(root))
-        .isPresent();
+    try {
+      StateChunk.verifyChunk(root, /* index= */ 0, openState(object).readNextChunk());
+      return true;
+    } catch (IOException | InvalidMessageException _) {
+      return false;
+    }
   }
 }

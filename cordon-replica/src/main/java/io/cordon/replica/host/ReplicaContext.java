@@ -73,6 +73,9 @@ public final class ReplicaContext {
   /** Encoding of chunks, by requesting host. */
   public final ComputeQueue exportQueue;
 
+  /** Reading of local chunks, by object. Each copy has at most one job. */
+  public final ComputeQueue importQueue;
+
   public final BatchCache batchCache = new BatchCache();
   public final SlowSigners slowSigners = new SlowSigners();
   public final TaskBatcher endorsementTasks = new TaskBatcher(this);
@@ -128,6 +131,7 @@ public final class ReplicaContext {
     disputeQueue = createQueue("dispute", 1024, 1, 8);
     evidenceQueue = createQueue("evidence", 32, 1, 1);
     exportQueue = createQueue("export", 256, 2, 1);
+    importQueue = createQueue("import", Integer.MAX_VALUE, 1, 1);
   }
 
   public long getNowMs() {

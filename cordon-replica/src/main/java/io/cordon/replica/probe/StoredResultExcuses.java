@@ -9,12 +9,12 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Judges the members of one object that refuse votes for a lack of memory. A witness cannot see
- * their memory, so it requires proof of states that would exhaust its own.
+ * Judges the members of one object that refuse votes for a lack of disk space. A witness cannot see
+ * their disk space, so it requires proof of states that would exhaust its own.
  */
 public final class StoredResultExcuses {
   /**
-   * This part of the state memory is divided among the copies, and is closed to requests with a
+   * This part of the state capacity is divided among the copies, and is closed to requests with a
    * retention.
    */
   public static final int RESERVE_DIVISOR = 4;
@@ -37,18 +37,18 @@ public final class StoredResultExcuses {
 
   /** Returns whether states of {@code totalBytes} would leave this host less than the reserve. */
   public static boolean reachesReserve(ProbeContext context, long totalBytes) {
-    long limitBytes = context.host().environment().getStateMemoryBytes();
+    long limitBytes = context.host().environment().getStateCapacityBytes();
     return totalBytes > limitBytes - limitBytes / RESERVE_DIVISOR;
   }
 
   /**
    * Returns whether {@code storedBytes} exceed one replica's share on {@code host}, given the local
-   * memory limit.
+   * disk space limit.
    */
   public static boolean exceedsShare(ProbeContext context, int host, long storedBytes) {
     int replicaCount = Math.max(1, context.clusterState().getPlacedObjects(host).cardinality());
     return storedBytes
-        > context.host().environment().getStateMemoryBytes() / RESERVE_DIVISOR / replicaCount;
+        > context.host().environment().getStateCapacityBytes() / RESERVE_DIVISOR / replicaCount;
   }
 
   /** Returns the objects whose certified roots {@link #applyRoots} takes. */

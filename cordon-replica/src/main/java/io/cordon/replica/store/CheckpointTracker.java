@@ -8,9 +8,11 @@ import io.cordon.protocol.proto.Checkpoint;
 import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.ResultHeader;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -168,6 +170,11 @@ public final class CheckpointTracker {
   public boolean hasDroppedListedState() {
     return role.hasGroup()
         && role.getGroup().getCheckpoints(0).getHeight() <= droppedWithoutGroupHeight;
+  }
+
+  /** Returns a view of the heights of the kept states. */
+  public Set<Long> getStateHeights() {
+    return Collections.unmodifiableSet(states.keySet());
   }
 
   public int getStateCount() {

@@ -49,6 +49,7 @@ public final class ReplicaStore {
   public final BatchStore batches;
   public final OrderLog order;
   public final SnapshotStore snapshots;
+  public final StateVersions versions;
 
   private final Storage storage;
   private final long partition;
@@ -66,6 +67,7 @@ public final class ReplicaStore {
     this.partition = partition;
     this.record = record;
     this.snapshots = snapshots;
+    versions = new StateVersions(environment, snapshots);
     this.batches = batches;
     SnapshotManifest manifest = snapshots.getManifest();
     base = manifest == null ? record.getOrigin() : manifest.getCheckpoint();

@@ -29,7 +29,7 @@ public final class ReplicaStores {
   private final Environment environment;
   private final BatchCache batchCache;
   private final LongConsumer snapshotCounter;
-  private final SnapshotQueue snapshotQueue = new SnapshotQueue();
+  private final HostPages pages;
   private final Storage logStorage;
   private final Storage snapshotStorage;
 
@@ -38,6 +38,7 @@ public final class ReplicaStores {
     this.environment = environment;
     this.batchCache = batchCache;
     this.snapshotCounter = snapshotCounter;
+    pages = new HostPages(environment);
     logStorage = environment.getLogStorage();
     snapshotStorage = environment.getSnapshotStorage();
   }
@@ -45,6 +46,7 @@ public final class ReplicaStores {
   /** Opens every copy on disk. */
   public List<ReplicaStore> recoverStores() {
     Map<Long, ReplicaRecord> records = recoverRecords();
+    pages.start(records.keySet());
     Map<Long, List<StorageKey>> batchKeys = listBatchKeys();
     List<ReplicaStore> stores = new ArrayList<>();
     records.forEach((partition, record) -> stores.add(openStore(partition, record, batchKeys)));
@@ -78,7 +80,7 @@ public final class ReplicaStores {
         environment,
         partition,
         record,
-        new SnapshotStore(environment, snapshotQueue, snapshotCounter, partition, object),
+        new SnapshotStore(snapshotStorage, pages, snapshotCounter, partition, object),
         new BatchStore(
             logStorage,
             batchCache,
@@ -97,7 +99,7 @@ public final class ReplicaStores {
     for (long partition : listPartitions(snapshotStorage, Table.REPLICA_STATE)) {
       if (SnapshotStore.readManifest(snapshotStorage, partition)
           instanceof SnapshotManifest manifest) {
-        checkFormatVersion(manifest.getFormatVersion());
+        checkFormatVersion(manifest.getFormatVersion(), SnapshotStore.FORMAT_VERSION);
         chunkPartitions.add(manifest.getChunkPartition());
         records.put(
             partition,
@@ -116,7 +118,7 @@ public final class ReplicaStores {
     for (long partition : listPartitions(logStorage, Table.REPLICA_STATE)) {
       if (logStorage.get(ReplicaStore.createRecordKey(partition)) instanceof ByteString bytes) {
         ReplicaRecord record = Messages.parseTrusted(ReplicaRecord.parser(), bytes);
-        checkFormatVersion(record.getFormatVersion());
+        checkFormatVersion(record.getFormatVersion(), ReplicaStore.FORMAT_VERSION);
         records.put(partition, record);
       }
     }
@@ -151,11 +153,11 @@ public final class ReplicaStores {
     return storage.listKeys(table).stream().map(StorageKey::partition).distinct().toList();
   }
 
-  private static void checkFormatVersion(int version) {
+  private static void checkFormatVersion(int version, int maxVersion) {
     Invariants.checkInvariant(
-        version == ReplicaStore.FORMAT_VERSION,
-        "replica data has format_version %d, expected %d",
+        version >= 1 && version <= maxVersion,
+        "replica data has format_version %d, expected at most %d",
         version,
-        ReplicaStore.FORMAT_VERSION);
+        maxVersion);
   }
 }

@@ -1,61 +1,56 @@
 package io.cordon.replica.store;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import io.cordon.execution.ObjectState;
-import io.cordon.execution.StateAssembler;
-import io.cordon.execution.StateChunk;
-import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.proto.Checkpoint;
 import io.cordon.protocol.proto.ResultHeader;
-import io.cordon.protocol.runtime.Environment;
 import io.cordon.protocol.runtime.Storage;
 import io.cordon.protocol.runtime.StorageKey;
 import io.cordon.protocol.runtime.Table;
 import io.cordon.replica.proto.SnapshotManifest;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One copy's snapshot. The chunks of a new snapshot go to a fresh partition, then the manifest is
- * replaced, then the old chunks are deleted. A crash keeps a prefix of these writes, so the
- * manifest always names a complete state together with its height.
+ * One copy's snapshot: a manifest in the snapshot storage, which gives one version of the page
+ * store its height. The version is durable before the manifest is written, and is deleted only when
+ * the next manifest is durable.
  */
 public final class SnapshotStore {
-  /** With 512 KiB chunks, a snapshot takes at most 25 MB/s, and so little of a single core. */
-  private static final long CHUNK_INTERVAL_MS = 20;
+  static final int FORMAT_VERSION = 2;
 
-  private static final int LOAD_CONCURRENCY = 4;
+  /** Up to release 0.3.0, the snapshot storage also held the state, as chunks. */
+  static final int CHUNKED_FORMAT_VERSION = 1;
 
-  private final Environment environment;
-  private final SnapshotQueue queue;
+  /** Null if the page store cannot be opened. */
+  private final @Nullable CopyPages pages;
+
+  private final HostPages hostPages;
   private final LongConsumer snapshotCounter;
   private final Storage storage;
   private final long partition;
   private final int object;
   private @Nullable SnapshotManifest manifest;
   private long durableHeight = -1;
-  private long snapshotBytes;
-  private long draftPartition;
-  private boolean writing;
-  private boolean stopped;
 
   SnapshotStore(
-      Environment environment,
-      SnapshotQueue queue,
+      Storage storage,
+      HostPages hostPages,
       LongConsumer snapshotCounter,
       long partition,
       int object) {
-    this.environment = environment;
-    this.queue = queue;
+    this.storage = storage;
+    this.hostPages = hostPages;
     this.snapshotCounter = snapshotCounter;
-    this.storage = environment.getSnapshotStorage();
     this.partition = partition;
     this.object = object;
     manifest = readManifest(storage, partition);
-    draftPartition = environment.getRandom().nextLong();
+    pages = hostPages.openPages(partition, /* isNeeded= */ manifest != null && !isChunked());
     if (manifest != null) {
       long height = manifest.getCheckpoint().getHeight();
       storage.sync(() -> durableHeight = Math.max(durableHeight, height));
@@ -80,51 +75,63 @@ public final class SnapshotStore {
     return manifest == null ? -1 : manifest.getCheckpoint().getHeight();
   }
 
-  /** Returns the size of the newest snapshot, or 0. The first call reads its last chunk. */
-  public long getSnapshotBytes() {
-    if (manifest != null && snapshotBytes == 0) {
-      int lastIndex = manifest.getChunkCount() - 1;
-      ByteString lastChunk =
-          storage.get(
-              new StorageKey(Table.REPLICA_SNAPSHOTS, manifest.getChunkPartition(), lastIndex));
-      snapshotBytes =
-          (long) lastIndex * StateChunk.SPAN_BYTES
-              + Math.clamp(lastChunk == null ? 0 : lastChunk.size(), 1, StateChunk.SPAN_BYTES);
-    }
-    return snapshotBytes;
-  }
-
   /** Returns the height of the newest snapshot that is durable, or -1. */
   public long getDurableHeight() {
     return durableHeight;
   }
 
-  /** Adds a chunk to the next snapshot. */
-  public void putChunk(int index, ByteString chunk) {
-    storage.put(new StorageKey(Table.REPLICA_SNAPSHOTS, draftPartition, index), chunk);
+  /** Returns whether a crash would keep the newest snapshot. */
+  boolean isDurable() {
+    return durableHeight == getCommittedHeight();
   }
 
-  /** Makes the chunks that were put the snapshot, and runs {@code callback} once it is durable. */
+  /** Returns false if the page store cannot be opened, so that the copy can have no state. */
+  public boolean hasPages() {
+    return pages != null;
+  }
+
+  /** Returns whether an earlier release wrote the snapshot, so that it has to be imported. */
+  public boolean isChunked() {
+    return manifest != null && manifest.getFormatVersion() == CHUNKED_FORMAT_VERSION;
+  }
+
+  /** Returns an unverified chunk of a chunked snapshot, which is empty if it is missing. */
+  public ByteString readChunk(int index) {
+    StorageKey key =
+        new StorageKey(
+            Table.REPLICA_SNAPSHOTS, requireNonNull(manifest).getChunkPartition(), index);
+    return Objects.requireNonNullElse(storage.get(key), ByteString.EMPTY);
+  }
+
+  /** Returns the empty state, whose successors the page store can write. */
+  public ObjectState openEmptyState() {
+    return getPages().states.openState(ByteString.EMPTY);
+  }
+
+  /** Reads the root record of the version {@code root}. */
+  public void openState(ByteString root, Consumer<ObjectState> onOpened, Runnable onFailure) {
+    getPages().queueWrite(() -> getPages().states.openState(root), onOpened, onFailure);
+  }
+
+  /** After {@code onFailure}, the import has to start again. */
+  public StateImport startImport(ByteString root, Runnable onFailure) {
+    return new StateImport(getPages(), root, onFailure);
+  }
+
+  /** Makes a written version the snapshot, and runs {@code callback} once that is durable. */
   public void commitSnapshot(
-      Checkpoint checkpoint, @Nullable ResultHeader header, int chunkCount, Runnable callback) {
+      Checkpoint checkpoint, @Nullable ResultHeader header, Runnable callback) {
     SnapshotManifest.Builder next =
         SnapshotManifest.newBuilder()
-            .setFormatVersion(ReplicaStore.FORMAT_VERSION)
+            .setFormatVersion(FORMAT_VERSION)
             .setObject(object)
-            .setCheckpoint(checkpoint)
-            .setChunkPartition(draftPartition)
-            .setChunkCount(chunkCount);
+            .setCheckpoint(checkpoint);
     if (header != null) {
       next.setHeader(header);
     }
-    SnapshotManifest previous = manifest;
+    storage.put(createManifestKey(partition), next.build().toByteString());
+    deleteOwnChunks();
     manifest = next.build();
-    snapshotBytes = 0;
-    draftPartition = environment.getRandom().nextLong();
-    storage.put(createManifestKey(partition), manifest.toByteString());
-    if (previous != null) {
-      deleteChunks(storage, previous.getChunkPartition());
-    }
     storage.sync(
         () -> {
           durableHeight = checkpoint.getHeight();
@@ -133,143 +140,23 @@ public final class SnapshotStore {
         });
   }
 
-  /** Runs {@code start} when no other copy of the host is writing a snapshot. */
-  public void scheduleSnapshot(Runnable start) {
-    queue.addRequest(partition, start);
-  }
-
-  /** Writes {@code state} one synced chunk at a time. No other copy may be writing a snapshot. */
-  public void writeSnapshot(
-      Checkpoint checkpoint, @Nullable ResultHeader header, ObjectState state) {
-    setWriting(true);
-    writeChunk(
-        state,
-        0,
-        /* paced= */ true,
-        () -> commitSnapshot(checkpoint, header, state.getChunkCount(), () -> setWriting(false)));
-  }
-
-  /**
-   * Writes the first snapshot at the disk's speed, and runs {@code callback} once it is durable.
-   */
-  public void importState(Checkpoint checkpoint, ObjectState state, Runnable callback) {
-    writeChunk(
-        state,
-        0,
-        /* paced= */ false,
-        () -> commitSnapshot(checkpoint, /* header= */ null, state.getChunkCount(), callback));
-  }
-
-  /** Reads the snapshot, and passes on its state, or empty if it does not have the stored root. */
-  public void loadState(SnapshotManifest stored, Consumer<Optional<ObjectState>> callback) {
-    Load load = new Load(stored, callback);
-    for (int i = 0; i < LOAD_CONCURRENCY; i++) {
-      load.loadNextChunk();
-    }
-  }
-
-  /** Abandons loading and writing. The last committed snapshot stays. */
-  public void stopWork() {
-    stopped = true;
-    queue.removeRequest(partition);
-    setWriting(false);
-    deleteChunks(storage, draftPartition);
+  CopyPages getPages() {
+    return requireNonNull(pages);
   }
 
   void deleteSnapshot() {
     storage.delete(createManifestKey(partition));
-    if (manifest != null) {
-      deleteChunks(storage, manifest.getChunkPartition());
-    }
+    deleteOwnChunks();
+    storage.sync(() -> hostPages.deletePages(partition));
   }
 
-  /** Returns the chunk if {@code bytes} are chunk {@code index} of the checkpoint's state. */
-  public static Optional<StateChunk> verifyChunk(
-      Checkpoint checkpoint, int index, ByteString bytes) {
-    try {
-      return Optional.of(StateChunk.verifyChunk(checkpoint.getStateRoot(), index, bytes));
-    } catch (InvalidMessageException e) {
-      return Optional.empty();
+  private void deleteOwnChunks() {
+    if (isChunked()) {
+      deleteChunks(storage, requireNonNull(manifest).getChunkPartition());
     }
-  }
-
-  private void setWriting(boolean newWriting) {
-    if (writing != newWriting) {
-      writing = newWriting;
-      queue.setWriting(newWriting);
-    }
-  }
-
-  private void writeChunk(ObjectState state, int index, boolean paced, Runnable onWritten) {
-    if (stopped) {
-      return;
-    }
-    if (index == state.getChunkCount()) {
-      onWritten.run();
-      return;
-    }
-    Runnable writeNext = () -> writeChunk(state, index + 1, paced, onWritten);
-    environment.compute(
-        () -> state.exportChunk(index),
-        chunk -> {
-          if (!stopped) {
-            putChunk(index, chunk);
-            if (paced) {
-              storage.sync(() -> environment.schedule(CHUNK_INTERVAL_MS, writeNext));
-            } else if (storage.isWritable()) {
-              writeNext.run();
-            } else {
-              storage.sync(writeNext);
-            }
-          }
-        });
   }
 
   private static StorageKey createManifestKey(long partition) {
     return new StorageKey(Table.REPLICA_STATE, partition, 0);
-  }
-
-  private final class Load {
-    private final SnapshotManifest stored;
-    private final Consumer<Optional<ObjectState>> callback;
-    private final StateAssembler assembler;
-    private int nextIndex;
-    private boolean failed;
-
-    Load(SnapshotManifest stored, Consumer<Optional<ObjectState>> callback) {
-      this.stored = stored;
-      this.callback = callback;
-      assembler = new StateAssembler(stored.getCheckpoint().getStateRoot());
-    }
-
-    void loadNextChunk() {
-      if (nextIndex < stored.getChunkCount()) {
-        int index = nextIndex++;
-        ByteString bytes =
-            storage.get(new StorageKey(Table.REPLICA_SNAPSHOTS, stored.getChunkPartition(), index));
-        environment.compute(
-            () ->
-                Optional.ofNullable(bytes)
-                    .flatMap(chunk -> verifyChunk(stored.getCheckpoint(), index, chunk)),
-            this::acceptChunk);
-      }
-    }
-
-    private void acceptChunk(Optional<StateChunk> chunk) {
-      if (stopped || failed) {
-        return;
-      }
-      failed = chunk.isEmpty();
-      if (failed) {
-        callback.accept(Optional.empty());
-        return;
-      }
-      assembler.addChunk(chunk.orElseThrow());
-      if (assembler.isComplete()) {
-        callback.accept(Optional.of(assembler.buildState()));
-      } else {
-        loadNextChunk();
-      }
-    }
   }
 }

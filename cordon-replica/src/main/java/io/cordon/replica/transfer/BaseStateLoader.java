@@ -1,33 +1,42 @@
 package io.cordon.replica.transfer;
 
+import com.google.protobuf.ByteString;
+import io.cordon.execution.ChunkReader;
 import io.cordon.execution.ObjectState;
+import io.cordon.execution.StateChunk;
+import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Invariants;
 import io.cordon.protocol.proto.Checkpoint;
+import io.cordon.protocol.proto.ResultHeader;
 import io.cordon.replica.host.ReplicaContext;
 import io.cordon.replica.proto.ChunkReply;
 import io.cordon.replica.proto.SnapshotManifest;
 import io.cordon.replica.store.ReplicaRole;
 import io.cordon.replica.store.ReplicaStore;
 import io.cordon.replica.store.SnapshotStore;
+import io.cordon.replica.store.StateImport;
+import java.io.IOException;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Obtains the state that a copy executes from: its snapshot, the initial state, or a download. */
+/** Obtains the state that a copy executes from: its snapshot, a state file, or a download. */
 public final class BaseStateLoader {
-  /** The first read of a state file yields only its size, if the source knows that. */
-  private record FileRead(long stateBytes, Optional<ObjectState> state) {}
+  private static final Logger LOG = LoggerFactory.getLogger(BaseStateLoader.class);
+  private static final long RETRY_DELAY_MS = 1_000;
 
   private final ReplicaContext context;
   private final ReplicaRole role;
-  private final ReplicaStore store;
   private final SnapshotStore snapshots;
   private final Checkpoint base;
   private final Consumer<ObjectState> onLoaded;
+  private @Nullable StateImport stateImport;
   private @Nullable StateDownload download;
-  private Runnable onDurable = () -> {};
-  private long fileBytes;
-  private DataState dataState = DataState.UNLOADED;
+  private long importBytes;
+  private DataState dataState = DataState.PENDING;
   private boolean hasOtherCopy;
 
   public BaseStateLoader(
@@ -37,7 +46,6 @@ public final class BaseStateLoader {
       Consumer<ObjectState> onLoaded) {
     this.context = context;
     this.role = role;
-    this.store = store;
     snapshots = store.snapshots;
     base = store.getBase();
     this.onLoaded = onLoaded;
@@ -46,25 +54,22 @@ public final class BaseStateLoader {
   /** Starts loading. With {@code hasOtherCopy}, a download also asks the local host. */
   public void startLoading(boolean hasOtherCopy) {
     this.hasOtherCopy = hasOtherCopy;
-    if (snapshots.getManifest() instanceof SnapshotManifest manifest) {
-      transitionTo(DataState.READING_SNAPSHOT);
-      snapshots.loadState(
-          manifest,
-          state -> state.ifPresentOrElse(this::acceptLocal, () -> transitionTo(DataState.FAILED)));
+    if (!snapshots.hasPages()) {
+      transitionTo(DataState.FAILED);
+    } else if (snapshots.isChunked()) {
+      importChunk(startImport(DataState.IMPORTING), this::readSnapshotChunk, /* index= */ 0);
     } else if (ObjectState.EMPTY.hasRoot(base.getStateRoot())) {
-      acceptLocal(ObjectState.EMPTY);
+      acceptState(snapshots.openEmptyState());
+    } else if (snapshots.getManifest() != null) {
+      transitionTo(DataState.OPENING);
+      snapshots.openState(
+          base.getStateRoot(), this::acceptState, () -> abortLoading(DataState.FAILED));
     } else if (base.getHeight() == 0 || base.getRestored()) {
-      transitionTo(DataState.READING_FILE);
-      boolean sizeKnown = fileBytes > 0;
-      context.environment.compute(() -> readFile(sizeKnown), this::acceptFileRead);
+      ChunkReader file = context.initialStates.openState(role.getObject());
+      importChunk(startImport(DataState.IMPORTING), _ -> file, /* index= */ 0);
     } else {
       startDownload();
     }
-  }
-
-  /** Sets what runs when a downloaded state has become durable. */
-  void setDurabilityListener(Runnable listener) {
-    onDurable = listener;
   }
 
   public void addSources() {
@@ -84,44 +89,24 @@ public final class BaseStateLoader {
 
   public void handleTick() {
     if (download != null && role.hasEnded()) {
-      download.stopDownload();
-      download = null;
-      transitionTo(DataState.FAILED);
+      abortLoading(DataState.FAILED);
     } else if (download != null) {
       download.handleTick();
     }
   }
 
   public void stopLoading() {
-    transitionTo(DataState.CLOSED);
-    if (download != null) {
-      download.stopDownload();
-    }
+    abortLoading(DataState.CLOSED);
   }
 
-  /** Returns false while the copy's state is on disk only. */
-  public boolean isStarted() {
-    return dataState != DataState.UNLOADED;
-  }
-
-  /** Returns the memory that the base state will need, as far as it is known. */
+  /** Returns the size of the state that is being imported, as far as it is known. */
   public long getExpectedBytes() {
-    return download != null ? download.getExpectedBytes() : getStoredBytes();
+    return download != null ? download.getExpectedBytes() : importBytes;
   }
 
-  /** Returns the size of the snapshot, or else of the state file, or 0 if neither is known. */
-  public long getStoredBytes() {
-    return snapshots.getManifest() != null ? snapshots.getSnapshotBytes() : fileBytes;
-  }
-
-  /** Returns whether a read of the state file is running. It cannot be cancelled. */
+  /** Returns whether the base state is being copied from a state file. */
   public boolean isReadingFile() {
-    return dataState == DataState.READING_FILE;
-  }
-
-  /** Returns whether the base state is only in a state file, which is not being loaded. */
-  public boolean hasUnreadFile() {
-    return !isStarted() && fileBytes > 0;
+    return dataState == DataState.IMPORTING && !snapshots.isChunked();
   }
 
   public boolean isDownloadStalled() {
@@ -130,10 +115,6 @@ public final class BaseStateLoader {
 
   public boolean isDownloading() {
     return dataState == DataState.DOWNLOADING;
-  }
-
-  public DataState getState() {
-    return dataState;
   }
 
   /** Returns whether the base state cannot be obtained. */
@@ -151,78 +132,120 @@ public final class BaseStateLoader {
     dataState = next;
   }
 
-  private FileRead readFile(boolean sizeKnown) {
-    long stateBytes =
-        sizeKnown ? 0 : context.initialStates.getStateBytes(role.getObject(), base.getStateRoot());
-    return new FileRead(stateBytes, stateBytes > 0 ? Optional.empty() : loadInitialState());
+  private void abortLoading(DataState next) {
+    if (dataState != DataState.CLOSED) {
+      cancelImport();
+      transitionTo(next);
+    }
   }
 
-  /** With the size known, the host calls {@link #startLoading} again once the state fits. */
-  private void acceptFileRead(FileRead read) {
-    if (dataState == DataState.CLOSED) {
-      return;
+  private void cancelImport() {
+    if (download != null) {
+      download.stopDownload();
+      download = null;
     }
-    if (read.stateBytes() > 0) {
-      fileBytes = read.stateBytes();
-      transitionTo(DataState.UNLOADED);
-    } else if (read.state().isPresent()) {
-      importState(read.state().orElseThrow());
+    if (stateImport != null) {
+      stateImport.cancelImport();
+      stateImport = null;
+    }
+    importBytes = 0;
+  }
+
+  private StateImport startImport(DataState next) {
+    cancelImport();
+    transitionTo(next);
+    stateImport = snapshots.startImport(base.getStateRoot(), this::scheduleRetry);
+    return stateImport;
+  }
+
+  /** A full disk can have space again later. */
+  private void scheduleRetry() {
+    abortLoading(DataState.PENDING);
+    context.environment.schedule(
+        RETRY_DELAY_MS,
+        () -> {
+          if (dataState == DataState.PENDING) {
+            startLoading(hasOtherCopy);
+          }
+        });
+  }
+
+  private ChunkReader readSnapshotChunk(int index) {
+    ByteString chunk = snapshots.readChunk(index);
+    return () -> chunk;
+  }
+
+  private void importChunk(StateImport target, IntFunction<ChunkReader> readers, int index) {
+    ChunkReader reader = readers.apply(index);
+    context.importQueue.addJob(
+        role.getObject(),
+        () -> readChunk(reader, index),
+        chunk -> {
+          if (dataState == DataState.IMPORTING) {
+            chunk.ifPresentOrElse(
+                verified -> acceptChunk(target, readers, verified), this::handleInvalidChunk);
+          }
+        });
+  }
+
+  private Optional<StateChunk> readChunk(ChunkReader reader, int index) {
+    try {
+      return Optional.of(
+          StateChunk.verifyChunk(base.getStateRoot(), index, reader.readNextChunk()));
+    } catch (IOException | InvalidMessageException e) {
+      LOG.atWarn()
+          .addKeyValue("object", role.getObject())
+          .addKeyValue("reason", e.toString())
+          .log("no valid initial state file; fetching the state from peers");
+      return Optional.empty();
+    }
+  }
+
+  private void acceptChunk(StateImport target, IntFunction<ChunkReader> readers, StateChunk chunk) {
+    importBytes = (long) chunk.getChunkCount() * StateChunk.SPAN_BYTES;
+    int nextIndex = chunk.getIndex() + 1;
+    target.addChunk(
+        chunk,
+        nextIndex < chunk.getChunkCount()
+            ? () -> importChunk(target, readers, nextIndex)
+            : () -> commitImport(target));
+  }
+
+  /** An id that has used a snapshot must not continue with another installation of state. */
+  private void handleInvalidChunk() {
+    if (snapshots.isChunked()) {
+      abortLoading(DataState.FAILED);
     } else {
-      fileBytes = 0;
       startDownload();
     }
   }
 
-  private Optional<ObjectState> loadInitialState() {
-    if (base.getRestored()) {
-      return context.initialStates.loadRestoredState(role.getObject(), base.getStateRoot());
-    }
-    return context
-        .initialStates
-        .loadState(role.getObject())
-        .filter(state -> state.hasRoot(base.getStateRoot()));
+  private void startDownload() {
+    StateImport target = startImport(DataState.DOWNLOADING);
+    download = new StateDownload(context, role, target, base, () -> commitImport(target));
+    addSources();
   }
 
-  /** Operators can remove or replace a state file, so no replay may depend on it. */
-  private void importState(ObjectState state) {
+  /** Operators can remove a state file and peers a checkpoint, so no replay may depend on them. */
+  private void commitImport(StateImport target) {
+    importBytes = getExpectedBytes();
+    download = null;
     transitionTo(DataState.PERSISTING);
-    snapshots.importState(base, state, () -> acceptLocal(state));
+    target.commitState(
+        state -> snapshots.commitSnapshot(base, findBaseHeader(), () -> acceptState(state)));
   }
 
-  private void acceptLocal(ObjectState state) {
+  private @Nullable ResultHeader findBaseHeader() {
+    return snapshots.getManifest() instanceof SnapshotManifest manifest && manifest.hasHeader()
+        ? manifest.getHeader()
+        : null;
+  }
+
+  private void acceptState(ObjectState state) {
     if (dataState != DataState.CLOSED) {
+      stateImport = null;
       transitionTo(DataState.LOADED);
       onLoaded.accept(state);
     }
-  }
-
-  private void startDownload() {
-    if (dataState != DataState.CLOSED) {
-      transitionTo(DataState.DOWNLOADING);
-      download = new StateDownload(context, role, snapshots, base, this::acceptDownloaded);
-      addSources();
-    }
-  }
-
-  private void acceptDownloaded(ObjectState state) {
-    download = null;
-    transitionTo(DataState.PERSISTING);
-    if (store.maySign()) {
-      // No join delays this id's first signature until the state is durable.
-      snapshots.commitSnapshot(
-          base, /* header= */ null, state.getChunkCount(), () -> acceptLocal(state));
-      return;
-    }
-    snapshots.commitSnapshot(
-        base,
-        /* header= */ null,
-        state.getChunkCount(),
-        () -> {
-          if (dataState != DataState.CLOSED) {
-            transitionTo(DataState.LOADED);
-            onDurable.run();
-          }
-        });
-    onLoaded.accept(state);
   }
 }

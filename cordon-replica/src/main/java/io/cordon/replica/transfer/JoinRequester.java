@@ -26,7 +26,7 @@ public final class JoinRequester {
   private final ReplicaStore store;
   private final ExecutionPipeline execution;
   private final CheckpointTracker checkpoints;
-  private final BaseStateLoader loader;
+
   private long nextRequestMs = Long.MIN_VALUE;
 
   private boolean requestedAsBound;
@@ -36,22 +36,18 @@ public final class JoinRequester {
       ReplicaRole role,
       ReplicaStore store,
       ExecutionPipeline execution,
-      CheckpointTracker checkpoints,
-      BaseStateLoader loader) {
+      CheckpointTracker checkpoints) {
     this.context = context;
     this.role = role;
     this.store = store;
     this.execution = execution;
     this.checkpoints = checkpoints;
-    this.loader = loader;
-    loader.setDurabilityListener(this::requestJoin);
   }
 
   public void requestJoin() {
     if (!role.isCandidate()
         || (role.isHolder() && role.isSpare())
         || (context.getNowMs() < nextRequestMs && requestedAsBound == role.isBound())
-        || loader.getState() != DataState.LOADED
         || !execution.isCaughtUp()
         || execution.getLagMs() > MAX_JOIN_LAG_MS
         || !canReportOwnRoots()

@@ -1,9 +1,8 @@
 package io.cordon.replica.transfer;
 
 import com.google.protobuf.ByteString;
-import io.cordon.execution.ObjectState;
-import io.cordon.execution.StateAssembler;
 import io.cordon.execution.StateChunk;
+import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.proto.Checkpoint;
 import io.cordon.replica.host.ReplicaContext;
 import io.cordon.replica.host.TransferPacer;
@@ -12,7 +11,7 @@ import io.cordon.replica.proto.ChunkReply;
 import io.cordon.replica.proto.ChunkRequest;
 import io.cordon.replica.proto.TransferMessage;
 import io.cordon.replica.store.ReplicaRole;
-import io.cordon.replica.store.SnapshotStore;
+import io.cordon.replica.store.StateImport;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -22,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -106,17 +104,18 @@ final class StateDownload {
 
   private final ReplicaContext context;
   private final ReplicaRole role;
-  private final SnapshotStore snapshots;
+  private final StateImport target;
   private final Checkpoint checkpoint;
-  private final Consumer<ObjectState> onComplete;
-  private final StateAssembler assembler;
+  private final Runnable onComplete;
   private final long downloadNumber;
   private final Map<Integer, Source> sources = new LinkedHashMap<>();
 
   /** When each missing chunk was last requested, oldest first. Empty until the count is known. */
   private final LinkedHashMap<Integer, Long> missingChunks = new LinkedHashMap<>();
 
-  private boolean chunkCountKnown;
+  /** 0 until the first chunk. */
+  private int chunkCount;
+
   private int periodTicks;
   private int periodChunkCount;
   private int periodRequestCount;
@@ -131,15 +130,15 @@ final class StateDownload {
   StateDownload(
       ReplicaContext context,
       ReplicaRole role,
-      SnapshotStore snapshots,
+      StateImport target,
       Checkpoint checkpoint,
-      Consumer<ObjectState> onComplete) {
+      Runnable onComplete) {
     this.context = context;
     this.role = role;
-    this.snapshots = snapshots;
+    this.target = target;
     this.checkpoint = checkpoint;
     this.onComplete = onComplete;
-    assembler = new StateAssembler(checkpoint.getStateRoot());
+
     downloadNumber = context.transferPacer.registerDownload();
   }
 
@@ -171,7 +170,7 @@ final class StateDownload {
       return;
     }
     int index = reply.getIndex();
-    if (chunkCountKnown && index != requestedIndex % assembler.getChunkCount()) {
+    if (chunkCount > 0 && index != requestedIndex % chunkCount) {
       rejectSource(source);
       return;
     }
@@ -180,12 +179,12 @@ final class StateDownload {
       source.latencyMs = Math.min(context.getNowMs() - requestedAtMs, MAX_REQUEST_TIMEOUT_MS / 2);
       source.failing = false;
     }
-    if (!assembler.hasChunk(index) && source.verifyingCount < 2 * MAX_WINDOW) {
+    if ((chunkCount == 0 || missingChunks.containsKey(index))
+        && source.verifyingCount < 2 * MAX_WINDOW) {
       source.verifyingCount++;
       ByteString bytes = reply.getChunk();
       context.environment.compute(
-          () -> SnapshotStore.verifyChunk(checkpoint, index, bytes),
-          chunk -> acceptChunk(source, bytes, chunk));
+          () -> verifyChunk(index, bytes), chunk -> acceptChunk(source, bytes, chunk));
     } else if (requestedAtMs != null) {
       requestChunks(source);
     }
@@ -216,7 +215,7 @@ final class StateDownload {
 
   /** Returns the size of the state, rounded up to whole chunks, or 0 until the first chunk. */
   long getExpectedBytes() {
-    return chunkCountKnown ? (long) assembler.getChunkCount() * StateChunk.SPAN_BYTES : 0;
+    return chunkCount > 0 ? (long) chunkCount * StateChunk.SPAN_BYTES : 0;
   }
 
   /** Returns whether no chunk has arrived since the start of the last complete period. */
@@ -253,6 +252,14 @@ final class StateDownload {
                     && !listedHosts.contains(source.host));
   }
 
+  private Optional<StateChunk> verifyChunk(int index, ByteString bytes) {
+    try {
+      return Optional.of(StateChunk.verifyChunk(checkpoint.getStateRoot(), index, bytes));
+    } catch (InvalidMessageException e) {
+      return Optional.empty();
+    }
+  }
+
   private void acceptChunk(Source source, ByteString bytes, Optional<StateChunk> verified) {
     source.verifyingCount--;
     if (stopped) {
@@ -265,12 +272,12 @@ final class StateDownload {
     StateChunk chunk = verified.get();
     source.window = Math.clamp(TOTAL_WINDOW / Math.max(1, sources.size()), MIN_WINDOW, MAX_WINDOW);
     source.refusalCount = 0;
-    if (!chunkCountKnown) {
-      listMissingChunks(chunk.getChunkCount());
+    if (chunkCount == 0) {
+      chunkCount = chunk.getChunkCount();
+      listMissingChunks();
     }
     if (missingChunks.remove(chunk.getIndex()) != null) {
-      assembler.addChunk(chunk);
-      snapshots.putChunk(chunk.getIndex(), bytes);
+      target.addChunk(chunk, () -> requestChunks(source));
       periodChunkCount++;
       context.transferPacer.recordChunk(Priority.getPriority(role), getPrecedence());
       context.metrics.transferredBytes.accept(bytes.size());
@@ -278,7 +285,7 @@ final class StateDownload {
     if (missingChunks.isEmpty()) {
       stopped = true;
       context.transferPacer.recordCompletion();
-      onComplete.accept(assembler.buildState());
+      onComplete.run();
     } else {
       requestChunks(source);
     }
@@ -290,8 +297,7 @@ final class StateDownload {
   }
 
   /** The first requests were for the lowest indexes, so those come last. */
-  private void listMissingChunks(int chunkCount) {
-    chunkCountKnown = true;
+  private void listMissingChunks() {
     Set<Integer> requestedIndexes = new HashSet<>();
     sources.values().forEach(source -> requestedIndexes.addAll(source.requestTimesMs.keySet()));
     for (int index = 0; index < chunkCount; index++) {
@@ -310,12 +316,13 @@ final class StateDownload {
         && !source.corrupt
         && nowMs >= source.retryAtMs
         && source.requestTimesMs.size() + source.verifyingCount < source.window
-        && context.environment.getSnapshotStorage().isWritable()) {
+        && context.environment.getSnapshotStorage().isWritable()
+        && target.isWritable()) {
       if (!hasCapacity(priority)) {
         paced = true;
         return;
       }
-      int index = chunkCountKnown ? selectChunk(source, nowMs) : selectFirstChunk(source);
+      int index = chunkCount > 0 ? selectChunk(source, nowMs) : selectFirstChunk(source);
       if (index < 0) {
         return;
       }
@@ -329,7 +336,7 @@ final class StateDownload {
 
   /** Until the size is known, a download that is behind another asks one source at a time. */
   private boolean hasCapacity(Priority priority) {
-    if (chunkCountKnown) {
+    if (chunkCount > 0) {
       return context.transferPacer.hasCapacity(priority, getPrecedence());
     }
     return !context.transferPacer.isOutranked(priority, getPrecedence())
@@ -372,7 +379,7 @@ final class StateDownload {
 
   private long getPrecedence() {
     // Downloads that preempt each other are often cancelled unfinished.
-    boolean advanced = chunkCountKnown && 4 * missingChunks.size() < 3 * assembler.getChunkCount();
+    boolean advanced = chunkCount > 0 && 4 * missingChunks.size() < 3 * chunkCount;
     return TransferPacer.computePrecedence(role, downloadNumber, advanced);
   }
 }

@@ -38,7 +38,7 @@ class ArchitectureTest {
           entry("evidence", List.of("execution")),
           entry("consensus", List.of("protocol")),
           entry("cluster", List.of("protocol")),
-          entry("replica", List.of("evidence", "cluster")),
+          entry("replica", List.of("evidence", "cluster", "pages")),
           entry("node", List.of("consensus", "cluster", "replica")),
           entry("transport", List.of("protocol")),
           entry("storage", List.of("protocol")),
@@ -51,7 +51,15 @@ class ArchitectureTest {
           entry("cli", List.of("backup")));
 
   private static final List<String> DETERMINISTIC_MODULES =
-      List.of("execution", "evidence", "consensus", "cluster", "replica", "node", "prescriptions");
+      List.of(
+          "execution",
+          "pages",
+          "evidence",
+          "consensus",
+          "cluster",
+          "replica",
+          "node",
+          "prescriptions");
 
   private static final Pattern NONDETERMINISTIC_TYPE =
       Pattern.compile(

@@ -20,6 +20,7 @@ import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.SignedRequest;
+import io.cordon.storage.StateDirectories;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -76,7 +77,7 @@ public class ExecutionBenchmark extends BenchmarkDefaults {
     }
     if (stored) {
       pageDirectoryPath = Files.createTempDirectory("cordon-pages");
-      pages = new PageDirectory(pageDirectoryPath, 1 << 20);
+      pages = new PageDirectory(new StateDirectories(pageDirectoryPath), 1 << 20);
       startState =
           new StoredStates(pages.openStore(0), new NodeCache(1 << 30)).writeState(startState);
     }

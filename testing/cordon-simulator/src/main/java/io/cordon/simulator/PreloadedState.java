@@ -25,9 +25,10 @@ final class PreloadedState {
 
   /** Returns a source that has the state of each object whose genesis root is {@link #getRoot}. */
   static InitialStateSource createSource(Genesis genesis) {
-    return object ->
-        Optional.of(STATE)
-            .filter(state -> state.hasRoot(genesis.getObjects(object).getInitialStateRoot()));
+    return InitialStateSource.createFromStates(
+        object ->
+            Optional.of(STATE)
+                .filter(state -> state.hasRoot(genesis.getObjects(object).getInitialStateRoot())));
   }
 
   private static ObjectState buildState() {

@@ -202,17 +202,8 @@ class ConflictProcedureTest {
   }
 
   private InitialStateSource createStateSource(int host) {
-    return new InitialStateSource() {
-      @Override
-      public Optional<ObjectState> loadState(int object) {
-        return Optional.empty();
-      }
-
-      @Override
-      public Optional<ObjectState> loadRestoredState(int object, ByteString root) {
-        return Optional.ofNullable(stateFilesByHost.get(host)).filter(state -> state.hasRoot(root));
-      }
-    };
+    return InitialStateSource.createFromStates(
+        _ -> Optional.ofNullable(stateFilesByHost.get(host)));
   }
 
   /** A host that finds conflicting histories stops. */

@@ -36,7 +36,7 @@ class LearnerPlacementTest {
             assertThat(getCounter(host, "replica_endorsed_heights")).isGreaterThan(50);
             assertThat(getCounter(host, "replica_transferred_bytes")).isZero();
             assertThat(host.getLogStorage().listKeys(Table.REPLICA_ORDER)).isEmpty();
-            assertThat(host.getSnapshotStorage().listKeys(Table.REPLICA_SNAPSHOTS)).isEmpty();
+            assertThat(host.getStateDisk().listDirectories()).isEmpty();
           }
         });
   }

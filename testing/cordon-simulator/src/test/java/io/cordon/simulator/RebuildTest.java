@@ -16,6 +16,7 @@ import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.OperatorAction;
 import io.cordon.protocol.runtime.Channel;
+import io.cordon.replica.host.InitialStateSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -162,9 +163,7 @@ class RebuildTest {
               simulation,
               () -> {
                 assertThat(holder.getHandler(Node.class).getStatus().getReplicasList())
-                    .hasSize(objectCount)
-                    .filteredOn(status -> status.getStateBytes() > 0)
-                    .hasSizeLessThanOrEqualTo(1);
+                    .hasSize(objectCount);
                 return IntStream.range(0, objectCount)
                     .mapToObj(object -> StagedAttack.listMembers(simulation, object))
                     .allMatch(
@@ -296,7 +295,7 @@ class RebuildTest {
         new Simulation(
             new Scenario(1, cluster, 10, List.of(), 0, 0, List.of(), List.of(), /* outage= */ true),
             TraceOptions.SILENT);
-    simulation.initialStates = _ -> Optional.of(initialState);
+    simulation.initialStates = InitialStateSource.createFromStates(_ -> Optional.of(initialState));
     RunResult result =
         simulation.runScenario(
             () -> {

@@ -10,6 +10,7 @@ import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.HostContext;
+import io.cordon.replica.host.InitialStateSource;
 import io.cordon.replica.proto.ChunkReply;
 import io.cordon.replica.proto.ChunkRequest;
 import io.cordon.replica.proto.TransferMessage;
@@ -36,7 +37,7 @@ class RepeatedChunkTest {
     Simulation simulation =
         StagedAttack.createSimulation(
             StagedAttack.createCluster(1, 1, List.of(0, 1, 2, 3, 4, 5, 6, 7), state));
-    simulation.initialStates = _ -> Optional.of(state);
+    simulation.initialStates = InitialStateSource.createFromStates(_ -> Optional.of(state));
     simulation.addBehavior(host -> new RepeatChunkBehavior(host, new HashMap<>()));
 
     StagedAttack.runStages(

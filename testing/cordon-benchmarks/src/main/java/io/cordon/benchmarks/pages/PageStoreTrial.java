@@ -8,6 +8,7 @@ import io.cordon.execution.PageStore;
 import io.cordon.execution.StateScrubber;
 import io.cordon.execution.StoredStates;
 import io.cordon.pages.PageDirectory;
+import io.cordon.storage.StateDirectories;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -63,7 +64,8 @@ public final class PageStoreTrial {
   private static void scrubStates(Path directory) throws IOException {
     long startNs = System.nanoTime();
     long byteCount = 0;
-    try (PageDirectory pages = new PageDirectory(directory, GROUP_CACHE_BYTES)) {
+    try (PageDirectory pages =
+        new PageDirectory(new StateDirectories(directory), GROUP_CACHE_BYTES)) {
       for (int id = 0; id < COPY_COUNT; id++) {
         PageStore store = pages.openStore(id);
         StateScrubber.Step step =
@@ -80,7 +82,8 @@ public final class PageStoreTrial {
   private static void loadStates(Path directory) throws IOException {
     ObjectState state = CopyLoad.buildState(RECORD_COUNT);
     long startNs = System.nanoTime();
-    try (PageDirectory pages = new PageDirectory(directory, GROUP_CACHE_BYTES)) {
+    try (PageDirectory pages =
+        new PageDirectory(new StateDirectories(directory), GROUP_CACHE_BYTES)) {
       for (int id = 0; id < COPY_COUNT; id++) {
         new StoredStates(pages.openStore(id), new NodeCache(0)).writeState(state);
       }
@@ -94,7 +97,7 @@ public final class PageStoreTrial {
 
   private PageDirectory openCopies(Path directory) throws IOException {
     long startNs = System.nanoTime();
-    PageDirectory pages = new PageDirectory(directory, GROUP_CACHE_BYTES);
+    PageDirectory pages = new PageDirectory(new StateDirectories(directory), GROUP_CACHE_BYTES);
     long openNs = System.nanoTime() - startNs;
     NodeCache cache = new NodeCache(NODE_CACHE_BYTES);
     for (int id = 0; id < COPY_COUNT; id++) {

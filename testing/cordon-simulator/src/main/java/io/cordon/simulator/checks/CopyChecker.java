@@ -11,6 +11,7 @@ import io.cordon.protocol.runtime.StorageKey;
 import io.cordon.protocol.runtime.Table;
 import io.cordon.replica.proto.SnapshotManifest;
 import io.cordon.replica.proto.StoredEntry;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -65,6 +66,8 @@ final class CopyChecker {
               (key, oldValue, newValue) -> applyLogWrite(index, key.table(), oldValue, newValue));
       host.getSnapshotStorage()
           .setDurabilityListener((key, _, newValue) -> applySnapshotWrite(index, key, newValue));
+      host.getStateDisk()
+          .setChangeListener(partition -> removeSnapshotWithoutPages(index, partition));
     }
   }
 
@@ -111,13 +114,30 @@ final class CopyChecker {
         snapshots.add(
             new Snapshot(
                 host, key.partition(), Messages.parseTrusted(SnapshotManifest.parser(), value)));
+        removeSnapshotWithoutPages(host, key.partition());
       } else {
         requiredHeights.forEach(this::checkHolders);
       }
-    } else if (key.table() == Table.REPLICA_SNAPSHOTS
-        && value == null
-        && snapshots.removeIf(
-            old -> old.host == host && old.manifest.getChunkPartition() == key.partition())) {
+    }
+  }
+
+  /** A snapshot counts only while the durable manifest of its page store has its root. */
+  private void removeSnapshotWithoutPages(int host, long partition) {
+    String roots =
+        cluster
+            .getHost(host)
+            .getStateDisk()
+            .readDurableFile(partition, "manifest")
+            .toString(StandardCharsets.ISO_8859_1);
+    if (snapshots.removeIf(
+        old ->
+            old.host == host
+                && old.partition == partition
+                && !roots.contains(
+                    old.manifest
+                        .getCheckpoint()
+                        .getStateRoot()
+                        .toString(StandardCharsets.ISO_8859_1)))) {
       requiredHeights.forEach(this::checkHolders);
     }
   }

@@ -115,7 +115,10 @@ final class HostFaults {
         host -> {
           switch (resource) {
             case 0 -> host.getLogStorage().setSyncLatency(latency);
-            case 1 -> host.getSnapshotStorage().setSyncLatency(latency);
+            case 1 -> {
+              host.getSnapshotStorage().setSyncLatency(latency);
+              host.getStateDisk().setSyncLatency(latency);
+            }
             default -> host.setComputeLatency(latency);
           }
         },

@@ -1,13 +1,11 @@
-package io.cordon.pages;
+package io.cordon.protocol.runtime;
 
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Map;
 
-/**
- * The files of one store. Tests substitute it to inject errors and power loss. It is thread-safe.
- */
+/** One directory of a {@link StateDisk}, which its first file creates. It is thread-safe. */
 public interface StoreFiles extends Closeable {
   /** Returns the size of each file by its name. */
   Map<String, Long> listFiles() throws IOException;

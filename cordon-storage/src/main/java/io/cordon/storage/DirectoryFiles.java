@@ -1,11 +1,13 @@
-package io.cordon.pages;
+package io.cordon.storage;
 
 import io.cordon.protocol.files.DurableFiles;
+import io.cordon.protocol.runtime.StoreFiles;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class DirectoryFiles implements StoreFiles {
   private final Path directory;
   private final Map<String, FileChannel> channelsByName = new ConcurrentHashMap<>();
+  private boolean created;
   private boolean closed;
 
   DirectoryFiles(Path directory) {
@@ -33,6 +36,10 @@ final class DirectoryFiles implements StoreFiles {
     try (Stream<Path> paths = Files.list(directory)) {
       for (Path path : paths.toList()) {
         sizesByName.put(path.getFileName().toString(), Files.size(path));
+      }
+    } catch (NoSuchFileException e) {
+      if (Files.exists(directory)) {
+        throw e;
       }
     }
     return sizesByName;
@@ -111,6 +118,9 @@ final class DirectoryFiles implements StoreFiles {
     }
     FileChannel channel = findOpenChannel(name);
     if (channel == null) {
+      if (createsFile) {
+        createDirectory();
+      }
       channel =
           FileChannel.open(
               directory.resolve(name),
@@ -121,6 +131,13 @@ final class DirectoryFiles implements StoreFiles {
       channelsByName.put(name, channel);
     }
     return channel;
+  }
+
+  private synchronized void createDirectory() throws IOException {
+    if (!created) {
+      DurableFiles.createDirectories(directory);
+      created = true;
+    }
   }
 
   private void closeChannel(String name) throws IOException {

@@ -1,0 +1,51 @@
+package io.cordon.manager;
+
+import io.cordon.protocol.runtime.Environment;
+import io.cordon.storage.StateDirectories;
+import java.io.IOException;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** Samples the space of the data directory's file system, off the event loop. */
+final class DiskSpaceMonitor {
+  private static final long SAMPLE_INTERVAL_MS = 5_000;
+
+  /** Page files reach 1.5 times their states, and the logs need the rest. */
+  private static final double DISK_BYTES_PER_STATE_BYTE = 1.6;
+
+  private final FileStore fileStore;
+  private final StateDirectories states;
+  private volatile long stateCapacityBytes;
+
+  DiskSpaceMonitor(Path dataDirectory, StateDirectories states) throws IOException {
+    fileStore = Files.getFileStore(dataDirectory);
+    this.states = states;
+    takeSample();
+  }
+
+  long getStateCapacityBytes() {
+    return stateCapacityBytes;
+  }
+
+  void startSampling(Environment environment) {
+    environment.schedule(
+        SAMPLE_INTERVAL_MS,
+        () -> environment.performIo(this::tryTakeSample, _ -> startSampling(environment)));
+  }
+
+  /** The previous sample stays after a failure, which the stores report themselves. */
+  private boolean tryTakeSample() {
+    try {
+      takeSample();
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private void takeSample() throws IOException {
+    stateCapacityBytes =
+        (long) ((fileStore.getUsableSpace() + states.countFileBytes()) / DISK_BYTES_PER_STATE_BYTE);
+  }
+}
