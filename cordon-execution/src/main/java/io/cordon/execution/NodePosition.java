@@ -1,5 +1,8 @@
 package io.cordon.execution;
 
+import com.google.protobuf.ByteString;
+import io.cordon.protocol.InvalidMessageException;
+import java.util.BitSet;
 import java.util.NavigableSet;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +27,29 @@ public final class NodePosition implements Comparable<NodePosition> {
 
   NodePosition getChild(boolean isRight) {
     return new NodePosition(isRight ? path.setBit(depth) : path, depth + 1);
+  }
+
+  /** Decodes an untrusted result of {@link #encodePosition}. */
+  public static NodePosition decodePosition(ByteString encoding) throws InvalidMessageException {
+    BitSet bits = BitSet.valueOf(encoding.asReadOnlyByteBuffer());
+    if (bits.isEmpty() || bits.length() - 1 > KeyHash.BITS) {
+      throw new InvalidMessageException(
+          "node position has depth %d, expected 0 to %d", bits.length() - 1, KeyHash.BITS);
+    }
+    NodePosition position = ROOT;
+    while (position.depth < bits.length() - 1) {
+      position = position.getChild(bits.get(position.depth));
+    }
+    return position;
+  }
+
+  /** Returns the path followed by a 1 bit, with the least significant bit of each byte first. */
+  public ByteString encodePosition() {
+    BitSet bits = new BitSet();
+    for (int index = 0; index <= depth; index++) {
+      bits.set(index, index == depth || path.isBitSet(index));
+    }
+    return ByteString.copyFrom(bits.toByteArray());
   }
 
   public int getDepth() {

@@ -142,19 +142,47 @@ public final class ObjectState {
 
   /**
    * Returns the input of {@link #decodeProof} that has the paths to {@code positions}, the page at
-   * each that is one, and a few levels of branches below the others. The caller limits the number
-   * of untrusted positions.
+   * each that is one, and a few levels of branches below the others. It has at most {@link
+   * StateChunk#SPAN_BYTES} of pages. The caller limits the number of untrusted positions.
    */
   public ByteString exportSubtrees(Collection<NodePosition> positions) {
     TreeSet<NodePosition> requested = new TreeSet<>(positions);
     return TrieCodec.encodeTrie(
         getRootSubtree(),
-        (subtree, offset) ->
-            subtree.getPosition().containsAny(requested)
-                || (subtree.node instanceof Branch
-                    && requested.floor(subtree.getPosition()) instanceof NodePosition ancestor
-                    && ancestor.containsPosition(subtree.getPosition())
-                    && subtree.getPosition().depth < ancestor.depth + EXPORTED_LEVELS));
+        new TrieCodec.Selection() {
+          private long pageBytes;
+
+          @Override
+          public boolean isSelected(Subtree subtree, long offset) {
+            NodePosition position = subtree.getPosition();
+            if (position.containsAny(requested)) {
+              pageBytes += subtree.node instanceof Page ? subtree.node.byteCount : 0;
+              return pageBytes <= StateChunk.SPAN_BYTES;
+            }
+            return subtree.node instanceof Branch
+                && requested.floor(position) instanceof NodePosition ancestor
+                && ancestor.containsPosition(position)
+                && position.depth < ancestor.depth + EXPORTED_LEVELS;
+          }
+        });
+  }
+
+  /**
+   * Returns whether this partial state has all that {@link #exportSubtrees} gives for {@code
+   * position}.
+   */
+  public boolean hasSubtree(NodePosition position) {
+    TrieNode node = rootNode;
+    for (int depth = 0; depth < position.depth; depth++) {
+      node = node instanceof Branch branch ? branch.getChild(position.path.isBitSet(depth)) : null;
+    }
+    return node != null && node.isLoaded() && hasBranches(node, EXPORTED_LEVELS);
+  }
+
+  private static boolean hasBranches(@Nullable TrieNode node, int levelCount) {
+    return levelCount > 0 && node instanceof Branch branch
+        ? hasBranches(branch.left, levelCount - 1) && hasBranches(branch.right, levelCount - 1)
+        : node != null;
   }
 
   Subtree getRootSubtree() {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a state to a store from parts that arrive in any order: chunks, or the replies to {@link
- * #listMissingPositions}. It keeps only incomplete subtrees in the heap, and takes every subtree
+ * #takeMissingPositions}. It keeps only incomplete subtrees in the heap, and takes every subtree
  * that the store's last version has at the same position from there. So a copy that was away
  * fetches what has changed, and a damaged one what is damaged.
  *
@@ -34,6 +34,8 @@ public final class StateImporter {
   /** The roots of the largest subtrees that lack nothing. */
   private final Set<NodePosition> completePositions = new HashSet<>();
 
+  private final Set<NodePosition> takenPositions = new HashSet<>();
+  private long takenPageBytes;
   private @Nullable TrieNode rootNode;
 
   /** The store's subtrees at {@code damagedPositions} are fetched and written again. */
@@ -64,25 +66,29 @@ public final class StateImporter {
   }
 
   /**
-   * Returns the leftmost subtrees that differ from the local ones and have not arrived, as the
-   * input of {@link ObjectState#exportSubtrees}.
+   * Returns an input of {@link ObjectState#exportSubtrees}: the leftmost subtrees that differ from
+   * the local ones, have not arrived, and were not returned before.
    */
-  public List<NodePosition> listMissingPositions(int maxCount) {
+  public List<NodePosition> takeMissingPositions(int maxCount) {
     List<NodePosition> positions = new ArrayList<>();
+    takenPageBytes = 0;
     collectMissingPositions(rootNode, NodePosition.ROOT, maxCount, positions);
+    takenPositions.addAll(positions);
     return positions;
   }
 
   /** Makes the complete state durable, and opens it. */
   public ObjectState commitState() throws IOException {
-    checkInvariant(isComplete(), "the state lacks %s", listMissingPositions(1));
+    checkInvariant(isComplete(), "the state is incomplete");
     return states.writeState(
         new ObjectState(Objects.requireNonNull(rootNode), TrieReader.UNRECORDED));
   }
 
   private void collectMissingPositions(
       @Nullable TrieNode node, NodePosition position, int maxCount, List<NodePosition> output) {
-    if (output.size() == maxCount || completePositions.contains(position)) {
+    if (output.size() == maxCount
+        || takenPageBytes > StateChunk.SPAN_BYTES
+        || completePositions.contains(position)) {
       return;
     }
     if (node instanceof Branch branch && branch.isLoaded()) {
@@ -90,8 +96,11 @@ public final class StateImporter {
           branch.left, position.getChild(/* isRight= */ false), maxCount, output);
       collectMissingPositions(
           branch.right, position.getChild(/* isRight= */ true), maxCount, output);
-    } else {
-      output.add(position);
+    } else if (!takenPositions.contains(position)) {
+      takenPageBytes += node instanceof Page ? node.byteCount : 0;
+      if (takenPageBytes <= StateChunk.SPAN_BYTES) {
+        output.add(position);
+      }
     }
   }
 
@@ -114,6 +123,7 @@ public final class StateImporter {
       }
       if (!node.isLoaded()) {
         node.copyContent(part);
+        takenPositions.remove(position);
       }
       if (node instanceof Branch branch
           && !mergeChildren(branch, (Branch) part, position, isDamaged ? null : local)) {

@@ -3,6 +3,7 @@ package io.cordon.execution;
 import com.google.protobuf.ByteString;
 import io.cordon.protocol.crypto.Digests;
 import java.io.IOException;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,7 @@ public final class StoredStates {
   final PageStore store;
   private final NodeCache cache;
   private final TrieReader reader = new TrieReader(this);
+  private final AtomicLong failedReadCount = new AtomicLong();
   private TrieNode lastWrittenRoot = Page.EMPTY;
 
   public StoredStates(PageStore store, NodeCache cache) {
@@ -50,6 +52,11 @@ public final class StoredStates {
     return state;
   }
 
+  /** Returns the number of reads that suggest damage. It does not block. */
+  public long getFailedReadCount() {
+    return failedReadCount.get();
+  }
+
   /** Loads {@code node}, and returns a copy whose content no eviction removes. */
   TrieNode loadNode(TrieNode node, NodePosition position) {
     TrieNode loadedCopy = readNode(position, node.getHash());
@@ -74,6 +81,9 @@ public final class StoredStates {
       }
       return node;
     } catch (IOException | RuntimeException e) {
+      if (!(e instanceof MissingRecordException)) {
+        failedReadCount.incrementAndGet();
+      }
       throw new StateReadException(position, e);
     }
   }

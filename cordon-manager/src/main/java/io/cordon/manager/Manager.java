@@ -198,12 +198,7 @@ public final class Manager implements AutoCloseable {
                       ? Optional.of(node.createOverview())
                       : Optional.empty());
     }
-    metrics.registerCounter(
-        "signature_verifications", "Ed25519 signatures verified.", cluster::getVerificationCount);
-    metrics.registerCounter(
-        "sanction_signature_verifications",
-        "Signatures verified for disputes, evidence and epoch changes.",
-        cluster::getSanctionVerificationCount);
+    registerSignatureCounters(cluster);
     String owner =
         "host "
             + config.host()
@@ -232,6 +227,15 @@ public final class Manager implements AutoCloseable {
           started.complete(null);
         });
     CompletableFuture.anyOf(started, loop.getTermination()).exceptionally(_ -> null).join();
+  }
+
+  private void registerSignatureCounters(ClusterIdentity cluster) {
+    metrics.registerCounter(
+        "signature_verifications", "Ed25519 signatures verified.", cluster::getVerificationCount);
+    metrics.registerCounter(
+        "sanction_signature_verifications",
+        "Signatures verified for disputes, evidence and epoch changes.",
+        cluster::getSanctionVerificationCount);
   }
 
   private void onStarted(Storage.Origin origin) {

@@ -1,11 +1,11 @@
 package io.cordon.pages;
 
 import com.google.protobuf.ByteString;
+import io.cordon.execution.MissingRecordException;
 import io.cordon.execution.NodePosition;
 import io.cordon.execution.NodeRecord;
 import io.cordon.execution.PageStore;
 import io.cordon.execution.Subtree;
-import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.runtime.StoreFiles;
 import java.io.Closeable;
 import java.io.IOException;
@@ -15,6 +15,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,7 @@ public final class FilePageStore implements PageStore, Closeable {
 
   private final NavigableMap<NodePosition, StoredRoot> staged = new TreeMap<>();
   private volatile @Nullable CompactionPass compaction;
+  private final AtomicLong failedReadCount = new AtomicLong();
   private boolean closed;
 
   /** Opens the store, or creates it if there are no files. */
@@ -130,6 +132,42 @@ public final class FilePageStore implements PageStore, Closeable {
     return true;
   }
 
+  /** Returns how many writes and compaction steps an unreadable record has ended. */
+  public long getFailedReadCount() {
+    return failedReadCount.get();
+  }
+
+  /**
+   * Gives this new store the last version of {@code source}, without copying a record. The two
+   * share files, and stay independent.
+   */
+  public synchronized void linkLastVersion(FilePageStore source) throws IOException {
+    if (log.hasEverHadSegments()) {
+      throw new IOException("the page store is not new");
+    }
+    synchronized (source) {
+      List<ByteString> roots = source.listRoots();
+      if (source.closed || roots.isEmpty()) {
+        throw new IOException("the source has no version");
+      }
+      runTransaction(
+          () -> {
+            log.linkSegments(source.log);
+            log.commitChanges(source.log.getCommittedManifest().versions());
+          });
+      listRoots().stream()
+          .filter(root -> !root.equals(roots.getLast()))
+          .forEach(this::deleteVersion);
+    }
+  }
+
+  /** Frees the space of the deleted versions without waiting for the next write. */
+  public synchronized void commitDeletions() throws IOException {
+    if (!deletedRoots.isEmpty()) {
+      runTransaction(() -> commitVersions(listVersions()));
+    }
+  }
+
   boolean isCompacting() {
     return compaction != null;
   }
@@ -173,6 +211,9 @@ public final class FilePageStore implements PageStore, Closeable {
     try {
       transaction.applyChanges();
     } catch (IOException | RuntimeException | Error e) {
+      if (e instanceof UnreadableRecordException) {
+        failedReadCount.incrementAndGet();
+      }
       rollBackChanges();
       throw e;
     }
@@ -210,7 +251,7 @@ public final class FilePageStore implements PageStore, Closeable {
             return trees.readRecord(found.address(), bypassesCache);
           }
         }
-        throw new IOException("no stored version has the hash " + Digests.formatHex(hash));
+        throw new MissingRecordException(hash);
       } catch (IOException e) {
         if (manifest == log.getCommittedManifest()) {
           throw e;

@@ -104,7 +104,11 @@ final class SegmentLog {
     if (!(segmentsById.get(address.segmentId()) instanceof Segment segment)) {
       throw new IOException("the segment of " + address + " is deleted");
     }
-    return files.readBytes(segment.fileName, address.offset(), address.length());
+    try {
+      return files.readBytes(segment.fileName, address.offset(), address.length());
+    } catch (IOException e) {
+      throw new UnreadableRecordException(address, e.getMessage());
+    }
   }
 
   RecordAddress appendRecord(Generation generation, byte[] bytes, boolean isGroup)
@@ -127,6 +131,25 @@ final class SegmentLog {
     head.unsyncedBytes += bytes.length;
 
     return address;
+  }
+
+  /**
+   * Fills this empty log with links to the committed segments of {@code source}. That can append to
+   * them, and this log never does.
+   */
+  void linkSegments(SegmentLog source) throws IOException {
+    createManifest();
+    for (Map.Entry<Integer, Integer> entry : source.committed.liveBytesBySegment().entrySet()) {
+      Segment segment = registerSegment(entry.getKey());
+      segment.fileBytes = Objects.requireNonNull(source.segmentsById.get(segment.id)).fileBytes;
+      segment.liveBytes = entry.getValue();
+      hasNewFiles = true;
+      files.linkFile(source.files, segment.fileName);
+    }
+  }
+
+  boolean hasEverHadSegments() {
+    return lastSegmentId > 0;
   }
 
   /** Each segment costs a sync, so a transaction that writes a whole state starts no small ones. */

@@ -25,7 +25,7 @@ final class StoredGroup {
 
   static StoredGroup decodeGroup(RecordAddress address, byte[] bytes) throws IOException {
     if (!TrailingChecksum.hasValidChecksum(bytes)) {
-      throw new IOException("the group at " + address + " has a wrong checksum");
+      throw new UnreadableRecordException(address, "the group has a wrong checksum");
     }
     return new StoredGroup(bytes);
   }

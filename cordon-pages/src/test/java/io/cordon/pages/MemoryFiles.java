@@ -119,6 +119,12 @@ final class MemoryFiles implements StoreFiles {
   }
 
   @Override
+  public void linkFile(StoreFiles source, String name) throws IOException {
+    beforeChange.interceptOperation();
+    setEntry(name, ((MemoryFiles) source).files.get(name));
+  }
+
+  @Override
   public void deleteFile(String name) throws IOException {
     beforeChange.interceptOperation();
     setEntry(name, null);

@@ -32,7 +32,7 @@ class StateImportTest {
     for (int count = 0; count < maxPartCount && !importer.isComplete(); count++) {
       ByteString part =
           source.exportSubtrees(
-              importer.listMissingPositions((int) (8 + source.getEntryCount() / 200)));
+              importer.takeMissingPositions((int) (8 + source.getEntryCount() / 200)));
       byteCount += part.size();
       try {
         importer.addPart(ObjectState.decodeProof(source.getRoot(), part));

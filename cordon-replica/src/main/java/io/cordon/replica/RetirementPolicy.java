@@ -37,6 +37,9 @@ final class RetirementPolicy {
     if (copy.loader.hasFailed()) {
       return "its base state is damaged or unavailable";
     }
+    if (copy.store.snapshots.isDamaged()) {
+      return "its pages are damaged";
+    }
     long stallMs = copy.role.isMember() ? MEMBER_STALL_MS : CANDIDATE_STALL_MS;
     if (lacksHistory(copy, stallMs)) {
       return "no peer supplies the history up to the certified checkpoint";
@@ -56,6 +59,7 @@ final class RetirementPolicy {
     long storedHeight = copy.order.getLastHeight() - copy.batches.getMissingHeights().size();
     return copy.role.hasGroup()
         && !copy.order.isForked()
+        && !copy.store.snapshots.isDamaged()
         && !precedesRestore(copy)
         && !lacksState(copy)
         && copy.checkpoints.getFirstDisputed() == null
@@ -127,6 +131,9 @@ final class RetirementPolicy {
     }
     if (lacksState(copy)) {
       return "it has no state";
+    }
+    if (copy.store.snapshots.isDamaged()) {
+      return "its pages are damaged";
     }
     if (copy.role.hasVoidOrigin()) {
       return "the checkpoint that it started from is void";

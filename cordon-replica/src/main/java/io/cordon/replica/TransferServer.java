@@ -1,8 +1,10 @@
 package io.cordon.replica;
 
 import com.google.protobuf.ByteString;
+import io.cordon.execution.NodePosition;
 import io.cordon.execution.ObjectState;
 import io.cordon.execution.StateReadException;
+import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.BackupChunk;
 import io.cordon.protocol.proto.Member;
@@ -15,8 +17,10 @@ import io.cordon.replica.store.BatchStore;
 import io.cordon.replica.store.BatchStore.StoredBatch;
 import io.cordon.replica.store.OrderLog;
 import io.cordon.replica.store.ReplicaRole;
+import io.cordon.replica.store.StateImport;
 import io.cordon.replica.transfer.HistoryFetcher;
 import io.cordon.replica.transfer.TransferQuotas;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -63,7 +67,7 @@ final class TransferServer {
   }
 
   void serveChunk(int host, ChunkRequest request) {
-    if (request.getIndex() < 0) {
+    if (request.getIndex() < 0 || request.getPositionsCount() > StateImport.MAX_PART_POSITIONS) {
       return;
     }
     ChunkReply.Builder reply = ChunkReply.newBuilder().setRequest(request);
@@ -83,10 +87,12 @@ final class TransferServer {
               reported != null || RetirementPolicy.mayBeOnlySource(replica),
               state)) {
 
-        int index = request.getIndex() % state.getChunkCount();
+        replica.checkpoints.extendPin(host);
+        boolean isChunk = request.getPositionsCount() == 0;
+        int index = isChunk ? request.getIndex() % state.getChunkCount() : request.getIndex();
         context.exportQueue.addJob(
             host,
-            () -> tryExportChunk(state, index),
+            () -> isChunk ? tryExportChunk(state, index) : tryExportSubtrees(state, request),
             chunk -> sendReply(host, reply.setIndex(index).setChunk(chunk)));
         return;
       }
@@ -119,6 +125,18 @@ final class TransferServer {
     try {
       return state.exportChunk(index);
     } catch (StateReadException _) {
+      return ByteString.EMPTY;
+    }
+  }
+
+  private static ByteString tryExportSubtrees(ObjectState state, ChunkRequest request) {
+    try {
+      List<NodePosition> positions = new ArrayList<>();
+      for (ByteString encoding : request.getPositionsList()) {
+        positions.add(NodePosition.decodePosition(encoding));
+      }
+      return state.exportSubtrees(positions);
+    } catch (InvalidMessageException | StateReadException _) {
       return ByteString.EMPTY;
     }
   }

@@ -203,7 +203,8 @@ class TransferTest {
           .allMatch(key -> key.partition() == ConfigStore.PARTITION);
       assertThat(harness.getHost(4).getSnapshotStorage().listKeys(table)).isEmpty();
     }
-    harness.waitUntil(() -> harness.getHost(4).getStateDisk().listDirectories().isEmpty(), 100);
+    // The pages stay for ten minutes, as the base of a later transfer.
+    harness.waitUntil(() -> harness.getHost(4).getStateDisk().listDirectories().isEmpty(), 601_000);
   }
 
   @Test

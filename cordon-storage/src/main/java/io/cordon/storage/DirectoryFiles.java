@@ -84,6 +84,12 @@ final class DirectoryFiles implements StoreFiles {
   }
 
   @Override
+  public void linkFile(StoreFiles source, String name) throws IOException {
+    createDirectory();
+    Files.createLink(directory.resolve(name), ((DirectoryFiles) source).directory.resolve(name));
+  }
+
+  @Override
   public void deleteFile(String name) throws IOException {
     // In the other order a reader could open the file again, and keep its space allocated.
     Files.deleteIfExists(directory.resolve(name));

@@ -25,6 +25,9 @@ public interface StoreFiles extends Closeable {
   /** Replaces {@code newName} atomically. */
   void renameFile(String name, String newName) throws IOException;
 
+  /** Gives the file {@code name} of another directory of the same disk that name here too. */
+  void linkFile(StoreFiles source, String name) throws IOException;
+
   /** Deletes the file if it exists. A concurrent read of it can fail. */
   void deleteFile(String name) throws IOException;
 }

@@ -34,6 +34,12 @@ public final class CheckpointTracker {
   private static final long PIN_IDLE_MS = 5_000;
   private static final long MAX_PIN_MS = 120_000;
 
+  /** A download of 2.5 MB/s asks each of 20 sources for a chunk this often. */
+  private static final long PIN_MS_PER_SERVED_CHUNK = 4_000;
+
+  /** A slower download retains too much history. */
+  private static final long MAX_PIN_MS_PER_CHUNK = 200;
+
   /** Each sample keeps a state version in memory, and a proof replays from the nearest one. */
   private static final long SAMPLE_INTERVAL_MS = Limits.AUDIT_WINDOW_MS / 3;
 
@@ -44,7 +50,7 @@ public final class CheckpointTracker {
   private record Sample(long height, long timeMs) {}
 
   /** One peer's claim on the checkpoint that it is fetching. */
-  private record Pin(long height, long createdAtMs, long usedAtMs) {}
+  private record Pin(long height, long createdAtMs, long usedAtMs, long extensionMs) {}
 
   private final ReplicaRole role;
   private final OrderLog order;
@@ -126,9 +132,27 @@ public final class CheckpointTracker {
       return null;
     }
     Pin pin = pinsByHost.get(host);
-    long createdAtMs = pin != null && pin.height() == height ? pin.createdAtMs() : nowMs;
-    pinsByHost.put(host, new Pin(height, createdAtMs, nowMs));
+    pinsByHost.put(
+        host,
+        pin != null && pin.height() == height
+            ? new Pin(height, pin.createdAtMs(), nowMs, pin.extensionMs())
+            : new Pin(height, nowMs, nowMs, /* extensionMs= */ 0));
     return state;
+  }
+
+  /**
+   * Records that {@code host} gets a chunk, so that the pin of a large state lasts for its
+   * transfer.
+   */
+  public void extendPin(int host) {
+    if (pinsByHost.get(host) instanceof Pin pin
+        && states.get(pin.height()) instanceof ObjectState state) {
+      long extensionMs =
+          Math.min(
+              pin.extensionMs() + PIN_MS_PER_SERVED_CHUNK,
+              state.getChunkCount() * MAX_PIN_MS_PER_CHUNK);
+      pinsByHost.put(host, new Pin(pin.height(), pin.createdAtMs(), pin.usedAtMs(), extensionMs));
+    }
   }
 
   /** An overdue pin is removed and its state dropped in one step, so it cannot be renewed. */
@@ -137,7 +161,8 @@ public final class CheckpointTracker {
         .values()
         .removeIf(
             pin ->
-                nowMs - pin.usedAtMs() > PIN_IDLE_MS || nowMs - pin.createdAtMs() > MAX_PIN_MS)) {
+                nowMs - pin.usedAtMs() > PIN_IDLE_MS
+                    || nowMs - pin.createdAtMs() > MAX_PIN_MS + pin.extensionMs())) {
       dropStates();
     }
   }

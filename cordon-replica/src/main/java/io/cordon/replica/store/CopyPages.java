@@ -8,15 +8,29 @@ import java.util.function.Consumer;
 
 /** One copy's page store. It stays open when the copy is opened again for a replay. */
 final class CopyPages {
+  final int object;
+  final CopyScrub scrub;
   final FilePageStore store;
   final StoredStates states;
   private final HostPages host;
   private int queuedWriteCount;
 
-  CopyPages(HostPages host, FilePageStore store, StoredStates states) {
+  /** The height of the snapshot, or -1. */
+  long snapshotHeight = -1;
+
+  /** The last version can then be a damaged base, which the import repairs. */
+  boolean importing;
+
+  CopyPages(HostPages host, int object, FilePageStore store, StoredStates states, long nowMs) {
     this.host = host;
+    this.object = object;
     this.store = store;
     this.states = states;
+    scrub = new CopyScrub(this, nowMs);
+  }
+
+  long getFailedReadCount() {
+    return store.getFailedReadCount() + states.getFailedReadCount();
   }
 
   /** Runs {@code task} after the host's earlier writes. */

@@ -1,6 +1,8 @@
 package io.cordon.replica.store;
 
 import io.cordon.execution.NodeCache;
+import io.cordon.execution.NodePosition;
+import io.cordon.execution.StateChunk;
 import io.cordon.execution.StoredStates;
 import io.cordon.pages.FilePageStore;
 import io.cordon.pages.PageDirectory;
@@ -8,10 +10,14 @@ import io.cordon.protocol.runtime.Environment;
 import io.cordon.protocol.runtime.Metrics;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.HashMap;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,12 +33,21 @@ final class HostPages {
   private static final long WARNING_INTERVAL_MS = 10_000;
   private static final int GROUP_CACHE_DIVISOR = 5;
 
+  /**
+   * A host that leaves purgatory deletes its copies, and gets their objects back soon afterwards.
+   */
+  private static final long RELEASED_LIFETIME_MS = 600_000;
+
   final DiskQueue writeQueue;
   private final Environment environment;
   private final DiskQueue compactionQueue;
   private final PageDirectory directory;
   private final NodeCache nodeCache;
-  private final Map<Long, CopyPages> pagesByPartition = new HashMap<>();
+  private final Map<Long, CopyPages> pagesByPartition = new TreeMap<>();
+
+  /** The stores of deleted copies, by partition and the oldest first. */
+  private final SequencedMap<Long, CopyPages> releasedPages = new LinkedHashMap<>();
+
   private final LongConsumer errorCounter;
   private long nextWarningMs = Long.MIN_VALUE;
 
@@ -64,20 +79,67 @@ final class HostPages {
       throw new UncheckedIOException(e);
     }
     scheduleCompaction();
+    new ScrubScheduler(environment, this, pagesByPartition.values()).scheduleStep();
+    environment.scheduleRepeating(COMPACTION_INTERVAL_MS, this::deleteExcessPages);
   }
 
   /**
    * Reads at most the store's manifest. Returns null if the store is damaged and {@code isNeeded},
    * and replaces a damaged one that is not.
    */
-  @Nullable CopyPages openPages(long partition, boolean isNeeded) {
-    CopyPages pages = tryOpenPages(partition, /* deletesFiles= */ false);
-    return pages != null || isNeeded ? pages : tryOpenPages(partition, /* deletesFiles= */ true);
+  @Nullable CopyPages openPages(long partition, int object, boolean isNeeded) {
+    CopyPages pages = tryOpenPages(partition, object, /* deletesFiles= */ false);
+    return pages != null || isNeeded
+        ? pages
+        : tryOpenPages(partition, object, /* deletesFiles= */ true);
+  }
+
+  /**
+   * Returns the store with the newest snapshot of {@code object}, if that can save a transfer much.
+   */
+  @Nullable CopyPages findTransferBase(int object) {
+    return Stream.concat(pagesByPartition.values().stream(), releasedPages.values().stream())
+        .filter(pages -> pages.object == object && canSaveTransfer(pages))
+        .max(Comparator.comparingLong(pages -> pages.snapshotHeight))
+        .orElse(null);
+  }
+
+  /** Deletes the store of a deleted copy, once it is of no use as the base of a transfer. */
+  void releasePages(long partition) {
+    if (pagesByPartition.remove(partition) instanceof CopyPages pages && canSaveTransfer(pages)) {
+      releasedPages.put(partition, pages);
+      environment.schedule(RELEASED_LIFETIME_MS, () -> deleteReleasedPages(partition));
+    } else {
+      deletePages(partition);
+    }
+  }
+
+  private static boolean canSaveTransfer(CopyPages pages) {
+    return pages.snapshotHeight >= 0
+        && pages.store.getLiveBytes() > 2 * StateChunk.SPAN_BYTES
+        && !pages.scrub.getDamagedPositions().contains(NodePosition.ROOT);
+  }
+
+  /** Deletes the released stores that have a successor, or all if the disk is short of space. */
+  private void deleteExcessPages() {
+    boolean lacksSpace = directory.getLiveBytes() > environment.getStateCapacityBytes();
+    new TreeMap<>(releasedPages)
+        .forEach(
+            (partition, pages) -> {
+              if (lacksSpace || !pages.equals(findTransferBase(pages.object))) {
+                deleteReleasedPages(partition);
+              }
+            });
+  }
+
+  private void deleteReleasedPages(long partition) {
+    if (releasedPages.remove(partition) != null) {
+      deletePages(partition);
+    }
   }
 
   /** The next start repeats a deletion that fails. */
-  void deletePages(long partition) {
-    pagesByPartition.remove(partition);
+  private void deletePages(long partition) {
     writeQueue.addTask(
         () -> {
           directory.deleteStore(partition);
@@ -95,14 +157,21 @@ final class HostPages {
     }
   }
 
-  private @Nullable CopyPages tryOpenPages(long partition, boolean deletesFiles) {
+  private @Nullable CopyPages tryOpenPages(long partition, int object, boolean deletesFiles) {
     try {
       if (deletesFiles) {
         directory.deleteStore(partition);
       }
       FilePageStore store = directory.openStore(partition);
       return pagesByPartition.computeIfAbsent(
-          partition, _ -> new CopyPages(this, store, new StoredStates(store, nodeCache)));
+          partition,
+          _ ->
+              new CopyPages(
+                  this,
+                  object,
+                  store,
+                  new StoredStates(store, nodeCache),
+                  environment.getMonotonicTimeMs()));
     } catch (IOException e) {
       reportError(e);
       return null;

@@ -50,10 +50,11 @@ public final class SnapshotStore {
     this.partition = partition;
     this.object = object;
     manifest = readManifest(storage, partition);
-    pages = hostPages.openPages(partition, /* isNeeded= */ manifest != null && !isChunked());
+    pages =
+        hostPages.openPages(partition, object, /* isNeeded= */ manifest != null && !isChunked());
     if (manifest != null) {
       long height = manifest.getCheckpoint().getHeight();
-      storage.sync(() -> durableHeight = Math.max(durableHeight, height));
+      storage.sync(() -> setDurableHeight(height));
     }
   }
 
@@ -113,9 +114,21 @@ public final class SnapshotStore {
     getPages().queueWrite(() -> getPages().states.openState(root), onOpened, onFailure);
   }
 
-  /** After {@code onFailure}, the import has to start again. */
-  public StateImport startImport(ByteString root, Runnable onFailure) {
-    return new StateImport(getPages(), root, onFailure);
+  /** Returns whether a scrub has confirmed that some pages are unreadable. */
+  public boolean isDamaged() {
+    return pages != null && !pages.scrub.getDamagedPositions().isEmpty();
+  }
+
+  /**
+   * With {@code mayUseBase}, the import starts from another of the host's stores of the object, if
+   * there is one. After {@code onFailure}, it has to start again.
+   */
+  public StateImport startImport(ByteString root, boolean mayUseBase, Runnable onFailure) {
+    CopyPages base =
+        mayUseBase && getPages().store.getFileBytes() == 0
+            ? hostPages.findTransferBase(object)
+            : null;
+    return new StateImport(getPages(), root, base, onFailure);
   }
 
   /** Makes a written version the snapshot, and runs {@code callback} once that is durable. */
@@ -134,7 +147,7 @@ public final class SnapshotStore {
     manifest = next.build();
     storage.sync(
         () -> {
-          durableHeight = checkpoint.getHeight();
+          setDurableHeight(checkpoint.getHeight());
           snapshotCounter.accept(1);
           callback.run();
         });
@@ -147,7 +160,14 @@ public final class SnapshotStore {
   void deleteSnapshot() {
     storage.delete(createManifestKey(partition));
     deleteOwnChunks();
-    storage.sync(() -> hostPages.deletePages(partition));
+    storage.sync(() -> hostPages.releasePages(partition));
+  }
+
+  private void setDurableHeight(long height) {
+    durableHeight = height;
+    if (pages != null && !isChunked()) {
+      pages.snapshotHeight = height;
+    }
   }
 
   private void deleteOwnChunks() {

@@ -1,20 +1,33 @@
 package io.cordon.replica.store;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
+import io.cordon.execution.NodePosition;
 import io.cordon.execution.ObjectState;
 import io.cordon.execution.StateChunk;
 import io.cordon.execution.StateImporter;
+import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Writes a copy's base state from verified parts, of which it holds only a few in memory. */
+/**
+ * Writes a copy's base state from verified parts, of which it holds only a few in memory. The parts
+ * are chunks, or, if the import has a base, the subtrees that differ from it or are damaged in it.
+ */
 public final class StateImport {
+  /** The pages at this many positions are about as large as a chunk. */
+  public static final int MAX_PART_POSITIONS = 384;
+
   private static final int MAX_QUEUED_PARTS = 16;
 
   private final CopyPages pages;
   private final ByteString root;
+  private final @Nullable CopyPages base;
+  private final List<NodePosition> damagedPositions;
   private final Runnable onFailure;
 
   /** Only tasks of the write queue use it. */
@@ -23,10 +36,13 @@ public final class StateImport {
   private int queuedPartCount;
   private volatile boolean ended;
 
-  StateImport(CopyPages pages, ByteString root, Runnable onFailure) {
+  StateImport(CopyPages pages, ByteString root, @Nullable CopyPages base, Runnable onFailure) {
+    this.base = base;
+    damagedPositions = base == null ? List.of() : base.scrub.getDamagedPositions();
     this.pages = pages;
     this.root = root;
     this.onFailure = onFailure;
+    pages.importing = true;
   }
 
   /** Returns false while the disk is behind. */
@@ -34,25 +50,52 @@ public final class StateImport {
     return queuedPartCount < MAX_QUEUED_PARTS;
   }
 
+  public boolean hasBase() {
+    return base != null;
+  }
+
   public void addChunk(StateChunk chunk, Runnable onWritten) {
-    queuedPartCount++;
-    queueStep(
+    queuePart(
         () -> {
           getImporter().addChunk(chunk);
           return chunk;
         },
-        _ -> {
-          queuedPartCount--;
-          onWritten.run();
-        });
+        _ -> onWritten.run());
+  }
+
+  /** Adds subtrees, and passes on the positions of at most {@code maxPartCount} further parts. */
+  public void addSubtrees(
+      ObjectState part, int maxPartCount, Consumer<List<List<NodePosition>>> onWritten) {
+    queuePart(
+        () -> {
+          getImporter().addPart(part);
+          return Stream.generate(
+                  () -> requireNonNull(importer).takeMissingPositions(MAX_PART_POSITIONS))
+              .limit(maxPartCount)
+              .takeWhile(positions -> !positions.isEmpty())
+              .toList();
+        },
+        onWritten);
+  }
+
+  public boolean hasQueuedParts() {
+    return queuedPartCount > 0;
   }
 
   /** Follows the last part. */
   public void commitState(Consumer<ObjectState> onDurable) {
     queueStep(
-        () -> getImporter().commitState(),
+        () -> {
+          ObjectState state = getImporter().commitState();
+          pages.store.listRoots().stream()
+              .filter(other -> !state.hasRoot(other))
+              .forEach(pages.store::deleteVersion);
+          pages.store.commitDeletions();
+          return state;
+        },
         state -> {
           ended = true;
+          pages.importing = false;
           onDurable.accept(state);
         });
   }
@@ -61,6 +104,7 @@ public final class StateImport {
   public void cancelImport() {
     if (!ended) {
       ended = true;
+      pages.importing = false;
       pages.queueWrite(
           () -> {
             pages.store.discardStagedSubtrees();
@@ -69,6 +113,16 @@ public final class StateImport {
           _ -> {},
           () -> {});
     }
+  }
+
+  private <T> void queuePart(DiskQueue.Task<T> step, Consumer<T> callback) {
+    queuedPartCount++;
+    queueStep(
+        step,
+        result -> {
+          queuedPartCount--;
+          callback.accept(result);
+        });
   }
 
   private <T> void queueStep(DiskQueue.Task<T> step, Consumer<T> callback) {
@@ -83,11 +137,15 @@ public final class StateImport {
         });
   }
 
-  private StateImporter getImporter() {
+  private StateImporter getImporter() throws IOException {
     if (importer == null) {
       // A crash can have left a version that no snapshot names.
       pages.store.listRoots().forEach(pages.store::deleteVersion);
-      importer = new StateImporter(pages.states, root, List.of());
+      if (base != null) {
+        pages.store.linkLastVersion(base.store);
+      }
+      pages.store.commitDeletions();
+      importer = new StateImporter(pages.states, root, damagedPositions);
     }
     return importer;
   }

@@ -38,6 +38,7 @@ public final class BaseStateLoader {
   private long importBytes;
   private DataState dataState = DataState.PENDING;
   private boolean hasOtherCopy;
+  private boolean hasRetried;
 
   public BaseStateLoader(
       ReplicaContext context,
@@ -154,12 +155,17 @@ public final class BaseStateLoader {
   private StateImport startImport(DataState next) {
     cancelImport();
     transitionTo(next);
-    stateImport = snapshots.startImport(base.getStateRoot(), this::scheduleRetry);
+    stateImport =
+        snapshots.startImport(
+            base.getStateRoot(),
+            /* mayUseBase= */ next == DataState.DOWNLOADING && !hasRetried,
+            this::scheduleRetry);
     return stateImport;
   }
 
-  /** A full disk can have space again later. */
+  /** A full disk can have space again later. The cause can also be a base with unknown damage. */
   private void scheduleRetry() {
+    hasRetried = true;
     abortLoading(DataState.PENDING);
     context.environment.schedule(
         RETRY_DELAY_MS,

@@ -1,6 +1,8 @@
 package io.cordon.replica.transfer;
 
 import com.google.protobuf.ByteString;
+import io.cordon.execution.NodePosition;
+import io.cordon.execution.ObjectState;
 import io.cordon.execution.StateChunk;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.proto.Checkpoint;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  * source repeats the oldest open request of another, so one that stalls or sends slowly delays the
  * end by one hedge delay. A source that sends an invalid chunk, or another than the requested one,
  * is not asked again.
+ *
+ * <p>If the import has a base, each chunk is a list of the subtrees that differ from it. The first
+ * is the root, and each reply reveals further ones.
  */
 final class StateDownload {
   private static final int MAX_WINDOW = 4;
@@ -116,6 +122,8 @@ final class StateDownload {
   /** 0 until the first chunk. */
   private int chunkCount;
 
+  private final Map<Integer, List<NodePosition>> positionsByIndex = new HashMap<>();
+  private long expectedBytes;
   private int periodTicks;
   private int periodChunkCount;
   private int periodRequestCount;
@@ -140,6 +148,9 @@ final class StateDownload {
     this.onComplete = onComplete;
 
     downloadNumber = context.transferPacer.registerDownload();
+    if (target.hasBase()) {
+      addSubtreeChunk(List.of(NodePosition.ROOT));
+    }
   }
 
   void addSource(int host) {
@@ -179,12 +190,13 @@ final class StateDownload {
       source.latencyMs = Math.min(context.getNowMs() - requestedAtMs, MAX_REQUEST_TIMEOUT_MS / 2);
       source.failing = false;
     }
-    if ((chunkCount == 0 || missingChunks.containsKey(index))
-        && source.verifyingCount < 2 * MAX_WINDOW) {
+    if (isMissing(index) && source.verifyingCount < 2 * MAX_WINDOW) {
       source.verifyingCount++;
       ByteString bytes = reply.getChunk();
+      List<NodePosition> positions = positionsByIndex.get(index);
       context.environment.compute(
-          () -> verifyChunk(index, bytes), chunk -> acceptChunk(source, bytes, chunk));
+          () -> verifyChunk(index, positions, bytes),
+          writer -> acceptChunk(source, index, bytes, writer));
     } else if (requestedAtMs != null) {
       requestChunks(source);
     }
@@ -213,9 +225,9 @@ final class StateDownload {
     return slow && !role.getGroup().getCheckpointsList().contains(checkpoint);
   }
 
-  /** Returns the size of the state, rounded up to whole chunks, or 0 until the first chunk. */
+  /** Returns about the size of the state, or 0 until the first chunk. */
   long getExpectedBytes() {
-    return chunkCount > 0 ? (long) chunkCount * StateChunk.SPAN_BYTES : 0;
+    return expectedBytes;
   }
 
   /** Returns whether no chunk has arrived since the start of the last complete period. */
@@ -252,43 +264,88 @@ final class StateDownload {
                     && !listedHosts.contains(source.host));
   }
 
-  private Optional<StateChunk> verifyChunk(int index, ByteString bytes) {
+  /** Returns what passes a valid chunk to the import, on the event loop. */
+  private Optional<Consumer<Source>> verifyChunk(
+      int index, @Nullable List<NodePosition> positions, ByteString bytes) {
     try {
-      return Optional.of(StateChunk.verifyChunk(checkpoint.getStateRoot(), index, bytes));
+      if (positions == null) {
+        StateChunk chunk = StateChunk.verifyChunk(checkpoint.getStateRoot(), index, bytes);
+        return Optional.of(source -> writeChunk(source, chunk));
+      }
+      ObjectState part = ObjectState.decodeProof(checkpoint.getStateRoot(), bytes);
+      return positions.stream().allMatch(part::hasSubtree)
+          ? Optional.of(source -> writeSubtrees(source, index, part))
+          : Optional.empty();
     } catch (InvalidMessageException e) {
       return Optional.empty();
     }
   }
 
-  private void acceptChunk(Source source, ByteString bytes, Optional<StateChunk> verified) {
+  private void writeChunk(Source source, StateChunk chunk) {
+    if (chunkCount == 0) {
+      chunkCount = chunk.getChunkCount();
+      expectedBytes = (long) chunkCount * StateChunk.SPAN_BYTES;
+      listMissingChunks();
+    }
+    missingChunks.remove(chunk.getIndex());
+    target.addChunk(chunk, () -> requestChunks(source));
+    if (missingChunks.isEmpty()) {
+      completeDownload();
+    }
+  }
+
+  private void writeSubtrees(Source source, int index, ObjectState part) {
+    expectedBytes = part.getByteCount();
+    missingChunks.remove(index);
+    positionsByIndex.remove(index);
+    target.addSubtrees(
+        part,
+        Math.max(1, TOTAL_WINDOW - missingChunks.size()),
+        parts -> {
+          parts.reversed().forEach(this::addSubtreeChunk);
+          if (missingChunks.isEmpty() && !target.hasQueuedParts()) {
+            completeDownload();
+          }
+          // The source that has just answered comes first, so that a silent one delays no level.
+          requestChunks(source);
+          List.copyOf(sources.values()).forEach(this::requestChunks);
+        });
+  }
+
+  private void addSubtreeChunk(List<NodePosition> positions) {
+    positionsByIndex.put(chunkCount, positions);
+    missingChunks.putFirst(chunkCount++, NEVER_MS);
+  }
+
+  private void completeDownload() {
+    stopped = true;
+    context.transferPacer.recordCompletion();
+    onComplete.run();
+  }
+
+  private boolean isMissing(int index) {
+    return chunkCount == 0 || missingChunks.containsKey(index);
+  }
+
+  private void acceptChunk(
+      Source source, int index, ByteString bytes, Optional<Consumer<Source>> writer) {
     source.verifyingCount--;
     if (stopped) {
       return;
     }
-    if (verified.isEmpty()) {
+    if (writer.isEmpty()) {
       rejectSource(source);
       return;
     }
-    StateChunk chunk = verified.get();
     source.window = Math.clamp(TOTAL_WINDOW / Math.max(1, sources.size()), MIN_WINDOW, MAX_WINDOW);
     source.refusalCount = 0;
-    if (chunkCount == 0) {
-      chunkCount = chunk.getChunkCount();
-      listMissingChunks();
-    }
-    if (missingChunks.remove(chunk.getIndex()) != null) {
-      target.addChunk(chunk, () -> requestChunks(source));
+    if (isMissing(index)) {
       periodChunkCount++;
       context.transferPacer.recordChunk(Priority.getPriority(role), getPrecedence());
       context.metrics.transferredBytes.accept(bytes.size());
+      writer.get().accept(source);
     }
-    if (missingChunks.isEmpty()) {
-      stopped = true;
-      context.transferPacer.recordCompletion();
-      onComplete.run();
-    } else {
-      requestChunks(source);
-    }
+    requestChunks(source);
   }
 
   private void rejectSource(Source source) {
@@ -330,7 +387,14 @@ final class StateDownload {
       source.requestedAtMs = nowMs;
       periodRequestCount++;
       context.transferPacer.recordRequest(priority);
-      sendRequest(source, ChunkRequest.newBuilder().setIndex(index));
+      sendRequest(
+          source,
+          ChunkRequest.newBuilder()
+              .setIndex(index)
+              .addAllPositions(
+                  positionsByIndex.getOrDefault(index, List.of()).stream()
+                      .map(NodePosition::encodePosition)
+                      .toList()));
     }
   }
 

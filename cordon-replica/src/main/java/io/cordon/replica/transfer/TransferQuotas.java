@@ -27,6 +27,7 @@ public final class TransferQuotas {
   private static final int FREE_STATE_COPIES = 2;
 
   private static final int FREE_EXTRA_CHUNKS = 4;
+
   private static final int MAX_TRACKED_REQUESTERS = 4096;
 
   private record Requester(int host, int object) {}

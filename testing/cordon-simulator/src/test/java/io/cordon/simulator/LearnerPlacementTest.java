@@ -2,11 +2,12 @@ package io.cordon.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.SimulatedHost;
+import io.cordon.protocol.Messages;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.Table;
+import io.cordon.replica.proto.TransferMessage;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -47,10 +48,6 @@ class LearnerPlacementTest {
   }
 
   @Test
-  @ExpectedFailure(
-      reason =
-          "Peers serve no history to a copy in purgatory, and its host deletes it at the release.",
-      messagePattern = "time until the host has joined")
   void aLearnerThatLeavesPurgatoryNeedsNoStateTransfer() {
     assertJoinAfterPurgatory(/* allowsTransfers= */ false);
   }
@@ -87,7 +84,14 @@ class LearnerPlacementTest {
         () -> {
           long oldReplicaId = Views.findReplicaOn(cluster.getGroup(), host).getReplicaId();
           if (!allowsTransfers) {
-            cluster.blockStateTransfers();
+            // Only the subtrees that differ from the kept copy can arrive.
+            cluster.addFilter(
+                (_, _, channel, message) ->
+                    channel != Channel.TRANSFER
+                        || Messages.parseTrusted(TransferMessage.parser(), message)
+                            .getChunkRepliesList()
+                            .stream()
+                            .allMatch(reply -> reply.getRequest().getPositionsCount() > 0));
           }
           cluster.getHost(host).pause();
           cluster.waitUntil(
