@@ -70,6 +70,7 @@ Each entry records one decision or check, with its options and measurements as t
 - [Service revisions, retention and history](service-revisions.md)
 - [Containing a failing service](service-failures.md)
 - [Changing the rules under which a jar runs](containment-versions.md)
+- [Every request starts from the same heap](request-isolation.md)
 
 ## Operations
 

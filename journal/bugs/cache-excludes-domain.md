@@ -49,3 +49,5 @@ These cases remain, by reading:
 - If all signers restart before the next checkpoint, they are faulted and can be displaced. Their successors have empty caches, and certify the rejection of a write that has a receipt.
 
 Only an outcome that never depends on caches removes them.
+
+**Resolution.** [Every request now starts from the same heap](../request-isolation.md). Both steps above, with `CacheCheckTest`, are deleted.

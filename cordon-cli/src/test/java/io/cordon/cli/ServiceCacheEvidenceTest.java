@@ -3,7 +3,6 @@ package io.cordon.cli;
 import static io.cordon.protocol.proto.ResultStatus.RESULT_STATUS_EXECUTED;
 import static io.cordon.protocol.proto.ResultStatus.RESULT_STATUS_SERVICE_FAILED;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.cordon.evidence.ExecutionInput;
@@ -47,29 +46,24 @@ class ServiceCacheEvidenceTest {
   private BatchExecutor executor;
 
   @Test
-  void hostsWhoseCachesDecideARequestCannotAccuseEachOther() throws IOException {
+  void aRunningAndARestartedHostComputeTheSameHeader() throws IOException {
     installJar(RECURSIVE_CACHE);
     ServiceCatalog runningHost = new ServiceCatalog(directory);
-    ServiceCatalog restartedHost = new ServiceCatalog(directory);
     executeBatch(runningHost, createInput("a"));
     ExecutionInput input = createInput("ab");
-    ExecutedBatch executed = executeBatch(runningHost, input);
-    ExecutedBatch rejected = executeBatch(restartedHost, input);
-    assertThat(executed.results().getFirst().getStatus()).isEqualTo(RESULT_STATUS_EXECUTED);
-    assertThat(rejected.results().getFirst().getStatus()).isEqualTo(RESULT_STATUS_SERVICE_FAILED);
 
-    assertThatThrownBy(() -> buildEvidence(runningHost, input, rejected.header()))
-        .hasMessageContaining("correct hosts can differ");
-    assertThatThrownBy(() -> buildEvidence(restartedHost, input, executed.header()))
-        .hasMessageContaining("correct hosts can differ");
+    ExecutedBatch executed = executeBatch(runningHost, input);
+
+    assertThat(executed.results().getFirst().getStatus()).isEqualTo(RESULT_STATUS_SERVICE_FAILED);
+    assertThat(executeBatch(new ServiceCatalog(directory), input).header())
+        .isEqualTo(executed.header());
   }
 
   @Test
-  void anEarlierRequestOfTheBatchDoesNotFillTheVerifiersCaches() throws IOException {
+  void aLieAboutARequestThatExceedsALimitIsEvidence() throws Exception {
     installJar(RECURSIVE_CACHE);
 
-    assertThatThrownBy(() -> accuseWrongRoot(createInput("a", "ab")))
-        .hasMessageContaining("correct hosts can differ");
+    assertThat(accuseWrongRoot(createInput("a", "ab")).hasWrongExecution()).isTrue();
   }
 
   @Test

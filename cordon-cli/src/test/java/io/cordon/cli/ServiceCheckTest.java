@@ -27,8 +27,8 @@ class ServiceCheckTest {
   }
 
   @Test
-  void aMutableFieldIsDetected() throws IOException {
-    assertThat(checkService("callCount++", "static long callCount;").assertExitCode(1).output())
+  void anIdentityHashIsDetected() throws IOException {
+    assertThat(checkService("new Object().hashCode()", "").assertExitCode(1).output())
         .contains("line 1 has another result or state when replayed in reverse order");
   }
 

@@ -198,8 +198,9 @@ class ServiceContainmentTest {
     installJar(
         "try { new Table(); } catch (Throwable e) {}",
         "static class Table { static { " + OUT_OF_MEMORY_STATEMENT + " } }");
-    assertThatThrownBy(() -> executeRequest(1)).isInstanceOf(OutOfMemoryError.class);
-    assertThatThrownBy(() -> executeRequest(1)).isInstanceOf(NoClassDefFoundError.class);
+    assertThat(catalog.findService(version.toBuilder().setContainmentVersion(1).build())).isEmpty();
+    assertThatThrownBy(() -> ServiceJar.openJar(jar).getService(1))
+        .hasMessageContaining("OutOfMemoryError");
   }
 
   @Test
@@ -275,15 +276,12 @@ class ServiceContainmentTest {
 
   @Test
   void aCacheDoesNotChangeWhetherARequestReachesTheDepthLimit() throws IOException {
-    assertCacheDoesNotChangeStatus(/* depthPerByte= */ 20_000);
+    assertCacheDoesNotChangeStatus(/* depthPerByte= */ 20_000, RESULT_STATUS_EXECUTED);
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "filling a cache beyond the margin of a limit looks like an infinite recursion",
-      messagePattern = "status with an empty cache")
   void aCacheDeeperThanTheMarginDoesNotChangeARequest() throws IOException {
-    assertCacheDoesNotChangeStatus(/* depthPerByte= */ 25_000);
+    assertCacheDoesNotChangeStatus(/* depthPerByte= */ 25_000, RESULT_STATUS_SERVICE_FAILED);
   }
 
   /** The loop has 1,000,000 iterations for each byte of the payload. */
@@ -302,7 +300,7 @@ class ServiceContainmentTest {
   @ParameterizedTest
   @ValueSource(ints = {150, 15_000})
   void aCacheDoesNotChangeARequestThatFitsTheDefaultStack(int depthPerByte) throws IOException {
-    assertCacheDoesNotChangeStatus(depthPerByte);
+    assertCacheDoesNotChangeStatus(depthPerByte, RESULT_STATUS_EXECUTED);
   }
 
   @Test
@@ -401,7 +399,8 @@ class ServiceContainmentTest {
     assertThat(executeRequest(1, "9000000").getStatus()).isEqualTo(RESULT_STATUS_BUDGET_EXCEEDED);
   }
 
-  private void assertCacheDoesNotChangeStatus(int depthPerByte) throws IOException {
+  private void assertCacheDoesNotChangeStatus(int depthPerByte, ResultStatus expected)
+      throws IOException {
     installJar(
         "resolveType(name.length * " + depthPerByte + ");",
         """
@@ -409,11 +408,11 @@ class ServiceContainmentTest {
         static void resolveType(int id) { if (id > 0 && !CACHE.contains(id)) { resolveType(id - 1); CACHE.add(id); } }
         """);
     executeRequest(1, "a");
-    assertThat(executeRequest(1, "ab").getStatus()).isEqualTo(RESULT_STATUS_EXECUTED);
+    assertThat(executeRequest(1, "ab").getStatus()).isEqualTo(expected);
     catalog = new ServiceCatalog(directory);
     assertThat(executeRequest(1, "ab").getStatus())
         .as("status with an empty cache")
-        .isEqualTo(RESULT_STATUS_EXECUTED);
+        .isEqualTo(expected);
   }
 
   @Test
@@ -434,7 +433,8 @@ class ServiceContainmentTest {
       catalog = new ServiceCatalog(directory, mayBlock::get);
       assertThat(catalog.listJarDigests()).containsExactly(version.getJarDigest());
       assertThat(catalog.findService(version)).isEmpty();
-      permit.release();
+      // A load runs the initializers in two class loaders.
+      permit.release(2);
       mayBlock.set(true);
       assertThat(catalog.findService(version)).isPresent();
     } finally {

@@ -59,7 +59,6 @@ record ClaimCheck(OfferStatus status, boolean isHostile, ByteString evidence, lo
         // This host's feed can lag behind the accuser's.
         return createFailure(OfferStatus.OFFER_STATUS_UNDECIDED, false, meter);
       }
-      verifier.createCacheCheck().verifyWithEmptyCaches(evidence, meter);
       return new ClaimCheck(
           OfferStatus.OFFER_STATUS_ACCEPTED, false, evidence.toByteString(), meter.getElapsedNs());
     } catch (InvalidMessageException e) {

@@ -247,15 +247,9 @@ public final class EvidenceVerifier {
             execution.getStartRecord(), execution.getDisputed().getSignature(), chain);
       }
     }
-    return verifyExecution(cluster, new Replayer(createExecutor(), resolver), evidence, meter);
-  }
-
-  CacheCheck createCacheCheck() {
-    return new CacheCheck(createExecutor(), resolver);
-  }
-
-  private BatchExecutor createExecutor() {
-    return new BatchExecutor(executionCluster, new RequestAuthenticator(executionCluster));
+    BatchExecutor executor =
+        new BatchExecutor(executionCluster, new RequestAuthenticator(executionCluster));
+    return verifyExecution(cluster, new Replayer(executor, resolver), evidence, meter);
   }
 
   /** A replica id is bound to one copy, and a copy changes only by execution. */

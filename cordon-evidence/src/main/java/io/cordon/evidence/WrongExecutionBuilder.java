@@ -20,14 +20,10 @@ import java.util.Set;
 /** Builds {@link WrongExecution} evidence by executing again. It is thread-safe. */
 public final class WrongExecutionBuilder {
   private final ClusterIdentity cluster;
-  private final BatchExecutor executor;
-  private final ServiceResolver resolver;
   private final Replayer replayer;
 
   public WrongExecutionBuilder(BatchExecutor executor, ServiceResolver resolver) {
     this.cluster = executor.getCluster();
-    this.executor = executor;
-    this.resolver = resolver;
     this.replayer = new Replayer(executor, resolver);
   }
 
@@ -71,7 +67,6 @@ public final class WrongExecutionBuilder {
               Evidence.newBuilder().setWrongExecution(execution).build().toByteString());
       // The limits depend on the final size, and invalid evidence would cost this domain priority.
       EvidenceVerifier.verifyExecution(cluster, replayer, evidence, new WorkMeter());
-      new CacheCheck(executor, resolver).verifyWithEmptyCaches(evidence, new WorkMeter());
       return evidence;
     } catch (UndecidedException e) {
       throw new InvalidMessageException(

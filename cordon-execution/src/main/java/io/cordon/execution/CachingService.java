@@ -2,13 +2,12 @@ package io.cordon.execution;
 
 import io.cordon.api.Service;
 import io.cordon.api.ServiceContext;
-import java.util.Optional;
 import java.util.function.Predicate;
 
 /**
- * A service whose limits also count the work that fills its libraries' caches. That work differs
- * between hosts, so a first attempt that exceeds a limit has no result: it only fills the caches
- * for a second attempt, which does the same work on every host.
+ * A service whose limits also count the work that fills its libraries' caches. Containment version
+ * 1 discounts that work, and replays must agree: a first attempt that ends just beyond a limit has
+ * no result, and only fills the caches for a second one. Other versions make one attempt.
  */
 public interface CachingService extends Service {
   /**
@@ -23,17 +22,8 @@ public interface CachingService extends Service {
       ServiceContext context, byte[] payload, Predicate<RuntimeException> prepareRetry);
 
   /**
-   * Returns a service that executes each request with empty caches, or nothing if this one cannot.
-   * A host rejects a request at a limit only if that execution does, so all hosts agree on a
-   * request for which {@code onLimitExceeded} does not run.
-   */
-  default Optional<Service> createUncachedService(Runnable onLimitExceeded) {
-    return Optional.empty();
-  }
-
-  /**
-   * Ends an execution that exceeds a limit with empty caches. The cause is a {@link
-   * StackOverflowError} for the depth limit.
+   * Ends an attempt that exceeds a limit on every host. The cause is a {@link StackOverflowError}
+   * for the depth limit.
    */
   final class LimitExceededException extends RuntimeException {
     private static final long serialVersionUID = 1;

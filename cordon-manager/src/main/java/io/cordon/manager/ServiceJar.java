@@ -18,14 +18,11 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TimeZone;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 import java.util.zip.ZipEntry;
@@ -159,24 +156,17 @@ public final class ServiceJar {
       throw new IllegalArgumentException(
           "containment_version is %d, limit %d".formatted(containmentVersion, CONTAINMENT_VERSION));
     }
-    // Under version 0, replicas agree on what a process's first jar read from the hosts' defaults.
-    if (containmentVersion > 0) {
-      setJvmDefaults();
-    }
     ClassInstrumenter instrumenter = new ClassInstrumenter(entries, containmentVersion);
     Map<ByteBuffer, byte[]> instrumentedClasses = new ConcurrentHashMap<>();
     UnaryOperator<byte[]> transformer =
         bytes ->
             instrumentedClasses.computeIfAbsent(
                 ByteBuffer.wrap(bytes), _ -> instrumenter.instrumentClass(bytes));
-    try {
-      return new MeteredService(
-          () -> new Loader(entries, transformer),
-          listProviderNames(Service.class).getFirst(),
-          containmentVersion);
-    } finally {
-      setJvmDefaults();
-    }
+    return new MeteredService(
+        () -> new Loader(entries, transformer),
+        listProviderNames(Service.class).getFirst(),
+        ClassInstrumenter.listStatefulClasses(entries),
+        containmentVersion);
   }
 
   private List<ServiceCodec> createCodecs() throws ReflectiveOperationException {
@@ -187,15 +177,6 @@ public final class ServiceJar {
           loader.loadClass(name).asSubclass(ServiceCodec.class).getConstructor().newInstance());
     }
     return codecs;
-  }
-
-  /**
-   * JDK methods such as {@code String.format} read the locale and the time zone, so a host with
-   * other defaults would sign evidence against its domain.
-   */
-  private static void setJvmDefaults() {
-    Locale.setDefault(Locale.US);
-    TimeZone.setDefault(TimeZone.getTimeZone(ZoneOffset.UTC));
   }
 
   /**

@@ -149,6 +149,12 @@ final class CallInstrumenter {
 
   /** Applies the rules for calls to the method references among the bootstrap arguments. */
   void emitDynamicCall(CodeBuilder builder, InvokeDynamicInstruction call) {
+    String bootstrapOwner = ClassInstrumenter.getInternalName(call.bootstrapMethod().owner());
+    // The JVM runs a bootstrap method once, and keeps its result where no snapshot restores it.
+    if (containmentVersion > 1 && !bootstrapOwner.startsWith("java/")) {
+      builder.loadConstant("a bootstrap method of " + bootstrapOwner.replace('/', '.'));
+      ClassInstrumenter.callMeter(builder, "refuseCall", "(Ljava/lang/String;)V");
+    }
     ConstantDesc[] arguments = call.bootstrapArgs().toArray(ConstantDesc[]::new);
     boolean replaced = false;
     for (int i = 0; i < arguments.length; i++) {

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * Measures one call into a service jar, whose instrumented classes call the static methods.
  *
  * <p>A <em>step</em> is a method entry, a backward jump, a switch, an element of a stream or an
- * array element that is allocated. Once the jar's caches are filled, steps and call depth depend on
- * the bytecode alone, so exceeding them is a result; see {@link CachingService}. Allocated bytes
+ * array element that is allocated. Every call starts from the same heap ({@link InstancePool}), so
+ * steps and call depth are the same on every host, and exceeding them is a result. Allocated bytes
  * and stack bytes depend on the JVM, so exceeding them is a failure of this host.
  */
 public final class CallMeter {
@@ -30,7 +30,7 @@ public final class CallMeter {
   private static final long MAX_ALLOCATED_BYTES =
       Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 4);
 
-  /** A first attempt may exceed each limit by this part of it, to fill caches. */
+  /** Under containment version 1, a first attempt may exceed each limit by this part of it. */
   private static final int MARGIN_DIVISOR = 4;
 
   /**

@@ -9,6 +9,7 @@ import java.lang.classfile.ClassModel;
 import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
+import java.lang.classfile.FieldModel;
 import java.lang.classfile.Label;
 import java.lang.classfile.attribute.CodeAttribute;
 import java.lang.classfile.instruction.BranchInstruction;
@@ -25,7 +26,9 @@ import java.lang.classfile.instruction.TableSwitchInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
+import java.lang.reflect.AccessFlag;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -38,6 +41,8 @@ public final class ClassInstrumenter {
   public static final Set<String> RUNTIME_CLASS_NAMES =
       Set.of(
           CallMeter.class.getName(),
+          JdkCaches.class.getName(),
+          JdkCaches.RetainingMap.class.getName(),
           JdkCalls.class.getName(),
           ReflectiveCalls.class.getName(),
           SizedCall.class.getName());
@@ -64,6 +69,29 @@ public final class ClassInstrumenter {
     classFile = ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(resolver));
   }
 
+  /** Returns the sorted names of the classes with an initializer or a mutable static field. */
+  public static List<String> listStatefulClasses(Map<String, byte[]> entries) {
+    return entries.entrySet().stream()
+        .filter(entry -> entry.getKey().endsWith(".class") && isStateful(entry.getValue()))
+        .map(entry -> entry.getKey().replaceFirst("[.]class$", "").replace('/', '.'))
+        .sorted()
+        .toList();
+  }
+
+  private static boolean isStateful(byte[] bytes) {
+    try {
+      ClassModel model = ClassFile.of().parse(bytes);
+      return model.methods().stream()
+              .anyMatch(method -> method.methodName().equalsString(ConstantDescs.CLASS_INIT_NAME))
+          || model.fields().stream()
+              .map(FieldModel::flags)
+              .anyMatch(flags -> flags.has(AccessFlag.STATIC) && !flags.has(AccessFlag.FINAL));
+    } catch (IllegalArgumentException _) {
+      // The class cannot be loaded either.
+      return false;
+    }
+  }
+
   public byte[] instrumentClass(byte[] bytes) {
     return CallMeter.runUnmetered(() -> transformClass(bytes));
   }
@@ -75,13 +103,14 @@ public final class ClassInstrumenter {
             ? model
             : ReferenceBridges.addBridges(classFile, model, containmentVersion),
         ClassTransform.transformingMethods(
-            (method, element) -> {
-              if (element instanceof CodeAttribute code) {
-                method.withCode(builder -> instrumentCode(builder, code));
-              } else {
-                method.with(element);
-              }
-            }));
+                (method, element) -> {
+                  if (element instanceof CodeAttribute code) {
+                    method.withCode(builder -> instrumentCode(builder, code));
+                  } else {
+                    method.with(element);
+                  }
+                })
+            .andThen(CacheInstrumenter.TRANSFORM));
   }
 
   private void instrumentCode(CodeBuilder builder, CodeAttribute code) {

@@ -45,11 +45,23 @@ final class ForbiddenCalls {
               "java/util/random/RandomGeneratorFactory.create[(][)]",
               "java/(io/Print(Stream|Writer)|util/(Formatter|zip/ZipFile|jar/JarFile)).<init>[(]Ljava/lang/String;"));
 
+  /** Version 2 adds the methods that keep state where no {@link HeapSnapshot} restores it. */
+  private static final Pattern VERSION_2_METHODS =
+      Pattern.compile(
+          String.join(
+              "|",
+              "java/lang/System.(set|clearProperty|load)",
+              "java/util/(Locale|TimeZone).setDefault",
+              "java/security/Security.(addProvider|insertProviderAt|removeProvider|setProperty)",
+              "java/(lang/|security/Secure|net/URL)ClassLoader.defineClass",
+              "java/lang/invoke/MethodHandles[$]Lookup.define"));
+
   private ForbiddenCalls() {}
 
   /** {@code method} is the owner's internal name, a dot, the method's name and its descriptor. */
   static boolean isForbidden(String method, int containmentVersion) {
     return METHODS.matcher(method).lookingAt()
-        || (containmentVersion > 0 && VERSION_1_METHODS.matcher(method).lookingAt());
+        || (containmentVersion > 0 && VERSION_1_METHODS.matcher(method).lookingAt())
+        || (containmentVersion > 1 && VERSION_2_METHODS.matcher(method).lookingAt());
   }
 }

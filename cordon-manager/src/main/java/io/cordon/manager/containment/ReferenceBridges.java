@@ -24,8 +24,8 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
- * Turns one class's method references to a {@link SizedCall} into lambdas, whose bodies are then
- * instrumented like any direct call.
+ * Turns one class's method references to a {@link SizedCall} or a weak reference's constructor into
+ * lambdas, whose bodies are then instrumented like any direct call.
  */
 final class ReferenceBridges {
   private static final ClassDesc LAMBDA_FACTORY = ClassDesc.of(LambdaMetafactory.class.getName());
@@ -44,7 +44,7 @@ final class ReferenceBridges {
   static ClassModel addBridges(ClassFile classFile, ClassModel model, int containmentVersion) {
     ReferenceBridges bridges = new ReferenceBridges(model, containmentVersion);
     for (PoolEntry entry : model.constantPool()) {
-      if (entry instanceof MethodHandleEntry handle && bridges.isSizedCall(handle.asSymbol())) {
+      if (entry instanceof MethodHandleEntry handle && bridges.needsBridge(handle.asSymbol())) {
         return classFile.parse(
             classFile.transformClass(
                 model,
@@ -55,11 +55,13 @@ final class ReferenceBridges {
     return model;
   }
 
-  private boolean isSizedCall(DirectMethodHandleDesc handle) {
+  private boolean needsBridge(DirectMethodHandleDesc handle) {
     String owner = ClassInstrumenter.getInternalName(handle.owner());
     return SizedCall.findByMethod(
-            owner + "." + handle.methodName() + handle.lookupDescriptor(), containmentVersion)
-        != null;
+                owner + "." + handle.methodName() + handle.lookupDescriptor(), containmentVersion)
+            != null
+        || (containmentVersion > 1
+            && CacheInstrumenter.isWeakConstructor(owner, handle.methodName()));
   }
 
   private void redirectReference(CodeBuilder builder, CodeElement element) {
@@ -67,7 +69,7 @@ final class ReferenceBridges {
         || !call.bootstrapMethod().owner().equals(LAMBDA_FACTORY)
         || !(call.bootstrapArgs().get(IMPLEMENTATION_INDEX)
             instanceof DirectMethodHandleDesc target)
-        || !isSizedCall(target)) {
+        || !needsBridge(target)) {
       builder.with(element);
       return;
     }

@@ -13,8 +13,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies the rules for direct calls to the JDK methods that a jar calls through reflection. */
 public final class ReflectiveCalls {
-  private record Rules(boolean isForbidden, boolean isPlatformMath, @Nullable SizedCall sizedCall) {
-    static final Rules NONE = new Rules(false, false, null);
+  private record Rules(
+      boolean isForbiddenInVersion1,
+      boolean isForbiddenInVersion2,
+      boolean isPlatformMath,
+      @Nullable SizedCall sizedCall) {
+    static final Rules NONE = new Rules(false, false, false, null);
   }
 
   /** Matching a name allocates kilobytes. Only the JDK's methods are keys, which bounds this. */
@@ -88,7 +92,10 @@ public final class ReflectiveCalls {
   }
 
   private static boolean isForbidden(Executable target) {
-    return getRules(target).isForbidden();
+    Rules rules = getRules(target);
+    return CallMeter.getContainmentVersion() < 2
+        ? rules.isForbiddenInVersion1()
+        : rules.isForbiddenInVersion2();
   }
 
   private static @Nullable SizedCall findSizedCall(Executable target) {
@@ -108,6 +115,7 @@ public final class ReflectiveCalls {
     String method = describeJdkMethod(target);
     return new Rules(
         CallInstrumenter.isForbidden(method, 1),
+        CallInstrumenter.isForbidden(method, 2),
         CallInstrumenter.isPlatformMath(
             getInternalName(target.getDeclaringClass()), target.getName()),
         SizedCall.findByMethod(method, /* containmentVersion= */ Integer.MAX_VALUE));

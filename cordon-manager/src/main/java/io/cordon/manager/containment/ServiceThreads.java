@@ -1,6 +1,5 @@
 package io.cordon.manager.containment;
 
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -26,14 +25,9 @@ final class ServiceThreads {
 
   private ServiceThreads() {}
 
-  /**
-   * An interrupt does not end the wait, because {@code call} uses the caller's state.
-   *
-   * @param endsThread whether to drop the thread-local values, which can retain a class loader
-   */
-  static <T, X extends Throwable> T runCall(ScopedValue.CallableOp<T, X> call, boolean endsThread)
-      throws X {
-    Task<T, X> task = new Task<>(call, endsThread);
+  /** An interrupt does not end the wait, because {@code call} uses the caller's state. */
+  static <T, X extends Throwable> T runCall(ScopedValue.CallableOp<T, X> call) throws X {
+    Task<T, X> task = new Task<>(call);
     EXECUTOR.execute(task);
     return task.awaitResult();
   }
@@ -41,14 +35,12 @@ final class ServiceThreads {
   /** Completes without an allocation, so that an exhausted heap cannot block the caller. */
   private static final class Task<T, X extends Throwable> implements Runnable {
     private final ScopedValue.CallableOp<T, X> call;
-    private final boolean endsThread;
     private final Semaphore completion = new Semaphore(0);
     private @Nullable T result;
     private @Nullable Throwable failure;
 
-    Task(ScopedValue.CallableOp<T, X> call, boolean endsThread) {
+    Task(ScopedValue.CallableOp<T, X> call) {
       this.call = call;
-      this.endsThread = endsThread;
     }
 
     @Override
@@ -62,9 +54,6 @@ final class ServiceThreads {
       // A throw ends the thread, which frees the stack pages that a recursion has made resident.
       if (failure instanceof Error error) {
         throw error;
-      }
-      if (endsThread) {
-        throw new CancellationException();
       }
     }
 

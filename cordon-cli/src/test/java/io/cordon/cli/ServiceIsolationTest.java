@@ -1,0 +1,217 @@
+package io.cordon.cli;
+
+import static io.cordon.protocol.proto.ResultStatus.RESULT_STATUS_EXECUTED;
+import static io.cordon.protocol.proto.ResultStatus.RESULT_STATUS_SERVICE_FAILED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.protobuf.ByteString;
+import io.cordon.api.Service;
+import io.cordon.execution.ObjectState;
+import io.cordon.execution.OfflineObject;
+import io.cordon.manager.ServiceJar;
+import io.cordon.protocol.proto.Client;
+import io.cordon.protocol.proto.Result;
+import io.cordon.protocol.proto.ServiceVersion;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.logging.Level;
+import java.util.logging.Logger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No request sees what another has left in a service jar's objects. */
+class ServiceIsolationTest {
+  /** Lets a service return its own step count. */
+  private static final String STEP_READER =
+      """
+      static long readRemainingSteps() throws Exception {
+        Class<?> meter = Class.forName("io.cordon.manager.containment.CallMeter");
+        var current = meter.getDeclaredField("CURRENT");
+        var steps = meter.getDeclaredField("remainingSteps");
+        current.setAccessible(true);
+        steps.setAccessible(true);
+        return steps.getLong(((ScopedValue<?>) current.get(null)).get());
+      }
+      """;
+
+  @TempDir Path directory;
+  private Path jar;
+  private Service service;
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      return ++total;                          | static long total;
+      return ++self.total;                     | static CounterService self; long total; { self = this; }
+      return ++TABLE[0][1];                    | static final int[][] TABLE = new int[2][2];
+      return ++Lazy.total;                     | static class Lazy { static long total; }
+      return MAP.merge(1, 1, Integer::sum);    | static final java.util.Map<Integer, Integer> MAP = new java.util.concurrent.ConcurrentHashMap<>();
+      return TEXT.append(1).length();          | static final StringBuilder TEXT = new StringBuilder();
+      return NEXT.getAsLong();                 | static final java.util.function.LongSupplier NEXT = new java.util.concurrent.atomic.AtomicLong()::incrementAndGet;
+      return ++LOCAL.get()[0];                 | static final ThreadLocal<int[]> LOCAL = ThreadLocal.withInitial(() -> new int[1]); static { LOCAL.get()[0] = 5; }
+      return ++VALUES.get(String.class)[0];    | static final ClassValue<int[]> VALUES = new ClassValue<>() { protected int[] computeValue(Class<?> type) { return new int[1]; } };
+      int n = ++WEAK.get()[0]; WEAK.clear(); return n; | static final java.lang.ref.Reference<int[]> WEAK = new java.lang.ref.WeakReference<>(new int[1]);
+      return ++Holder.total;                   | static class Missing {} static class Holder { static Missing optional; static long total; }
+      return PROXY.hashCode();                 | static final Object PROXY = java.lang.reflect.Proxy.newProxyInstance(CounterService.class.getClassLoader(), new Class<?>[0], new java.lang.reflect.InvocationHandler() { int total; public Object invoke(Object p, java.lang.reflect.Method m, Object[] a) { return ++total; } });
+      return (int) HANDLE.invoke(0, 1) + 1;    | static final java.lang.invoke.MethodHandle HANDLE = java.lang.invoke.MethodHandles.arrayElementVarHandle(int[].class).toMethodHandle(java.lang.invoke.VarHandle.AccessMode.GET_AND_ADD).bindTo(new int[1]);
+      """)
+  void eachRequestStartsFromTheInitialState(String body, String declarations) throws IOException {
+    buildJar(body, declarations);
+    for (int version = 0; version <= ServiceJar.CONTAINMENT_VERSION; version++) {
+      loadService(version);
+
+      assertThat(List.of(readResult("a"), readResult("a"), readResult("b"))).containsOnly(1L);
+    }
+  }
+
+  @Test
+  void concurrentRequestsShareNoState() throws Exception {
+    buildJar(
+        "for (int i = 0; i < 100_000; i++) total++; return total;", "static volatile long total;");
+    loadService(ServiceJar.CONTAINMENT_VERSION);
+    Callable<Long> request = () -> readResult("a");
+
+    try (ExecutorService threads = Executors.newFixedThreadPool(4)) {
+      assertThat(threads.invokeAll(Collections.nCopies(40, request)))
+          .extracting(Future::get)
+          .containsOnly(100_000L);
+    }
+  }
+
+  @Test
+  void aGarbageCollectionEvictsNothingDuringARequest() throws IOException {
+    buildJar(
+        """
+        var reference = new java.lang.ref.WeakReference<>(new Object(), new java.lang.ref.ReferenceQueue<>());
+        var indirect = java.util.Optional.of(new Object()).map(java.lang.ref.WeakReference::new).get();
+        var map = new java.util.WeakHashMap<Object, Object>() {};
+        map.computeIfAbsent(new Object(), _ -> 1);
+        System.gc();
+        return reference.get() != null && indirect.get() != null && map.keySet().iterator().hasNext() ? 1 : 0;
+        """,
+        "");
+    loadService(ServiceJar.CONTAINMENT_VERSION);
+
+    assertThat(readResult("a")).isEqualTo(1);
+  }
+
+  @Test
+  void objectsOfTheWholeJvmAreNotRestored() throws IOException {
+    buildJar(
+        "return 1;",
+        "static final Object LOG = java.util.logging.Logger.getLogger(\"isolation\");");
+    loadService(ServiceJar.CONTAINMENT_VERSION);
+    Logger logger = Logger.getLogger("isolation");
+    logger.setLevel(Level.FINE);
+
+    readResult("a");
+
+    assertThat(logger.getLevel()).isEqualTo(Level.FINE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "System.setProperty(\"isolation\", \"1\");",
+        "System.class.getMethod(\"clearProperty\", String.class).invoke(null, \"isolation\");",
+        "java.security.Security.removeProvider(\"isolation\");"
+      })
+  void aRequestCannotChangeTheWholeJvm(String statement) throws IOException {
+    buildJar(statement + " return 1;", "");
+    loadService(ServiceJar.CONTAINMENT_VERSION);
+
+    assertThat(executeRequest("a").getStatus()).isEqualTo(RESULT_STATUS_SERVICE_FAILED);
+  }
+
+  @Test
+  void theStepsOfJacksonAndProtobufDoNotDependOnEarlierRequests() throws Exception {
+    buildJar(
+        """
+        String json = "{\\"kind\\":\\"LARGE\\",\\"counts\\":{\\"%s\\":[1]}}".formatted(new String(name));
+        String text = mapper.writeValueAsString(mapper.readValue(json, Item.class));
+        com.google.protobuf.StringValue.parseFrom(com.google.protobuf.StringValue.of(text).toByteArray()).toString();
+        return readRemainingSteps();
+        """,
+        STEP_READER
+            + """
+            enum Kind { SMALL, LARGE }
+            record Item(Kind kind, java.util.Map<String, java.util.List<Integer>> counts) {}
+            static final com.fasterxml.jackson.databind.ObjectMapper mapper = new com.fasterxml.jackson.databind.ObjectMapper();
+            """);
+    for (Class<?> type :
+        List.of(ObjectMapper.class, JsonParser.class, JsonProperty.class, ByteString.class)) {
+      bundleLibrary(Path.of(type.getProtectionDomain().getCodeSource().getLocation().toURI()));
+    }
+    loadService(ServiceJar.CONTAINMENT_VERSION);
+
+    long firstResult = readResult("a");
+    readResult("another");
+
+    assertThat(readResult("a")).isEqualTo(firstResult);
+  }
+
+  private void buildJar(String body, String declarations) throws IOException {
+    jar =
+        CounterJars.buildJar(
+            directory.resolve("counter.jar"),
+            "computeStep(name)",
+            "%s static long computeStep(byte[] name) { try { %s } catch (Throwable e) { throw new IllegalStateException(e); } }"
+                .formatted(declarations, body));
+    try (FileSystem entries = FileSystems.newFileSystem(jar)) {
+      Files.deleteIfExists(entries.getPath("example/CounterService$Missing.class"));
+    }
+  }
+
+  private void bundleLibrary(Path library) throws IOException {
+    try (FileSystem source = FileSystems.newFileSystem(library);
+        FileSystem target = FileSystems.newFileSystem(jar);
+        Stream<Path> paths = Files.walk(source.getPath("com"))) {
+      for (Path path : paths.filter(Files::isRegularFile).toList()) {
+        Path copy = target.getPath(path.toString());
+        Files.createDirectories(copy.getParent());
+        Files.copy(path, copy);
+      }
+    }
+  }
+
+  private void loadService(int containmentVersion) throws IOException {
+    service = ServiceJar.openJar(jar).getService(containmentVersion);
+  }
+
+  private long readResult(String payload) {
+    Result result = executeRequest(payload);
+    assertThat(result.getStatus()).isEqualTo(RESULT_STATUS_EXECUTED);
+    return result.getPayload().asReadOnlyByteBuffer().getLong();
+  }
+
+  private Result executeRequest(String payload) {
+    return new OfflineObject(ObjectState.EMPTY)
+        .executeCall(
+            service,
+            new OfflineObject.Call(
+                ServiceVersion.getDefaultInstance(),
+                Client.getDefaultInstance(),
+                0,
+                1,
+                1,
+                ByteString.copyFromUtf8(payload)));
+  }
+}

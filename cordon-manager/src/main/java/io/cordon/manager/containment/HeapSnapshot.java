@@ -1,0 +1,175 @@
+package io.cordon.manager.containment;
+
+import java.lang.ref.PhantomReference;
+import java.lang.ref.Reference;
+import java.lang.reflect.Array;
+import java.lang.reflect.Modifier;
+import java.lang.reflect.Proxy;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The values of all mutable fields and array elements that a service and the static fields of its
+ * jar reach, including those inside the JDK's objects.
+ */
+final class HeapSnapshot {
+  /** The JVM changes or links their instances, and none holds a service's data. */
+  private static final List<Class<?>> RUNTIME_TYPES =
+      List.of(
+          String.class,
+          Class.class,
+          ClassLoader.class,
+          Module.class,
+          Thread.class,
+          ThreadGroup.class,
+          PhantomReference.class);
+
+  /** The mutable fields of these classes belong to the JVM's linker, collector or class tables. */
+  private static final Pattern RUNTIME_FIELD_OWNERS =
+      Pattern.compile("java[.]lang[.]((invoke|reflect|ref)[.].*|ClassValue)");
+
+  private record FieldValue(Object owner, FieldAccess field, @Nullable Object value) {}
+
+  private record ArrayValue(Object array, Object copy, int length) {}
+
+  private final List<FieldValue> fieldValues = new ArrayList<>();
+  private final List<ArrayValue> arrayValues = new ArrayList<>();
+  private final List<ThreadLocal<?>> threadLocals = new ArrayList<>();
+
+  /**
+   * @param classes the initialized classes of the jar
+   * @param isShared is asked once about each object, and excludes those that other threads can use
+   */
+  HeapSnapshot(Object service, List<Class<?>> classes, Predicate<Object> isShared)
+      throws ReflectiveOperationException {
+    Traversal traversal = new Traversal(service.getClass().getClassLoader(), isShared);
+    traversal.addObject(service);
+    for (Class<?> type : classes) {
+      for (FieldAccess.Declaration field : FieldAccess.listDeclarations(type)) {
+        if (field.isStatic()) {
+          traversal.recordField(type, new FieldAccess(field));
+        }
+      }
+    }
+    traversal.recordObjects();
+  }
+
+  static Set<Object> createIdentitySet() {
+    return Collections.newSetFromMap(new IdentityHashMap<>());
+  }
+
+  /** Removes the calling thread's values. */
+  void clearThreadLocals() {
+    threadLocals.forEach(ThreadLocal::remove);
+  }
+
+  void restoreValues() {
+    for (FieldValue saved : fieldValues) {
+      saved.field().restoreValue(saved.owner(), saved.value());
+    }
+    for (ArrayValue saved : arrayValues) {
+      System.arraycopy(saved.copy(), 0, saved.array(), 0, saved.length());
+    }
+  }
+
+  private final class Traversal {
+    private final ClassLoader jarLoader;
+    private final Predicate<Object> isShared;
+    private final Set<Object> visited = createIdentitySet();
+    private final Deque<Object> pending = new ArrayDeque<>();
+    private final Map<Class<?>, List<FieldAccess>> fieldsByClass = new HashMap<>();
+
+    Traversal(ClassLoader jarLoader, Predicate<Object> isShared) {
+      this.jarLoader = jarLoader;
+      this.isShared = isShared;
+    }
+
+    void addObject(@Nullable Object value) {
+      if (value != null
+          && !belongsToRuntime(value)
+          && visited.add(value)
+          && !isShared.test(value)) {
+        pending.add(value);
+      }
+    }
+
+    void recordField(Object owner, FieldAccess field) {
+      Object value = field.readValue(owner);
+      if (field.isMutable()) {
+        fieldValues.add(new FieldValue(owner, field, value));
+      }
+      if (!field.isPrimitive()) {
+        addObject(value);
+      }
+    }
+
+    void recordObjects() throws ReflectiveOperationException {
+      while (pending.poll() instanceof Object object) {
+        if (object.getClass().isArray()) {
+          recordArray(object);
+        } else if (object instanceof ThreadLocal<?> threadLocal) {
+          threadLocals.add(threadLocal);
+        }
+        for (FieldAccess field : listInstanceFields(object.getClass())) {
+          recordField(object, field);
+        }
+      }
+    }
+
+    private void recordArray(Object array) {
+      int length = Array.getLength(array);
+      Object copy = Array.newInstance(array.getClass().componentType(), length);
+      System.arraycopy(array, 0, copy, 0, length);
+      arrayValues.add(new ArrayValue(array, copy, length));
+      if (copy instanceof Object[] elements) {
+        for (Object element : elements) {
+          addObject(element);
+        }
+      }
+    }
+
+    private List<FieldAccess> listInstanceFields(Class<?> type)
+        throws ReflectiveOperationException {
+      List<FieldAccess> fields = fieldsByClass.get(type);
+      if (fields == null) {
+        fields = new ArrayList<>();
+        for (Class<?> owner = type; owner != null; owner = owner.getSuperclass()) {
+          for (FieldAccess.Declaration field : FieldAccess.listDeclarations(owner)) {
+            if (!field.isStatic() && canHoldServiceData(field)) {
+              fields.add(new FieldAccess(field));
+            }
+          }
+        }
+        fieldsByClass.put(type, fields);
+      }
+      return fields;
+    }
+
+    /** A method handle's bound arguments are in final fields. */
+    private static boolean canHoldServiceData(FieldAccess.Declaration field) {
+      if (field.owner() == Reference.class) {
+        return field.name().equals("referent");
+      }
+      return !RUNTIME_FIELD_OWNERS.matcher(field.owner().getName()).matches()
+          || field.owner() == Proxy.class
+          || (field.isFinal() && Modifier.isPublic(field.type().getModifiers()));
+    }
+
+    /** An object of another class loader is the manager's, such as a handler of a logger. */
+    private boolean belongsToRuntime(Object value) {
+      ClassLoader loader = value.getClass().getClassLoader();
+      return (loader != null && loader != jarLoader && loader != jarLoader.getParent())
+          || RUNTIME_TYPES.stream().anyMatch(type -> type.isInstance(value));
+    }
+  }
+}
