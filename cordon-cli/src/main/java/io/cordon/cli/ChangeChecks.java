@@ -36,18 +36,6 @@ final class ChangeChecks {
           "Activate a service version although some hosts do not report that they have it.")
   boolean force;
 
-  @Option(
-      names = "--allow-loss",
-      split = ",",
-      paramLabel = "OBJECT",
-      description = "Remove hosts although they may have the last copies of these objects.")
-  List<Integer> allowedLossObjects = new ArrayList<>();
-
-  /** Adds {@code --allow-loss} to the signed fields. */
-  OperatorChange addAllowedLoss(OperatorChange change) {
-    return change.toBuilder().addAllAllowLossOfObjects(allowedLossObjects).build();
-  }
-
   void checkChanges(CordonClient client, History history, List<OperatorChange> changes)
       throws IOException {
     Map<Integer, HostStatus> statuses = client.queryHosts(HOST_TIMEOUT_MS);

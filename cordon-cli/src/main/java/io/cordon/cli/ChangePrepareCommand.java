@@ -9,6 +9,8 @@ import io.cordon.setup.ChangeReader;
 import io.cordon.setup.ClientKeyDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +53,13 @@ final class ChangePrepareCommand implements Callable<Integer> {
       description = "The change expires after this time. Default: ${DEFAULT-VALUE}.")
   int validHours = 168;
 
+  @Option(
+      names = "--allow-loss",
+      split = ",",
+      paramLabel = "OBJECT",
+      description = "Remove hosts although they may have the last copies of these objects.")
+  List<Integer> allowedLossObjects = new ArrayList<>();
+
   @Mixin ChangeChecks checks;
   @Mixin ServiceOptions services;
 
@@ -85,8 +94,8 @@ final class ChangePrepareCommand implements Callable<Integer> {
           ChangeReader.readChange(actionsFile, current, keys).toBuilder()
               .setExpiryMs(nowMs + TimeUnit.HOURS.toMillis(validHours))
               .setAllowStall(allowsStall)
+              .addAllAllowLossOfObjects(allowedLossObjects)
               .build();
-      change = checks.addAllowedLoss(change);
       change =
           PreviousRetention.addToChange(
               change, current.standing(), services.createCatalog(genesis.file), checks.force);

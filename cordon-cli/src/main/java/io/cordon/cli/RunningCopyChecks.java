@@ -106,7 +106,7 @@ final class RunningCopyChecks {
     int requiredCount = view.getReplicaCount() - Views.getQuorum(view) + 1;
     if (runningCount < requiredCount) {
       throw new InvalidMessageException(
-          "%d remaining members of object %d answer, expected at least %d, so a removed host may have its last copy; start the other members, wait for their replacement, or accept its loss with --allow-loss %d",
+          "%d remaining members of object %d answer, expected at least %d, so a removed host may have its last copy; start the other members, wait for their replacement, or accept its loss with change prepare --allow-loss %d",
           runningCount, view.getObject(), requiredCount, view.getObject());
     }
   }

@@ -54,6 +54,15 @@ class ChangeInputsTest {
   }
 
   @Test
+  void submitRefusesAnAllowedLossBecauseOperatorsHaveNotSignedIt() {
+    assertThat(
+            CommandResult.runCommand("change submit --genesis g.json --allow-loss=3 c.json")
+                .assertExitCode(2)
+                .error())
+        .contains("Unknown option: '--allow-loss=3'");
+  }
+
+  @Test
   void theFileOfTheLargestChangeIsReadable(@TempDir Path directory) throws IOException {
     SignedOperatorChange.Builder change = SignedOperatorChange.newBuilder();
     int actionBytes = 6;

@@ -92,7 +92,7 @@ record RemovalChecks(ChangeContext context, Roster roster) {
             .count();
     if (runningCount < quorum) {
       throw new InvalidMessageException(
-          "object %d has %d members and needs %d, so a removed host may have its last copy; start its hosts and wait for a quorum, or accept its loss with --allow-loss %d",
+          "object %d has %d members and needs %d, so a removed host may have its last copy; start its hosts and wait for a quorum, or accept its loss with change prepare --allow-loss %d",
           view.getObject(), runningCount, quorum, view.getObject());
     }
 
@@ -109,7 +109,7 @@ record RemovalChecks(ChangeContext context, Roster roster) {
     int maxLostCount = 2 * quorum - view.getReplicaCount() - 1;
     if (lostDomainCount > maxLostCount && holders.stream().anyMatch(this::removesHost)) {
       throw new InvalidMessageException(
-          "object %d would lose the copies of its latest writes in %d domains, limit %d; remove fewer hosts at a time, wait for its next checkpoint, or accept its loss with --allow-loss %d",
+          "object %d would lose the copies of its latest writes in %d domains, limit %d; remove fewer hosts at a time, wait for its next checkpoint, or accept its loss with change prepare --allow-loss %d",
           view.getObject(), lostDomainCount, maxLostCount, view.getObject());
     }
   }
@@ -137,7 +137,7 @@ record RemovalChecks(ChangeContext context, Roster roster) {
     if (placedCount >= Endorsements.getRequiredDomainCount(context.roster())
         && remainingCount <= maxFaulty) {
       throw new InvalidMessageException(
-          "object %d would keep complete copies in %d domains, expected at least %d; remove fewer hosts at a time, wait until its learners are complete, or accept its loss with --allow-loss %d",
+          "object %d would keep complete copies in %d domains, expected at least %d; remove fewer hosts at a time, wait until its learners are complete, or accept its loss with change prepare --allow-loss %d",
           view.getObject(), remainingCount, maxFaulty + 1, view.getObject());
     }
   }
