@@ -63,6 +63,7 @@ Each entry records one decision or check, with its options and measurements as t
 - [A receipt's size and its client's name](receipt-size.md)
 - [Gateway access and speed](gateway.md)
 - [Explaining a slow request](request-tracing.md)
+- [Ranking load from hosts that may lie](top.md)
 - [Keys and the gateway's defaults](access-defaults.md)
 - [The change feed](change-feed.md)
 - [How prescriptions and claims are stored](prescription-records.md)

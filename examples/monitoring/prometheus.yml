@@ -7,4 +7,9 @@ scrape_configs:
         targets: ["10.0.1.1:7401", "10.0.1.2:7401", "10.0.1.3:7401"]
       - labels: {domain: rack-b}
         targets: ["10.0.2.1:7401"]
+  - job_name: cordon-gateway
+    scrape_interval: 5s
+    static_configs:
+      # For a gateway with TLS, add scheme and tls_config.
+      - targets: ["127.0.0.1:8080"]
 rule_files: [alerts.yml]

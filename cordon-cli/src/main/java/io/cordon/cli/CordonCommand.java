@@ -42,6 +42,7 @@ public final class CordonCommand {
           ManagerCommand.class,
           ClusterCommand.class,
           StatusCommand.class,
+          TopCommand.class,
           RequestCommand.class,
           GatewayCommand.class,
           EvidenceCommand.class,

@@ -22,6 +22,7 @@ import io.cordon.protocol.proto.ResultHeader;
 import io.cordon.protocol.proto.ResultStatus;
 import io.cordon.protocol.proto.SignedRequest;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -88,6 +89,8 @@ public final class BatchExecutor {
             .setStateRoot(newState.getRoot())
             .setResultsRoot(resultsTree.getRoot())
             .build();
+    int[] clientIds = new int[results.size()];
+    Arrays.setAll(clientIds, index -> batch.getRequests(index).getRequest().getClient());
     return new ExecutedBatch(
         newState,
         List.copyOf(results),
@@ -98,7 +101,8 @@ public final class BatchExecutor {
         List.copyOf(run.repeats),
         List.copyOf(run.retainedResults),
         List.copyOf(run.failures),
-        changeBlock);
+        changeBlock,
+        clientIds);
   }
 
   /**

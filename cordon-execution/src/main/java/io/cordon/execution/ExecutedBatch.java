@@ -19,7 +19,9 @@ import org.jspecify.annotations.Nullable;
  * @param retainedResults the results that requests with a retention have stored or extended
  * @param failures the class and location of each exception of the service, for this host's log
  * @param changeBlock the requests that wrote, or null if there is none
+ * @param clientIds the client of each request
  */
+@SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
 public record ExecutedBatch(
     ObjectState state,
     List<Result> results,
@@ -30,7 +32,8 @@ public record ExecutedBatch(
     List<Request> repeats,
     List<RetainedResult> retainedResults,
     List<String> failures,
-    @Nullable ChangeBlock changeBlock) {
+    @Nullable ChangeBlock changeBlock,
+    int[] clientIds) {
   /** An entry of the deduplication table, which does not itself name its client. */
   public record RetainedResult(int client, int byteCount, long expiresAtMs) {}
 }

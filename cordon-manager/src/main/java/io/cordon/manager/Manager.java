@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import io.cordon.execution.ServiceResolver;
 import io.cordon.manager.status.StatusPage;
+import io.cordon.node.ClusterOverview;
 import io.cordon.node.Node;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.runtime.Channel;
@@ -193,10 +194,11 @@ public final class Manager implements AutoCloseable {
               () -> getHandler().getStatus().getNotReadyReason(),
               metrics,
               new StatusPage(cluster.getGenesis().getName(), config.hostName()),
+              this::refreshOverview,
               () ->
                   getHandler() instanceof Node node
-                      ? Optional.of(node.createOverview())
-                      : Optional.empty());
+                      ? node.getActivityExchange().getLocalReport()
+                      : ByteString.EMPTY);
     }
     registerSignatureCounters(cluster);
     String owner =
@@ -275,5 +277,14 @@ public final class Manager implements AutoCloseable {
     public void onClientMessage(ClientConnection connection, ByteString message) {
       loop.runEvent(() -> getHandler().onClientMessage(connection, message));
     }
+  }
+
+  /** The other hosts' reports arrive in time for the page's next refresh. */
+  private Optional<ClusterOverview> refreshOverview() {
+    if (!(getHandler() instanceof Node node)) {
+      return Optional.empty();
+    }
+    node.getActivityExchange().refreshReports();
+    return Optional.of(node.createOverview());
   }
 }

@@ -1,5 +1,6 @@
 package io.cordon.manager;
 
+import com.google.protobuf.ByteString;
 import io.cordon.manager.status.StatusPage;
 import io.cordon.node.ClusterOverview;
 import io.netty.buffer.Unpooled;
@@ -12,7 +13,6 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,11 +23,15 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves the status page, {@code /livez}, {@code /readyz} and {@code /metrics} from its own
- * threads.
+ * Serves the status page, {@code /activity}, {@code /livez}, {@code /readyz} and {@code /metrics}
+ * from its own threads.
  */
 final class MonitoringServer implements AutoCloseable {
-  private record Response(int status, String contentType, String body) {
+  private record Response(int status, String contentType, ByteString body) {
+    Response(int status, String contentType, String text) {
+      this(status, contentType, ByteString.copyFromUtf8(text));
+    }
+
     static Response createText(int status, String line) {
       return new Response(status, "text/plain; charset=utf-8", line + "\n");
     }
@@ -47,6 +51,7 @@ final class MonitoringServer implements AutoCloseable {
   private final LoopQuery<MetricRegistry.Snapshot> samples;
   private final StatusPage statusPage;
   private final LoopQuery<Optional<ClusterOverview>> overview;
+  private final LoopQuery<ByteString> activity;
   private final Object pageLock = new Object();
   private final Map<String, Response> pagesByPath = new HashMap<>();
   private Optional<Optional<ClusterOverview>> pageState = Optional.empty();
@@ -57,6 +62,7 @@ final class MonitoringServer implements AutoCloseable {
   /**
    * @param notReadyReason is called on {@code loop}, and returns an empty string if the host serves
    * @param overview is called on {@code loop}, and is empty if the handler has no cluster state
+   * @param activity is called on {@code loop}, and returns an encoded {@code HostActivity}
    */
   MonitoringServer(
       InetSocketAddress address,
@@ -64,11 +70,13 @@ final class MonitoringServer implements AutoCloseable {
       Supplier<String> notReadyReason,
       MetricRegistry metrics,
       StatusPage statusPage,
-      Supplier<Optional<ClusterOverview>> overview)
+      Supplier<Optional<ClusterOverview>> overview,
+      Supplier<ByteString> activity)
       throws IOException {
     this.notReadyReason = new LoopQuery<>(loop, notReadyReason);
     this.statusPage = statusPage;
     this.overview = new LoopQuery<>(loop, overview);
+    this.activity = new LoopQuery<>(loop, activity);
     this.samples = new LoopQuery<>(loop, metrics::createSnapshot);
     listener = new HttpListener(address, this::handleRequest);
   }
@@ -90,7 +98,7 @@ final class MonitoringServer implements AutoCloseable {
         new DefaultFullHttpResponse(
             HttpVersion.HTTP_1_1,
             HttpResponseStatus.valueOf(response.status()),
-            Unpooled.wrappedBuffer(response.body().getBytes(StandardCharsets.UTF_8)));
+            Unpooled.wrappedBuffer(response.body().toByteArray()));
     message
         .headers()
         .set("Allow", "GET, HEAD")
@@ -113,12 +121,13 @@ final class MonitoringServer implements AutoCloseable {
       case "/status.js" -> new Response(200, "text/javascript; charset=utf-8", StatusPage.SCRIPT);
       case "/livez" -> !started || notReadyReason.fetchValue().isPresent() ? OK : UNRESPONSIVE;
       case "/readyz" -> started ? createReadinessResponse() : STARTING;
+      case "/activity" -> started ? createActivityResponse() : STARTING;
       case "/metrics" -> createMetricsResponse();
       default ->
           StatusPage.isDetailPath(path)
               ? getPageResponse(path)
               : Response.createText(
-                  404, "expected /, /hosts/N, /objects/N, /livez, /readyz or /metrics");
+                  404, "expected /, /hosts/N, /objects/N, /activity, /livez, /readyz or /metrics");
     };
   }
 
@@ -144,6 +153,13 @@ final class MonitoringServer implements AutoCloseable {
         .flatMap(value -> statusPage.renderPage(value, path))
         .map(html -> new Response(200, "text/html; charset=utf-8", html))
         .orElse(Response.createText(404, "the cluster state has no such host or object"));
+  }
+
+  private Response createActivityResponse() {
+    return activity
+        .fetchValue()
+        .map(report -> new Response(200, "application/x-protobuf", report))
+        .orElse(UNRESPONSIVE);
   }
 
   private Response createReadinessResponse() {

@@ -2,7 +2,9 @@ package io.cordon.manager;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.cordon.manager.status.StatusPage;
+import io.cordon.node.ActivityReports;
 import io.cordon.node.ClusterOverview;
 import io.cordon.protocol.proto.Host;
 import io.cordon.protocol.proto.HostStatus;
@@ -87,7 +89,8 @@ class MonitoringServerTest {
               /* inGracePeriod= */ false,
               new RequestSummary(10_000, 0, 0, Map.of(), new DurationHistogram()),
               List.of(),
-              List.of());
+              List.of(),
+              ActivityReports.NONE);
       try (MonitoringServer server =
           createServer(
               endpoint,
@@ -120,6 +123,7 @@ class MonitoringServerTest {
         () -> "",
         metrics,
         new StatusPage("test", endpoint.getName()),
-        overview);
+        overview,
+        () -> ByteString.EMPTY);
   }
 }

@@ -28,7 +28,8 @@ public record ClusterOverview(
     boolean inGracePeriod,
     RequestSummary requests,
     List<Event> events,
-    List<Recovery> recoveries) {
+    List<Recovery> recoveries,
+    ActivityReports activity) {
 
   /** A change of the cluster state. {@code subjects} names its hosts, domains or objects. */
   public record Event(long logTimeMs, EventKind kind, List<String> subjects) {}

@@ -66,6 +66,7 @@ public final class Node implements EventHandler {
   private final DrainController drain;
   private final RebuildMonitor rebuild;
   private final QueryHandler queries;
+  private final ActivityExchange activity;
   private final LongConsumer invalidMessageCounter;
 
   public Node(HostContext context, ServiceResolver services, InitialStateSource initialStates) {
@@ -95,6 +96,7 @@ public final class Node implements EventHandler {
             feed::submitPayload);
     replicas = new ReplicaHost(context, clusterState, services, initialStates, wiring);
     this.services = services;
+    activity = new ActivityExchange(context, clusterState, replicas::createActivityReport);
     records = new RecordExchange(context, standby::getChain, standby.archive, services);
     configServer = new ConfigServer(context.cluster(), context.environment(), standby::readHistory);
     stallMonitor = new StallMonitor(context, feed::getUpdateAgeMs, timeline);
@@ -255,7 +257,12 @@ public final class Node implements EventHandler {
         stallMonitor.isInGracePeriod(),
         replicas.createRequestSummary(),
         timeline.listEvents(),
-        timeline.listRecoveries());
+        timeline.listRecoveries(),
+        activity.getReports());
+  }
+
+  public ActivityExchange getActivityExchange() {
+    return activity;
   }
 
   /** Returns this host's copy of the cluster state, to be read on the event loop. */
@@ -353,6 +360,8 @@ public final class Node implements EventHandler {
           evidenceRepair.onMissingCopy(host, message.getMissingEvidenceDigest());
       case RECORD_REQUEST -> records.onRequest(host, message.getRecordRequest());
       case RECORD_REPLY -> records.onReply(host, message.getRecordReply());
+      case ACTIVITY_REQUEST -> activity.onRequest(host);
+      case ACTIVITY -> activity.onReport(host, message.getActivity());
       default -> standby.onHistoryMessage(host, message);
     }
   }

@@ -238,6 +238,7 @@ final class Replica implements ExecutionPipeline.Listener {
     proposer.recordExecuted(entry, executed);
     endorsements.recordExecuted(entry, executed.state());
     clientResults.recordExecuted(executed, entry.getLogTimeMs());
+    context.activity.recordBatch(entry, executed.clientIds(), context.clusterState.getLogTimeMs());
     if (batches.findBatch(entry.getBatchDigest()) instanceof StoredBatch stored) {
       proposer.chargeBatch(stored);
     }

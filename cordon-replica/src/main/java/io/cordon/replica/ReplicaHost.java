@@ -43,6 +43,7 @@ import io.cordon.replica.probe.Witness;
 import io.cordon.replica.proto.ChunkReply;
 import io.cordon.replica.proto.Demand;
 import io.cordon.replica.proto.EndorsementMessage;
+import io.cordon.replica.proto.HostActivity;
 import io.cordon.replica.proto.ObjectHeight;
 import io.cordon.replica.proto.ProbeMessage;
 import io.cordon.replica.proto.ReplicaMessage;
@@ -314,6 +315,14 @@ public final class ReplicaHost {
   /** Returns one status for each local copy, retired ones included, in order of object. */
   public RequestSummary createRequestSummary() {
     return requestStatistics.createSummary();
+  }
+
+  public HostActivity createActivityReport() {
+    HostActivity.Builder report = requestStatistics.createReport().addAllReplicas(getStatuses());
+    if (!context.feed.isStale()) {
+      context.activity.addCounts(report, context.clusterState.getLogTimeMs());
+    }
+    return report.build();
   }
 
   /** Fences the host's member of {@code object} if that has failed, and returns its results. */

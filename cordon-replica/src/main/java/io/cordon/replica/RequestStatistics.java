@@ -6,6 +6,7 @@ import io.cordon.protocol.proto.ResultStatus;
 import io.cordon.protocol.runtime.DurationHistogram;
 import io.cordon.protocol.runtime.Environment;
 import io.cordon.protocol.runtime.Metrics;
+import io.cordon.replica.proto.HostActivity;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.EnumMap;
@@ -85,6 +86,16 @@ final class RequestStatistics {
     }
     return new RequestSummary(
         WINDOW_MS, total.requestCount, total.failedCount, total.refusalCounts, total.latency);
+  }
+
+  /** Returns a report that has only the figures of attempts. */
+  HostActivity.Builder createReport() {
+    RequestSummary summary = createSummary();
+    DurationHistogram durations = summary.latency();
+    return HostActivity.newBuilder()
+        .setAttemptCount((int) summary.requestCount())
+        .setFailedAttemptCount((int) summary.failedCount())
+        .setMeanLatencyMs((int) (durations.getSumMs() / Math.max(1, durations.getCount())));
   }
 
   private Interval getInterval(long nowMs) {

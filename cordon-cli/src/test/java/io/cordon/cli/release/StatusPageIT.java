@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.fixtures.TestCluster;
 import io.cordon.manager.status.StatusPage;
+import io.cordon.node.ActivityReports;
 import io.cordon.node.ClusterOverview;
 import io.cordon.node.ClusterOverview.Event;
 import io.cordon.node.ClusterOverview.EventKind;
@@ -14,17 +15,20 @@ import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.Membership;
+import io.cordon.protocol.proto.Parameters;
 import io.cordon.protocol.proto.PurgatoryEntry;
 import io.cordon.protocol.proto.RefusalReason;
 import io.cordon.protocol.proto.Standing;
 import io.cordon.protocol.proto.View;
 import io.cordon.protocol.runtime.DurationHistogram;
 import io.cordon.replica.RequestSummary;
+import io.cordon.replica.proto.HostActivity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -77,6 +81,8 @@ class StatusPageIT {
     assertThat(browser.listTexts("script:not([src]), img, [onerror]")).isEmpty();
     assertThat(browser.evaluateExpression("document.title")).isEqualTo("Cordon: " + HOSTILE_NAME);
     assertThat(browser.listTexts("h3")).contains(HOSTILE_NAME);
+    assertThat(browser.listTexts("[aria-label='Busiest clients'] td"))
+        .containsExactly(HOSTILE_NAME, "~25.0");
     assertThat(browser.listTexts("td")).contains(HOSTILE_NAME);
     assertThat(browser.listTexts("strong")).contains("This host is not ready: " + HOSTILE_NAME);
     assertThat((String) browser.evaluateExpression("document.querySelector('.domain .cell').title"))
@@ -166,7 +172,8 @@ class StatusPageIT {
             /* inGracePeriod= */ false,
             requests,
             List.of(new Event(TIME_MS, EventKind.DOMAIN_EXCLUDED, excludedNames)),
-            List.of(new Recovery(TIME_MS, 1250, true, excludedNames, 52)));
+            List.of(new Recovery(TIME_MS, 1250, true, excludedNames, 52)),
+            createActivityReports());
     String html =
         new StatusPage(clusterName, membership.getHosts(0).getName())
             .renderPage(overview, path)
@@ -175,6 +182,16 @@ class StatusPageIT {
         Files.writeString(Files.createTempFile(directory, "page", ".html"), html)
             .toUri()
             .toString());
+  }
+
+  /** Object 5 has 25 requests/s of one client, which has the name of host 0. */
+  private ActivityReports createActivityReports() {
+    HostActivity.Builder report = HostActivity.newBuilder().addClients(3);
+    report.addObjectsBuilder().setObject(5).setRequestCount(250).addClientRequestCounts(250);
+    return new ActivityReports(
+        Parameters.getDefaultInstance(),
+        _ -> Optional.of(membership.getHosts(0).getName()),
+        Map.of(35, report.build().toByteString()));
   }
 
   /** Object 8 has exactly a quorum, and object 9 one member less. */

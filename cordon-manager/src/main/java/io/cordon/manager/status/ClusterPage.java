@@ -12,10 +12,12 @@ import java.util.Locale;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** The main page: requests, domains, objects, sanctions and events. */
+/** The main page: requests, domains, objects, load, sanctions and events. */
 final class ClusterPage {
   /** In a larger cluster, a host's name is only in its tooltip and on its page. */
   private static final int MAX_NAMED_HOSTS = 60;
+
+  private static final int MAX_ACTIVITY_ROWS = 10;
 
   private final HtmlWriter html;
   private final PageModel model;
@@ -38,6 +40,7 @@ final class ClusterPage {
     html.addText("p", formatRefusals(), "class", "note");
     addDomains();
     addObjects();
+    addActivity();
     html.addElement("div", this::addTables, "id", "tables");
   }
 
@@ -115,6 +118,20 @@ final class ClusterPage {
                     model.countObjects("failed")));
     html.addElement(
         "div", () -> overview.groups().forEach(this::addObject), "id", "objects", "class", "cells");
+  }
+
+  private void addActivity() {
+    ActivityTables tables = new ActivityTables(model.aggregateActivity(), MAX_ACTIVITY_ROWS);
+    html.addText("h2", "Load and recovery of the cluster");
+    tables.listSummaryLines().forEach(line -> html.addText("p", line));
+    html.addElement(
+        "div",
+        () ->
+            tables
+                .listTables()
+                .forEach(table -> html.addSection(table.title(), table.headings(), table.rows())),
+        "id",
+        "activity");
   }
 
   private void addTables() {

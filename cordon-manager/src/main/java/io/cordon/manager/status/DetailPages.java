@@ -2,7 +2,6 @@ package io.cordon.manager.status;
 
 import io.cordon.protocol.ReplicaPhase;
 import io.cordon.protocol.Views;
-import io.cordon.protocol.proto.CompleteLearner;
 import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.Host;
 import io.cordon.protocol.proto.Member;
@@ -114,8 +113,7 @@ final class DetailPages {
   private String describeRole(Group group, Member member) {
     String role = "member";
     if (group.getCandidatesList().contains(member)) {
-      CompleteLearner learner = Views.findCompleteLearner(group, member.getReplicaId());
-      role = learner == null || learner.getExpired() ? "incomplete learner" : "learner";
+      role = PageModel.isCompleteLearner(group, member) ? "learner" : "incomplete learner";
     }
     for (ReplicaStatus status : model.overview.status().getReplicasList()) {
       if (status.getReplicaId() == member.getReplicaId() && !ReplicaPhase.SPARE.isPhaseOf(status)) {

@@ -3,8 +3,10 @@ package io.cordon.manager.status;
 import io.cordon.node.ClusterOverview;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
+import io.cordon.protocol.proto.CompleteLearner;
 import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.ObjectLearners;
 import io.cordon.protocol.proto.PurgatoryEntry;
 import io.cordon.protocol.proto.View;
 import java.time.Instant;
@@ -111,6 +113,28 @@ final class PageModel {
     return overview.groups().stream()
         .filter(group -> classifyView(group.getView()).equals(state))
         .count();
+  }
+
+  ClusterActivity aggregateActivity() {
+    ActivityAggregator aggregator = new ActivityAggregator(roster, overview.activity());
+    for (Group group : overview.groups()) {
+      ObjectLearners.Builder learners = ObjectLearners.newBuilder();
+      for (Member learner : group.getCandidatesList()) {
+        if (isCompleteLearner(group, learner)) {
+          learners.addCompleteHosts(learner.getHost());
+        } else {
+          learners.addIncompleteHosts(learner.getHost());
+        }
+      }
+      aggregator.addObject(group.getView(), learners.build());
+    }
+    return aggregator.buildActivity();
+  }
+
+  static boolean isCompleteLearner(Group group, Member member) {
+    return Views.findCompleteLearner(group, member.getReplicaId())
+            instanceof CompleteLearner learner
+        && !learner.getExpired();
   }
 
   String formatHosts(List<Member> members) {

@@ -3,6 +3,7 @@ package io.cordon.manager.status;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.fixtures.TestCluster;
+import io.cordon.node.ActivityReports;
 import io.cordon.node.ClusterOverview;
 import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.HostStatus;
@@ -53,7 +54,8 @@ class DetailPagesTest {
             /* inGracePeriod= */ false,
             new RequestSummary(10_000, 0, 0, Map.of(), new DurationHistogram()),
             List.of(),
-            List.of());
+            List.of(),
+            ActivityReports.NONE);
     return new StatusPage("cluster", "host").renderPage(overview, path).orElseThrow();
   }
 }

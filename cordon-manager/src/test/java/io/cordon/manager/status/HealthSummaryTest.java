@@ -3,6 +3,7 @@ package io.cordon.manager.status;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.fixtures.TestCluster;
+import io.cordon.node.ActivityReports;
 import io.cordon.node.ClusterOverview;
 import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.HostStatus;
@@ -73,7 +74,8 @@ class HealthSummaryTest {
             inGracePeriod,
             new RequestSummary(10_000, 100, failedCount, Map.of(), new DurationHistogram()),
             List.of(),
-            List.of());
+            List.of(),
+            ActivityReports.NONE);
     return new StatusPage("cluster", "host").renderPage(overview, "/").orElseThrow();
   }
 }

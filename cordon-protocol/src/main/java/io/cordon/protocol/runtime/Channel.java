@@ -18,7 +18,7 @@ public enum Channel {
   TRANSFER(7, 8 << 20, true, false),
   /** Evidence on its way to verifiers and standbys. */
   EVIDENCE(8, 16 << 20, true, false),
-  /** Management records and the evidence of past exclusions, for standbys that lack them. */
+  /** Management records and past evidence for standbys that lack them, and reports of load. */
   HISTORY(9, 16 << 20, true, false),
   /** {@code ClientMessage} and {@code ManagerMessage}. The limit applies to the latter. */
   CLIENT(10, 32 << 20, false, false),

@@ -43,6 +43,7 @@ public final class ReplicaContext {
   public final ServiceFaults serviceFaults;
   public final TransferPacer transferPacer;
   public final ReplicaMetrics metrics;
+  public final ActivityCounter activity = new ActivityCounter();
   public final DomainLimiter disputeLimiter =
       new DomainLimiter(/* tokensPerSecond= */ 8, /* burstTokens= */ 16);
 
