@@ -23,6 +23,11 @@
       <artifactId>picocli</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.xipki</groupId>
+      <artifactId>ipkcs11wrapper</artifactId>
+      <version>1.0.9</version>
+    </dependency>
+    <dependency>
       <groupId>io.cordon</groupId>
       <artifactId>cordon-fixtures</artifactId>
       <scope>test</scope>

@@ -4,10 +4,8 @@ import com.google.protobuf.ByteString;
 import io.cordon.gateway.Json;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.MessageDigests;
-import io.cordon.protocol.crypto.Ed25519;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.crypto.Signer;
-import io.cordon.protocol.files.KeyFile;
 import io.cordon.protocol.proto.OperatorSignature;
 import io.cordon.protocol.proto.SignedOperatorChange;
 import java.io.IOException;
@@ -25,8 +23,12 @@ import picocli.CommandLine.Option;
 final class ChangeSignCommand implements Callable<Integer> {
   @Mixin GenesisOptions genesis;
 
-  @Option(names = "--key", required = true, paramLabel = "FILE", description = "An operator key.")
-  Path keyFile;
+  @Option(
+      names = "--key",
+      required = true,
+      paramLabel = "FILE|URI",
+      description = "An operator key: a file or a pkcs11: URI.")
+  String keyLocation;
 
   @CommandLine.Parameters(
       paramLabel = "FILE",
@@ -39,17 +41,19 @@ final class ChangeSignCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     ClusterIdentity cluster = genesis.readIdentity();
     List<SignedOperatorChange> parts = ChangeFiles.readParts(changeFile);
-    ByteString privateKey = KeyFile.readKey(keyFile).privateKey();
-    ByteString publicKey = Ed25519.INSTANCE.derivePublicKey(privateKey);
-    Signer signer = cluster.createSigner(privateKey);
-    List<SignedOperatorChange> signedParts =
-        parts.stream().map(part -> addSignature(part, publicKey, signer)).toList();
+    ByteString publicKey;
+    List<SignedOperatorChange> signedParts;
+    try (SigningKey key = SigningKey.openKey(keyLocation)) {
+      publicKey = key.getPublicKey();
+      Signer signer = key.createSigner(cluster);
+      signedParts = parts.stream().map(part -> addSignature(part, publicKey, signer)).toList();
+    }
     ChangeFiles.writeParts(changeFile, signedParts);
     int signatureCount = signedParts.getFirst().getSignaturesCount();
     if (!cluster.getGenesis().getOperators().getPublicKeysList().contains(publicKey)) {
       output.printProgress(
           "warning: "
-              + keyFile
+              + keyLocation
               + " is not an operator key in the genesis file; its signature counts only if a change has made it one");
     }
     List<String> lines =

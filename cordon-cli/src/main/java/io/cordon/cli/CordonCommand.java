@@ -7,6 +7,7 @@ import io.cordon.protocol.files.InvalidFileException;
 import io.cordon.protocol.files.StandardOutput;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
@@ -126,6 +127,10 @@ public final class CordonCommand {
   private static int handleException(
       Exception exception, CommandLine commandLine, CommandLine.ParseResult parseResult)
       throws Exception {
+    if (exception instanceof UncheckedIOException
+        && exception.getCause() instanceof IOException cause) {
+      return handleException(cause, commandLine, parseResult);
+    }
     boolean wrongInput =
         (exception instanceof InvalidFileException invalid && !invalid.isIoError())
             || exception instanceof IllegalArgumentException;

@@ -1,14 +1,11 @@
 package io.cordon.cli;
 
-import com.google.protobuf.ByteString;
 import io.cordon.client.CordonClient;
 import io.cordon.client.VerifiedState;
 import io.cordon.gateway.Json;
 import io.cordon.protocol.Roster;
-import io.cordon.protocol.files.KeyFile;
 import io.cordon.protocol.proto.View;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -42,9 +39,9 @@ final class DrainCommand implements Callable<Integer> {
   @Option(
       names = "--key",
       required = true,
-      paramLabel = "FILE",
-      description = "The host's own key, or one operator key.")
-  Path keyFile;
+      paramLabel = "FILE|URI",
+      description = "The host's own key, or one operator key: a file or a pkcs11: URI.")
+  String keyLocation;
 
   @Option(names = "--cancel", description = "End the drain without a restart.")
   boolean cancel;
@@ -61,8 +58,8 @@ final class DrainCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    ByteString privateKey = KeyFile.readKey(keyFile).privateKey();
-    try (CordonClient client = genesis.connectClient()) {
+    try (SigningKey key = SigningKey.openKey(keyLocation);
+        CordonClient client = genesis.connectClient()) {
       Roster roster = client.fetchStatus(QUERY_TIMEOUT_MS).getRoster();
       List<Integer> hosts =
           hostNames.stream()
@@ -75,7 +72,9 @@ final class DrainCommand implements Callable<Integer> {
                                   new IllegalArgumentException("host " + name + " does not exist")))
               .toList();
       for (int host : hosts) {
-        client.getMaintenanceCalls().setDraining(host, !cancel, privateKey);
+        client
+            .getMaintenanceCalls()
+            .setDraining(host, !cancel, key.createSigner(client.getCluster()));
       }
       List<String> blockers = waitForHosts(client, hosts);
       String subject = String.join(" ", hostNames);

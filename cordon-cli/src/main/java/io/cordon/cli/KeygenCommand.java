@@ -22,21 +22,33 @@ final class KeygenCommand implements Callable<Integer> {
   @Option(
       names = "--output",
       required = true,
-      paramLabel = "FILE",
-      description = "The new key file.")
-  Path keyFile;
+      paramLabel = "FILE|URI",
+      description = "The new key file, or for an operator a pkcs11: URI.")
+  String keyLocation;
 
   @Mixin OutputOptions output;
 
   @Override
   public Integer call() throws IOException {
-
-    ByteString privateKey = Ed25519.generatePrivateKey();
-    new KeyFile(privateKey).writeKey(keyFile);
-    ByteString publicKeyBytes = Ed25519.INSTANCE.derivePublicKey(privateKey);
-    new UnusedKeyMarker(keyFile, publicKeyBytes).createMarker();
+    ByteString publicKeyBytes =
+        Pkcs11Uri.hasScheme(keyLocation) ? generateTokenKey() : generateKeyFile();
     String publicKey = Base64.getEncoder().encodeToString(publicKeyBytes.toByteArray());
     output.printReport(Json.createObject().put("public_key", publicKey), List.of(publicKey));
     return CordonCommand.EXIT_SUCCESS;
+  }
+
+  private ByteString generateTokenKey() throws IOException {
+    try (SigningKey key = Pkcs11Key.generateKey(Pkcs11Uri.parseUri(keyLocation))) {
+      return key.getPublicKey();
+    }
+  }
+
+  private ByteString generateKeyFile() throws IOException {
+    Path keyFile = Path.of(keyLocation);
+    ByteString privateKey = Ed25519.generatePrivateKey();
+    new KeyFile(privateKey).writeKey(keyFile);
+    ByteString publicKey = Ed25519.INSTANCE.derivePublicKey(privateKey);
+    new UnusedKeyMarker(keyFile, publicKey).createMarker();
+    return publicKey;
   }
 }

@@ -363,7 +363,7 @@ public final class CordonClient implements AutoCloseable {
 
   /** Returns the calls for draining and backups, which go to one chosen host. */
   public MaintenanceCalls getMaintenanceCalls() {
-    return new MaintenanceCalls(cluster, queries);
+    return new MaintenanceCalls(queries);
   }
 
   /** Starts following the certified state, which otherwise begins with the first request. */

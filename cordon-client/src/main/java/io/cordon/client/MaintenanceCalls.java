@@ -1,10 +1,10 @@
 package io.cordon.client;
 
 import com.google.protobuf.ByteString;
-import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Purpose;
+import io.cordon.protocol.crypto.Signer;
 import io.cordon.protocol.proto.BackupChunk;
 import io.cordon.protocol.proto.BackupQuery;
 import io.cordon.protocol.proto.BackupRequest;
@@ -31,16 +31,14 @@ public final class MaintenanceCalls {
   private static final long CALL_TIMEOUT_MS = 5_000;
   private static final long QUERY_LIFETIME_MS = 10_000;
 
-  private final ClusterIdentity cluster;
   private final ClusterQueries queries;
 
-  MaintenanceCalls(ClusterIdentity cluster, ClusterQueries queries) {
-    this.cluster = cluster;
+  MaintenanceCalls(ClusterQueries queries) {
     this.queries = queries;
   }
 
   /** Starts or ends a drain. {@code privateKey} is the host's own or an operator's. */
-  public void setDraining(int host, boolean draining, ByteString privateKey) throws IOException {
+  public void setDraining(int host, boolean draining, Signer signer) throws IOException {
     long nonce =
         callHost(
                 host,
@@ -51,11 +49,9 @@ public final class MaintenanceCalls {
     DrainInstruction instruction =
         DrainInstruction.newBuilder().setHost(host).setNonce(nonce).setDraining(draining).build();
     ByteString signature =
-        cluster
-            .createSigner(privateKey)
-            .signDigest(
-                Purpose.DRAIN_INSTRUCTION,
-                Digests.computeDigest(Purpose.DRAIN_INSTRUCTION, instruction));
+        signer.signDigest(
+            Purpose.DRAIN_INSTRUCTION,
+            Digests.computeDigest(Purpose.DRAIN_INSTRUCTION, instruction));
     callHost(
         host,
         ClientMessage.newBuilder()

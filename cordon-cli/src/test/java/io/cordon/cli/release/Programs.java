@@ -11,13 +11,13 @@ import java.util.Arrays;
 import java.util.Optional;
 
 /** Finds and runs external programs. */
-final class Programs {
+public final class Programs {
   static final Path CHECKOUT = Path.of(System.getProperty("cordon.root"));
 
   private Programs() {}
 
   /** Skips the test if the program is missing, or fails it if CORDON_REQUIRE_TOOLS is set. */
-  static Path findProgram(String name) {
+  public static Path findProgram(String name) {
     Optional<Path> program =
         Arrays.stream(System.getenv("PATH").split(":"))
             .map(directory -> Path.of(directory, name))

@@ -10,8 +10,13 @@ public final class Signer {
   private final UnaryOperator<byte[]> signingFunction;
 
   public Signer(SignatureScheme scheme, ByteString clusterId, ByteString privateKey) {
+    this(clusterId, scheme.createSigningFunction(privateKey));
+  }
+
+  /** Creates a signer that is as thread-safe as {@code signingFunction}. */
+  public Signer(ByteString clusterId, UnaryOperator<byte[]> signingFunction) {
     this.clusterId = clusterId;
-    this.signingFunction = scheme.createSigningFunction(privateKey);
+    this.signingFunction = signingFunction;
   }
 
   public ByteString signDigest(Purpose purpose, ByteString digest) {
