@@ -44,6 +44,7 @@ public final class CordonCommand {
           ClusterCommand.class,
           StatusCommand.class,
           TopCommand.class,
+          WaitCommand.class,
           RequestCommand.class,
           GatewayCommand.class,
           EvidenceCommand.class,

@@ -43,6 +43,13 @@ final class DrainCommand implements Callable<Integer> {
       description = "The host's own key, or one operator key: a file or a pkcs11: URI.")
   String keyLocation;
 
+  @Option(
+      names = "--together-with",
+      split = ",",
+      paramLabel = "NAME",
+      description = "Further hosts that will stop, and that are drained with their own keys.")
+  List<String> otherHostNames = new ArrayList<>();
+
   @Option(names = "--cancel", description = "End the drain without a restart.")
   boolean cancel;
 
@@ -61,22 +68,15 @@ final class DrainCommand implements Callable<Integer> {
     try (SigningKey key = SigningKey.openKey(keyLocation);
         CordonClient client = genesis.connectClient()) {
       Roster roster = client.fetchStatus(QUERY_TIMEOUT_MS).getRoster();
-      List<Integer> hosts =
-          hostNames.stream()
-              .map(
-                  name ->
-                      roster
-                          .findHost(name)
-                          .orElseThrow(
-                              () ->
-                                  new IllegalArgumentException("host " + name + " does not exist")))
-              .toList();
+      List<Integer> hosts = findHosts(roster, hostNames);
+      List<Integer> stoppingHosts = new ArrayList<>(findHosts(roster, otherHostNames));
+      stoppingHosts.addAll(hosts);
       for (int host : hosts) {
         client
             .getMaintenanceCalls()
             .setDraining(host, !cancel, key.createSigner(client.getCluster()));
       }
-      List<String> blockers = waitForHosts(client, hosts);
+      List<String> blockers = waitForHosts(client, hosts, stoppingHosts);
       String subject = String.join(" ", hostNames);
       List<String> lines = new ArrayList<>();
       if (cancel) {
@@ -98,14 +98,26 @@ final class DrainCommand implements Callable<Integer> {
     }
   }
 
-  private List<String> waitForHosts(CordonClient client, List<Integer> hosts)
+  private static List<Integer> findHosts(Roster roster, List<String> names) {
+    return names.stream()
+        .map(
+            name ->
+                roster
+                    .findHost(name)
+                    .orElseThrow(
+                        () -> new IllegalArgumentException("host " + name + " does not exist")))
+        .toList();
+  }
+
+  private List<String> waitForHosts(
+      CordonClient client, List<Integer> hosts, List<Integer> stoppingHosts)
       throws IOException, InterruptedException {
     client.fetchStatusFromQuorum(QUERY_TIMEOUT_MS);
     long startTimeMs = client.getMaxLogTimeMs();
     long endNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMs);
     List<String> previous = List.of();
     while (true) {
-      Blockers current = fetchBlockers(client, hosts, startTimeMs);
+      Blockers current = fetchBlockers(client, hosts, stoppingHosts, startTimeMs);
       List<String> blockers = current.reasons();
       if (blockers.isEmpty() || current.isPermanent() || System.nanoTime() - endNs >= 0) {
         return blockers;
@@ -124,7 +136,8 @@ final class DrainCommand implements Callable<Integer> {
     }
   }
 
-  private Blockers fetchBlockers(CordonClient client, List<Integer> hosts, long startTimeMs)
+  private Blockers fetchBlockers(
+      CordonClient client, List<Integer> hosts, List<Integer> stoppingHosts, long startTimeMs)
       throws IOException {
     VerifiedState state = client.fetchStatus(QUERY_TIMEOUT_MS);
     if (!state.isRecent(client.getCluster().getParameters(), client.getLogTimeMs())) {
@@ -143,7 +156,7 @@ final class DrainCommand implements Callable<Integer> {
     DrainCheck check =
         new DrainCheck(
             state.getRoster(), state.getStanding(), views, client.queryHosts(QUERY_TIMEOUT_MS));
-    List<String> permanent = check.listPermanentBlockers(hosts);
+    List<String> permanent = check.listPermanentBlockers(stoppingHosts);
     return permanent.isEmpty()
         ? new Blockers(
             hosts.stream().flatMap(host -> check.listBlockers(host).stream()).distinct().toList(),

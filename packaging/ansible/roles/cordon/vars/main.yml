@@ -1,0 +1,10 @@
+cordon_installation: "{{ cordon_root }}/opt/cordon"
+cordon_launcher: "{{ cordon_installation }}/bin/cordon"
+cordon_home: "{{ cordon_root }}/var/lib/cordon"
+cordon_progress_file: "{{ cordon_root }}/var/lib/cordon-restart"
+cordon_archive_checksum: "{{ lookup('file', cordon_archive + '.sha256').split() | first }}"
+cordon_release: "{{ cordon_installation }}-{{ cordon_archive_checksum[:12] }}"
+# The manager's JVM options do not suit other commands.
+cordon_command_environment:
+  JAVA_HOME: "{{ cordon_environment.JAVA_HOME | default('') }}"
+  CORDON_NO_CLASS_CACHE: "1"
