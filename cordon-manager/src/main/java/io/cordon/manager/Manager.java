@@ -209,7 +209,15 @@ public final class Manager implements AutoCloseable {
     DataDirectory.Stores stores = data.openStores(owner, loop, metrics);
     DiskSpaceMonitor diskSpace = new DiskSpaceMonitor(config.dataDirectory(), stores.states());
     Environment environment =
-        new SystemEnvironment(loop, workers, diskWorkers, transport, stores, diskSpace, metrics);
+        new SystemEnvironment(
+            loop,
+            workers,
+            diskWorkers,
+            transport,
+            stores,
+            diskSpace,
+            config.createChangeDisk(),
+            metrics);
     HostContext context =
         new HostContext(
             cluster, config.host(), config.domain(), directory.getSigner(), environment);

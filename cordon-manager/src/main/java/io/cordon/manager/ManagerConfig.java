@@ -5,8 +5,11 @@ import io.cordon.protocol.Roster;
 import io.cordon.protocol.files.InvalidFileException;
 import io.cordon.protocol.files.TextFiles;
 import io.cordon.protocol.proto.Host;
+import io.cordon.protocol.runtime.ChangeDisk;
+import io.cordon.storage.ChangeDirectory;
 import java.io.StringReader;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -35,7 +38,8 @@ public record ManagerConfig(
     int port,
     int httpPort,
     Path dataDirectory,
-    int maxClientConnections) {
+    int maxClientConnections,
+    int changeHistoryHours) {
   static final String FILE_NAME = "manager.yaml";
   static final String DEFAULT_DATA_DIRECTORY = "data";
 
@@ -43,6 +47,7 @@ public record ManagerConfig(
   private static final int MAX_FILE_BYTES = 64 << 10;
   private static final int MAX_PORT = 65_535;
   private static final int DEFAULT_MAX_CLIENT_CONNECTIONS = 4096;
+  private static final int DEFAULT_CHANGE_HISTORY_HOURS = 72;
   private static final List<String> KEYS =
       List.of(
           "format_version",
@@ -53,7 +58,8 @@ public record ManagerConfig(
           "port",
           "http_port",
           "data_directory",
-          "max_client_connections");
+          "max_client_connections",
+          "change_history_hours");
 
   static String formatDefaultFile(String hostName) {
     return """
@@ -66,6 +72,7 @@ public record ManagerConfig(
         # http_port: 7401
         # data_directory: %s
         # max_client_connections: %d
+        # change_history_hours: %d
 
         # A host that was added after genesis needs the address, both ports and its indexes.
         # host_index: 400
@@ -75,7 +82,8 @@ public record ManagerConfig(
             FORMAT_VERSION,
             hostName.replace("'", "''"),
             DEFAULT_DATA_DIRECTORY,
-            DEFAULT_MAX_CLIENT_CONNECTIONS);
+            DEFAULT_MAX_CLIENT_CONNECTIONS,
+            DEFAULT_CHANGE_HISTORY_HOURS);
   }
 
   static String formatAddedHostFile(int host, Host entry) {
@@ -115,7 +123,8 @@ public record ManagerConfig(
         settings.getInteger("port", 1, MAX_PORT, entry == null ? null : entry.getPort()),
         settings.getInteger("http_port", 0, MAX_PORT, entry == null ? null : entry.getHttpPort()),
         directory.resolve(settings.getText("data_directory", DEFAULT_DATA_DIRECTORY)),
-        settings.getInteger("max_client_connections", 1, 1 << 20, DEFAULT_MAX_CLIENT_CONNECTIONS));
+        settings.getInteger("max_client_connections", 1, 1 << 20, DEFAULT_MAX_CLIENT_CONNECTIONS),
+        settings.getInteger("change_history_hours", 0, 1 << 20, DEFAULT_CHANGE_HISTORY_HOURS));
   }
 
   ManagerConfig withOverrides(String newListenAddress, Path newDataDirectory) {
@@ -127,7 +136,12 @@ public record ManagerConfig(
         port,
         httpPort,
         newDataDirectory,
-        maxClientConnections);
+        maxClientConnections,
+        changeHistoryHours);
+  }
+
+  ChangeDisk createChangeDisk() {
+    return new ChangeDirectory(dataDirectory, Duration.ofHours(changeHistoryHours).toMillis());
   }
 
   private static int findHostIndex(Settings settings, String hostName, Roster genesisRoster)

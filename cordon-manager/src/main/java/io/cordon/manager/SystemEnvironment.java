@@ -1,5 +1,6 @@
 package io.cordon.manager;
 
+import io.cordon.protocol.runtime.ChangeDisk;
 import io.cordon.protocol.runtime.Environment;
 import io.cordon.protocol.runtime.Metrics;
 import io.cordon.protocol.runtime.Network;
@@ -28,6 +29,7 @@ final class SystemEnvironment implements Environment {
   private final WorkerPool workers;
   private final WorkerPool diskWorkers;
   private final DiskSpaceMonitor diskSpace;
+  private final ChangeDisk changeDisk;
   private final HostTransport network;
   private final DataDirectory.Stores stores;
   private final Metrics metrics;
@@ -42,11 +44,13 @@ final class SystemEnvironment implements Environment {
       HostTransport network,
       DataDirectory.Stores stores,
       DiskSpaceMonitor diskSpace,
+      ChangeDisk changeDisk,
       Metrics metrics) {
     this.loop = loop;
     this.workers = workers;
     this.diskWorkers = diskWorkers;
     this.diskSpace = diskSpace;
+    this.changeDisk = changeDisk;
     this.network = network;
     this.stores = stores;
     this.metrics = metrics;
@@ -120,6 +124,11 @@ final class SystemEnvironment implements Environment {
   @Override
   public StateDisk getStateDisk() {
     return stores.states();
+  }
+
+  @Override
+  public ChangeDisk getChangeDisk() {
+    return changeDisk;
   }
 
   @Override

@@ -44,7 +44,8 @@ class HostDirectoryTest {
                 entry.getPort(),
                 entry.getHttpPort(),
                 directory.resolve("data"),
-                4096));
+                4096,
+                72));
     assertThat(
             PosixFilePermissions.toString(
                 Files.getPosixFilePermissions(directory.resolve("host.key"))))
@@ -67,7 +68,7 @@ class HostDirectoryTest {
             readConfig(
                 "{format_version: 1, host: new, host_index: 4, domain_index: 1, listen_address: localhost, port: 1, http_port: 0}"))
         .isEqualTo(
-            new ManagerConfig("new", 4, 1, "localhost", 1, 0, directory.resolve("data"), 4096));
+            new ManagerConfig("new", 4, 1, "localhost", 1, 0, directory.resolve("data"), 4096, 72));
   }
 
   @ParameterizedTest

@@ -10,6 +10,8 @@ import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.BackupQuery;
 import io.cordon.protocol.proto.BackupRequest;
+import io.cordon.protocol.proto.ChangeQuery;
+import io.cordon.protocol.proto.ChangeRequest;
 import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.Evidence;
 import io.cordon.protocol.proto.EvidenceQuery;
@@ -110,6 +112,39 @@ final class DataQueries {
           createRefusal(
               RefusalReason.REFUSAL_REASON_NOT_FOUND, "the host does not have that checkpoint"));
     }
+  }
+
+  /** Calls {@code replier} once, possibly after this method has returned. */
+  void answerChangeQuery(ChangeQuery query, Consumer<ManagerMessage.Builder> replier) {
+    ChangeRequest request = query.getRequest();
+    Credentials credentials =
+        new Credentials(
+            request.getClient(),
+            request.getHost(),
+            request.getDeadlineMs(),
+            request,
+            query.getSignature());
+    if (findRefusal(
+            findClients(/* readsCopies= */ false),
+            credentials,
+            Purpose.CHANGE_REQUEST,
+            Role.ROLE_CHANGEFEED)
+        instanceof ManagerMessage.Builder refusal) {
+      replier.accept(refusal);
+      return;
+    }
+    replicas.readChanges(
+        request.getClient(),
+        request.getPath(),
+        blocks ->
+            replier.accept(
+                blocks
+                    .map(ManagerMessage.newBuilder()::setChangeBlocks)
+                    .orElseGet(
+                        () ->
+                            createRefusal(
+                                RefusalReason.REFUSAL_REASON_UNAVAILABLE,
+                                "the host is busy or catching up, or cannot read its change files"))));
   }
 
   private record Credentials(

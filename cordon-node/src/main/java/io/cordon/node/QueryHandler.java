@@ -72,6 +72,11 @@ final class QueryHandler {
               call.getBackupQuery(), answer -> connection.send(encodeReply(call, answer)));
           return;
         }
+        if (call.hasChangeQuery()) {
+          dataQueries.answerChangeQuery(
+              call.getChangeQuery(), answer -> connection.send(encodeReply(call, answer)));
+          return;
+        }
         Consumer<ManagerMessage.Builder> replier =
             answer -> {
               ByteString reply = encodeReply(call, answer);

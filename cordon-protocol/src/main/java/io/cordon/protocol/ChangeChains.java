@@ -87,6 +87,13 @@ public final class ChangeChains {
     return blocks;
   }
 
+  /** Returns whether a host with the whole path would have sent no more than {@code blocks}. */
+  public static boolean isCompleteReply(ChangePath path, List<ChangeBlock> blocks) {
+    return !blocks.isEmpty()
+        && (isEmpty(continuePath(path, blocks.getLast()))
+            || blocks.stream().mapToLong(ChangeBlock::getSerializedSize).sum() >= FULL_REPLY_BYTES);
+  }
+
   public static boolean startsWith(ChangePath path, ByteString encodedBlock) {
     return Digests.computeDigest(Purpose.CHANGE_BLOCK, encodedBlock).equals(path.getDigest());
   }

@@ -20,6 +20,7 @@ import io.cordon.protocol.proto.Parameters;
 import io.cordon.protocol.proto.ReplicaStatus;
 import io.cordon.protocol.proto.ResultHeader;
 import io.cordon.protocol.proto.SignedHeader;
+import io.cordon.replica.changes.ChangeHistory;
 import io.cordon.replica.dispute.CheckpointDispute;
 import io.cordon.replica.dispute.CheckpointReporter;
 import io.cordon.replica.dispute.ExecutionProver;
@@ -90,6 +91,7 @@ final class Replica implements ExecutionPipeline.Listener {
   private final ExecutionProver prover;
   private final CheckpointDispute checkpointDispute;
   private final Compactor compactor;
+  private final ChangeHistory changes;
   private int tickCount;
 
   /** Opens the copy from its snapshot, or from its origin if it has none. */
@@ -97,7 +99,9 @@ final class Replica implements ExecutionPipeline.Listener {
       ReplicaContext context,
       ReplicaStore store,
       MissingBatchClaims missingBatchClaims,
-      StoredResultLimit storedResults) {
+      StoredResultLimit storedResults,
+      ChangeHistory changes) {
+    this.changes = changes;
     this.storedResults = storedResults;
     this.missingBatchClaims = missingBatchClaims;
     this.context = context;
@@ -215,7 +219,8 @@ final class Replica implements ExecutionPipeline.Listener {
     checkpointDispute.handleTick();
     if (++tickCount % COMPACTION_TICKS == 0) {
       headers.expireHeaders();
-      compactor.compactCopy(execution.getReleasedHeight());
+      compactor.compactCopy(
+          execution.getReleasedHeight(), changes.getMaxSnapshotHeight(role.getObject()));
     }
   }
 
@@ -235,6 +240,7 @@ final class Replica implements ExecutionPipeline.Listener {
         batches.findBatch(entry.getBatchDigest()) instanceof StoredBatch batch
             ? batch.sizeBytes
             : 0);
+    changes.recordExecuted(executed);
     proposer.recordExecuted(entry, executed);
     endorsements.recordExecuted(entry, executed.state());
     clientResults.recordExecuted(executed, entry.getLogTimeMs());
@@ -447,6 +453,7 @@ final class Replica implements ExecutionPipeline.Listener {
     fetcher.resetStall();
     checkpoints.addBaseState(store.getBase().getHeight(), state);
     store.versions.addBaseState(store.getBase().getHeight(), state);
+    changes.addBaseState(role.getObject(), state);
     execution.startExecution(state);
     handleProgress();
   }

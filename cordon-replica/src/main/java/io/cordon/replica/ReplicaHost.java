@@ -13,6 +13,8 @@ import io.cordon.protocol.SourceLimiter;
 import io.cordon.protocol.proto.AuditResult;
 import io.cordon.protocol.proto.BackupChunk;
 import io.cordon.protocol.proto.Batch;
+import io.cordon.protocol.proto.ChangeBlocks;
+import io.cordon.protocol.proto.ChangePath;
 import io.cordon.protocol.proto.ClientMessage;
 import io.cordon.protocol.proto.ClusterUpdate;
 import io.cordon.protocol.proto.ExecutionConfig;
@@ -52,6 +54,7 @@ import io.cordon.replica.transfer.HistoryFetcher;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -109,6 +112,7 @@ public final class ReplicaHost {
   /** Recovers the stored copies and starts the timer. It precedes all other calls. */
   public void start() {
     replicas.recoverCopies();
+    replicas.changes.startMaintenance();
     witness.start();
     endorser.start();
     grants.start();
@@ -308,6 +312,19 @@ public final class ReplicaHost {
         || transferServer.exportBackupChunk(client, chunk, callback);
   }
 
+  /**
+   * See {@link ChangeHistory#serveClient}. A copy that is behind does not claim to lack a block.
+   */
+  public void readChanges(int client, ChangePath path, Consumer<Optional<ChangeBlocks>> callback) {
+    boolean behind =
+        replicas.findHolder(path.getObject()) instanceof Replica copy
+            && !copy.execution.isCaughtUp();
+    replicas.changes.serveClient(
+        client,
+        path,
+        reply -> callback.accept(reply.filter(blocks -> !behind || blocks.getBlocksCount() > 0)));
+  }
+
   public StateOffers listStateOffers(int object) {
     return localStates.listOffers(object);
   }
@@ -430,6 +447,7 @@ public final class ReplicaHost {
   }
 
   private void handleTransferMessage(int host, TransferMessage message) {
+    replicas.changes.handleMessage(host, message);
     message.getCandidateReportsList().forEach(r -> candidateReports.acceptReport(host, r));
     message.getHistoryRequestsList().forEach(r -> transferServer.serveHistory(host, r));
     message.getChunkRequestsList().forEach(r -> transferServer.serveChunk(host, r));

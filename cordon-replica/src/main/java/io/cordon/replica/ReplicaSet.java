@@ -9,6 +9,7 @@ import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.GroupUpdate;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.MemoryReport;
+import io.cordon.replica.changes.ChangeHistory;
 import io.cordon.replica.host.ReplicaContext;
 import io.cordon.replica.proto.ReplicaRecord;
 import io.cordon.replica.store.ReplicaRole;
@@ -33,6 +34,7 @@ final class ReplicaSet {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaSet.class);
   private static final long RESIGNATION_REPEAT_MS = 300;
 
+  final ChangeHistory changes;
   private final ReplicaContext context;
   private final ReplicaStores stores;
   private final MissingBatchClaims missingBatchClaims;
@@ -57,6 +59,7 @@ final class ReplicaSet {
 
   ReplicaSet(ReplicaContext context) {
     this.context = context;
+    changes = new ChangeHistory(context);
     stores = new ReplicaStores(context.environment, context.batchCache, context.metrics.snapshots);
     missingBatchClaims = new MissingBatchClaims(context, this::getCopies);
     memory = new MemoryPolicy(context);
@@ -312,7 +315,7 @@ final class ReplicaSet {
   }
 
   private Replica openCopy(ReplicaStore store) {
-    Replica copy = new Replica(context, store, missingBatchClaims, storedResults);
+    Replica copy = new Replica(context, store, missingBatchClaims, storedResults, changes);
     List<Replica> copies = new ArrayList<>(getCopies(copy.role.getObject()));
     copies.add(copy);
     copiesByObject.put(copy.role.getObject(), List.copyOf(copies));

@@ -111,7 +111,7 @@ final class PathFetch {
       ranking.recordFailure(host);
     } else if (blocks.isEmpty()) {
       blocks = ChangeChains.verifyBlocks(path, reply);
-      if (isCompleteReply()) {
+      if (ChangeChains.isCompleteReply(path, blocks)) {
         ranking.recordSuccess(path.getObject(), host);
       } else {
         recordFailure(
@@ -119,14 +119,6 @@ final class PathFetch {
             receipt.state().getRoster().getHost(host).getName() + ": a block has a wrong digest");
       }
     }
-  }
-
-  /** A host that sends one block at a time must not remain the preferred source. */
-  private boolean isCompleteReply() {
-    return !blocks.isEmpty()
-        && (ChangeChains.isEmpty(ChangeChains.continuePath(path, blocks.getLast()))
-            || blocks.stream().mapToLong(ChangeBlock::getSerializedSize).sum()
-                >= ChangeChains.FULL_REPLY_BYTES);
   }
 
   private void recordFailure(int host, String error) {

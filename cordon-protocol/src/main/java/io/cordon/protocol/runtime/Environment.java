@@ -90,5 +90,7 @@ public interface Environment {
 
   StateDisk getStateDisk();
 
+  ChangeDisk getChangeDisk();
+
   Metrics getMetrics();
 }

@@ -51,7 +51,7 @@ public final class LoadMonitor {
   }
 
   /** Returns the average delay as a fraction of {@link #SATURATED_DELAY_MS}. */
-  double getSaturation() {
+  public double getSaturation() {
     scheduleSample();
     return averageDelayMs / SATURATED_DELAY_MS;
   }

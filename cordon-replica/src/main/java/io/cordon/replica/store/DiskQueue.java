@@ -9,8 +9,8 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Runs tasks that block on the disk off the event loop, one at a time and in order. */
-final class DiskQueue {
-  interface Task<T> {
+public final class DiskQueue {
+  public interface Task<T> {
     T runTask() throws IOException;
   }
 
@@ -18,12 +18,12 @@ final class DiskQueue {
   private final List<Supplier<Runnable>> tasks = new ArrayList<>();
   private boolean running;
 
-  DiskQueue(Environment environment) {
+  public DiskQueue(Environment environment) {
     this.environment = environment;
   }
 
   /** Runs one of the callbacks on the event loop. */
-  <T> void addTask(Task<T> task, Consumer<T> onSuccess, Consumer<Exception> onFailure) {
+  public <T> void addTask(Task<T> task, Consumer<T> onSuccess, Consumer<Exception> onFailure) {
     tasks.addLast(
         () -> {
           try {

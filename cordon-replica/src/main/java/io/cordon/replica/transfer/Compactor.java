@@ -47,7 +47,7 @@ public final class Compactor {
   }
 
   /** Keeps the heights from {@code releasedHeight} on, because later headers await signing. */
-  public void compactCopy(long releasedHeight) {
+  public void compactCopy(long releasedHeight, long maxSnapshotHeight) {
     checkpoints.expirePins(context.getNowMs());
     checkpoints.retainAuditedStates(context.getNowMs());
     if (order.isComplete()) {
@@ -61,7 +61,7 @@ public final class Compactor {
     if (checkpoints.isAgreed(oldest)
         && !order.isReplayRequired()
         && context.environment.getSnapshotStorage().isWritable()) {
-      versions.advanceSnapshot(oldest.getHeight());
+      versions.advanceSnapshot(Math.min(oldest.getHeight(), maxSnapshotHeight));
     }
     pruneHistory(Math.min(oldest.getHeight(), releasedHeight));
   }

@@ -1,0 +1,15 @@
+package io.cordon.protocol.runtime;
+
+import java.io.IOException;
+
+/** Where a host keeps its history of changes. It is thread-safe. */
+public interface ChangeDisk {
+  /** The caller closes the files. */
+  StoreFiles openFiles();
+
+  /** Returns for how much log time a change is kept. It is constant. */
+  long getRetentionMs();
+
+  /** Returns the size limit of the files, which now take {@code usedBytes}. It blocks. */
+  long getCapacityBytes(long usedBytes) throws IOException;
+}

@@ -1,0 +1,48 @@
+package io.cordon.replica.changes;
+
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import io.cordon.protocol.runtime.StoreFiles;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/** Frames the records of change files: a length, a CRC-32C, and a message. */
+final class ChangeRecords {
+  private static final int HEADER_BYTES = 2 * Integer.BYTES;
+  private static final int MAX_RECORD_BYTES = 16 << 20;
+
+  private ChangeRecords() {}
+
+  static int getFramedSize(MessageLite message) {
+    return HEADER_BYTES + message.getSerializedSize();
+  }
+
+  static void writeRecord(MessageLite message, ByteBuffer output) {
+    byte[] bytes = message.toByteArray();
+    output.putInt(bytes.length).putInt(computeChecksum(bytes)).put(bytes);
+  }
+
+  /** Returns null if the record is damaged, or does not end by {@code endOffset}. */
+  static <T extends MessageLite> @Nullable T readRecord(
+      StoreFiles files, String name, long offset, long endOffset, Parser<T> parser)
+      throws IOException {
+    if (offset + HEADER_BYTES > endOffset) {
+      return null;
+    }
+    ByteBuffer header = ByteBuffer.wrap(files.readBytes(name, offset, HEADER_BYTES));
+    int length = header.getInt();
+    if (length <= 0 || length > MAX_RECORD_BYTES || offset + HEADER_BYTES + length > endOffset) {
+      return null;
+    }
+    byte[] bytes = files.readBytes(name, offset + HEADER_BYTES, length);
+    return computeChecksum(bytes) == header.getInt() ? parser.parseFrom(bytes) : null;
+  }
+
+  private static int computeChecksum(byte[] bytes) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes);
+    return (int) checksum.getValue();
+  }
+}
