@@ -19,6 +19,9 @@ public final class Behaviors {
   public static final Set<String> COSTLY_NAMES =
       Set.of("fill-probes", "large-batches", "outrun-members", "repeat-heights", "flood-gaps");
 
+  /** It acts only on readers of the change feed, so {@link #getNames} omits it. */
+  public static final String FORGE_CHANGES = "forge-changes";
+
   private record Definition(Function<AttackContext, Behavior> factory, List<String> actions) {}
 
   private static final Map<String, Definition> DEFINITIONS =
@@ -133,6 +136,7 @@ public final class Behaviors {
               "drain_requests",
               "false_joins",
               "impersonations"),
+          defineBehavior(FORGE_CHANGES, ForgeChangesBehavior::new, "replies_altered"),
           defineBehavior("stall", StallBehavior::new, "joins_withheld", "anchors_delayed"),
           defineBehavior(
               "valid-flood",
@@ -165,6 +169,10 @@ public final class Behaviors {
   private Behaviors() {}
 
   public static List<String> getNames() {
+    return getAllNames().stream().filter(name -> !name.equals(FORGE_CHANGES)).toList();
+  }
+
+  public static List<String> getAllNames() {
     return Stream.concat(DEFINITIONS.keySet().stream(), Stream.of(MixedBehavior.NAME))
         .sorted()
         .toList();
@@ -234,9 +242,9 @@ public final class Behaviors {
 
   /** Throws {@link IllegalArgumentException} if {@code name} is unknown. */
   public static void checkName(String name) {
-    if (!getNames().contains(name)) {
+    if (!getAllNames().contains(name)) {
       throw new IllegalArgumentException(
-          "unknown behavior '" + name + "'; expected one of " + getNames());
+          "unknown behavior '" + name + "'; expected one of " + getAllNames());
     }
   }
 }

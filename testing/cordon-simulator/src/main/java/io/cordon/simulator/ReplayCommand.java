@@ -41,13 +41,18 @@ final class ReplayCommand implements Callable<Integer> {
           "Prints the status of every host and group at this interval, not only at the end.")
   long statusIntervalMs;
 
+  @Option(
+      names = "--changefeed",
+      description = "Adds a consumer of the change feed, and hosts that forge its blocks.")
+  boolean changefeed;
+
   @Override
   public Integer call() {
     PrintWriter output = spec.commandLine().getOut();
     CoreLogging.redirectLogging(output::println);
+    TraceOptions options = new TraceOptions(output::println, channels, hosts, statusIntervalMs);
     RunResult result =
-        Simulation.runSeed(
-            seed, new TraceOptions(output::println, channels, hosts, statusIntervalMs));
+        changefeed ? FeedSimulation.runSeed(seed, options) : Simulation.runSeed(seed, options);
     output.printf("fingerprint %016x, %s%n", result.fingerprint(), result.counts());
     if (result.failure() == null) {
       output.printf("seed %d passed%n", seed);

@@ -36,6 +36,11 @@ final class RunCommand implements Callable<Integer> {
   @Option(names = "--threads", description = "Default: the number of cores.")
   int threadCount = Runtime.getRuntime().availableProcessors();
 
+  @Option(
+      names = "--changefeed",
+      description = "Adds a consumer of the change feed, and hosts that forge its blocks.")
+  boolean changefeed;
+
   @Option(names = "--json", description = "Prints the summary as JSON.")
   boolean json;
 
@@ -71,7 +76,11 @@ final class RunCommand implements Callable<Integer> {
     List<Callable<RunResult>> tasks = new ArrayList<>();
     for (int offset = 0; offset < seedCount; offset++) {
       long seed = firstSeed + offset;
-      tasks.add(() -> Simulation.runSeed(seed, TraceOptions.SILENT));
+      tasks.add(
+          () ->
+              changefeed
+                  ? FeedSimulation.runSeed(seed, TraceOptions.SILENT)
+                  : Simulation.runSeed(seed, TraceOptions.SILENT));
     }
     List<RunResult> results = new ArrayList<>();
     try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
@@ -99,7 +108,9 @@ final class RunCommand implements Callable<Integer> {
     output.printf(
         "%n%d of %d seeds passed in %.1f s%n", seedCount - failedCount, seedCount, elapsedMs / 1e3);
     if (failedCount > 0) {
-      output.println("To trace one: cordon-simulator replay --seed SEED");
+      output.println(
+          "To trace one: cordon-simulator replay --seed SEED"
+              + (changefeed ? " --changefeed" : ""));
     }
   }
 

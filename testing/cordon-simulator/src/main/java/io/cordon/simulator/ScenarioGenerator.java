@@ -27,13 +27,17 @@ public final class ScenarioGenerator {
    * Returns the scenario of {@code seed}, whose compromised hosts use some of {@code behaviors}.
    */
   public static Scenario generateScenario(long seed, List<String> behaviors) {
+    return generateScenario(seed, behaviors, TestCluster.newBuilder());
+  }
+
+  static Scenario generateScenario(long seed, List<String> behaviors, TestCluster.Builder builder) {
     RandomGenerator random = new SplittableRandom(seed).split();
     int[] hostCounts = drawHostCounts(random);
     int[] replicaCounts = drawReplicaCounts(random, hostCounts.length);
     int minHostCount = Arrays.stream(hostCounts).min().orElseThrow();
     int tightCapacity = Math.ceilDiv(replicaCounts.length, minHostCount);
     TestCluster cluster =
-        TestCluster.newBuilder()
+        builder
             .setHostCounts(hostCounts)
             .setReplicaCounts(replicaCounts)
             .setCapacity(random.nextInt(3) == 0 ? tightCapacity : 2 * replicaCounts.length)

@@ -9,7 +9,10 @@ import io.cordon.fixtures.Latency;
 import io.cordon.fixtures.Scheduler;
 import io.cordon.fixtures.SimulatedClientConnection;
 import io.cordon.fixtures.SimulatedCluster;
+import io.cordon.protocol.Messages;
+import io.cordon.protocol.proto.ClientMessage;
 import io.cordon.protocol.proto.Host;
+import io.cordon.protocol.proto.ManagerMessage;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -22,12 +25,18 @@ final class SimulatedClient implements ClientEnvironment {
   private static final ClientOptions OPTIONS = new ClientOptions(1, 10_000);
   private static final Latency COMPUTE_LATENCY = new Latency(20, 500);
 
+  private static final long CALL_TIMEOUT_MS = 5_000;
+
   private final SimulatedCluster cluster;
   private final Scheduler scheduler;
   private final RandomGenerator random;
   private final ClientCore core;
   private final LogTimeEstimator logTime;
   private final Map<Integer, SimulatedClientConnection> connections = new HashMap<>();
+  private final Map<Long, Consumer<ManagerMessage>> callbacksByCallId = new HashMap<>();
+
+  /** The core counts its call ids from zero. */
+  private long nextCallId = 1L << 62;
 
   SimulatedClient(SimulatedCluster cluster, LongSupplier clockSkewMs) {
     this.cluster = cluster;
@@ -41,6 +50,15 @@ final class SimulatedClient implements ClientEnvironment {
 
   ClientCore getCore() {
     return core;
+  }
+
+  /** After a timeout, {@code callback} gets a message without a reply. */
+  void callHost(int host, ClientMessage.Builder call, Consumer<ManagerMessage> callback) {
+    long callId = nextCallId++;
+    callbacksByCallId.put(callId, callback);
+    send(host, Host.getDefaultInstance(), call.setCallId(callId).build().toByteString());
+    schedule(
+        CALL_TIMEOUT_MS, () -> completeCall(ManagerMessage.newBuilder().setCallId(callId).build()));
   }
 
   @Override
@@ -78,10 +96,23 @@ final class SimulatedClient implements ClientEnvironment {
         .getNetwork()
         .connectClient(
             host,
-            reply -> core.onMessage(host, reply),
+            reply -> {
+              if (callbacksByCallId.isEmpty()
+                  || !completeCall(Messages.parseTrusted(ManagerMessage.parser(), reply))) {
+                core.onMessage(host, reply);
+              }
+            },
             () -> {
               connections.remove(host);
               core.onConnectionFailure(host);
             });
+  }
+
+  private boolean completeCall(ManagerMessage reply) {
+    Consumer<ManagerMessage> callback = callbacksByCallId.remove(reply.getCallId());
+    if (callback != null) {
+      callback.accept(reply);
+    }
+    return callback != null;
   }
 }

@@ -149,7 +149,7 @@ public final class Simulation {
     return new RunResult(scenario.seed(), failure, trace.getFingerprint(), counts);
   }
 
-  private void runPhases() {
+  void runPhases() {
     cluster.startAll(this::createHandler);
     if (scenario.isFaultFree() || random.nextInt(4) != 0) {
       waitUntilServing("the start", /* outage= */ false);
@@ -260,7 +260,7 @@ public final class Simulation {
         since);
   }
 
-  private void waitUntilResolved(
+  void waitUntilResolved(
       Invariant invariant, Supplier<@Nullable String> problem, long timeoutMs, String since) {
     for (long waitedMs = 0; problem.get() instanceof String reason; waitedMs += POLL_INTERVAL_MS) {
       invariant.checkCondition(waitedMs < timeoutMs, "%s, %d ms after %s", reason, waitedMs, since);

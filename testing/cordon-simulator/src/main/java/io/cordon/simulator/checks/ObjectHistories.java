@@ -153,8 +153,12 @@ final class ObjectHistories implements ReferenceLog.Listener {
    * Replays all that is ordered, and returns the request's result, or null if it has not executed.
    */
   @Nullable Result findResult(Request request) {
-    SequentialReplay replay = replays.get(request.getObject());
-    while (findPosition(request.getObject(), replay.getHeight() + 1) instanceof Position next) {
+    return replayObject(request.getObject()).findResult(MessageDigests.hashRequest(request));
+  }
+
+  SequentialReplay replayObject(int object) {
+    SequentialReplay replay = replays.get(object);
+    while (findPosition(object, replay.getHeight() + 1) instanceof Position next) {
       Batch batch =
           abandonedEntries.contains(next.entry)
               ? Batch.getDefaultInstance()
@@ -168,7 +172,7 @@ final class ObjectHistories implements ReferenceLog.Listener {
       }
       replay.executeBatch(next.entry, batch);
     }
-    return replay.findResult(MessageDigests.hashRequest(request));
+    return replay;
   }
 
   private void addViews(List<ManagementRecord> records) {

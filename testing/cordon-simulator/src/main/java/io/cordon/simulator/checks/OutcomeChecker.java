@@ -33,6 +33,11 @@ public final class OutcomeChecker {
     this.signatures = signatures;
   }
 
+  /** Returns the checker of one consumer, which starts at the first change. */
+  public FeedChecker createFeedChecker() {
+    return new FeedChecker(histories);
+  }
+
   public void onSubmitted(Request request) {
     heightsAtFirstSubmission.putIfAbsent(request, histories.getHeight(request.getObject()));
   }

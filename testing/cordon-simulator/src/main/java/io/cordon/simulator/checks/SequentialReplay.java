@@ -13,7 +13,9 @@ import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.Result;
 import io.cordon.protocol.proto.ResultStatus;
 import io.cordon.protocol.proto.SignedRequest;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,7 @@ final class SequentialReplay {
   private final Service service;
   private final Map<ByteString, Value> values = new HashMap<>();
   private final Map<ByteString, Result> resultsByRequestDigest = new HashMap<>();
+  private final List<Result> changes = new ArrayList<>();
   private long height;
 
   SequentialReplay(ClusterIdentity cluster, Service service) {
@@ -45,19 +48,24 @@ final class SequentialReplay {
     return resultsByRequestDigest.get(requestDigest);
   }
 
+  /** Returns the results of the requests that wrote, in order. */
+  List<Result> getChanges() {
+    return changes;
+  }
+
   void executeBatch(OrderEntry entry, Batch batch) {
     height = entry.getHeight();
     for (int index = 0; index < batch.getRequestsCount(); index++) {
       Request request = batch.getRequests(index).getRequest();
       ByteString digest = MessageDigests.hashRequest(request);
       if (resultsByRequestDigest.containsKey(digest)
+          || request.getReadsChangeHead()
           || !isExecutable(entry, batch.getRequests(index), digest)) {
         continue;
       }
-      byte[] payload =
-          service.execute(new Context(entry, request), request.getPayload().toByteArray());
-      resultsByRequestDigest.put(
-          digest,
+      Context context = new Context(entry, request);
+      byte[] payload = service.execute(context, request.getPayload().toByteArray());
+      Result result =
           Result.newBuilder()
               .setRequestDigest(digest)
               .setStatus(ResultStatus.RESULT_STATUS_EXECUTED)
@@ -65,7 +73,11 @@ final class SequentialReplay {
               .setHeight(height)
               .setIndex(index)
               .setLogTimeMs(entry.getLogTimeMs())
-              .build());
+              .build();
+      resultsByRequestDigest.put(digest, result);
+      if (context.written) {
+        changes.add(result.toBuilder().setRequestDigest(FeedChecker.hashContent(request)).build());
+      }
     }
   }
 
@@ -91,6 +103,7 @@ final class SequentialReplay {
   private final class Context implements ServiceContext {
     private final OrderEntry entry;
     private final Request request;
+    private boolean written;
 
     Context(OrderEntry entry, Request request) {
       this.entry = entry;
@@ -111,11 +124,13 @@ final class SequentialReplay {
 
     @Override
     public void put(byte[] key, byte[] value, long expiresAtMs) {
+      written = true;
       values.put(ByteString.copyFrom(key), new Value(value, expiresAtMs));
     }
 
     @Override
     public void delete(byte[] key) {
+      written = true;
       values.remove(ByteString.copyFrom(key));
     }
 

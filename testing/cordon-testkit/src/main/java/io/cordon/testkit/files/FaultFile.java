@@ -17,7 +17,7 @@ import java.util.Set;
 
 /** Reads {@code faults.jsonl}. A mistake in it must fail before the cluster starts. */
 public final class FaultFile {
-  private static final List<String> BEHAVIORS = Behaviors.getNames();
+  private static final List<String> BEHAVIORS = Behaviors.getAllNames();
   private static final List<String> FIELDS =
       List.of("at_ms", "action", "targets", "disk", "duration_ms", "one_way", "behavior");
 
