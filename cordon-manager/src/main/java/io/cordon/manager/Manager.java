@@ -8,6 +8,8 @@ import io.cordon.manager.status.StatusPage;
 import io.cordon.node.ClusterOverview;
 import io.cordon.node.Node;
 import io.cordon.protocol.ClusterIdentity;
+import io.cordon.protocol.crypto.Digests;
+import io.cordon.protocol.runtime.ChangeDisk;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.ClientConnection;
 import io.cordon.protocol.runtime.Environment;
@@ -22,7 +24,6 @@ import io.cordon.transport.HostTransport;
 import io.cordon.transport.IoLoop;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -202,22 +203,13 @@ public final class Manager implements AutoCloseable {
     }
     registerSignatureCounters(cluster);
     String owner =
-        "host "
-            + config.host()
-            + " of cluster "
-            + HexFormat.of().formatHex(cluster.getClusterId().toByteArray());
+        "host " + config.host() + " of cluster " + Digests.formatHex(cluster.getClusterId());
     DataDirectory.Stores stores = data.openStores(owner, loop, metrics);
     DiskSpaceMonitor diskSpace = new DiskSpaceMonitor(config.dataDirectory(), stores.states());
+    ChangeDisk changes = config.createChangeDisk();
     Environment environment =
         new SystemEnvironment(
-            loop,
-            workers,
-            diskWorkers,
-            transport,
-            stores,
-            diskSpace,
-            config.createChangeDisk(),
-            metrics);
+            loop, workers, diskWorkers, transport, stores, diskSpace, changes, metrics);
     HostContext context =
         new HostContext(
             cluster, config.host(), config.domain(), directory.getSigner(), environment);
