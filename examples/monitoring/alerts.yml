@@ -70,6 +70,20 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "The disk of {{ $labels.instance }} is slow."}
+      - alert: CordonDiskNearlyFull
+        expr: cordon_disk_used_percent >= 85
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "The disk of {{ $labels.instance }} is {{ $value }}% full."}
+      - alert: CordonHeapNearlyFull
+        expr: cordon_heap_used_percent >= 85
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "The heap of {{ $labels.instance }} is {{ $value }}% full after collections."}
+      - alert: CordonPageErrors
+        expr: increase(cordon_page_errors_total[1h]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} could not read or write some pages."}
       - alert: CordonHistoryConflict
         expr: >-
           cordon_consensus_conflicting_domains > 0 or increase(cordon_consensus_divergent_attestations_total[5m]) > 0

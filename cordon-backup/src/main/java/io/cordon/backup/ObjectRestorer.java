@@ -52,7 +52,7 @@ public record ObjectRestorer(
       NewerCopies.checkNoNewerCopy(state.getRoster(), statuses, object, backup.getHeight());
     }
     long stateBytes = (long) backup.state().getChunkCount() * StateChunk.SPAN_BYTES;
-    RestoreMemory.checkStateFits(state.getRoster(), statuses, view, stateBytes);
+    RestoreCapacity.checkStateFits(state.getRoster(), statuses, view, stateBytes);
     long height = state.getHead(object).getHeight();
     progress.accept(
         "The restore discards %d later heights. Before submitting, copy %s into %s/ of every host directory."

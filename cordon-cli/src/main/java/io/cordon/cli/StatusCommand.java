@@ -60,6 +60,10 @@ final class StatusCommand implements Callable<Integer> {
               ? List.of()
               : ClockWarnings.listWarnings(state.getRoster(), statuses, clockOffsetMs);
       warnings.forEach(report.withArrayProperty("warnings")::add);
+      if (state != null) {
+        ResourceWarnings.listWarnings(state.getRoster(), statuses)
+            .forEach(report.withArrayProperty("warnings")::add);
+      }
       output.printReport(report, StatusText.formatReport(report, object != null));
       return report.path("serving").asBoolean()
           ? CordonCommand.EXIT_SUCCESS

@@ -17,6 +17,7 @@ final class DiskSpaceMonitor {
   private final FileStore fileStore;
   private final StateDirectories states;
   private volatile long stateCapacityBytes;
+  private volatile int usedPercent;
 
   DiskSpaceMonitor(Path dataDirectory, StateDirectories states) throws IOException {
     fileStore = Files.getFileStore(dataDirectory);
@@ -26,6 +27,10 @@ final class DiskSpaceMonitor {
 
   long getStateCapacityBytes() {
     return stateCapacityBytes;
+  }
+
+  int getUsedPercent() {
+    return usedPercent;
   }
 
   void startSampling(Environment environment) {
@@ -45,7 +50,11 @@ final class DiskSpaceMonitor {
   }
 
   private void takeSample() throws IOException {
+    long usableBytes = fileStore.getUsableSpace();
+    // As in df, the blocks that are reserved for other users count neither as used nor as free.
+    long usedBytes = fileStore.getTotalSpace() - fileStore.getUnallocatedSpace();
+    usedPercent = (int) (100.0 * usedBytes / Math.max(1, usedBytes + usableBytes));
     stateCapacityBytes =
-        (long) ((fileStore.getUsableSpace() + states.countFileBytes()) / DISK_BYTES_PER_STATE_BYTE);
+        (long) ((usableBytes + states.countFileBytes()) / DISK_BYTES_PER_STATE_BYTE);
   }
 }

@@ -39,6 +39,7 @@ final class EventLoop implements Executor {
       termination.completeExceptionally(cause);
     } catch (Throwable _) {
       // The heap is exhausted, so no other thread would learn of the crash.
+      halt.reportOutOfMemory();
       halt.haltProcess(1);
     }
   }

@@ -82,6 +82,7 @@ public final class Manager implements AutoCloseable {
     BackgroundPriority.lowerPriority();
     try (Manager manager = new Manager(directory)) {
       CollectionTrigger.startThread(() -> manager.metrics.getCount("replica_transferred_bytes"));
+      HeapMonitor.startThread(manager.loop);
       Thread.setDefaultUncaughtExceptionHandler((_, cause) -> manager.loop.reportCrash(cause));
       // Unlike a shutdown hook, a handler lets the process exit with status 0.
       for (String name : List.of("TERM", "INT")) {
@@ -119,7 +120,12 @@ public final class Manager implements AutoCloseable {
             .log("manager halted: the data directory is detached");
       } else {
         LOG.error("manager crashed", cause);
+        if (cause instanceof OutOfMemoryError) {
+          halt.reportOutOfMemory();
+        }
       }
+    } catch (OutOfMemoryError _) {
+      halt.reportOutOfMemory();
     } catch (InterruptedException e) {
       LOG.error("manager crashed", e);
     } finally {
@@ -222,6 +228,7 @@ public final class Manager implements AutoCloseable {
           transport.startAccepting();
           LoopMonitor.startMonitoring(environment, workers);
           diskSpace.startSampling(environment);
+          registerResourceGauges(environment);
           if (handler instanceof Node node) {
             epochRecorder.startRecording(environment, node::getEpochChain);
           }
@@ -238,6 +245,17 @@ public final class Manager implements AutoCloseable {
         "sanction_signature_verifications",
         "Signatures verified for disputes, evidence and epoch changes.",
         cluster::getSanctionVerificationCount);
+  }
+
+  private void registerResourceGauges(Environment environment) {
+    metrics.registerGauge(
+        "disk_used_percent",
+        "How full the data directory's file system is.",
+        environment::getDiskUsedPercent);
+    metrics.registerGauge(
+        "heap_used_percent",
+        "How full the heap is after a collection.",
+        environment::getHeapUsedPercent);
   }
 
   private void onStarted(Storage.Origin origin) {

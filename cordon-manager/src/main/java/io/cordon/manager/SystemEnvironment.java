@@ -132,6 +132,16 @@ final class SystemEnvironment implements Environment {
   }
 
   @Override
+  public int getDiskUsedPercent() {
+    return diskSpace.getUsedPercent();
+  }
+
+  @Override
+  public int getHeapUsedPercent() {
+    return HeapMonitor.readUsedPercent();
+  }
+
+  @Override
   public Network getNetwork() {
     return network;
   }

@@ -10,8 +10,11 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 class ManagerJvmTest {
+  @TempDir Path directory;
+
   @Test
   void optimizedCodeKeepsTheMessagesOfExceptions() throws IOException, InterruptedException {
     List<String> options = new ArrayList<>(JvmOptions.getManagerOptions(1));
@@ -22,6 +25,7 @@ class ManagerJvmTest {
   @Test
   void aCrashWithAnExhaustedHeapEndsTheProcess() throws IOException, InterruptedException {
     assertThat(runJvm(List.of("-Xmx32m", "-XX:+UseSerialGC"), HeapExhaustion.class)).isEqualTo(1);
+    assertThat(directory.resolve("output")).content().contains("manager halted: out of memory");
   }
 
   @Test
@@ -32,7 +36,7 @@ class ManagerJvmTest {
     assertThat(new EventLoop(ioLoop).awaitCrash()).hasMessageContaining("has ended");
   }
 
-  private static int runJvm(List<String> options, Class<?> mainClass)
+  private int runJvm(List<String> options, Class<?> mainClass)
       throws IOException, InterruptedException {
     List<String> command = new ArrayList<>(options);
     command.addFirst(Path.of(System.getProperty("java.home"), "bin", "java").toString());
@@ -40,7 +44,7 @@ class ManagerJvmTest {
     Process process =
         new ProcessBuilder(command)
             .redirectErrorStream(true)
-            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+            .redirectOutput(directory.resolve("output").toFile())
             .start();
     try {
       assertThat(process.waitFor(60, TimeUnit.SECONDS)).as("the JVM has exited").isTrue();

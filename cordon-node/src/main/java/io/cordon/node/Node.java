@@ -226,7 +226,9 @@ public final class Node implements EventHandler {
             .setLogTimeMs(clusterState.getLogTimeMs())
             .setClockOffsetMs(clockMonitor.getOffsetMs())
             .setDrainNonce(drain.getNonce())
-            .setStateMemoryBytes(context.environment().getStateCapacityBytes())
+            .setDiskUsedPercent(context.environment().getDiskUsedPercent())
+            .setHeapUsedPercent(context.environment().getHeapUsedPercent())
+            .setStateCapacityBytes(context.environment().getStateCapacityBytes())
             .addAllServiceJarDigests(services.listJarDigests())
             .addAllReplicas(replicaStatuses);
     standby.addStatus(status);

@@ -75,6 +75,9 @@ public final class Limits {
   /** A wall clock that differs from log time by more than this is reported. */
   public static final long CLOCK_WARNING_OFFSET_MS = 5_000;
 
+  /** A disk or a heap that is this full causes a warning. */
+  public static final int RESOURCE_WARNING_PERCENT = 85;
+
   private Limits() {}
 
   public static String describeUnsupportedVersion(int protocolVersion) {

@@ -80,6 +80,16 @@ public interface Environment {
   /** Returns how many bytes of object state the disk can hold, with those that it has. */
   long getStateCapacityBytes();
 
+  /** Returns how full the data directory's file system is, or 0 if the host cannot tell. */
+  default int getDiskUsedPercent() {
+    return 0;
+  }
+
+  /** Returns how full the heap was after its last collection, or 0 if the host cannot tell. */
+  default int getHeapUsedPercent() {
+    return 0;
+  }
+
   Network getNetwork();
 
   /** Returns the store for small records whose sync latency delays requests. */

@@ -25,7 +25,9 @@ class SlowDiskSanctionTest {
       reason = "One item can need two syncs, which exceeds the allowance for delivering nothing",
       messagePattern = "hosts in purgatory")
   void aMemberWithSyncsOfThreeSecondsStaysOutOfPurgatory() {
-    assertDisplacedWithoutPurgatory(1, 3_000);
+    for (int seed = 1; seed <= 4; seed++) {
+      assertDisplacedWithoutPurgatory(seed, 3_000);
+    }
   }
 
   private static void assertDisplacedWithoutPurgatory(int seed, int syncMs) {

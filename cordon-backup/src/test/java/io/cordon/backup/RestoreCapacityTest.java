@@ -10,17 +10,17 @@ import java.io.IOException;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-class RestoreMemoryTest {
+class RestoreCapacityTest {
   @Test
-  void aRestoreIsRefusedOnlyIfTooFewDomainsMayHaveTheMemory() throws IOException {
+  void aRestoreIsRefusedOnlyIfTooFewDomainsMayHaveTheDiskSpace() throws IOException {
     Roster roster = TestCluster.newBuilder().setDomains(4, 1).build().getRoster();
     View view = View.newBuilder().setReplicaCount(4).build();
-    HostStatus small = HostStatus.newBuilder().setStateMemoryBytes(100).build();
+    HostStatus small = HostStatus.newBuilder().setStateCapacityBytes(100).build();
 
-    RestoreMemory.checkStateFits(roster, Map.of(0, small, 1, small), view, 100);
-    RestoreMemory.checkStateFits(roster, Map.of(0, small), view, 101);
+    RestoreCapacity.checkStateFits(roster, Map.of(0, small, 1, small), view, 100);
+    RestoreCapacity.checkStateFits(roster, Map.of(0, small), view, 101);
     assertThatThrownBy(
-            () -> RestoreMemory.checkStateFits(roster, Map.of(0, small, 1, small), view, 101))
+            () -> RestoreCapacity.checkStateFits(roster, Map.of(0, small, 1, small), view, 101))
         .hasMessageContaining("needs 101 bytes, which hosts of only 2 domains have");
   }
 }

@@ -7,12 +7,12 @@ import io.cordon.protocol.proto.View;
 import java.io.IOException;
 import java.util.Map;
 
-/** Refuses a restore after which the candidates would resign for lack of memory. */
-public final class RestoreMemory {
-  private RestoreMemory() {}
+/** Refuses a restore after which the candidates would resign for lack of disk space. */
+public final class RestoreCapacity {
+  private RestoreCapacity() {}
 
   /**
-   * Throws unless a quorum of domains each have a host whose state memory is unknown or at least
+   * Throws unless a quorum of domains each have a host whose state capacity is unknown or at least
    * {@code stateBytes}. The host's other states do not count, because they can move.
    */
   public static void checkStateFits(
@@ -24,12 +24,12 @@ public final class RestoreMemory {
                 domain ->
                     roster.getActiveHosts(domain).stream()
                         .map(host -> statuses.getOrDefault(host, HostStatus.getDefaultInstance()))
-                        .mapToLong(HostStatus::getStateMemoryBytes)
+                        .mapToLong(HostStatus::getStateCapacityBytes)
                         .anyMatch(limitBytes -> limitBytes == 0 || limitBytes >= stateBytes))
             .count();
     if (domainCount < Views.getQuorum(view)) {
       throw new IOException(
-          "the state of object %d needs %d bytes, which hosts of only %d domains have, and its quorum is %d; raise the managers' maximum heap first"
+          "the state of object %d needs %d bytes, which hosts of only %d domains have, and its quorum is %d; free disk space first"
               .formatted(view.getObject(), stateBytes, domainCount, Views.getQuorum(view)));
     }
   }
