@@ -275,6 +275,10 @@ public final class ClusterStateMachine {
     return state.roster.isActiveDomain(domain) && suspicion.needsCatchUpReport(domain, reporter);
   }
 
+  int getMaxPayloadBytes() {
+    return state.cluster.getPayloadLimits().getMaxPayloadBytes(state.roster);
+  }
+
   int getQuota(PayloadSection section) {
     return state.getPayloadLimits().getQuota(section, state.roster);
   }

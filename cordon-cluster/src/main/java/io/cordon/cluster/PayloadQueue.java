@@ -1,11 +1,13 @@
 package io.cordon.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
-import com.google.protobuf.Descriptors.FieldDescriptor;
 import io.cordon.cluster.ordering.PackedVotes;
 import io.cordon.cluster.upgrade.VersionActivation;
 import io.cordon.protocol.Bundles;
 import io.cordon.protocol.Limits;
+import io.cordon.protocol.PayloadLimits;
 import io.cordon.protocol.PayloadSection;
 import io.cordon.protocol.proto.Bundle;
 import io.cordon.protocol.proto.BundleVote;
@@ -15,10 +17,12 @@ import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.proto.SignedOperatorChange;
 import io.cordon.protocol.proto.Vote;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.stream.Collectors;
 
 /**
@@ -28,6 +32,9 @@ import java.util.stream.Collectors;
 public final class PayloadQueue {
   private static final int EXCLUSION_KEY = -1;
   private static final int MAX_QUEUED_CHANGES = 4;
+
+  /** For the framing of the vote columns, and a version announcement. */
+  private static final int RESERVED_BYTES = 64;
 
   private final Map<PayloadSection, SectionQueue<Object>> queues =
       new EnumMap<>(PayloadSection.class);
@@ -89,11 +96,9 @@ public final class PayloadQueue {
                         ? queue.countMissedBlocks(record) >= Bundles.LIFETIME_ROUNDS
                         : stateMachine.getStaleItems().isStale(record));
           }
-          FieldDescriptor field = section.getField();
-          queue
-              .takeRecords(stateMachine.getQuota(section))
-              .forEach(record -> payload.addRepeatedField(field, record));
+          queue.startBlock(stateMachine.getQuota(section));
         });
+    fillPayload(payload, stateMachine.getMaxPayloadBytes() - RESERVED_BYTES);
     backlogged = !isEmpty();
     ByteString encoding = PackedVotes.packVotes(payload.build()).toByteString();
     return stateMachine.isUpgradePending()
@@ -105,6 +110,25 @@ public final class PayloadQueue {
     queues.clear();
     operatorChanges.clear();
     changeOffset = 0;
+  }
+
+  /** Gives each next record to the section that has the fewest bytes in the payload. */
+  private void fillPayload(Payload.Builder payload, int maxBytes) {
+    int[] byteCounts = new int[PayloadSection.values().length];
+    PriorityQueue<PayloadSection> sections =
+        new PriorityQueue<>(
+            Comparator.<PayloadSection>comparingInt(section -> byteCounts[section.ordinal()])
+                .thenComparing(Comparator.naturalOrder()));
+    sections.addAll(queues.keySet());
+    int remainingBytes = maxBytes;
+    while (sections.poll() instanceof PayloadSection section) {
+      if (requireNonNull(queues.get(section)).pollRecord(remainingBytes) instanceof Object record) {
+        payload.addRepeatedField(section.getField(), record);
+        byteCounts[section.ordinal()] += PayloadLimits.getRecordBytes(record);
+        remainingBytes -= PayloadLimits.getRecordBytes(record);
+        sections.add(section);
+      }
+    }
   }
 
   private void addBundleVotes(int host, List<Vote> votes) {
@@ -120,6 +144,7 @@ public final class PayloadQueue {
                     BundleVote.newBuilder()
                         .setHost(host)
                         .setBundleDigest(digest)
+                        .setByProposer(bundled.getFirst().getByProposer())
                         .setBatchMask(
                             bundled.stream()
                                 .mapToInt(vote -> 1 << vote.getBundleIndex())

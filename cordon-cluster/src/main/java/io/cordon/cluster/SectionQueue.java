@@ -1,13 +1,13 @@
 package io.cordon.cluster;
 
+import io.cordon.protocol.PayloadLimits;
 import io.cordon.protocol.PayloadSection;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The queued records of one payload section, without duplicates, served round-robin by key. */
 final class SectionQueue<T> {
@@ -20,6 +20,7 @@ final class SectionQueue<T> {
   private final LinkedHashMap<Long, ArrayDeque<T>> backlogs = new LinkedHashMap<>();
 
   private long blockCount;
+  private int remainingQuota;
 
   int getRecordCount() {
     return records.size();
@@ -47,23 +48,29 @@ final class SectionQueue<T> {
     return blockCount - records.getOrDefault(record, blockCount);
   }
 
-  /** Removes and returns the records of one block. */
-  List<T> takeRecords(int quota) {
+  void startBlock(int quota) {
     blockCount++;
-    List<T> taken = new ArrayList<>();
-    int remainingQuota = quota;
-    while (backlogs.firstEntry() instanceof Map.Entry<Long, ArrayDeque<T>> first) {
-      remainingQuota -= PayloadSection.getCost(first.getValue().getFirst());
-      if (remainingQuota < 0) {
-        break;
-      }
-      backlogs.remove(first.getKey());
-      taken.add(first.getValue().removeFirst());
-      records.remove(taken.getLast());
-      if (!first.getValue().isEmpty()) {
-        backlogs.putLast(first.getKey(), first.getValue());
-      }
+    remainingQuota = quota;
+  }
+
+  /**
+   * Removes and returns the next record, or null if it exceeds {@code maxBytes} or the block's
+   * quota.
+   */
+  @Nullable T pollRecord(int maxBytes) {
+    if (!(backlogs.firstEntry() instanceof Map.Entry<Long, ArrayDeque<T>> first)) {
+      return null;
     }
-    return taken;
+    T record = first.getValue().getFirst();
+    remainingQuota -= PayloadSection.getCost(record);
+    if (remainingQuota < 0 || PayloadLimits.getRecordBytes(record) > maxBytes) {
+      return null;
+    }
+    backlogs.remove(first.getKey());
+    records.remove(first.getValue().removeFirst());
+    if (!first.getValue().isEmpty()) {
+      backlogs.putLast(first.getKey(), first.getValue());
+    }
+    return record;
   }
 }

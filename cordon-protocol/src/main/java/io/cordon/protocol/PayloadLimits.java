@@ -1,8 +1,12 @@
 package io.cordon.protocol;
 
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.MessageLite;
 import io.cordon.protocol.proto.Genesis;
 import io.cordon.protocol.proto.ObjectSpec;
 import io.cordon.protocol.proto.Payload;
+import io.cordon.protocol.proto.Vote;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -26,6 +30,13 @@ public final class PayloadLimits {
 
   /** A record's field tag and length. */
   private static final int FRAMING_BYTES = 4;
+
+  private static final int MIN_PAYLOAD_BYTES = 12 << 10;
+
+  /**
+   * A payload has room for its quota of votes of this size, or for other records in their place.
+   */
+  private static final int TYPICAL_VOTE_BYTES = 48;
 
   /**
    * A block has room for this many votes of each copy in a domain, and for a report of a quarter of
@@ -88,13 +99,40 @@ public final class PayloadLimits {
     };
   }
 
-  /** Returns the size of a payload that fills every quota with the largest records. */
+  /**
+   * Returns the size limit of a payload. The sections share it, so they cannot all fill their
+   * quotas at once.
+   */
   public int getMaxPayloadBytes(Roster roster) {
+    return Math.max(MIN_PAYLOAD_BYTES, getQuota(PayloadSection.VOTES, roster) * TYPICAL_VOTE_BYTES);
+  }
+
+  /**
+   * Returns the largest payload of a valid block. Before {@link ProtocolFeature#LEARNERS}, one
+   * could fill every quota, and the log may still have it.
+   */
+  public int getMaxValidPayloadBytes(Roster roster, int initialProtocolVersion) {
     int byteCount = 0;
-    for (PayloadSection section : PayloadSection.values()) {
-      byteCount += getQuota(section, roster) * (section.getMaxRecordBytes() + FRAMING_BYTES);
+    if (!ProtocolFeature.LEARNERS.isEnabled(initialProtocolVersion)) {
+      PayloadLimits released = new PayloadLimits(genesis, initialProtocolVersion);
+      for (PayloadSection section :
+          EnumSet.complementOf(EnumSet.of(PayloadSection.BUNDLES, PayloadSection.BUNDLE_VOTES))) {
+        byteCount +=
+            released.getQuota(section, roster) * (section.getMaxRecordBytes() + FRAMING_BYTES);
+      }
     }
-    return byteCount;
+    return Math.max(byteCount, getMaxPayloadBytes(roster));
+  }
+
+  /** Returns an upper bound of what {@code record}, a message or a number, adds to a payload. */
+  public static int getRecordBytes(Object record) {
+    return switch (record) {
+      // Columns save the framing and the field tags.
+      case Vote vote -> vote.getSerializedSize() + 1;
+      case MessageLite message -> message.getSerializedSize() + FRAMING_BYTES;
+      case Long number -> CodedOutputStream.computeUInt64SizeNoTag(number) + FRAMING_BYTES;
+      default -> 1 + FRAMING_BYTES;
+    };
   }
 
   /** Checks the count and size of the records of a block's untrusted payload. */

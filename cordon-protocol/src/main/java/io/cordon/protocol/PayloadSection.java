@@ -25,18 +25,20 @@ public enum PayloadSection {
 
   private static final int BATCHES_PER_BUNDLE_VOTE = 4;
 
-  private final int fieldNumber;
+  @SuppressWarnings("ImmutableEnumChecker") // A descriptor is immutable.
+  private final FieldDescriptor field;
+
   private final int minQuota;
   private final int maxRecordBytes;
 
   PayloadSection(int fieldNumber, int minQuota, int maxRecordBytes) {
-    this.fieldNumber = fieldNumber;
+    field = Payload.getDescriptor().findFieldByNumber(fieldNumber);
     this.minQuota = minQuota;
     this.maxRecordBytes = maxRecordBytes;
   }
 
   public FieldDescriptor getField() {
-    return Payload.getDescriptor().findFieldByNumber(fieldNumber);
+    return field;
   }
 
   /** Returns whether {@code record}, a message or a number, is small enough for this section. */

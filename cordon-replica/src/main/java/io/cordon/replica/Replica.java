@@ -247,6 +247,8 @@ final class Replica implements ExecutionPipeline.Listener {
     context.activity.recordBatch(entry, executed.clientIds(), context.clusterState.getLogTimeMs());
     if (batches.findBatch(entry.getBatchDigest()) instanceof StoredBatch stored) {
       proposer.chargeBatch(stored);
+      context.replays.recordExecuted(entry.getView(), stored.requestKeys);
+      stored.requestKeys = new long[0];
     }
   }
 

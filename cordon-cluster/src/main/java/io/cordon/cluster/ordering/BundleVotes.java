@@ -4,15 +4,15 @@ import com.google.protobuf.ByteString;
 import io.cordon.cluster.proto.RecentBundle;
 import io.cordon.cluster.state.ClusterState;
 import io.cordon.cluster.state.DomainBlock;
-import io.cordon.cluster.state.GroupState;
 import io.cordon.protocol.Bundles;
 import io.cordon.protocol.PayloadSection;
-import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.proto.Bundle;
 import io.cordon.protocol.proto.BundleVote;
-import io.cordon.protocol.proto.BundledBatch;
-import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.Payload;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 
 /**
  * Turns votes for bundles into votes for their batches. A vote and its bundle can be committed in
@@ -25,6 +25,9 @@ final class BundleVotes {
 
   private final ClusterState state;
   private final CommitVotes votes;
+
+  /** The voters of the commit that is being applied, by bundle digest. */
+  private final Map<ByteString, List<BundleVoter>> votersByDigest = new LinkedHashMap<>();
 
   BundleVotes(ClusterState state, CommitVotes votes) {
     this.state = state;
@@ -42,17 +45,25 @@ final class BundleVotes {
     for (BundleVote vote : payload.getBundleVotesList()) {
       remainingCount -= PayloadSection.getCost(vote);
       if (remainingCount >= 0 && state.isHostOfDomain(vote.getHost(), block.domain())) {
-        RecentBundle.Builder recent = findOrAddBundle(vote.getBundleDigest());
-        if (recent.hasBundle()) {
-          expandVote(block, vote, recent.getBundle());
-        } else {
-          recent.addEarlyVotes(vote.toBuilder().clearBundleDigest());
-        }
+        getVoters(vote.getBundleDigest()).add(new BundleVoter(block, vote));
       }
     }
   }
 
-  void removeExpired() {
+  /**
+   * Follows the last block of a commit. Each batch gets one item that has all its bundle's voters.
+   */
+  void expandVotes() {
+    votersByDigest.forEach(
+        (digest, voters) -> {
+          RecentBundle.Builder recent = findOrAddBundle(digest);
+          if (recent.hasBundle()) {
+            votes.addBundle(recent.getBundle(), voters);
+          } else {
+            voters.forEach(voter -> recent.addEarlyVotes(voter.toEarlyVote()));
+          }
+        });
+    votersByDigest.clear();
     long oldestIndex = state.progress.getCommitIndex() - Bundles.LIFETIME_ROUNDS;
     while (!state.bundles.isEmpty()
         && state.bundles.firstEntry().getValue().getFirstCommitIndex() <= oldestIndex) {
@@ -65,11 +76,16 @@ final class BundleVotes {
     for (BundleVote vote : recent.getEarlyVotesList()) {
       // The vote's round is no longer known, and round 0 ends no grace period.
       int domain = state.roster.getDomainOf(vote.getHost());
-      expandVote(
-          new DomainBlock(
-              domain, /* round= */ 0, /* timestampMs= */ 0, /* twin= */ false, ByteString.EMPTY),
-          vote,
-          bundle);
+      getVoters(recent.getDigest())
+          .add(
+              new BundleVoter(
+                  new DomainBlock(
+                      domain,
+                      /* round= */ 0,
+                      /* timestampMs= */ 0,
+                      /* twin= */ false,
+                      ByteString.EMPTY),
+                  vote));
     }
     recent.clearEarlyVotes();
   }
@@ -83,25 +99,7 @@ final class BundleVotes {
                 .setFirstCommitIndex(state.progress.getCommitIndex()));
   }
 
-  private void expandVote(DomainBlock block, BundleVote vote, Bundle bundle) {
-    for (int mask = vote.getBatchMask(); mask != 0; mask &= mask - 1) {
-      int index = Integer.numberOfTrailingZeros(mask);
-      if (index >= bundle.getBatchesCount()) {
-        return;
-      }
-      BundledBatch batch = bundle.getBatches(index);
-      if (batch.getBatchDigest().size() == Digests.DIGEST_BYTES
-          && state.findGroup(batch.getObject()) instanceof GroupState group
-          && group.findReplicaOn(vote.getHost(), block.domain()) instanceof Member voter) {
-        votes.addVote(
-            block,
-            voter.getReplicaId(),
-            batch.getExpiryMs(),
-            batch.getBatchKib(),
-            /* byProposer= */ false,
-            batch.getBatchDigest(),
-            /* offset= */ 0);
-      }
-    }
+  private List<BundleVoter> getVoters(ByteString digest) {
+    return votersByDigest.computeIfAbsent(digest, _ -> new ArrayList<>());
   }
 }

@@ -7,8 +7,13 @@ import io.cordon.cluster.state.ReplicaIds;
 import io.cordon.cluster.state.VoteTallies;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.crypto.Digests;
+import io.cordon.protocol.proto.Bundle;
+import io.cordon.protocol.proto.BundledBatch;
 import io.cordon.protocol.proto.Payload;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The votes of the commit that is being applied, as one linked list for each object. A block has
@@ -32,6 +37,14 @@ final class CommitVotes {
   private boolean[] proposerVotes = {};
   private byte[] digests = {};
   private DomainBlock[] blocks = {};
+
+  /**
+   * For a vote that stands for the voters of a bundle: those voters, and the batch's bit in their
+   * masks.
+   */
+  private final List<@Nullable List<BundleVoter>> bundleVoters = new ArrayList<>();
+
+  private int[] batchBits = {};
   private int voteCount;
 
   CommitVotes(int objectCount) {
@@ -44,33 +57,53 @@ final class CommitVotes {
   void addVotes(DomainBlock block, Payload payload) {
     PackedVotes.visitVotes(
         payload,
-        (replicaId, expiryMs, batchKib, byProposer, source, offset) ->
-            addVote(block, replicaId, expiryMs, batchKib, byProposer, source, offset));
+        (replicaId, expiryMs, batchKib, byProposer, source, offset) -> {
+          int vote = addVote(ReplicaIds.getObject(replicaId), expiryMs, batchKib, source, offset);
+          replicaIds[vote] = replicaId;
+          proposerVotes[vote] = byProposer;
+          blocks[vote] = block;
+        });
   }
 
+  /** Appends one vote for each well-formed batch of {@code bundle}. */
+  void addBundle(Bundle bundle, List<BundleVoter> voters) {
+    for (int index = 0; index < Math.min(bundle.getBatchesCount(), Integer.SIZE); index++) {
+      BundledBatch batch = bundle.getBatches(index);
+      int vote =
+          batch.getBatchDigest().size() == Digests.DIGEST_BYTES
+              ? addVote(
+                  batch.getObject(),
+                  batch.getExpiryMs(),
+                  batch.getBatchKib(),
+                  batch.getBatchDigest(),
+                  /* offset= */ 0)
+              : NO_VOTE;
+      if (vote != NO_VOTE) {
+        bundleVoters.set(vote - 1, voters);
+        batchBits[vote] = 1 << index;
+      }
+    }
+  }
+
+  /**
+   * Returns the index of the new vote, or {@link #NO_VOTE}, whose array elements are never read.
+   */
   @SuppressWarnings("deprecation") // The replacement allocates a substring.
-  void addVote(
-      DomainBlock block,
-      long replicaId,
-      long expiryMs,
-      int batchKib,
-      boolean byProposer,
-      ByteString source,
-      int offset) {
-    int object = ReplicaIds.getObject(replicaId);
-    if (object >= firstVotes.length || batchKib < 1 || batchKib > Limits.MAX_BATCH_BYTES >> 10) {
-      return;
+  private int addVote(int object, long expiryMs, int batchKib, ByteString source, int offset) {
+    if (object < 0
+        || object >= firstVotes.length
+        || batchKib < 1
+        || batchKib > Limits.MAX_BATCH_BYTES >> 10) {
+      return NO_VOTE;
     }
     int vote = ++voteCount;
     if (vote == nextVotes.length) {
       setCapacity(2 * vote);
     }
     nextVotes[vote] = NO_VOTE;
-    replicaIds[vote] = replicaId;
     expiriesMs[vote] = expiryMs;
     batchKibs[vote] = batchKib;
-    proposerVotes[vote] = byProposer;
-    blocks[vote] = block;
+    bundleVoters.add(null);
     source.copyTo(digests, offset, vote * Digests.DIGEST_BYTES, Digests.DIGEST_BYTES);
     if (firstVotes[object] == NO_VOTE) {
       firstVotes[object] = vote;
@@ -78,6 +111,7 @@ final class CommitVotes {
       nextVotes[lastVotes[object]] = vote;
     }
     lastVotes[object] = vote;
+    return vote;
   }
 
   int getFirstVote(int object) {
@@ -86,6 +120,17 @@ final class CommitVotes {
 
   int getNextVote(int vote) {
     return nextVotes[vote];
+  }
+
+  /**
+   * Returns null for the vote of a single replica. Only such a vote has a block and a replica id.
+   */
+  @Nullable List<BundleVoter> getBundleVoters(int vote) {
+    return bundleVoters.get(vote - 1);
+  }
+
+  int getBatchBit(int vote) {
+    return batchBits[vote];
   }
 
   DomainBlock getBlock(int vote) {
@@ -129,6 +174,7 @@ final class CommitVotes {
     Arrays.fill(firstVotes, NO_VOTE);
     Arrays.fill(blocks, 0, voteCount + 1, null);
     voteCount = 0;
+    bundleVoters.clear();
     if (nextVotes.length > MAX_RETAINED_CAPACITY) {
       setCapacity(INITIAL_CAPACITY);
     }
@@ -141,6 +187,7 @@ final class CommitVotes {
     digests = Arrays.copyOf(digests, capacity * Digests.DIGEST_BYTES);
     batchKibs = Arrays.copyOf(batchKibs, capacity);
     blocks = Arrays.copyOf(blocks, capacity);
+    batchBits = Arrays.copyOf(batchBits, capacity);
     proposerVotes = Arrays.copyOf(proposerVotes, capacity);
   }
 }

@@ -22,7 +22,9 @@ import io.cordon.protocol.proto.OrderHead;
 import io.cordon.protocol.proto.Payload;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Gives heights to batches that have a quorum of votes, and that a correct host stores. */
 public final class Ordering {
@@ -87,6 +89,7 @@ public final class Ordering {
 
   /** Follows the last block of a commit, so that the votes beyond a batch's quorum count too. */
   public void orderVotedBatches() {
+    bundleVotes.expandVotes();
     LinkedHashMap<VoteTallies.Key, Voters> votersByBatch = new LinkedHashMap<>();
     for (int object = 0; object < state.groups.size(); object++) {
       GroupState group = state.groups.get(object);
@@ -94,7 +97,9 @@ public final class Ordering {
         mergeVotes(group, votersByBatch);
         while (!votersByBatch.isEmpty()) {
           Map.Entry<VoteTallies.Key, Voters> batch = votersByBatch.pollFirstEntry();
-          applyVotes(group, batch.getKey(), batch.getValue());
+          if (!batch.getValue().isEmpty()) {
+            applyVotes(group, batch.getKey(), batch.getValue());
+          }
         }
         if (requiresEndorsements(group) && !state.isEnabled(ProtocolFeature.LEARNERS)) {
           applyStorageVotes(group);
@@ -107,45 +112,85 @@ public final class Ordering {
       }
     }
     votes.clear();
-    bundleVotes.removeExpired();
   }
 
   /**
    * Adds the group's valid votes to {@code votersByBatch}. A run of equal keys needs one lookup.
    */
   private void mergeVotes(GroupState group, Map<VoteTallies.Key, Voters> votersByBatch) {
-    boolean hasLearners = state.isEnabled(ProtocolFeature.LEARNERS);
     Voters voters = null;
     int previous = CommitVotes.NO_VOTE;
     for (int vote = votes.getFirstVote(group.object);
         vote != CommitVotes.NO_VOTE;
         vote = votes.getNextVote(vote)) {
-      DomainBlock block = votes.getBlock(vote);
-      long replicaId = votes.getReplicaId(vote);
-      var learner = hasLearners ? group.findCandidate(replicaId, block.domain()) : null;
-      boolean isLearner = learner != null;
-      boolean isEndorser = hasLearners && replicaId == group.object && requiresEndorsements(group);
-      MemberState member = isLearner ? null : group.findMember(replicaId, block.domain());
-      if ((member == null && !isLearner && !isEndorser)
-          || !isValidExpiry(votes.getExpiryMs(vote))) {
+      List<BundleVoter> bundleVoters = votes.getBundleVoters(vote);
+      if (!isValidExpiry(votes.getExpiryMs(vote))
+          || (bundleVoters == null
+              && !isVoter(group, votes.getReplicaId(vote), votes.getBlock(vote).domain()))) {
         continue;
       }
       if (voters == null || !votes.haveSameKey(previous, vote)) {
         voters = votersByBatch.computeIfAbsent(votes.createKey(vote), _ -> new Voters());
       }
       previous = vote;
-      if (member != null) {
-        suspicion.recordReplicaHeard(block, member);
-        voters.voterMask |= member.voterMask;
-        voters.proposerMask |= votes.isByProposer(vote) ? member.voterMask : 0;
+      if (bundleVoters != null) {
+        addBundleVoters(group, voters, bundleVoters, votes.getBatchBit(vote));
+      } else if (votes.getReplicaId(vote) == group.object) {
+        voters.storageDomains.set(votes.getBlock(vote).domain());
       } else {
-        voters.storageDomains.set(block.domain());
-        if (learner != null) {
-          suspicion.recordLearnerHeard(block, learner.getMember().getHost());
-        }
-        if (isLearner && votes.isByProposer(vote)) {
-          voters.learnerProposerDomains.set(block.domain());
-        }
+        addVoter(
+            group,
+            voters,
+            votes.getBlock(vote),
+            group.findMember(votes.getReplicaId(vote)),
+            votes.isByProposer(vote));
+      }
+    }
+  }
+
+  /**
+   * Returns whether {@code replicaId} is that of a member, a learner or an endorser of {@code
+   * domain}.
+   */
+  private boolean isVoter(GroupState group, long replicaId, int domain) {
+    return group.findMember(replicaId, domain) != null
+        || (state.isEnabled(ProtocolFeature.LEARNERS)
+            && (group.findCandidate(replicaId, domain) != null
+                || (replicaId == group.object && requiresEndorsements(group))));
+  }
+
+  private void addBundleVoters(
+      GroupState group, Voters voters, List<BundleVoter> bundleVoters, int batchBit) {
+    for (BundleVoter voter : bundleVoters) {
+      if ((voter.batchMask() & batchBit) == 0) {
+        continue;
+      }
+      int domain = voter.block().domain();
+      if (group.getCandidateHost(domain) == voter.host()) {
+        addVoter(group, voters, voter.block(), /* member= */ null, voter.byProposer());
+      } else if (group.findMemberInDomain(domain) instanceof MemberState member
+          && member.host == voter.host()) {
+        addVoter(group, voters, voter.block(), member, voter.byProposer());
+      }
+    }
+  }
+
+  /** Adds {@code member} or, if that is null, the learner of the block's domain. */
+  private void addVoter(
+      GroupState group,
+      Voters voters,
+      DomainBlock block,
+      @Nullable MemberState member,
+      boolean byProposer) {
+    if (member != null) {
+      suspicion.recordReplicaHeard(block, member);
+      voters.voterMask |= member.voterMask;
+      voters.proposerMask |= byProposer ? member.voterMask : 0;
+    } else {
+      suspicion.recordLearnerHeard(block, group.getCandidateHost(block.domain()));
+      voters.storageDomains.set(block.domain());
+      if (byProposer) {
+        voters.learnerProposerDomains.set(block.domain());
       }
     }
   }

@@ -13,4 +13,8 @@ final class Voters {
   final BitSet storageDomains = new BitSet();
 
   final BitSet learnerProposerDomains = new BitSet();
+
+  boolean isEmpty() {
+    return voterMask == 0 && storageDomains.isEmpty();
+  }
 }

@@ -20,6 +20,7 @@ import io.cordon.protocol.proto.ObjectLearners;
 import io.cordon.protocol.proto.ObjectViews;
 import io.cordon.protocol.proto.View;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
@@ -30,6 +31,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The replicated state of one object. */
 public final class GroupState {
+  private static final int NO_HOST = -1;
+
   public final int object;
   public final PlacementRecord.Builder placement;
 
@@ -60,13 +63,15 @@ public final class GroupState {
   // An index of the candidates by domain, which each learner's vote reads.
   private final CandidateRecord.@Nullable Builder[] candidatesByDomain =
       new CandidateRecord.Builder[Limits.MAX_DOMAINS];
-  private final @Nullable Member[] learnersByDomain = new Member[Limits.MAX_DOMAINS];
+  private final long[] candidateIdsByDomain = new long[Limits.MAX_DOMAINS];
+  private final int[] candidateHostsByDomain = new int[Limits.MAX_DOMAINS];
 
   private List<Integer> ranking = List.of();
   private int[] ranks = new int[0];
 
   GroupState(int object, GroupRecord record, ConfigHistory configs) {
     this.object = object;
+    Arrays.fill(candidateHostsByDomain, NO_HOST);
     placement = record.getPlacement().toBuilder();
     setViews(record.getViews());
     lostBatch = record.getLostBatch().toBuilder();
@@ -183,23 +188,16 @@ public final class GroupState {
   }
 
   public CandidateRecord.@Nullable Builder findCandidate(long replicaId, int domain) {
-    return learnersByDomain[domain] instanceof Member learner && learner.getReplicaId() == replicaId
-        ? candidatesByDomain[domain]
-        : null;
+    return candidateIdsByDomain[domain] == replicaId ? candidatesByDomain[domain] : null;
   }
 
   public CandidateRecord.@Nullable Builder findCandidateInDomain(int domain) {
     return candidatesByDomain[domain];
   }
 
-  /** Returns the member or learner on {@code host}, which is in {@code domain}, or null. */
-  public @Nullable Member findReplicaOn(int host, int domain) {
-    if (learnersByDomain[domain] instanceof Member learner && learner.getHost() == host) {
-      return learner;
-    }
-    return findMemberInDomain(domain) instanceof MemberState member && member.host == host
-        ? member.member
-        : null;
+  /** Returns the host of the candidate in {@code domain}, or a negative number. */
+  public int getCandidateHost(int domain) {
+    return candidateHostsByDomain[domain];
   }
 
   public void addCandidate(CandidateRecord.Builder candidate) {
@@ -211,7 +209,7 @@ public final class GroupState {
   public void removeCandidate(int domain) {
     mutableCandidates.removeIf(candidate -> candidate.getMember().getDomain() == domain);
     candidatesByDomain[domain] = null;
-    learnersByDomain[domain] = null;
+    candidateHostsByDomain[domain] = NO_HOST;
   }
 
   private void appendCandidate(CandidateRecord.Builder candidate) {
@@ -223,7 +221,8 @@ public final class GroupState {
         domain);
     mutableCandidates.add(candidate);
     candidatesByDomain[domain] = candidate;
-    learnersByDomain[domain] = candidate.getMember();
+    candidateIdsByDomain[domain] = candidate.getMember().getReplicaId();
+    candidateHostsByDomain[domain] = candidate.getMember().getHost();
   }
 
   /**

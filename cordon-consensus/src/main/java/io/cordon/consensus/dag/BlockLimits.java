@@ -16,7 +16,9 @@ public record BlockLimits(int payloadBytes, int overheadBytes) {
 
   public static BlockLimits computeLimits(ClusterIdentity cluster, Roster roster) {
     return new BlockLimits(
-        cluster.getPayloadLimits().getMaxPayloadBytes(roster),
+        cluster
+            .getPayloadLimits()
+            .getMaxValidPayloadBytes(roster, cluster.getInitialProtocolVersion()),
         HEADER_AND_ATTESTATION_BYTES + PARENT_BYTES * roster.getDomainCount());
   }
 

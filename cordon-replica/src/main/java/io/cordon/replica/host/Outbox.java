@@ -17,11 +17,13 @@ import io.cordon.replica.proto.ReplicaMessage;
 import io.cordon.replica.proto.SessionGrant;
 import io.cordon.replica.proto.TransferMessage;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.Gatherers;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +48,7 @@ public final class Outbox {
   /** The batches in the frame for each host. */
   private final Map<Integer, List<BundledBatch>> batchesByHost = new LinkedHashMap<>();
 
+  private final Map<ByteString, ObjIntConsumer<ByteString>> bundleListeners = new HashMap<>();
   private Payload.@Nullable Builder payload;
   private boolean flushScheduled;
 
@@ -54,8 +57,14 @@ public final class Outbox {
     this.outputs = outputs;
   }
 
+  /** {@code onBundled} gets the digest of a bundle that has the batch, and the index there. */
   public void sendBatch(
-      List<Integer> hosts, Batch batch, ByteString digest, IntFunction<ByteString> tagsByHost) {
+      List<Integer> hosts,
+      Batch batch,
+      ByteString digest,
+      IntFunction<ByteString> tagsByHost,
+      ObjIntConsumer<ByteString> onBundled) {
+    bundleListeners.put(digest, onBundled);
     BundledBatch description = Bundles.describeBatch(batch, digest);
     ByteString item = ReplicaMessage.newBuilder().addBatches(batch).build().toByteString();
     for (int host : hosts) {
@@ -145,7 +154,7 @@ public final class Outbox {
     hostsByBatches.forEach(
         (batches, hosts) -> {
           if (batches.size() > 1 && hosts.size() >= MIN_BUNDLE_RECIPIENTS) {
-            getPayload().addBundles(Bundle.newBuilder().addAllBatches(batches));
+            submitBundle(Bundle.newBuilder().addAllBatches(batches).build());
             ByteString mark =
                 ReplicaMessage.newBuilder().setBundleSize(batches.size()).build().toByteString();
             hosts.forEach(host -> appendItem(new Destination(host, Channel.REPLICA), mark));
@@ -153,8 +162,21 @@ public final class Outbox {
         });
   }
 
+  private void submitBundle(Bundle bundle) {
+    getPayload().addBundles(bundle);
+    ByteString bundleDigest = Bundles.hashBundle(bundle);
+    for (int index = 0; index < bundle.getBatchesCount(); index++) {
+      ObjIntConsumer<ByteString> listener =
+          bundleListeners.remove(bundle.getBatches(index).getBatchDigest());
+      if (listener != null) {
+        listener.accept(bundleDigest, index);
+      }
+    }
+  }
+
   private void flushItems() {
     declareBundles();
+    bundleListeners.clear();
     flushScheduled = false;
     Map<Destination, ByteString> readyFrames = new LinkedHashMap<>(frames);
     frames.clear();

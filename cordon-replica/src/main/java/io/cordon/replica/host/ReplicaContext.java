@@ -38,6 +38,7 @@ public final class ReplicaContext {
   public final ProbeContext probes;
   public final FeedMonitor feed;
   public final LoadMonitor load;
+  public final ReplayFilter replays;
   public final RoundSchedule schedule = new RoundSchedule(this);
   public final HeaderSigner signer;
   public final ServiceFaults serviceFaults;
@@ -103,6 +104,7 @@ public final class ReplicaContext {
         new FeedMonitor(
             environment, clusterState, cluster.getParameters().getIdleRoundIntervalMs());
     load = new LoadMonitor(environment);
+    replays = new ReplayFilter(localHost, clusterState, environment.getRandom().nextLong());
     environment
         .getMetrics()
         .registerGauge(

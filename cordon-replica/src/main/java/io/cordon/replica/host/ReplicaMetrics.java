@@ -8,6 +8,9 @@ public final class ReplicaMetrics {
   public final LongConsumer receipts;
   public final LongConsumer refusals;
   public final LongConsumer proposedBatches;
+  public final LongConsumer orderWaitMs;
+  public final LongConsumer executionWaitMs;
+  public final LongConsumer receiptWaitMs;
   public final LongConsumer probeRequests;
   public final LongConsumer executedBatches;
   public final LongConsumer fetchedBatches;
@@ -23,6 +26,15 @@ public final class ReplicaMetrics {
     receipts = metrics.registerCounter("replica_receipts", "Receipts sent to clients");
     refusals = metrics.registerCounter("replica_refusals", "Requests refused");
     proposedBatches = metrics.registerCounter("replica_proposed_batches", "Batches proposed");
+    orderWaitMs =
+        metrics.registerCounter(
+            "replica_order_wait_milliseconds", "Time from own proposals to their order entries");
+    executionWaitMs =
+        metrics.registerCounter(
+            "replica_execution_wait_milliseconds", "Time from own proposals to their execution");
+    receiptWaitMs =
+        metrics.registerCounter(
+            "replica_receipt_wait_milliseconds", "Time from own proposals to their receipts");
     probeRequests =
         metrics.registerCounter("replica_probe_requests", "Probe requests sent to witnesses");
     executedBatches = metrics.registerCounter("replica_executed_batches", "Batches executed");

@@ -54,6 +54,14 @@ final class CallQueue {
     return calls;
   }
 
+  /** Reverts the {@link #takeBatch} that returned {@code calls}. */
+  void restoreBatch(List<ClientCall> calls) {
+    for (ClientCall call : calls.reversed()) {
+      waitingCalls.addFirst(call);
+      waitingBytes += getEncodedBytes(call);
+    }
+  }
+
   boolean hasWaitingCalls() {
     return !waitingCalls.isEmpty();
   }

@@ -13,6 +13,7 @@ import io.cordon.protocol.proto.Receipt;
 import io.cordon.protocol.proto.RefusalReason;
 import io.cordon.replica.execution.ExecutionPipeline;
 import io.cordon.replica.host.ReplicaContext;
+import io.cordon.replica.host.RoundBucket;
 import io.cordon.replica.host.RoundSchedule;
 import io.cordon.replica.ordering.ClientCall.Rejection;
 import io.cordon.replica.store.BatchStore;
@@ -111,6 +112,7 @@ public final class Proposer {
   public void recordOrdered(OrderEntry entry) {
     if (unorderedBatches.remove(entry.getBatchDigest()) instanceof PendingBatch pending) {
       long commitIndex = context.clusterState.getCommitIndex();
+      context.metrics.orderWaitMs.accept(context.getNowMs() - pending.proposedAtMs);
       if (pending.countWaitedRounds(context) < CONGESTED_ORDER_ROUNDS) {
         timelyOrderCommitIndex = commitIndex;
       }
@@ -128,6 +130,7 @@ public final class Proposer {
     if (pendingBatches.get(entry.getBatchDigest()) instanceof PendingBatch pending) {
       PendingBatch.Outcome outcome = new PendingBatch.Outcome(executed);
       pending.outcome = outcome;
+      context.metrics.executionWaitMs.accept(context.getNowMs() - pending.proposedAtMs);
       pending.collector =
           new SignatureCollector(
               context, role, entry, signatures -> sendReceipts(pending, outcome, signatures));
@@ -302,6 +305,14 @@ public final class Proposer {
             < (role.isMember() ? MAX_UNORDERED_BATCHES : Limits.MAX_UNORDERED_LEARNER_BATCHES)
         && proposalTokens.getTokenCount(context.clusterState.getCommitIndex()) > 0) {
       List<ClientCall> batchCalls = calls.takeBatch();
+      if (!context.replays.tryAdmitProposal(
+          context.localHost,
+          getViewNumber(),
+          batchCalls.stream().map(call -> call.request).toList())) {
+        // They leave with the next new request, or when the budget allows.
+        calls.restoreBatch(batchCalls);
+        return;
+      }
       // While votes wait for room in blocks, small batches, such as those of hedges, are merged.
       boolean slowed =
           (congested && batchCalls.size() < SMALL_BATCH_REQUESTS)
@@ -350,7 +361,11 @@ public final class Proposer {
         ReplicaRole.listOtherHosts(recipients, context.localHost),
         batch,
         stored.digest,
-        host -> ClientCall.collectTags(batchCalls, host));
+        host -> ClientCall.collectTags(batchCalls, host),
+        (bundleDigest, index) -> {
+          stored.bundleDigest = bundleDigest;
+          stored.bundleIndex = index;
+        });
     proposalListener.accept(stored.digest, batch);
     context.schedule.syncBeforeSubmission(batches, () -> voter.startVoting(stored));
   }
@@ -381,6 +396,7 @@ public final class Proposer {
       call.sendReceipt(outcome.createReceipt(index, signatures));
     }
     context.metrics.receipts.accept(pending.calls.size());
+    context.metrics.receiptWaitMs.accept(context.getNowMs() - pending.proposedAtMs);
     admission.admitCalls();
   }
 

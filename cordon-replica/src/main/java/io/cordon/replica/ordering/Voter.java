@@ -12,6 +12,7 @@ import io.cordon.protocol.proto.Vote;
 import io.cordon.replica.execution.ExecutionPipeline;
 import io.cordon.replica.host.ComputeQueue;
 import io.cordon.replica.host.ReplicaContext;
+import io.cordon.replica.host.RoundBucket;
 import io.cordon.replica.host.SessionAuthenticator.Verdict;
 import io.cordon.replica.store.BatchStore;
 import io.cordon.replica.store.BatchStore.StoredBatch;
@@ -38,8 +39,11 @@ public final class Voter {
   public static final int BURST_VOTES = 3 * Proposer.BURST_BATCHES;
 
   private static final long REPEAT_INTERVAL_MS = 500;
-  private static final long NOT_SUBMITTED = Long.MIN_VALUE;
+  private static final NextVote FIRST_VOTE = new NextVote(Long.MIN_VALUE, 0);
   private static final int MAX_TAG_BYTES = Limits.MAX_BATCH_REQUESTS * SessionKeys.TAG_BYTES;
+
+  /** The time of a vote's next submission, and the delay since its last one. */
+  private record NextVote(long dueMs, long delayMs) {}
 
   private final ReplicaContext context;
   private final ReplicaRole role;
@@ -47,7 +51,7 @@ public final class Voter {
   private final ExecutionPipeline execution;
 
   /** For each batch that is authentic, durable and not ordered, when the vote is next submitted. */
-  private final Map<StoredBatch, Long> dueTimesMs = new LinkedHashMap<>();
+  private final Map<StoredBatch, NextVote> nextVotes = new LinkedHashMap<>();
 
   /** The unexpired batches for which a witness has demanded a vote. */
   private final Set<StoredBatch> demandedBatches = new LinkedHashSet<>();
@@ -87,11 +91,9 @@ public final class Voter {
   void startVoting(StoredBatch stored) {
     if (stored.authenticated
         && batches.isDurable(stored)
-        && !dueTimesMs.containsKey(stored)
+        && !nextVotes.containsKey(stored)
         && !isSettled(stored)) {
-      dueTimesMs.put(
-          stored,
-          trySubmitVote(stored, /* reservedTokenCount= */ 0) ? getRepeatTimeMs() : NOT_SUBMITTED);
+      nextVotes.put(stored, submitIfDue(stored, FIRST_VOTE));
     }
   }
 
@@ -125,20 +127,14 @@ public final class Voter {
 
   /** Submits the votes that are due, or with {@code all} every vote that has had no effect yet. */
   public void repeatVotes(boolean all) {
-    dueTimesMs.keySet().removeIf(this::isSettled);
+    nextVotes.keySet().removeIf(this::isSettled);
     demandedBatches.removeIf(this::isExpired);
     if (all) {
       tokensByDomain.clear();
-      dueTimesMs.replaceAll((_, _) -> NOT_SUBMITTED);
+      nextVotes.replaceAll((_, _) -> FIRST_VOTE);
       List.copyOf(demandedBatches).forEach(this::submitDemandedVote);
     }
-    // Repeats leave half of the tokens to new batches.
-    dueTimesMs.replaceAll(
-        (stored, dueMs) ->
-            dueMs <= context.getNowMs()
-                    && trySubmitVote(stored, dueMs == NOT_SUBMITTED ? 0 : BURST_VOTES / 2)
-                ? getRepeatTimeMs()
-                : dueMs);
+    nextVotes.replaceAll(this::submitIfDue);
   }
 
   private boolean isValidProposal(int host, Batch batch) {
@@ -150,7 +146,9 @@ public final class Voter {
         && context.hasValidExpiry(batch)
         // Only redundant batches cause a debt, and a batch without a vote is not worth storing.
         && getTokens(proposer.getDomain()).getTokenCount(context.clusterState.getCommitIndex()) >= 0
-        && batches.getUnorderedCount(proposer.getReplicaId()) < MAX_UNORDERED_PER_PROPOSER;
+        && batches.getUnorderedCount(proposer.getReplicaId()) < MAX_UNORDERED_PER_PROPOSER
+        && context.replays.tryAdmitProposal(
+            host, role.getGroup().getView().getNumber(), batch.getRequestsList());
   }
 
   private boolean isSettled(StoredBatch stored) {
@@ -165,8 +163,16 @@ public final class Voter {
     return stored.expiryMs < context.clusterState.getLogTimeMs();
   }
 
-  private long getRepeatTimeMs() {
-    return context.getNowMs() + context.feed.getRepeatIntervalMs(REPEAT_INTERVAL_MS);
+  /** The delay doubles, because a hostile proposer can keep its batches from being ordered. */
+  private NextVote submitIfDue(StoredBatch stored, NextVote vote) {
+    // Repeats leave half of the tokens to new batches.
+    if (vote.dueMs() > context.getNowMs()
+        || !trySubmitVote(stored, vote.equals(FIRST_VOTE) ? 0 : BURST_VOTES / 2)) {
+      return vote;
+    }
+    long delayMs =
+        Math.max(2 * vote.delayMs(), context.feed.getRepeatIntervalMs(REPEAT_INTERVAL_MS));
+    return new NextVote(context.getNowMs() + delayMs, delayMs);
   }
 
   /** A replica that is behind withholds the vote until it catches up. */

@@ -9,6 +9,7 @@ import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.runtime.Storage;
 import io.cordon.protocol.runtime.StorageKey;
 import io.cordon.protocol.runtime.Table;
+import io.cordon.replica.host.ReplayFilter;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -37,6 +38,9 @@ public final class BatchStore {
 
     public int bundleIndex;
 
+    /** The batch's {@link ReplayFilter#listKeys}, until it is executed. */
+    public long[] requestKeys;
+
     /** The digest of the configuration under which every signature was found valid. */
     public @Nullable ByteString authenticConfigDigest;
 
@@ -50,6 +54,7 @@ public final class BatchStore {
       this.sizeBytes = batch.getSerializedSize();
       this.sizeKib = Batches.getSizeKib(batch);
       this.sequence = sequence;
+      requestKeys = ReplayFilter.listKeys(batch.getRequestsList());
     }
 
     public boolean isOrdered() {

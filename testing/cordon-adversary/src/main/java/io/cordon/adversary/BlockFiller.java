@@ -5,6 +5,7 @@ import io.cordon.cluster.state.ReplicaIds;
 import io.cordon.consensus.LogApplication;
 import io.cordon.protocol.Bundles;
 import io.cordon.protocol.Limits;
+import io.cordon.protocol.PayloadLimits;
 import io.cordon.protocol.PayloadSection;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.crypto.Digests;
@@ -25,12 +26,16 @@ import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.proto.SignedOperatorChange;
 import io.cordon.protocol.proto.Vote;
 import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
- * Fills the quota of every section of each block, with the records that cost a standby most and the
- * domain nothing. The domain's real records come first.
+ * Fills each block up to its size limit, with the records that cost a standby most and the domain
+ * nothing. The domain's real records come first.
  */
 final class BlockFiller extends ForwardingLogApplication {
   private final AttackContext attack;
@@ -67,27 +72,47 @@ final class BlockFiller extends ForwardingLogApplication {
       return original;
     }
     Payload.Builder payload = Frames.parsePayload(original).toBuilder();
-    for (PayloadSection section : PayloadSection.values()) {
-      int quota =
-          attack
-              .host()
-              .cluster()
-              .getPayloadLimits()
-              .getQuota(section, attack.getView().getRoster());
-      int packedCount =
-          section == PayloadSection.VOTES ? payload.getVoteColumns().getReplicaIdsCount() : 0;
-      for (int i = packedCount + payload.getRepeatedFieldCount(section.getField());
-          i < quota;
-          i++) {
-        payload.addRepeatedField(section.getField(), createRecord(section));
-      }
-    }
+    fillSections(payload, maxBytes);
     ByteString filled = payload.build().toByteString();
     if (filled.size() > maxBytes) {
       return original;
     }
     attack.countAction("block_bytes", filled.size() - original.size());
     return filled;
+  }
+
+  /** The sections get equal shares, so those of small records fill their quotas. */
+  private void fillSections(Payload.Builder payload, int maxBytes) {
+    Map<PayloadSection, Integer> byteCounts = new EnumMap<>(PayloadSection.class);
+    EnumSet.allOf(PayloadSection.class).forEach(section -> byteCounts.put(section, 0));
+    int remainingBytes = maxBytes - payload.build().getSerializedSize();
+    while (!byteCounts.isEmpty()) {
+      PayloadSection section =
+          Collections.min(byteCounts.entrySet(), Map.Entry.comparingByValue()).getKey();
+      if (hasFreeQuota(payload, section)
+          && createRecord(section) instanceof Object record
+          && PayloadLimits.getRecordBytes(record) < remainingBytes) {
+        // A vote outside the columns is one byte larger.
+        int byteCount = PayloadLimits.getRecordBytes(record) + (record instanceof Vote ? 1 : 0);
+        payload.addRepeatedField(section.getField(), record);
+        byteCounts.merge(section, byteCount, Integer::sum);
+        remainingBytes -= byteCount;
+      } else {
+        byteCounts.remove(section);
+        remainingBytes = maxBytes - payload.build().getSerializedSize();
+      }
+    }
+  }
+
+  private boolean hasFreeQuota(Payload.Builder payload, PayloadSection section) {
+    int packedCount =
+        section == PayloadSection.VOTES ? payload.getVoteColumns().getReplicaIdsCount() : 0;
+    return packedCount + payload.getRepeatedFieldCount(section.getField())
+        < attack
+            .host()
+            .cluster()
+            .getPayloadLimits()
+            .getQuota(section, attack.getView().getRoster());
   }
 
   private Object createRecord(PayloadSection section) {

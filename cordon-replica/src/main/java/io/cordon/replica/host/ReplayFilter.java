@@ -1,0 +1,122 @@
+package io.cordon.replica.host;
+
+import com.google.protobuf.ByteString;
+import io.cordon.protocol.LocalClusterState;
+import io.cordon.protocol.proto.SignedRequest;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Limits the <em>replays</em> of each proposer's host: batches that have no new request. Every
+ * batch costs all copies a write, a vote and a header, so otherwise each hostile copy could
+ * multiply an object's load.
+ *
+ * <p>A request is new unless it has expired, or has in the current view been executed or recently
+ * proposed. That is decided on arrival, so it also covers batches that are never ordered. The table
+ * forgets at random, which only admits more.
+ */
+public final class ReplayFilter {
+  public static final int ROUNDS_PER_REPLAY = 4;
+  public static final int OWN_BURST_REPLAYS = 16;
+
+  /** Above a proposer's own burst, because it can have missed a batch that this host has seen. */
+  public static final int PEER_BURST_REPLAYS = 24;
+
+  private static final int INDEX_BITS = 15;
+  private static final int EXECUTED = -1;
+
+  private final int localHost;
+  private final LocalClusterState clusterState;
+  private final Map<Integer, RoundBucket> bucketsByHost = new HashMap<>();
+
+  /** Secret, so that no peer can choose the entry that a request evicts. */
+  private final long multiplier;
+
+  private final int[] fingerprints = new int[1 << INDEX_BITS];
+
+  /** The low 31 bits of the round of each entry's proposal, or {@link #EXECUTED}. */
+  private final int[] rounds = new int[1 << INDEX_BITS];
+
+  ReplayFilter(int localHost, LocalClusterState clusterState, long seed) {
+    this.localHost = localHost;
+    this.clusterState = clusterState;
+    multiplier = seed | 1;
+  }
+
+  /**
+   * Returns the first bytes of each request's signature. Only its client can create another one.
+   */
+  public static long[] listKeys(List<SignedRequest> requests) {
+    long[] keys = new long[requests.size()];
+    for (int index = 0; index < keys.length; index++) {
+      ByteString signature = requests.get(index).getSignature();
+      for (int offset = 0; offset < Math.min(Long.BYTES, signature.size()); offset++) {
+        keys[index] = (keys[index] << Byte.SIZE) | Byte.toUnsignedLong(signature.byteAt(offset));
+      }
+    }
+    return keys;
+  }
+
+  /** Records a proposal of {@code host}, unless it is a replay that exceeds the host's budget. */
+  public boolean tryAdmitProposal(int host, long viewNumber, List<SignedRequest> requests) {
+    long round = clusterState.getCommitIndex();
+    long[] keys = listKeys(requests);
+    boolean hasNewRequest = false;
+    for (int index = 0; index < keys.length; index++) {
+      long hash = computeHash(keys[index], viewNumber);
+      if (requests.get(index).getRequest().getDeadlineMs() >= clusterState.getLogTimeMs()
+          && !isKnown(hash, round)) {
+        hasNewRequest = true;
+        putEntry(hash, (int) round & Integer.MAX_VALUE);
+      }
+    }
+    return hasNewRequest || tryChargeReplay(host, round);
+  }
+
+  /**
+   * {@code keys} is the result of {@link #listKeys} for a batch that was ordered in {@code
+   * viewNumber}.
+   */
+  public void recordExecuted(long viewNumber, long[] keys) {
+    for (long key : keys) {
+      putEntry(computeHash(key, viewNumber), EXECUTED);
+    }
+  }
+
+  private boolean tryChargeReplay(int host, long round) {
+    int burstCount = host == localHost ? OWN_BURST_REPLAYS : PEER_BURST_REPLAYS;
+    RoundBucket bucket =
+        bucketsByHost.computeIfAbsent(host, _ -> new RoundBucket(burstCount * ROUNDS_PER_REPLAY));
+    if (bucket.getTokenCount(round) < ROUNDS_PER_REPLAY) {
+      return false;
+    }
+    bucket.takeTokens(ROUNDS_PER_REPLAY, round);
+    return true;
+  }
+
+  /** A request of a stalled batch is new again, or a hostile proposer could block its hedges. */
+  private boolean isKnown(long hash, long round) {
+    int index = getIndex(hash);
+    return fingerprints[index] == getFingerprint(hash)
+        && (rounds[index] == EXECUTED
+            || ((round - rounds[index]) & Integer.MAX_VALUE) < FeedMonitor.MIN_STALL_ROUNDS);
+  }
+
+  private void putEntry(long hash, int round) {
+    fingerprints[getIndex(hash)] = getFingerprint(hash);
+    rounds[getIndex(hash)] = round;
+  }
+
+  private long computeHash(long key, long viewNumber) {
+    return (key + viewNumber) * multiplier;
+  }
+
+  private static int getIndex(long hash) {
+    return (int) (hash >>> (Long.SIZE - INDEX_BITS));
+  }
+
+  private static int getFingerprint(long hash) {
+    return (int) (hash >>> (Integer.SIZE - INDEX_BITS));
+  }
+}
