@@ -20,8 +20,9 @@ import java.util.function.LongConsumer;
 
 /**
  * Fetches the entries and ordered batches that one copy lacks. Each request goes to the peer that
- * last helped and to the next in rotation, and to two more for each tick without progress. A batch
- * that no peer supplies is named in the log, which abandons it if its voters are excluded.
+ * last helped and to the next in rotation. For each tick without progress, two more are asked for
+ * its first batch. A batch that no peer supplies is named in the log, which abandons it if its
+ * voters are excluded.
  */
 public final class HistoryFetcher {
   public static final int MAX_DIGESTS_PER_REQUEST = 256;
@@ -32,6 +33,8 @@ public final class HistoryFetcher {
   private static final long RETRY_MS = 100;
   private static final long MAX_RETRY_MS = 1_000;
   private static final long CLAIM_DELAY_MS = 700;
+  private static final int SATURATED_WINDOW_KIB = 256;
+  private static final int FULL_REQUEST_COUNT = 2;
 
   private static final long STALLED_REQUEST_INTERVAL_MS = 250;
 
@@ -93,6 +96,9 @@ public final class HistoryFetcher {
     stalledTicks = height != Long.MAX_VALUE && height == firstMissingHeight ? stalledTicks + 1 : 0;
     missingTicks = height == Long.MAX_VALUE ? 0 : missingTicks + 1;
     firstMissingHeight = height;
+    if (height == Long.MAX_VALUE) {
+      attempts.clear();
+    }
     requestMissing();
   }
 
@@ -130,11 +136,10 @@ public final class HistoryFetcher {
   }
 
   public void requestMissing() {
-    attempts.keySet().removeIf(digest -> !batches.isMissing(digest));
+
     OrderLog.Gap gap = order.findGap();
     if ((gap == null && batches.getMissingHeights().isEmpty())
-        || (getStalledMs() > STALLED_REQUEST_INTERVAL_MS
-            && context.getNowMs() - requestTimeMs < STALLED_REQUEST_INTERVAL_MS)
+        || !isRequestDue()
         || !context.environment.getLogStorage().isWritable()) {
       return;
     }
@@ -149,6 +154,16 @@ public final class HistoryFetcher {
       requestTimeMs = context.getNowMs();
       sendRequest(request);
     }
+  }
+
+  /**
+   * A saturated host reads its feed before its groups' links, so most batches that it lacks are in
+   * its sockets. Fetching them as well would keep it saturated.
+   */
+  private boolean isRequestDue() {
+    return getStalledMs() > STALLED_REQUEST_INTERVAL_MS
+        ? context.getNowMs() - requestTimeMs >= STALLED_REQUEST_INTERVAL_MS
+        : !context.load.isSaturated();
   }
 
   /** The last holder can lack any unsettled entry, if it was down or has lost its feed. */
@@ -171,11 +186,15 @@ public final class HistoryFetcher {
 
   private void addDueBatches(HistoryRequest.Builder request) {
     long nowMs = context.getNowMs();
+    attempts.keySet().removeIf(digest -> !batches.isMissing(digest));
+    int totalKib = 0;
     int index = 0;
     for (Map.Entry<ByteString, Long> missing : batches.getMissingHeights().entrySet()) {
-      if (index++ == MAX_DIGESTS_PER_REQUEST) {
+      if (index++ == MAX_DIGESTS_PER_REQUEST
+          || (totalKib >= SATURATED_WINDOW_KIB && context.load.isSaturated())) {
         return;
       }
+      totalKib += order.getPosition(missing.getValue()).entry.getBatchKib();
       Attempt attempt = attempts.computeIfAbsent(missing.getKey(), digest -> new Attempt());
       if (attempt.count == 0) {
         attempt.claimAtMs = nowMs + context.feed.getRepeatIntervalMs(CLAIM_DELAY_MS);
@@ -192,7 +211,8 @@ public final class HistoryFetcher {
   }
 
   private long getRetryTimeMs(int attemptCount) {
-    return context.getNowMs() + Math.min(MAX_RETRY_MS, RETRY_MS * (1 + attemptCount / 2));
+    long delayMs = context.load.isSaturated() ? MAX_RETRY_MS : RETRY_MS * (1 + attemptCount / 2);
+    return context.getNowMs() + Math.min(MAX_RETRY_MS, delayMs);
   }
 
   private void sendRequest(HistoryRequest.Builder request) {
@@ -208,7 +228,15 @@ public final class HistoryFetcher {
     for (int i = 0; i < sources.size() && targets.size() < 2L * (1 + stalledTicks); i++) {
       targets.add(sources.get(Math.floorMod(rotation++, sources.size())));
     }
+    int requestCount = 0;
     for (int host : targets) {
+      if (host != context.localHost
+          && ++requestCount > FULL_REQUEST_COUNT
+          && request.getBatchDigestsCount() > 1) {
+        // One batch suffices to find a peer that helps.
+        ByteString firstDigest = request.getBatchDigests(0);
+        request.clearBatchDigests().addBatchDigests(firstDigest);
+      }
       context.outbox.sendTransfer(host, TransferMessage.newBuilder().addHistoryRequests(request));
     }
   }
