@@ -1,5 +1,6 @@
 package io.cordon.cluster.ordering;
 
+import com.google.protobuf.ByteString;
 import io.cordon.cluster.proto.PendingCheckpoint;
 import io.cordon.cluster.state.ClusterState;
 import io.cordon.cluster.state.DomainBlock;
@@ -223,8 +224,8 @@ public final class Ordering {
         state.operators.getProtocolVersion(), state.roster, group.getQuorum());
   }
 
-  /** Returns the number of active domains that have voted for a batch, in this commit or before. */
-  private int countVotingDomains(
+  /** Returns the domains that have voted for a batch, in this commit or before. */
+  private static BitSet collectVotingDomains(
       GroupState group, VoteTallies.Key key, long voterMask, Voters voters) {
     BitSet domains = group.tallies.collectStorageDomains(key);
     domains.or(voters.storageDomains);
@@ -233,7 +234,7 @@ public final class Ordering {
         domains.set(member.domain);
       }
     }
-    return state.roster.countActiveDomains(domains);
+    return domains;
   }
 
   /**
@@ -245,7 +246,8 @@ public final class Ordering {
     if (!requiresEndorsements(group)) {
       return true;
     }
-    int domainCount = countVotingDomains(group, key, voterMask, voters);
+    int domainCount =
+        state.roster.countActiveDomains(collectVotingDomains(group, key, voterMask, voters));
     return state.isEnabled(ProtocolFeature.LEARNERS)
         ? domainCount >= Endorsements.getRequiredDomainCount(state.roster)
         : Long.bitCount(voterMask) >= getGroupSize(group)
@@ -294,7 +296,10 @@ public final class Ordering {
       state
           .changes
           .getGroupUpdate(group)
-          .addUnderreplicatedBatchDigests(key.batchDigest().toByteString());
+          .addUnderreplicatedBatchDigests(key.batchDigest().toByteString())
+          .addUnderreplicatedVoterDomains(
+              ByteString.copyFrom(
+                  collectVotingDomains(group, key, voterMask, voters).toByteArray()));
     }
     if (hasQuorum) {
       group.tallies.startWait(key, commitIndex, commitIndex + (throttled ? 1 : MAX_WAIT_COMMITS));

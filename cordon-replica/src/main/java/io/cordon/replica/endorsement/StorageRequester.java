@@ -2,7 +2,7 @@ package io.cordon.replica.endorsement;
 
 import com.google.protobuf.ByteString;
 import io.cordon.protocol.Endorsements;
-import io.cordon.protocol.Views;
+import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.GroupUpdate;
 import io.cordon.protocol.proto.View;
@@ -10,7 +10,10 @@ import io.cordon.replica.host.FeedMonitor;
 import io.cordon.replica.host.ReplicaContext;
 import io.cordon.replica.proto.EndorsementMessage;
 import io.cordon.replica.store.ReplicaRole;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -22,11 +25,15 @@ public final class StorageRequester {
   private static final long MIN_EAGER_PERIOD_MS = 2_000;
   private static final long MAX_EAGER_PERIOD_MS = 32_000;
 
-  /** Takes two endorsers to every domain. */
+  /** Takes two spare endorsers to every domain. */
   private static final int MAX_DOUBLINGS = 6;
 
   private static final class Proposal {
     final Batch batch;
+
+    /** The domains of the holders and endorsers that have had the batch. */
+    final BitSet askedDomains = new BitSet();
+
     long firstNoticeMs = Long.MAX_VALUE;
     long nextSendCommitIndex;
     int sendCount;
@@ -47,7 +54,10 @@ public final class StorageRequester {
 
   private long eagerPeriodMs;
 
-  /** How often the number of endorsers has had to be doubled during the current fault. */
+  /** The domains whose votes were missing during the current fault. */
+  private final BitSet failedDomains = new BitSet();
+
+  /** How often the number of spare endorsers has had to be doubled during the current fault. */
   private int doublingCount;
 
   public StorageRequester(ReplicaContext context, ReplicaRole role) {
@@ -59,6 +69,7 @@ public final class StorageRequester {
   public void addProposal(ByteString digest, Batch batch) {
     Proposal proposal = new Proposal(batch);
     proposalsByDigest.put(digest, proposal);
+    role.getHolders().forEach(holder -> proposal.askedDomains.set(holder.getDomain()));
     View view = role.getGroup().getView();
     if (Endorsements.isRequired(context.clusterState, view)
         && (context.getNowMs() < eagerEndMs || selector.countMissingHolders() > 0)) {
@@ -70,14 +81,17 @@ public final class StorageRequester {
     update.getEntriesList().forEach(entry -> proposalsByDigest.remove(entry.getBatchDigest()));
     long logTimeMs = context.clusterState.getLogTimeMs();
     proposalsByDigest.values().removeIf(proposal -> proposal.batch.getExpiryMs() < logTimeMs);
-    for (ByteString digest : update.getUnderreplicatedBatchDigestsList()) {
-      if (proposalsByDigest.get(digest) instanceof Proposal proposal) {
-        handleNotice(proposal);
+    for (int index = 0; index < update.getUnderreplicatedBatchDigestsCount(); index++) {
+      if (proposalsByDigest.get(update.getUnderreplicatedBatchDigests(index))
+              instanceof Proposal proposal
+          && index < update.getUnderreplicatedVoterDomainsCount()) {
+        handleNotice(
+            proposal, BitSet.valueOf(update.getUnderreplicatedVoterDomains(index).toByteArray()));
       }
     }
   }
 
-  private void handleNotice(Proposal proposal) {
+  private void handleNotice(Proposal proposal, BitSet voterDomains) {
     long nowMs = context.getNowMs();
     proposal.firstNoticeMs = Math.min(proposal.firstNoticeMs, nowMs);
     if (context.clusterState.getCommitIndex() < proposal.nextSendCommitIndex
@@ -89,9 +103,11 @@ public final class StorageRequester {
     if (nowMs >= eagerEndMs) {
       eagerPeriodMs =
           isFaultRecent() ? Math.min(MAX_EAGER_PERIOD_MS, 2 * eagerPeriodMs) : MIN_EAGER_PERIOD_MS;
-      doublingCount = isFaultRecent() ? doublingCount : 0;
+      forgetOldFault();
       eagerEndMs = nowMs + eagerPeriodMs;
     }
+    failedDomains.or(proposal.askedDomains);
+    failedDomains.andNot(voterDomains);
     if (proposal.sendCount > 0) {
       doublingCount = Math.clamp(proposal.doublingCount + 1L, doublingCount, MAX_DOUBLINGS);
     }
@@ -105,22 +121,46 @@ public final class StorageRequester {
     return context.getNowMs() < eagerEndMs + eagerPeriodMs;
   }
 
-  /** Asks one endorser more than q voters leave missing. A repeat also replaces lost votes. */
+  private void forgetOldFault() {
+    if (!isFaultRecent()) {
+      doublingCount = 0;
+      failedDomains.clear();
+    }
+  }
+
+  /** A repeat also replaces lost votes. */
   private void sendBatch(Proposal proposal) {
-    View view = role.getGroup().getView();
-    int missingCount =
-        Endorsements.getRequiredDomainCount(context.clusterState.getRoster())
-            - Views.getQuorum(view);
-    proposal.doublingCount = isFaultRecent() ? doublingCount : 0;
+    forgetOldFault();
+    proposal.doublingCount = doublingCount;
     proposal.sendCount++;
     proposal.firstNoticeMs = Long.MAX_VALUE;
     proposal.nextSendCommitIndex =
         context.clusterState.getCommitIndex()
             + (long) proposal.sendCount * FeedMonitor.MIN_STALL_ROUNDS;
-    for (int host :
-        selector.selectHosts(Set.of(), Math.max(0, missingCount + 1) << proposal.doublingCount)) {
+    for (int host : selectEndorsers()) {
+      proposal.askedDomains.set(context.clusterState.getRoster().getDomainOf(host));
       context.outbox.sendEndorsement(
           host, EndorsementMessage.newBuilder().addProposals(proposal.batch));
     }
+  }
+
+  /** Every endorser verifies all signatures and takes room in a block, so only a few are spares. */
+  private List<Integer> selectEndorsers() {
+    Roster roster = context.clusterState.getRoster();
+    long voterCount =
+        role.getHolders().stream().filter(holder -> !failedDomains.get(holder.getDomain())).count();
+    long missingCount =
+        Math.max(
+            selector.countMissingHolders(),
+            Endorsements.getRequiredDomainCount(roster) - voterCount);
+    int hostCount = (int) (missingCount + ((2 + missingCount / 4) << doublingCount));
+    BitSet lastDomains = (BitSet) failedDomains.clone();
+    role.getHolders().forEach(holder -> lastDomains.set(holder.getDomain()));
+    return selector
+        .selectHosts(Set.of(), hostCount + lastDomains.cardinality() - role.getHolders().size())
+        .stream()
+        .sorted(Comparator.comparing(host -> lastDomains.get(roster.getDomainOf(host))))
+        .limit(hostCount)
+        .toList();
   }
 }

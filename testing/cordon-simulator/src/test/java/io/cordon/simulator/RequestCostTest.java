@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.cordon.fixtures.FakeSignatureScheme;
+import io.cordon.fixtures.SimulatedHost;
 import io.cordon.fixtures.TestCluster;
+import io.cordon.protocol.Endorsements;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.crypto.Purpose;
@@ -13,6 +15,7 @@ import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.runtime.Channel;
 import java.nio.charset.StandardCharsets;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -82,6 +85,46 @@ class RequestCostTest {
     assertThat(scheme.countsByPurpose.get(Purpose.RESULT_HEADER) / requestCount)
         .as("verifications of headers")
         .isLessThan(2.5);
+  }
+
+  @Test
+  void thirteenCrashedDomainsCauseFewStorageVotesForEachBatch() {
+    CoreLogging.disableLogging();
+    Simulation simulation =
+        new Simulation(createScenario(createCopyset(new CountingScheme())), TraceOptions.SILENT);
+    Map<ByteString, Integer> countsByBatch = new HashMap<>();
+
+    RunResult result =
+        simulation.runScenario(
+            () -> {
+              simulation.cluster.startAll(simulation::createHandler);
+              simulation.waitUntilServing("the start", /* outage= */ false);
+              simulation.workload.startLoad(100);
+              simulation.runForMs(1_000);
+              simulation
+                  .cluster
+                  .getNetwork()
+                  .addFilter(
+                      (_, _, channel, message) -> {
+                        if (channel == Channel.SUBMISSION) {
+                          Messages.parseTrusted(Payload.parser(), message).getVotesList().stream()
+                              .filter(vote -> Endorsements.isEndorserId(vote.getReplicaId()))
+                              .forEach(
+                                  vote ->
+                                      countsByBatch.merge(vote.getBatchDigest(), 1, Integer::sum));
+                        }
+                        return true;
+                      });
+              // Seven learners, which leaves two domains missing, and six possible endorsers.
+              simulation.cluster.getHosts().subList(13, 26).forEach(SimulatedHost::crash);
+              simulation.runForMs(3_000);
+            });
+
+    assertThat(result.failure()).isNull();
+    assertThat(simulation.workload.getCertifiedCount()).isGreaterThan(330);
+    assertThat(countsByBatch).hasSizeGreaterThan(100);
+    assertThat(countsByBatch.values().stream().mapToInt(count -> count).average().orElseThrow())
+        .isBetween(2.0, 5.0);
   }
 
   /** Without shared grants, each key would cost a verification on each host. */
