@@ -51,11 +51,6 @@ final class Failover {
   private static final int TICKS_PER_RANK = 2;
   private static final int MAX_BACKOFF_DOUBLINGS = 4;
   private static final int DISK_STUCK_TICKS = 10;
-  private static final int BALLOT_RANDOM_BITS = 20;
-  private static final long MAX_BALLOT_TIME_MS = 1L << 42;
-
-  /** Higher ballots are ignored. No clock reaches it, and counting on from it cannot overflow. */
-  private static final long MAX_BALLOT = 3L << 61;
 
   private static final int NO_HOST = -1;
 
@@ -74,6 +69,7 @@ final class Failover {
   final Acceptor acceptor;
   private final LongConsumer takeoverCounter;
   private final LagMonitor lagMonitor = new LagMonitor();
+  private final PauseMonitor pauseMonitor;
   private List<Integer> standbys = List.of();
   private @Nullable Election election;
   private @Nullable Validator validator;
@@ -103,6 +99,7 @@ final class Failover {
     this.application = application;
     this.log = log;
     this.peers = peers;
+    this.pauseMonitor = new PauseMonitor(context, log, peers);
     this.acceptor = new Acceptor(environment, log, this::onDurable);
     this.takeoverCounter =
         environment
@@ -142,6 +139,7 @@ final class Failover {
   void onTick() {
     resumePermitted &= !isRecovered();
     acceptor.onTick();
+    pauseMonitor.recordTick(environment.getMonotonicTimeMs());
     lagMonitor.recordTick(
         validator != null
             && LagMonitor.isLagging(log, peers, validator.replicator, context.domain()),
@@ -170,7 +168,7 @@ final class Failover {
   void onPrepare(int host, Prepare prepare) {
     if (!isCurrentStandby(host, prepare.getStandbyEpoch())
         || isDiskStuck()
-        || prepare.getBallot() > MAX_BALLOT) {
+        || prepare.getBallot() > Ballots.MAX_BALLOT) {
       return;
     }
     boolean validatorAlive =
@@ -206,7 +204,8 @@ final class Failover {
 
   /** Handles a message whose blocks and epoch changes were already offered to the log. */
   void onReplicate(int host, Replicate message) {
-    if (!isCurrentStandby(host, message.getStandbyEpoch()) || message.getBallot() > MAX_BALLOT) {
+    if (!isCurrentStandby(host, message.getStandbyEpoch())
+        || message.getBallot() > Ballots.MAX_BALLOT) {
       return;
     }
     if (message.getBallot() < acceptor.getPromisedBallot()) {
@@ -243,7 +242,7 @@ final class Failover {
    * refuse.
    */
   void onRejection(Rejection rejection) {
-    if (rejection.getPromisedBallot() > MAX_BALLOT) {
+    if (rejection.getPromisedBallot() > Ballots.MAX_BALLOT) {
       return;
     }
     highestBallot = Math.max(highestBallot, rejection.getPromisedBallot());
@@ -266,6 +265,12 @@ final class Failover {
     if (host == ballotHost && resignation.getBallot() == acceptor.getPromisedBallot()) {
       lagMonitor.recordResignation(environment.getMonotonicTimeMs());
       expireElectionTimeout();
+      if (resignation.hasSuccessor()) {
+        ticksUntilElection =
+            resignation.getSuccessor() == context.host()
+                ? 0
+                : ticksUntilElection + VALIDATOR_ALIVE_TICKS;
+      }
     }
   }
 
@@ -296,7 +301,8 @@ final class Failover {
     if (replicateSequence > 0) {
       message.setAcknowledgement(
           acceptor.createAcknowledgement(replicateSequence).toBuilder()
-              .setReachesQuorum(peers.reachesQuorum()));
+              .setReachesQuorum(peers.reachesQuorum())
+              .setMeanWaitUs(draining ? 0 : pauseMonitor.getMeanWaitUs()));
     } else {
       Promise promise = acceptor.createPromise(acceptor.getPromisedBallot(), electionAgeMs);
       if (promise == null) {
@@ -307,15 +313,10 @@ final class Failover {
     peers.sendMessage(ballotHost, Channel.FAILOVER, message);
   }
 
-  /** The wall clock keeps a ballot above those that old or empty disks have forgotten. */
   private void startElection() {
-    long highest = Math.max(highestBallot, acceptor.getPromisedBallot());
-    long counter =
-        Math.max(
-            (highest >> BALLOT_RANDOM_BITS) + 1,
-            Math.min(environment.getWallTimeMs(), MAX_BALLOT_TIME_MS));
     highestBallot =
-        counter << BALLOT_RANDOM_BITS | environment.getRandom().nextInt(1 << BALLOT_RANDOM_BITS);
+        Ballots.createBallotAbove(
+            Math.max(highestBallot, acceptor.getPromisedBallot()), environment);
     election =
         new Election(
             highestBallot, standbys.size(), failedElectionCount, environment.getMonotonicTimeMs());
@@ -391,14 +392,19 @@ final class Failover {
   }
 
   private void checkValidator(Validator current) {
+    Resignation.Builder resignation =
+        Resignation.newBuilder().setBallot(acceptor.getPromisedBallot());
     if (findResignationReason(current) instanceof String reason) {
       resignRole(reason);
       expireElectionTimeout();
-      Resignation resignation =
-          Resignation.newBuilder().setBallot(acceptor.getPromisedBallot()).build();
-      peers.sendToOwnStandbys(
-          Channel.FAILOVER, ConsensusMessage.newBuilder().setResignation(resignation));
+    } else if (pauseMonitor.selectSuccessor(current.replicator) instanceof Integer successor) {
+      resignRole("host " + successor + " has shorter pauses");
+      resignation.setSuccessor(successor);
+    } else {
+      return;
     }
+    peers.sendToOwnStandbys(
+        Channel.FAILOVER, ConsensusMessage.newBuilder().setResignation(resignation));
   }
 
   private @Nullable String findResignationReason(Validator current) {

@@ -21,7 +21,7 @@ final class LagMonitor {
   /** It doubles with each handover, so that equally slow standbys stop exchanging the role. */
   static final int MIN_BACKOFF_MS = 30_000;
 
-  private static final int MAX_BACKOFF_MS = 128 * MIN_BACKOFF_MS;
+  static final int MAX_BACKOFF_MS = 128 * MIN_BACKOFF_MS;
 
   /** A successor inherits its predecessor's lag, and needs seconds to catch up. */
   static final int CATCH_UP_TIMEOUT_MS = 6_000;

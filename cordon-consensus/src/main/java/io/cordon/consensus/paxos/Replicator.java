@@ -229,6 +229,24 @@ public final class Replicator {
     return countFollowers(eligible) - (eligible.test(local) ? 1 : 0) >= majority;
   }
 
+  /**
+   * Returns the mean wait of each other recovered standby that has answered within {@code
+   * tickCount}, by host.
+   */
+  public Map<Integer, Integer> listFollowerWaitsUs(int tickCount) {
+    Map<Integer, Integer> waitsUs = new TreeMap<>();
+    followers.forEach(
+        (host, follower) -> {
+          if (host != context.host()
+              && follower.silentTickCount <= tickCount
+              && follower.latest.getRecovered()
+              && follower.latest.getMeanWaitUs() > 0) {
+            waitsUs.put(host, follower.latest.getMeanWaitUs());
+          }
+        });
+    return waitsUs;
+  }
+
   /** Returns whether a follower has recently reported that {@link Peers#reachesQuorum} holds. */
   public boolean hasFollowerReachingQuorum() {
     return followers.values().stream()

@@ -6,7 +6,10 @@ import com.google.protobuf.ByteString;
 import io.cordon.consensus.dag.Block;
 import io.cordon.consensus.proto.ConsensusMessage;
 import io.cordon.consensus.proto.RangeRequest;
+import io.cordon.fixtures.TestCluster;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.Messages;
+import io.cordon.protocol.proto.Parameters;
 import io.cordon.protocol.runtime.Channel;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,6 +49,24 @@ final class SlowValidatorTest {
     cluster.runForMs(LagMonitor.CATCH_UP_TIMEOUT_MS - 1_000);
 
     assertThat(countTakeovers(cluster, 3)).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 2", "3, 0"})
+  void pausingValidatorHandsOverOnlyToAFollowerWithoutPauses(int pausingCount, int expectedHost) {
+    Parameters parameters = Limits.DEFAULT_PARAMETERS.toBuilder().setGracePeriodMs(4_000).build();
+    LogCluster cluster =
+        new LogCluster(
+                TestCluster.newBuilder().setDomains(7, 3).setParameters(parameters).build(), 1)
+            .startCluster();
+    for (int step = 0; step < 56; step++) {
+      LogCluster.listRange(0, pausingCount).forEach(host -> cluster.getMachine(host).pause());
+      cluster.runForMs(80);
+      LogCluster.listRange(0, pausingCount).forEach(host -> cluster.getMachine(host).resume());
+      cluster.runForMs(170);
+    }
+
+    assertThat(cluster.findValidator(0)).isEqualTo(expectedHost);
   }
 
   @Test
