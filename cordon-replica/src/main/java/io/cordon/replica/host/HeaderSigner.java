@@ -13,7 +13,12 @@ import java.util.function.Consumer;
  * header waits briefly for theirs, so that one commit costs one signature and one frame per peer.
  */
 public final class HeaderSigner {
-  private static final long MAX_WAIT_MS = 2;
+  private static final long MIN_WAIT_MS = 2;
+
+  /** Rounds are long where hosts are slow, and there a commit takes as much longer to execute. */
+  private static final int WAITS_PER_ROUND = 4;
+
+  private final FeedMonitor feed;
 
   private final HostContext host;
   private final ReplicaOutputs outputs;
@@ -23,7 +28,8 @@ public final class HeaderSigner {
   private boolean flushDeferred;
   private boolean timerRunning;
 
-  HeaderSigner(HostContext host, ReplicaOutputs outputs) {
+  HeaderSigner(HostContext host, ReplicaOutputs outputs, FeedMonitor feed) {
+    this.feed = feed;
     this.host = host;
     this.outputs = outputs;
   }
@@ -72,7 +78,7 @@ public final class HeaderSigner {
       timerRunning = true;
       host.environment()
           .schedule(
-              MAX_WAIT_MS,
+              Math.max(MIN_WAIT_MS, feed.getRoundIntervalMs() / WAITS_PER_ROUND),
               () -> {
                 timerRunning = false;
                 flushHeaders();

@@ -115,7 +115,7 @@ public final class ReplicaContext {
         .registerGauge(
             "replica_cached_batch_bytes", "Unexecuted batches in memory", batchCache::getByteCount);
     serviceFaults = new ServiceFaults(host.environment());
-    signer = new HeaderSigner(host, outputs);
+    signer = new HeaderSigner(host, outputs, feed);
     transferPacer = new TransferPacer(load);
     metrics = new ReplicaMetrics(environment.getMetrics());
     resultHeaders = new ResultHeaders(cluster);

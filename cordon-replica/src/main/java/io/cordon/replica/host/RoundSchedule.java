@@ -12,9 +12,9 @@ import java.util.TreeMap;
  */
 public final class RoundSchedule {
   /** The time for a batch to reach the other members and be stored there. */
-  private static final long MAX_PROPOSAL_LEAD_MS = 20;
+  private static final long MAX_PROPOSAL_LEAD_MS = 40;
 
-  private static final int ROUNDS_PER_PROPOSAL_LEAD = 3;
+  private static final int ROUNDS_PER_PROPOSAL_LEAD = 2;
   private static final long MIN_SYNC_LEAD_MS = 3;
   private static final double SYNC_SAMPLE_WEIGHT = 0.125;
 
