@@ -26,7 +26,7 @@ final class Copysets {
    * With fewer member ranks for each domain, some domains would have most members. Such a cluster
    * has so few hosts that any two share objects anyway.
    */
-  private static final int MIN_MEMBER_RANKS_PER_DOMAIN = 2;
+  private static final double MIN_MEMBER_RANKS_PER_DOMAIN = 1.75;
 
   /** For each copyset, its hosts by domain, in order of rank. */
   private final List<Map<Integer, Integer>> hostsByDomain;
@@ -55,7 +55,7 @@ final class Copysets {
     if (copysetCount == genesis.getObjectsCount()
         || copyCount < Endorsements.getRequiredDomainCount(roster)
         || copysetCount * spec.getReplicaCount()
-            < (long) MIN_MEMBER_RANKS_PER_DOMAIN * roster.getActiveDomains().size()
+            < MIN_MEMBER_RANKS_PER_DOMAIN * roster.getActiveDomains().size()
         || genesis.getObjectsList().stream()
             .anyMatch(
                 other ->
