@@ -10,6 +10,7 @@ import io.cordon.protocol.proto.SignedHeader;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.Table;
 import io.cordon.replica.execution.ExecutionPipeline;
+import io.cordon.replica.host.ReplayFilter;
 import io.cordon.replica.ordering.Voter;
 import io.cordon.replica.proto.ReplicaMessage;
 import java.util.Collections;
@@ -177,6 +178,26 @@ class VotingTest {
     harness.cluster.runForMs(200);
     assertThat(harness.getMetric(1, "replica_rejected_items")).isEqualTo(1);
     assertThat(harness.countVotes(1)).isZero();
+  }
+
+  @Test
+  void batchesWithoutANewRequestAreStoredOnlyWithinTheirBudget() {
+    Batch.Builder batch = createBatch();
+    for (int index = 0; index < 2 * ReplayFilter.PEER_BURST_REPLAYS; index++) {
+      sendBatch(0, batch.setExpiryMs(batch.getExpiryMs() + 1));
+    }
+    sendBatch(0, batch.addRequests(harness.createRequest(0, 0, "new")));
+    harness.cluster.runForMs(100);
+
+    assertThat(countStoredBatches()).isEqualTo(ReplayFilter.PEER_BURST_REPLAYS + 2);
+  }
+
+  @Test
+  void theDelayBetweenRepeatsOfAVoteDoubles() {
+    sendBatch(0, createBatch());
+    harness.cluster.runForMs(2_900);
+
+    assertThat(harness.countVotes(1)).as("votes at 0, 500 and 1,500 ms").isEqualTo(3);
   }
 
   private Batch.Builder createBatch() {

@@ -137,7 +137,7 @@ public final class LoadMonitor {
   private void finishSample() {
     sampling = false;
     recordDelay();
-    if (Math.max(latestDelayMs, averageDelayMs) >= SATURATED_DELAY_MS) {
+    if (latestDelayMs >= SATURATED_DELAY_MS || averageDelayMs >= BUSY_DELAY_MS) {
       scheduleSample();
     }
   }
@@ -148,6 +148,6 @@ public final class LoadMonitor {
             environment.getMonotonicTimeMs() - dueMs,
             environment.getQueueDelayMs(TrafficClass.CLIENTS));
     averageDelayMs += SAMPLE_WEIGHT * (Math.min(MAX_SAMPLE_MS, latestDelayMs) - averageDelayMs);
-    environment.getNetwork().setSaturated(Workload.REPLICAS, averageDelayMs >= SATURATED_DELAY_MS);
+    environment.getNetwork().setSaturated(Workload.REPLICAS, averageDelayMs >= BUSY_DELAY_MS);
   }
 }

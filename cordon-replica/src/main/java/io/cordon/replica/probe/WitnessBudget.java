@@ -19,20 +19,28 @@ final class WitnessBudget {
 
   private static final int BYTES_PER_DEMAND = 16 << 10;
 
+  /** Demanded votes slow the log, which must not raise their number in a round. */
+  private static final long MAX_ROUND_MS = 100;
+
   private final ProbeContext context;
   private final DomainLimiter demands =
       new DomainLimiter(/* tokensPerSecond= */ 24, MAX_SHARE_COUNT * MAX_DEMANDS_PER_CHARGE);
   private final DomainLimiter handoverKib =
       new DomainLimiter(/* tokensPerSecond= */ 1 << 10, MAX_SHARE_COUNT * ProbedCopy.MAX_GAP_KIB);
 
+  private long budgetTimeMs;
+  private long lastRound;
+  private long lastRoundTimeMs;
+
   WitnessBudget(ProbeContext context) {
+    lastRoundTimeMs = context.getNowMs();
     this.context = context;
   }
 
   /** Returns false while the domain of {@code askerHost} is in debt for its demands. */
   boolean hasCredit(int askerHost) {
     return askerHost == context.host().host()
-        || demands.tryAcquire(context.getRoster(), askerHost, 0, context.getNowMs());
+        || demands.tryAcquire(context.getRoster(), askerHost, 0, getBudgetTimeMs());
   }
 
   boolean tryChargeDemands(int askerHost, Collection<Demand> newDemands) {
@@ -52,12 +60,23 @@ final class WitnessBudget {
     int shareCount =
         WitnessSelection.listWitnessHosts(context.clusterState(), context.host().domain()).size();
     long charge = tokenCount * Math.min(shareCount, MAX_SHARE_COUNT);
-    boolean accepted = limiter.tryAcquire(context.getRoster(), host, charge, context.getNowMs());
+    boolean accepted = limiter.tryAcquire(context.getRoster(), host, charge, getBudgetTimeMs());
     double factor = context.getLoadFactor();
     if (accepted && factor > 1) {
       limiter.chargeTokens(
-          context.getRoster(), host, (long) ((factor - 1) * (double) charge), context.getNowMs());
+          context.getRoster(), host, (long) ((factor - 1) * (double) charge), getBudgetTimeMs());
     }
     return accepted;
+  }
+
+  private long getBudgetTimeMs() {
+    long round = context.clusterState().getCommitIndex();
+    if (round > lastRound) {
+      budgetTimeMs +=
+          Math.min(context.getNowMs() - lastRoundTimeMs, (round - lastRound) * MAX_ROUND_MS);
+      lastRound = round;
+      lastRoundTimeMs = context.getNowMs();
+    }
+    return budgetTimeMs;
   }
 }
