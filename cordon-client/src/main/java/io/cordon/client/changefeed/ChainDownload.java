@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 
@@ -47,11 +48,16 @@ final class ChainDownload {
     return getRemainingCount() == 0 || fetchedBlocks.containsKey(cursor.sequence() + 1);
   }
 
+  /** Starts at the last known block that is near enough to be kept, or else at the nearest one. */
   ChangePath getNextPath() {
+    Map.Entry<Long, ByteString> start =
+        Objects.requireNonNullElse(
+            unfetchedDigests.floorEntry(cursor.sequence() + ChangeChains.SKIP_FACTOR),
+            unfetchedDigests.firstEntry());
     return ChangePath.newBuilder()
         .setObject(head.object())
-        .setSequence(unfetchedDigests.firstKey())
-        .setDigest(unfetchedDigests.firstEntry().getValue())
+        .setSequence(start.getKey())
+        .setDigest(start.getValue())
         .setAfterSequence(cursor.sequence())
         .setAfterTimeMs(cursor.digest().isEmpty() ? cursor.watermarkMs() : 0)
         .build();

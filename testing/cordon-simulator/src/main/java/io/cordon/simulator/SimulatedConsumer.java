@@ -48,6 +48,10 @@ final class SimulatedConsumer implements FeedEnvironment {
     reader = new FeedReader(cursor, options, this);
   }
 
+  long getWatermarkMs() {
+    return cursor.getWatermarkMs();
+  }
+
   boolean isFinished() {
     return reader != null && reader.isFinished();
   }

@@ -27,6 +27,7 @@ import io.cordon.testkit.report.ProcessUsage;
 import io.cordon.testkit.report.Report;
 import io.cordon.testkit.report.ReportBuilder;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -107,6 +108,10 @@ public final class Scenario {
       progress.accept("starting " + cluster.getHosts().size() + " managers");
       cluster.startHosts(cluster.getHosts());
       observed = observeCluster(cluster, client, directory, genesis, trace, injector);
+      if (options.hold) {
+        progress.accept("holding the cluster until standard input ends");
+        System.in.transferTo(OutputStream.nullOutputStream());
+      }
       cluster.killHosts(cluster.getHosts());
       injector.releaseDisks();
       adversaryReports = cluster.readAdversaryReports();
@@ -226,6 +231,7 @@ public final class Scenario {
               options.replicaCounts,
               clientCount);
       spec.setClientRateLimit(CLIENT_RATE_LIMIT);
+      spec.addMaintenanceClients();
       spec.setPinnedDomains(options.pinnedDomains);
       spec.setParameters(overrideParameters(spec.getParameters(), options.parameters));
       spec.setEndpoints(

@@ -100,6 +100,11 @@ public final class ScenarioOptions {
   @Option(names = "--keep-data", description = "Keep the managers' data after a run that passes.")
   public boolean keepData;
 
+  @Option(
+      names = "--hold",
+      description = "After the audit, keep the cluster running until standard input ends.")
+  public boolean hold;
+
   @Mixin public PortOptions ports = new PortOptions();
 
   void validateOptions() {

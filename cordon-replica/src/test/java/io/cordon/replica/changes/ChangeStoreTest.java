@@ -1,0 +1,155 @@
+package io.cordon.replica.changes;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cordon.fixtures.SimulatedChangeDisk;
+import io.cordon.fixtures.SimulatedCluster;
+import io.cordon.fixtures.SimulatedHost;
+import io.cordon.fixtures.TestChain;
+import io.cordon.fixtures.TestCluster;
+import io.cordon.protocol.proto.ChangeBlocks;
+import io.cordon.protocol.proto.ChangePath;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ChangeStoreTest {
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(TestCluster.newBuilder().build(), 1);
+  private final SimulatedHost host = cluster.getHost(0);
+  private final SimulatedChangeDisk disk = host.getChangeDisk();
+  private final TestChain chain =
+      new TestChain(1)
+          .appendBlocks(100, "first")
+          .appendBlocks(100, "second")
+          .appendBlocks(9_800, "later");
+  private long logTimeMs;
+  private ChangeStore store;
+
+  @BeforeEach
+  void restartStore() {
+    host.crash();
+    store = new ChangeStore(host.startProcess().environment(), () -> logTimeMs);
+    store.startMaintenance();
+  }
+
+  @Test
+  void servesUnwrittenBlocksAndHoldsBackSnapshotsUntilTheyAreDurable() {
+    writeBlocks(chain, 0, 100);
+    addBlocks(chain, 100, 200);
+
+    assertServes(chain, 200, 70);
+    assertThat(store.getDurableHeight(1)).isEqualTo(100);
+    restartStore();
+    assertThat(readPath(chain.createPath(200, 70)).getBlocksList()).isEmpty();
+    assertServes(chain, 100, 0);
+  }
+
+  @Test
+  void findsEachObjectAndEachForkInSealedFiles() {
+    TestChain fork = new TestChain(1).appendBlocks(100, "first").appendBlocks(100, "restored");
+    List<TestChain> others =
+        Stream.of(0, 2, 7).map(object -> new TestChain(object).appendBlocks(200, "other")).toList();
+    for (int start = 0; start < 200; start += 20) {
+      for (TestChain other : others) {
+        addBlocks(other, 180 - start, 200 - start);
+      }
+      writeBlocks(chain, start, start + 20);
+    }
+    writeBlocks(fork, 100, 200);
+
+    // The first restart scans the file and writes its index, which the second reads.
+    for (int restartCount = 0; restartCount < 3; restartCount++) {
+      Stream.concat(others.stream(), Stream.of(chain, fork))
+          .forEach(source -> assertServes(source, 190, 3));
+      restartStore();
+      cluster.runForMs(11_000);
+    }
+  }
+
+  @Test
+  void aDamagedRunIsMissingAndTheOthersRemain() {
+    writeBlocks(chain, 0, 100);
+    writeBlocks(chain, 100, 200);
+    writeBlocks(chain, 200, 300);
+    restartStore();
+    cluster.runForMs(11_000);
+
+    assertThat(disk.files.flipBits("second".getBytes(StandardCharsets.UTF_8))).isEqualTo(100);
+
+    assertThat(readPath(chain.createPath(210, 195)).getBlocksList()).hasSize(10);
+    assertServes(chain, 100, 0);
+    writeBlocks(chain, 100, 200);
+    assertServes(chain, 300, 0);
+  }
+
+  @Test
+  void aFullDiskHoldsBackNoSnapshotAndLosesNoBlock() {
+    host.setDiskFull(true);
+    writeBlocks(chain, 0, 100);
+    writeBlocks(chain, 100, 200);
+    assertThat(store.getDurableHeight(1)).isEqualTo(Long.MAX_VALUE);
+    assertServes(chain, 200, 0);
+
+    host.setDiskFull(false);
+    cluster.runForMs(3_000);
+    restartStore();
+
+    assertServes(chain, 200, 0);
+  }
+
+  @Test
+  void deletesOnlyWhatIsOlderThanTheRetention() {
+    disk.retentionMs = 20_000;
+    for (int start = 0; start < 10_000; start += 100) {
+      writeBlocks(chain, start, start + 100);
+    }
+    cluster.runForMs(11_000);
+
+    assertServes(chain, 10_000, 8_000);
+    assertThat(readPath(chain.createPath(7_700, 0)).getBlocksList()).isEmpty();
+    logTimeMs += 21_000;
+    cluster.runForMs(11_000);
+    assertThat(disk.files.countBytes()).isZero();
+  }
+
+  @Test
+  void deletesTheOldestFilesBeyondTheCapacity() {
+    disk.capacityBytes = 200_000;
+    for (int start = 0; start < 10_000; start += 100) {
+      writeBlocks(chain, start, start + 100);
+    }
+    cluster.runForMs(11_000);
+
+    assertThat(disk.files.countBytes()).isBetween(150_000L, 200_000L);
+    assertServes(chain, 10_000, 8_000);
+  }
+
+  private void addBlocks(TestChain source, int afterSequence, int lastSequence) {
+    source
+        .getBlocks()
+        .subList(afterSequence, lastSequence)
+        .forEach(block -> store.addBlock(block, /* executed= */ true));
+    logTimeMs = Math.max(logTimeMs, 10L * lastSequence);
+  }
+
+  private void writeBlocks(TestChain source, int afterSequence, int lastSequence) {
+    addBlocks(source, afterSequence, lastSequence);
+    cluster.runForMs(1_100);
+  }
+
+  private ChangeBlocks readPath(ChangePath path) {
+    List<ChangeBlocks> replies = new ArrayList<>();
+    store.readPath(0, path, reply -> reply.ifPresent(replies::add));
+    cluster.runForMs(50);
+    return replies.getFirst();
+  }
+
+  private void assertServes(TestChain source, int sequence, int afterSequence) {
+    ChangePath path = source.createPath(sequence, afterSequence);
+    assertThat(readPath(path)).isEqualTo(source.readPath(path, Integer.MAX_VALUE));
+  }
+}

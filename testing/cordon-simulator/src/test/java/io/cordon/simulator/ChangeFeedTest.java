@@ -1,0 +1,188 @@
+package io.cordon.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cordon.adversary.Behaviors;
+import io.cordon.client.changefeed.FeedException;
+import io.cordon.client.changefeed.FeedOptions;
+import io.cordon.fixtures.SimulatedHost;
+import io.cordon.fixtures.TestCluster;
+import io.cordon.protocol.Limits;
+import io.cordon.protocol.proto.Parameters;
+import io.cordon.protocol.proto.Role;
+import io.cordon.simulator.faults.FaultKind;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ChangeFeedTest {
+  private final Parameters.Builder parameters =
+      Limits.DEFAULT_PARAMETERS.toBuilder().setRoundIntervalMs(50).setPurgatoryMs(1_000);
+  private FeedSimulation feed;
+  private Simulation simulation;
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void aConsumerThatIsKilledUnderRandomFaultsGetsEachChangeOnce(long seed) {
+    RunResult result = FeedSimulation.runSeed(seed, TraceOptions.SILENT);
+
+    assertThat(result.failure()).isNull();
+    assertThat(result.counts().get("feed.changes")).isPositive();
+  }
+
+  @Test
+  void forgersInAllTolerableDomainsLeaveTheLagUnderTwoSeconds() {
+    runScript(
+        10,
+        () -> {
+          List.of(0, 1, 2).forEach(simulation::compromiseDomain);
+          simulation.waitUntilServing("the compromise", /* outage= */ false);
+          simulation.workload.startLoad(50);
+          SimulatedConsumer consumer = feed.createConsumer();
+          for (int tick = 0; tick < 100; tick++) {
+            // A new reader has yet to learn which hosts to avoid.
+            if (tick % 12 == 0) {
+              consumer.restartReader(FeedOptions.FOLLOW);
+            }
+            simulation.runForMs(250);
+            if (tick % 12 > 6) {
+              assertThat(simulation.getClusterState().getLogTimeMs() - consumer.getWatermarkMs())
+                  .isLessThan(2_000);
+            }
+          }
+          stopLoad();
+          feed.readAllChanges(consumer);
+          assertThat(simulation.attackCounters.getCounts().get("forge-changes.replies_altered"))
+              .isGreaterThan(5);
+        });
+  }
+
+  @Test
+  void theHistorySurvivesTheLossOfEveryDiskInTurn() {
+    runScript(
+        7,
+        () -> {
+          simulation.compromiseDomain(0);
+          sendLoad(10_000);
+          for (SimulatedHost host : simulation.cluster.getHosts()) {
+
+            host.eraseDisk();
+            host.restart();
+            simulation.runForMs(30_000);
+            simulation.waitUntilServing("the loss of a disk", /* outage= */ false);
+          }
+          feed.readAllChanges(feed.createConsumer());
+        });
+  }
+
+  @Test
+  void powerLossesOfAllHostsLoseNoBlockThatASnapshotHasPassed() {
+    // Snapshots then follow execution more closely than the writes of blocks do.
+    parameters.setRoundIntervalMs(10).setCheckpointIntervalMs(100);
+    runScript(
+        4,
+        () -> {
+          simulation.workload.startLoad(400);
+          for (int lossCount = 0; lossCount < 3; lossCount++) {
+            simulation.waitUntilServing("a power loss", /* outage= */ false);
+            simulation.runForMs(2_000);
+            long snapshotCount = countSnapshots();
+            while (countSnapshots() < snapshotCount + 4) {
+              simulation.runForMs(10);
+            }
+            simulation.cluster.getHosts().forEach(SimulatedHost::restart);
+          }
+          stopLoad();
+          feed.readAllChanges(feed.createConsumer());
+        });
+  }
+
+  @Test
+  void aCursorBehindTheHistoryGetsAnErrorAndNoLaterChange() {
+    runScript(
+        4,
+        () -> {
+          simulation.cluster.getHosts().forEach(host -> host.getChangeDisk().retentionMs = 30_000);
+          SimulatedConsumer follower = feed.createConsumer();
+          follower.restartReader(FeedOptions.FOLLOW);
+          sendLoad(40_000);
+          SimulatedConsumer late = feed.createConsumer();
+
+          feed.runConsumer(late);
+
+          assertThat(late.getFailure().getReason())
+              .isEqualTo(FeedException.Reason.HISTORY_UNAVAILABLE);
+          assertThat(late.getFailure())
+              .hasMessageContaining("4 of 4 hosts say that they lack block");
+          assertThat(late.checker.countChanges()).isZero();
+          feed.readAllChanges(follower);
+        });
+  }
+
+  @Test
+  void aStalledClusterGivesATimeoutAndNotAShortFeed() {
+    runScript(
+        4,
+        () -> {
+          sendLoad(1_000);
+          simulation.cluster.getHost(0).crash();
+          simulation.cluster.getHost(1).crash();
+          SimulatedConsumer consumer = feed.createConsumer();
+
+          feed.runConsumer(consumer);
+
+          assertThat(consumer.isFinished()).isFalse();
+          assertThat(consumer.getFailure().getReason()).isEqualTo(FeedException.Reason.TIMEOUT);
+        });
+  }
+
+  private long countSnapshots() {
+    return simulation.cluster.getHosts().stream()
+        .mapToLong(host -> host.getEnvironment().getMetrics().getValue("replica_snapshots"))
+        .sum();
+  }
+
+  private void sendLoad(long durationMs) {
+    simulation.workload.startLoad(40);
+    simulation.runForMs(durationMs);
+    stopLoad();
+  }
+
+  private void stopLoad() {
+    simulation.workload.stopLoad();
+    simulation.runForMs(Workload.MAX_RESUBMISSION_DELAY_MS / 2);
+  }
+
+  private void runScript(int domainCount, Runnable script) {
+    TestCluster cluster =
+        TestCluster.newBuilder()
+            .setDomains(domainCount, 1)
+            .setObjects(3, 4)
+            .addClientRole(Role.ROLE_CHANGEFEED)
+            .setParameters(parameters.build())
+            .build();
+    feed =
+        new FeedSimulation(
+            new Scenario(
+                1,
+                cluster,
+                0,
+                List.of(FaultKind.CRASH),
+                0,
+                0,
+                List.of(),
+                List.of(Behaviors.FORGE_CHANGES),
+                false),
+            TraceOptions.SILENT);
+    simulation = feed.simulation;
+    RunResult result =
+        simulation.runScenario(
+            () -> {
+              simulation.cluster.startAll(simulation::createHandler);
+              simulation.waitUntilServing("the start", /* outage= */ false);
+              script.run();
+            });
+    assertThat(result.failure()).isNull();
+  }
+}
