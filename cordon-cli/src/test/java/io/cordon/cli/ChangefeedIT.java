@@ -143,7 +143,7 @@ class ChangefeedIT {
     assertThat(
             parseLines(new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8)))
         .hasSize(CANCELLED_COUNT)
-        .allMatch(response -> response.at("/result/status").asText().equals("REINSTATED"));
+        .allMatch(response -> response.path("status").asText().equals("REINSTATED"));
     assertThat(process.waitFor()).isZero();
   }
 
@@ -201,7 +201,7 @@ class ChangefeedIT {
     Path file =
         Files.write(directory.resolve("batch.jsonl"), requests.map(ObjectNode::toString).toList());
     return parseLines(
-        runCommand("request --genesis %s --key %s --batch %s", cluster.genesis, key, file)
+        runCommand("request --json --genesis %s --key %s --batch %s", cluster.genesis, key, file)
             .assertExitCode(0)
             .output());
   }

@@ -48,6 +48,10 @@ public class ExecutionBenchmark extends BenchmarkDefaults {
   @Param({"false", "true"})
   public boolean stored;
 
+  /** It is false only before protocol version 4. */
+  @Param({"true"})
+  public boolean recordsChanges;
+
   private final TestCluster cluster = TestCluster.newBuilder().build();
   private final ClusterIdentity identity = cluster.getIdentity();
   private final ClientDirectory clients =
@@ -134,6 +138,7 @@ public class ExecutionBenchmark extends BenchmarkDefaults {
     OrderEntry.Builder entry =
         OrderEntry.newBuilder()
             .setHeight(height)
+            .setRecordsChanges(recordsChanges)
             .setLogTimeMs(logTimeMs)
             .setConfigDigest(clients.getConfigDigest());
     return new Step(entry.build(), batch.build());
