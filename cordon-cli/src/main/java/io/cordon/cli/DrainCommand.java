@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -157,9 +158,15 @@ final class DrainCommand implements Callable<Integer> {
         new DrainCheck(
             state.getRoster(), state.getStanding(), views, client.queryHosts(QUERY_TIMEOUT_MS));
     List<String> permanent = check.listPermanentBlockers(stoppingHosts);
+    MissingCopies copies =
+        new MissingCopies(
+            client.getCluster().getParameters(), state.getRoster(), state.getStanding(), views);
     return permanent.isEmpty()
         ? new Blockers(
-            hosts.stream().flatMap(host -> check.listBlockers(host).stream()).distinct().toList(),
+            Stream.concat(
+                    hosts.stream().flatMap(host -> check.listBlockers(host).stream()).distinct(),
+                    copies.listBlockers().stream())
+                .toList(),
             /* isPermanent= */ false)
         : new Blockers(permanent, /* isPermanent= */ true);
   }
