@@ -2,7 +2,6 @@ package io.cordon.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.Complaint;
 import io.cordon.protocol.proto.Member;
@@ -25,9 +24,6 @@ class SpareInPurgatoryTest {
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "A late domain stays in purgatory for 4 minutes while groups have over q members",
-      messagePattern = "group sizes 30 s after the conviction")
   void aSpareDomainThatWasLateReplacesAConvictedReplicaWithinThirtySeconds() {
     driver.runFor(25_000);
     for (Member member : listMembers(0).subList(0, 2)) {

@@ -59,6 +59,9 @@ public enum ProtocolFeature {
   DEFERRED_VOTES(4),
   /** An object's state commits to the history of its changes. */
   CHANGE_CHAINS(4),
+  /** Any vacancy without a candidate shortens purgatory, not only one that endangers a quorum. */
+  VACANCY_RELEASES(4),
+
   /** Domains outside a group hold complete copies of its object. */
   LEARNERS(4);
 

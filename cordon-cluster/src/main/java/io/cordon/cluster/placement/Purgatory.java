@@ -154,7 +154,7 @@ public final class Purgatory {
    * only endanger an object, so there an entry lasts as long as a first one.
    */
   public void releaseHosts() {
-    boolean hostsNeeded = state.groups.stream().anyMatch(Purgatory::lacksEligibleHost);
+    boolean hostsNeeded = state.groups.stream().anyMatch(this::lacksEligibleHost);
     long maxDurationMs = hostsNeeded ? state.timeouts.purgatoryMs : Long.MAX_VALUE;
     BitSet hostsWithComplaints = findHostsWithComplaints();
     removeEntries(
@@ -185,9 +185,13 @@ public final class Purgatory {
     return hosts;
   }
 
-  /** The group cannot lose another member, and a whole attempt has found it no candidate. */
-  private static boolean lacksEligibleHost(GroupState group) {
-    return group.members.size() <= group.getQuorum()
+  /** The group lacks a member, and a whole attempt has found it no candidate. */
+  private boolean lacksEligibleHost(GroupState group) {
+    int requiredCount =
+        state.isEnabled(ProtocolFeature.VACANCY_RELEASES)
+            ? group.placement.getTargetCount()
+            : group.getQuorum() + 1;
+    return group.members.size() < requiredCount
         && group.candidates.isEmpty()
         && group.placement.getMissedAttemptCount() > 0;
   }
