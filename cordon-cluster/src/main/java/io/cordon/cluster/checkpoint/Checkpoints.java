@@ -208,7 +208,10 @@ public final class Checkpoints {
       reportingDomains.set(report.getDomain(), state.roster.isActiveDomain(report.getDomain()));
     }
 
-    return reportingDomains.cardinality() <= state.roster.getMaxFaulty()
+    // A new learner replays this height, but its join can name a later checkpoint.
+    int holderCount =
+        state.isEnabled(ProtocolFeature.LEARNERS) ? group.countHolders(checkpoint.getHeight()) : 0;
+    return Math.max(reportingDomains.cardinality(), holderCount) <= state.roster.getMaxFaulty()
         && (group.members.stream()
                 .anyMatch(member -> member.reportedHeight < checkpoint.getHeight())
             || group.formerMembers.stream()
