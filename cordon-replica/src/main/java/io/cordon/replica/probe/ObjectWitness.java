@@ -120,6 +120,9 @@ final class ObjectWitness {
         probe.removeVotes(batch::equals);
       }
     }
+    if (answer.getSyncing()) {
+      recordDelivery(accused);
+    }
     if (answer.hasGap()) {
       acceptGap(accused.getHost(), answer.getGap());
     }

@@ -25,6 +25,8 @@ public final class Responder {
   /** A witness repeats an open demand once a second. */
   private static final long DEMAND_LIFETIME_MS = 2_000;
 
+  private static final long MIN_SLOW_SYNC_MS = 500;
+
   /** How far the witness's log may be behind this host's. */
   private static final int MAX_WITNESS_LAG_ROUNDS = 16;
 
@@ -63,6 +65,9 @@ public final class Responder {
   private final Map<Integer, OpenDemand> demandsByDomain = new TreeMap<>();
   private final Map<Reservation, Accepted> reservations = new LinkedHashMap<>();
 
+  /** The start of the sync that measures the disk, or null if none is running. */
+  private @Nullable Long syncStartMs;
+
   public Responder(ProbeContext context, ProbedCopy copy) {
     this.context = context;
     this.copy = copy;
@@ -92,6 +97,21 @@ public final class Responder {
       open.headerHeights.pollFirst();
     }
     answerDemands();
+    reportSlowSync(host);
+  }
+
+  /** A disk that needs more than two suspicion timeouts has failed, and deserves purgatory. */
+  private void reportSlowSync(int witnessHost) {
+    if (syncStartMs == null) {
+      syncStartMs = context.getNowMs();
+      context.host().environment().getLogStorage().sync(() -> syncStartMs = null);
+      return;
+    }
+    long syncMs = context.getNowMs() - syncStartMs;
+    if (syncMs >= MIN_SLOW_SYNC_MS
+        && syncMs <= 2L * context.host().cluster().getParameters().getSuspicionTimeoutMs()) {
+      sendAnswer(witnessHost, Answer.newBuilder().setSyncing(true));
+    }
   }
 
   /** Sends what has become available since the last call. */

@@ -56,6 +56,13 @@ public final class Witness {
   /** By replica id, when a complaint was submitted that the log does not show yet. */
   private final Map<Long, ProbeClock.Instant> submittedComplaints = new HashMap<>();
 
+  /**
+   * By object, the active time until which a complaint has used up most of the tolerated pause.
+   * Otherwise members could withhold in turn, each for a whole pause.
+   */
+  private final Map<Integer, Long> outageEndMsByObject = new HashMap<>();
+
+  private final long suspicionMs;
   private long querySequence;
   private long queriedCommitIndex;
   private long nextQueryMs = Long.MIN_VALUE;
@@ -67,10 +74,10 @@ public final class Witness {
     this.querySender = querySender;
     this.complaintSender = complaintSender;
     clock = new ProbeClock(context.host().cluster().getParameters());
-    long timeoutMs = context.host().cluster().getParameters().getSuspicionTimeoutMs();
-    shortTermBuckets = new LatenessBuckets(timeoutMs * 3 / 4, /* leakDivisor= */ 4);
-    longTermBuckets = new LatenessBuckets(timeoutMs * 4, /* leakDivisor= */ 64);
-    withholdingBuckets = new LatenessBuckets(timeoutMs * 3 / 4, /* leakDivisor= */ 4);
+    suspicionMs = context.host().cluster().getParameters().getSuspicionTimeoutMs();
+    shortTermBuckets = new LatenessBuckets(suspicionMs * 3 / 4, /* leakDivisor= */ 4);
+    longTermBuckets = new LatenessBuckets(suspicionMs * 4, /* leakDivisor= */ 64);
+    withholdingBuckets = new LatenessBuckets(suspicionMs * 3 / 4, /* leakDivisor= */ 4);
     budget = new WitnessBudget(context);
     validator = new AnswerValidator(context);
     Metrics metrics = context.host().environment().getMetrics();
@@ -171,6 +178,7 @@ public final class Witness {
         && submittedComplaints.putIfAbsent(member.getReplicaId(), clock.getNow()) == null) {
       // The domain gets no free pause when it returns to the group.
       longTermBuckets.fillBucket(object, member, activeTimeMs);
+      outageEndMsByObject.put(object, activeTimeMs + suspicionMs * 3 / 2);
       complaintCounter.accept(1);
       complaintSender.accept(new Complaint(member.getReplicaId(), slow).encodeComplaint());
     }
@@ -182,6 +190,9 @@ public final class Witness {
     int domain = delay.member().getMember().getDomain();
     long lateMs = delay.late() ? elapsedMs : 0;
     boolean full = shortTermBuckets.addLateness(object, domain, lateMs, activeTimeMs);
+    if (delay.late() && activeTimeMs < outageEndMsByObject.getOrDefault(object, 0L)) {
+      full |= shortTermBuckets.getRemainingMs(object, domain) <= suspicionMs / 2;
+    }
     if (!delay.late()) {
       // The wait for a gap's extension uses up the tolerated pause, but never fills the bucket.
       long chargeableMs = shortTermBuckets.getRemainingMs(object, domain) - delay.gapMs();

@@ -2,7 +2,6 @@ package io.cordon.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.Latency;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.protocol.proto.Member;
@@ -21,9 +20,6 @@ class SlowDiskSanctionTest {
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "One item can need two syncs, which exceeds the allowance for delivering nothing",
-      messagePattern = "hosts in purgatory")
   void aMemberWithSyncsOfThreeSecondsStaysOutOfPurgatory() {
     for (int seed = 1; seed <= 4; seed++) {
       assertDisplacedWithoutPurgatory(seed, 3_000);
