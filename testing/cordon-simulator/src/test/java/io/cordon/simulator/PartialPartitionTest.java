@@ -1,0 +1,52 @@
+package io.cordon.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cordon.protocol.proto.Member;
+import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * The hosts of an object's five members reach few other domains, while the log runs and clients
+ * reach every host. Of the 16 domains, 5 to 9 have learners, and a receipt needs seven.
+ */
+class PartialPartitionTest {
+  private static final long MAX_OUTAGE_MS = 8_000;
+
+  enum Direction {
+    BOTH,
+    FROM_MEMBERS,
+    TO_MEMBERS
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 15, BOTH", "2, -1, BOTH", "2, -1, FROM_MEMBERS", "2, -1, TO_MEMBERS"})
+  void theObjectServesWhileTheCutLasts(int hostsPerDomain, int reachedDomain, Direction direction) {
+    RankedCluster cluster =
+        new RankedCluster(
+            RankedCluster.createBuilder(16, 5).setDomains(16, hostsPerDomain), IntStream.empty());
+    cluster.runSteps(
+        () -> {
+          List<Integer> memberHosts =
+              cluster.getGroup().getView().getMembersList().stream().map(Member::getHost).toList();
+          BiPredicate<Integer, Integer> isCut =
+              (member, other) ->
+                  memberHosts.contains(member)
+                      && cluster.getHost(other).getDomain() >= memberHosts.size()
+                      && cluster.getHost(other).getDomain() != reachedDomain;
+          long startMs = cluster.getTimeMs();
+          cluster.addFilter(
+              (sender, receiver, _, _) ->
+                  !(direction != Direction.TO_MEMBERS && isCut.test(sender, receiver))
+                      && !(direction != Direction.FROM_MEMBERS && isCut.test(receiver, sender)));
+          cluster.simulation.runForMs(MAX_OUTAGE_MS);
+
+          cluster.assertNoFailureSince(startMs + MAX_OUTAGE_MS);
+          assertThat(cluster.listMemberDomains()).containsExactly(5, 6, 7, 8, 9);
+          cluster.waitForSettling(10_000);
+        });
+  }
+}
