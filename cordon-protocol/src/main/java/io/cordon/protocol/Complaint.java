@@ -14,6 +14,16 @@ public record Complaint(long replicaId, boolean slow) {
     return new Complaint(encoding & ~SLOW_FLAG, (encoding & SLOW_FLAG) != 0);
   }
 
+  /** Returns a member's statement that the receipts of {@code object} need proofs. */
+  public static Complaint createAboutLearners(int object) {
+    return new Complaint(object, /* slow= */ true);
+  }
+
+  /** Returns whether the complaint names an object's learners, and not one replica. */
+  public boolean isAboutLearners() {
+    return slow && Endorsements.isEndorserId(replicaId);
+  }
+
   public long encodeComplaint() {
     return slow ? replicaId | SLOW_FLAG : replicaId;
   }

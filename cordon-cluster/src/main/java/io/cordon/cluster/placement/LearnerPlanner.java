@@ -81,9 +81,8 @@ final class LearnerPlanner {
     int learnerCount = Math.max(configuredCount, earlyCount + demand.suspectedCount());
     if (isFillOverdue(group)) {
       // Of 2f + 2 domains, f + 2 finish their transfers.
-      int domainCount =
-          Endorsements.getRequiredDomainCount(state.roster) + state.roster.getMaxFaulty();
-      learnerCount = Math.max(learnerCount, domainCount - group.placement.getTargetCount());
+      learnerCount =
+          Math.max(learnerCount, countDomainsWithoutProofs() - group.placement.getTargetCount());
     }
     // Where the responsive learners can replace the unresponsive members, a silence starts no
     // transfer.
@@ -92,12 +91,17 @@ final class LearnerPlanner {
             && (configuredCount <= 1
                 || findUsableDomains(group, /* responsiveOnly= */ true).cardinality() < earlyCount);
     BitSet usableDomains = findUsableDomains(group, needsResponsive);
+    int minRankCount = 0;
+    if (needsProofs(group)) {
+      minRankCount = countRanksWithoutProofs(group);
+      group.placement.setNextTrimMs(state.getActiveMs() + state.timeouts.decayMs);
+    }
     BitSet keptDomains = new BitSet();
     int requestCount = 0;
     int foundCount = 0;
     int loadedCount = 0;
     for (int domain : lowerDomains) {
-      if (foundCount + requestCount == learnerCount) {
+      if (foundCount + requestCount >= learnerCount && group.getRank(domain) >= minRankCount) {
         break;
       }
       if (group.findCandidateInDomain(domain) instanceof CandidateRecord.Builder candidate) {
@@ -136,6 +140,30 @@ final class LearnerPlanner {
     usableDomains.andNot(keptDomains);
     keepSurplus(group, usableDomains, surplusCount, keptDomains);
     return keptDomains;
+  }
+
+  /** Returns whether members have complained for fillMs that too few learners sign. */
+  private boolean needsProofs(GroupState group) {
+    return state.getActiveMs() < group.placement.getProofEndMs()
+        && state.getActiveMs() >= group.placement.getProofStartMs() + state.timeouts.fillMs;
+  }
+
+  /**
+   * Returns the ranks of the first 2f + 2 active domains, of which f + 2 are correct. A count of
+   * learners would let hostile domains pass their share to correct ones by resigning.
+   */
+  private int countRanksWithoutProofs(GroupState group) {
+    return group.getRanking().stream()
+        .filter(state.roster::isActiveDomain)
+        .limit(countDomainsWithoutProofs())
+        .mapToInt(domain -> group.getRank(domain) + 1)
+        .max()
+        .orElse(0);
+  }
+
+  /** Returns 2f + 2. */
+  private int countDomainsWithoutProofs() {
+    return Endorsements.getRequiredDomainCount(state.roster) + state.roster.getMaxFaulty();
   }
 
   /** Returns whether settling has waited long for a learner's transfer, which may be feigned. */

@@ -34,11 +34,28 @@ public final class Complaints {
       return;
     }
     long replicaId = complaint.replicaId();
-    if (state.findGroupOfReplica(replicaId) instanceof GroupState group
-        && group.findMember(replicaId) instanceof MemberState member
+    if (!(state.findGroupOfReplica(replicaId) instanceof GroupState group)) {
+      return;
+    }
+    if (complaint.isAboutLearners()) {
+      extendProofPeriod(group, domain);
+    } else if (group.findMember(replicaId) instanceof MemberState member
         && !isLagging(member.domain)) {
       member.complaints.set(domain);
       member.slowComplaints.set(domain, complaint.slow());
+    }
+  }
+
+  /**
+   * One member's word suffices, because no witness can see whose signatures reach a proposer. It
+   * only adds learners.
+   */
+  private void extendProofPeriod(GroupState group, int domain) {
+    if (state.getRequiredHolderCount(group) > 0 && group.findMemberInDomain(domain) != null) {
+      if (state.getActiveMs() >= group.placement.getProofEndMs()) {
+        group.placement.setProofStartMs(state.getActiveMs());
+      }
+      group.placement.setProofEndMs(state.getActiveMs() + state.timeouts.suspicionMs);
     }
   }
 

@@ -97,6 +97,7 @@ public final class EndorsementRequester {
   private final Proposer proposer;
   private final ProofSender proofs;
   private final EndorserSelector selector;
+  private final LearnerComplainant complainant;
   private final TreeMap<Long, Demand> receiptDemands = new TreeMap<>();
   private final Map<Long, SignatureCollector> collectors = new HashMap<>();
   private final Map<Integer, Peer> peersByHost = new HashMap<>();
@@ -119,6 +120,7 @@ public final class EndorsementRequester {
     this.proposer = proposer;
     proofs = new ProofSender(context, execution, checkpoints);
     selector = new EndorserSelector(context, role);
+    complainant = new LearnerComplainant(context, role);
   }
 
   /** Call it after {@link Proposer#recordExecuted}. */
@@ -266,6 +268,7 @@ public final class EndorsementRequester {
       }
     }
     if (collector.hasUsedEndorser()) {
+      complainant.recordEndorsedReceipt();
       demand.overdueHosts.forEach(host -> context.slowSigners.recordSlow(host, context.getNowMs()));
     }
   }

@@ -2,7 +2,6 @@ package io.cordon.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.protocol.proto.Join;
 import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.runtime.Channel;
@@ -84,9 +83,6 @@ class StallingLearnerTest {
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "The log adds learners only while too few report checkpoints.",
-      messagePattern = "proof bytes after 30 s")
   void learnersThatReportButNeitherVoteNorEndorseCauseProofsForAtMostThirtySeconds() {
     cluster.runSteps(
         () -> {
