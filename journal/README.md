@@ -18,6 +18,7 @@ Each entry records one decision or check, with its options and measurements as t
 
 - [Learners](learners.md)
 - [Placement: a fixed ranking against random replacement](placement.md)
+- [Rotating the members of a copyset](copyset-rotation.md)
 - [One placement reconciler](reconciler.md)
 - [Block-signed checkpoint reports](block-signed-reports.md)
 - [Replica ids, copies and what must be durable](replica-identity-and-recovery.md)
@@ -32,6 +33,7 @@ Each entry records one decision or check, with its options and measurements as t
 - [Owed items and disputed checkpoints](owed-items.md)
 - [Late members, start headers and the cost of an exclusion](late-members.md)
 - [Broad attacks: late domains and urgent vacancies](late-domains.md)
+- [Displacement and sanctions with learners](sanctions-with-learners.md)
 - [Recovery from a pause](pause-recovery.md)
 - [Evidence: what it proves and how it travels](evidence-relay.md)
 - [Detecting every wrong receipt of a captured group](receipt-audits.md)

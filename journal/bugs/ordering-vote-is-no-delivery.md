@@ -13,6 +13,6 @@ and the waits for its vote and its header added up to withholding.
 **Tests.** Without the fix, `SlowDiskSanctionTest` fails. With syncs of 1.2 to 2 s, 24 of 50 simulations had a purgatory entry, and now none has. The finder's script passed three runs of three.
 
 **Limit.** With simulated syncs of 2.2 s or more, the host still enters purgatory: one item can need two syncs, which exceeds the allowance for delivering nothing.
-`SlowDiskSanctionTest.aMemberWithSyncsOfThreeSecondsStaysOutOfPurgatory` is an expected failure.
+`SlowDiskSanctionTest.aMemberWithSyncsOfThreeSecondsStaysOutOfPurgatory` was an expected failure until members [reported slow syncs](../sanctions-with-learners.md#slow-syncs).
 
 **Cost.** One lookup for each queried batch without a tally. No rule of the log changes.
