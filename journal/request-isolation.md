@@ -49,6 +49,26 @@ That argument needs a service whose *control flow* is deterministic. These remai
 | Creates a weak reference by reflection, or before version 2 by a method reference, and reads it after its referent is unreachable in the same request | Be deterministic |
 | Recurses to between about 10,000 and 30,000 frames under version 0, where the JVM's stack overflow is a result | No recursion whose size the client controls. 0.3.0 says that a recursion can differ under that version, and that `set_service` leaves it. |
 
+## Review
+
+A model that wrote none of this code agrees that the three cases are closed for caches. It **does not agree** that the remainders need a service that breaks 0.3.0's rules.
+These are the steps of one request in five class loaders:
+
+| the request | steps |
+|---|---|
+| Jackson 2 reads and writes a record as a string | 53,816 in four, 53,819 in one |
+| The same as bytes, after the initializer has done so | 15,625 in four, 15,627 in one |
+| Seven lookups in the JDK's `Set.of`, of records that hold an enum | 44, 45, 46, 47, 50 |
+| Protobuf; Jackson's `readTree`; Jackson with bytes and empty caches | Equal |
+
+One step suffices. A service that parses as many records as the client asks for reaches the limit with about 540 of the second row, and no rule says how much it must charge for each.
+A client finds the last accepted size by bisection, in 24 requests. In a test, one correct host then built valid evidence against another.
+
+`StepLimitObserver` now makes accusers and corroborators reject evidence with a request above half of the step limit. So a liar escapes again in such a batch, which P3 allows. Hosts whose steps differ by a factor of two are not protected.
+The disagreement itself is a [known issue](../README.md#known-issues): every threshold has a boundary, and the JDK's own uses of identity hashes cannot be instrumented.
+
+A second request also saw what the first had left in a jar's subclass of `Thread`, in a `MutableCallSite`, and in a `Field`'s accessible flag. 0.3.0 forbade mutable fields, and the rules name the first two now.
+
 ## Cost
 
 Time for one call, including the switch to the service's thread. Three alternating runs on three cores of a busy machine, each the last 1.5 s of 6 s.

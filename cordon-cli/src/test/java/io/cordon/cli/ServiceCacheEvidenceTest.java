@@ -3,6 +3,7 @@ package io.cordon.cli;
 import static io.cordon.protocol.proto.ResultStatus.RESULT_STATUS_EXECUTED;
 import static io.cordon.protocol.proto.ResultStatus.RESULT_STATUS_SERVICE_FAILED;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.cordon.evidence.ExecutionInput;
@@ -11,6 +12,7 @@ import io.cordon.execution.BatchExecutor;
 import io.cordon.execution.ExecutedBatch;
 import io.cordon.execution.ObjectState;
 import io.cordon.execution.RequestAuthenticator;
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.manager.ServiceCatalog;
 import io.cordon.manager.ServiceJar;
@@ -28,6 +30,7 @@ import io.cordon.protocol.proto.WrongExecution;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -38,6 +41,22 @@ class ServiceCacheEvidenceTest {
       static final java.util.Set<Integer> CACHE = new java.util.HashSet<>();
       static void resolveType(int id) { if (id > 0 && !CACHE.contains(id)) { resolveType(id - 1); CACHE.add(id); } }
       static long computeStep(byte[] name) { resolveType(name.length * 25_000); return 1; }
+      """;
+
+  /**
+   * The JDK calls {@code equals} once for each probe, and the probes depend on an identity hash.
+   */
+  private static final String LOOKUPS_AND_LOOP =
+      """
+      enum Kind { SMALL, MEDIUM, LARGE }
+      record Key(int code, Kind kind) {}
+      static Key createKey(int index) { return new Key(index / 3 * 7_919, Kind.values()[index % 3]); }
+      static final java.util.Set<Key> KEYS = java.util.Set.copyOf(java.util.stream.IntStream.range(0, 3_000).mapToObj(index -> createKey(index)).toList());
+      static long computeStep(byte[] name) {
+        for (int index = 0; index < 6_000; index++) KEYS.contains(createKey(index));
+        for (int count = Integer.parseInt(new String(name)); count > 0; count--) {}
+        return 1;
+      }
       """;
 
   @TempDir Path directory;
@@ -84,6 +103,52 @@ class ServiceCacheEvidenceTest {
     assertThat(executeBatch(new ServiceCatalog(directory), createInput("a", "b")).results())
         .hasSize(2)
         .allMatch(result -> result.getStatus() == RESULT_STATUS_EXECUTED);
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "steps depend on identity hashes",
+      messagePattern = "(?s).*headers at the step limit.*")
+  void correctHostsAgreeOnRequestsAtTheStepLimit() throws IOException {
+    installJar(LOOKUPS_AND_LOOP);
+    ServiceCatalog host = new ServiceCatalog(directory);
+
+    for (ExecutionInput input : findInputsAtStepLimit(host)) {
+      assertThat(computeHeadersOfOtherHosts(input))
+          .as("headers at the step limit")
+          .containsOnly(executeBatch(host, input).header());
+    }
+  }
+
+  @Test
+  void noHeaderOfACorrectHostIsEvidenceAtTheStepLimit() throws Exception {
+    installJar(LOOKUPS_AND_LOOP);
+    ServiceCatalog accuser = new ServiceCatalog(directory);
+
+    for (ExecutionInput input : findInputsAtStepLimit(accuser)) {
+      for (ResultHeader header : computeHeadersOfOtherHosts(input)) {
+        assertThatThrownBy(() -> buildEvidence(accuser, input, header))
+            .isInstanceOf(InvalidMessageException.class);
+      }
+    }
+    assertThat(accuseWrongRoot(createInput("1000000")).hasWrongExecution()).isTrue();
+  }
+
+  /** Returns the longest loop that {@code host} executes, and the shortest that it rejects. */
+  private List<ExecutionInput> findInputsAtStepLimit(ServiceCatalog host) {
+    int count = 0;
+    for (int increment = 1 << 23; increment > 0; increment /= 2) {
+      ExecutedBatch executed = executeBatch(host, createInput(String.valueOf(count + increment)));
+      count += executed.results().getFirst().getStatus() == RESULT_STATUS_EXECUTED ? increment : 0;
+    }
+    assertThat(count).isPositive();
+    return List.of(createInput(String.valueOf(count)), createInput(String.valueOf(count + 1)));
+  }
+
+  private List<ResultHeader> computeHeadersOfOtherHosts(ExecutionInput input) {
+    return Stream.generate(() -> executeBatch(new ServiceCatalog(directory), input).header())
+        .limit(3)
+        .toList();
   }
 
   private void installJar(String declarations) throws IOException {

@@ -56,6 +56,14 @@ public final class EvidenceVerifier {
     this.resolver = resolver;
   }
 
+  StepLimitObserver createStepLimitObserver() {
+    return new StepLimitObserver(resolver);
+  }
+
+  EvidenceVerifier replaceResolver(ServiceResolver otherResolver) {
+    return new EvidenceVerifier(executionCluster, otherResolver);
+  }
+
   /**
    * Decodes untrusted bytes in bounded memory. They must be canonical, as in an exclusion record,
    * because the limit of objects depends on their size.

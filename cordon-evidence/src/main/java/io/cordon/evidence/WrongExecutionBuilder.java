@@ -20,11 +20,13 @@ import java.util.Set;
 /** Builds {@link WrongExecution} evidence by executing again. It is thread-safe. */
 public final class WrongExecutionBuilder {
   private final ClusterIdentity cluster;
-  private final Replayer replayer;
+  private final BatchExecutor executor;
+  private final ServiceResolver resolver;
 
   public WrongExecutionBuilder(BatchExecutor executor, ServiceResolver resolver) {
     this.cluster = executor.getCluster();
-    this.replayer = new Replayer(executor, resolver);
+    this.executor = executor;
+    this.resolver = resolver;
   }
 
   /**
@@ -53,6 +55,8 @@ public final class WrongExecutionBuilder {
       throw new InvalidMessageException(
           "startState is not the state that the accused started from");
     }
+    StepLimitObserver steps = new StepLimitObserver(resolver);
+    Replayer replayer = new Replayer(executor, steps);
     try {
       ProofRecorder recorder = new ProofRecorder(startState);
       long maxUnits = EvidenceLimits.getExecutionUnitLimit(EvidenceLimits.MAX_EVIDENCE_BYTES);
@@ -67,6 +71,10 @@ public final class WrongExecutionBuilder {
               Evidence.newBuilder().setWrongExecution(execution).build().toByteString());
       // The limits depend on the final size, and invalid evidence would cost this domain priority.
       EvidenceVerifier.verifyExecution(cluster, replayer, evidence, new WorkMeter());
+      if (steps.isNearStepLimit()) {
+        throw new InvalidMessageException(
+            "a request takes over half of the step limit, so correct hosts can differ");
+      }
       return evidence;
     } catch (UndecidedException e) {
       throw new InvalidMessageException(

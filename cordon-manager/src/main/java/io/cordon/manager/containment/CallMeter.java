@@ -14,8 +14,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A <em>step</em> is a method entry, a backward jump, a switch, an element of a stream or an
  * array element that is allocated. Every call starts from the same heap ({@link InstancePool}), so
- * steps and call depth are the same on every host, and exceeding them is a result. Allocated bytes
- * and stack bytes depend on the JVM, so exceeding them is a failure of this host.
+ * steps and call depth differ between hosts only through identity hashes, and exceeding them is a
+ * result. Allocated bytes and stack bytes depend on the JVM, so exceeding them is a failure of this
+ * host.
  */
 public final class CallMeter {
   /** Decides results, so it is part of the protocol. */
@@ -92,6 +93,10 @@ public final class CallMeter {
     if (CURRENT.get().firstLimitError instanceof Error error) {
       throw error;
     }
+  }
+
+  static boolean isNearStepLimit() {
+    return CURRENT.get().remainingSteps < MAX_STEPS / 2;
   }
 
   /** Returns the containment version of the current call, or 0 outside a call. */

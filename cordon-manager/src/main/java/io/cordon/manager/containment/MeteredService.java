@@ -16,6 +16,7 @@ public final class MeteredService implements CachingService {
   private final int containmentVersion;
   private final String name;
   private final InstancePool pool;
+  private final Runnable onNearStepLimit;
 
   /**
    * Instantiates {@code className}. Each loader is new, and instruments for {@code
@@ -32,6 +33,19 @@ public final class MeteredService implements CachingService {
     this.containmentVersion = containmentVersion;
     pool = new InstancePool(loaderFactory, className, statefulClassNames, containmentVersion);
     name = callJar(Service::getName);
+    onNearStepLimit = () -> {};
+  }
+
+  private MeteredService(MeteredService original, Runnable onNearStepLimit) {
+    containmentVersion = original.containmentVersion;
+    name = original.name;
+    pool = original.pool;
+    this.onNearStepLimit = onNearStepLimit;
+  }
+
+  @Override
+  public Service observeSteps(Runnable observer) {
+    return new MeteredService(this, observer);
   }
 
   @Override
@@ -52,10 +66,11 @@ public final class MeteredService implements CachingService {
   public byte[] execute(ServiceContext context, byte[] payload) {
     if (containmentVersion > 0) {
       return runWithLimits(
-          instance -> instance.meterCall(() -> instance.getService().execute(context, payload)));
+          instance ->
+              instance.meterCall(() -> executeObserved(instance.getService(), context, payload)));
     }
     try {
-      return callJar(service -> service.execute(context, payload));
+      return callJar(service -> executeObserved(service, context, payload));
     } catch (CallMeter.StepLimitError e) {
       try {
         // The whole budget is charged, which bounds the number of such requests in a batch.
@@ -87,7 +102,7 @@ public final class MeteredService implements CachingService {
   }
 
   /** Both attempts have one call site, so that the service sees the same stack trace in each. */
-  private static byte[] executeAttempts(
+  private byte[] executeAttempts(
       ServiceInstance instance,
       ServiceContext context,
       byte[] payload,
@@ -96,7 +111,7 @@ public final class MeteredService implements CachingService {
       byte[] copy = payload.clone();
       try {
         return instance.meterAttempt(
-            isFirstAttempt, () -> instance.getService().execute(context, copy));
+            isFirstAttempt, () -> executeObserved(instance.getService(), context, copy));
       } catch (CallMeter.StepLimitError | CallMeter.DepthLimitError e) {
         if (!isFirstAttempt || !prepareRetry.test(new LimitExceededException(e))) {
           throw e;
@@ -105,6 +120,16 @@ public final class MeteredService implements CachingService {
         if (!isFirstAttempt || !prepareRetry.test(e)) {
           throw e;
         }
+      }
+    }
+  }
+
+  private byte[] executeObserved(Service service, ServiceContext context, byte[] payload) {
+    try {
+      return service.execute(context, payload);
+    } finally {
+      if (CallMeter.isNearStepLimit()) {
+        onNearStepLimit.run();
       }
     }
   }
