@@ -185,7 +185,9 @@ final class ReplicaSet {
   }
 
   private void loadState(Replica copy) {
-    copy.loader.startLoading(/* hasOtherCopy= */ getCopies(copy.role.getObject()).size() > 1);
+    copy.loader.startLoading(
+        /* hasOtherCopy= */ getCopies(copy.role.getObject()).size() > 1,
+        this::resignExcessCandidate);
   }
 
   /** After a restart the feed can begin before the commit at which the copy took its id. */

@@ -35,6 +35,7 @@ public final class BaseStateLoader {
   private final Consumer<ObjectState> onLoaded;
   private @Nullable StateImport stateImport;
   private @Nullable StateDownload download;
+  private Runnable onFileSize = () -> {};
   private long importBytes;
   private DataState dataState = DataState.PENDING;
   private boolean hasOtherCopy;
@@ -52,9 +53,17 @@ public final class BaseStateLoader {
     this.onLoaded = onLoaded;
   }
 
-  /** Starts loading. With {@code hasOtherCopy}, a download also asks the local host. */
-  public void startLoading(boolean hasOtherCopy) {
+  /**
+   * Starts loading. With {@code hasOtherCopy}, a download also asks the local host. {@code
+   * onFileSize} can stop the import of a state file that does not fit.
+   */
+  public void startLoading(boolean hasOtherCopy, Runnable onFileSize) {
     this.hasOtherCopy = hasOtherCopy;
+    this.onFileSize = onFileSize;
+    selectSource();
+  }
+
+  private void selectSource() {
     if (!snapshots.hasPages()) {
       transitionTo(DataState.FAILED);
     } else if (snapshots.isChunked()) {
@@ -171,7 +180,7 @@ public final class BaseStateLoader {
         RETRY_DELAY_MS,
         () -> {
           if (dataState == DataState.PENDING) {
-            startLoading(hasOtherCopy);
+            selectSource();
           }
         });
   }
@@ -215,6 +224,9 @@ public final class BaseStateLoader {
         nextIndex < chunk.getChunkCount()
             ? () -> importChunk(target, readers, nextIndex)
             : () -> commitImport(target));
+    if (chunk.getIndex() == 0) {
+      onFileSize.run();
+    }
   }
 
   /** An id that has used a snapshot must not continue with another installation of state. */
