@@ -14,6 +14,7 @@ final class MemoryPolicy {
   private final ReplicaContext context;
   private long nextVersionCheckMs = Long.MIN_VALUE;
   private boolean hasExcessVersions;
+  private boolean hasExcessUnwrittenPages;
   private int tickCount;
 
   MemoryPolicy(ReplicaContext context) {
@@ -25,9 +26,12 @@ final class MemoryPolicy {
     return hasExcessVersions && member.checkpoints.hasCertificationBacklog();
   }
 
-  /**
-   * From half of the limit on, every checkpoint is written. At the limit, execution awaits that.
-   */
+  /** Returns whether the copy must not execute until its checkpoint is written. */
+  boolean awaitsWrite(Replica copy) {
+    return hasExcessUnwrittenPages && copy.store.versions.hasUnwrittenCheckpoint();
+  }
+
+  /** From half of the limit on, every checkpoint is written. */
   void handleTick(List<Replica> copies) {
     long limitBytes = context.environment.getStateMemoryBytes();
     long unwrittenBytes =
@@ -39,8 +43,8 @@ final class MemoryPolicy {
         versions.deleteUnusedVersions(copy.checkpoints.getStateHeights());
       }
       versions.writeDueVersion(/* isForced= */ unwrittenBytes > limitBytes / 2);
-      copy.execution.setPaused(unwrittenBytes > limitBytes && versions.hasUnwrittenCheckpoint());
     }
+    hasExcessUnwrittenPages = unwrittenBytes > limitBytes;
     limitStateVersions(copies, limitBytes);
   }
 

@@ -40,6 +40,7 @@ final class ReplicaSet {
   private final MissingBatchClaims missingBatchClaims;
   private final StoredResultLimit storedResults;
   private final MemoryPolicy memory;
+  private final ReplayOrder replayOrder = new ReplayOrder();
 
   /** Each list is immutable, and the oldest copy comes first. */
   private final TreeMap<Integer, List<Replica>> copiesByObject = new TreeMap<>();
@@ -69,6 +70,7 @@ final class ReplicaSet {
   void recoverCopies() {
     stores.recoverStores().forEach(this::openCopy);
     listCopies().forEach(this::loadState);
+    replayOrder.addCopies(listCopies());
   }
 
   List<Replica> getCopies(int object) {
@@ -140,7 +142,11 @@ final class ReplicaSet {
       deleteCopy(excess, "the host has too many retired copies");
     }
     resignExcessCandidate();
-    memory.handleTick(listCopies());
+    List<Replica> copies = listCopies();
+    memory.handleTick(copies);
+    List<Replica> waitingCopies = replayOrder.selectWaitingCopies(copies);
+    copies.forEach(
+        copy -> copy.execution.setPaused(memory.awaitsWrite(copy) || waitingCopies.contains(copy)));
     if (context.getNowMs() >= nextResignationMs) {
       submitResignations();
     }

@@ -181,7 +181,12 @@ public final class ExecutionPipeline {
   }
 
   private boolean isWaitingForDisk() {
-    return paused || context.getNowMs() < retryAtMs;
+    return paused || hasFailedRead();
+  }
+
+  /** Returns whether the next height waits for another attempt to read the state. */
+  public boolean hasFailedRead() {
+    return context.getNowMs() < retryAtMs;
   }
 
   private boolean isBlocked() {

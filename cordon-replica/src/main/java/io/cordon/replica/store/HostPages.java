@@ -30,6 +30,10 @@ import org.slf4j.LoggerFactory;
 final class HostPages {
   private static final Logger LOG = LoggerFactory.getLogger(HostPages.class);
   private static final long COMPACTION_INTERVAL_MS = 1_000;
+
+  /** Leaves the processor to the replay. */
+  private static final long FIRST_COMPACTION_DELAY_MS = 10_000;
+
   private static final long WARNING_INTERVAL_MS = 10_000;
   private static final int GROUP_CACHE_DIVISOR = 5;
 
@@ -78,7 +82,7 @@ final class HostPages {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    scheduleCompaction();
+    environment.schedule(FIRST_COMPACTION_DELAY_MS, this::runCompactionStep);
     new ScrubScheduler(environment, this, pagesByPartition.values()).scheduleStep();
     environment.scheduleRepeating(COMPACTION_INTERVAL_MS, this::deleteExcessPages);
   }
