@@ -29,6 +29,7 @@
     <module>cordon-gateway</module>
     <module>cordon-setup</module>
     <module>cordon-backup</module>
+    <module>cordon-index</module>
     <module>cordon-cli</module>
     <module>testing/cordon-adversary</module>
     <module>testing/cordon-testkit</module>
@@ -147,6 +148,11 @@
       <dependency>
         <groupId>io.cordon</groupId>
         <artifactId>cordon-backup</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.cordon</groupId>
+        <artifactId>cordon-index</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

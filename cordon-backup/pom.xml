@@ -11,7 +11,7 @@
   </parent>
 
   <artifactId>cordon-backup</artifactId>
-  <description>Backups, restores, exports and imports.</description>
+  <description>Backups, archives, restores, exports and imports.</description>
 
   <dependencies>
     <dependency>
@@ -21,6 +21,15 @@
     <dependency>
       <groupId>io.cordon</groupId>
       <artifactId>cordon-gateway</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.cordon</groupId>
+      <artifactId>cordon-pages</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.bouncycastle</groupId>
+      <artifactId>bcpg-jdk18on</artifactId>
+      <version>1.87</version>
     </dependency>
     <dependency>
       <groupId>io.cordon</groupId>

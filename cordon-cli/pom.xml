@@ -16,7 +16,7 @@
   <dependencies>
     <dependency>
       <groupId>io.cordon</groupId>
-      <artifactId>cordon-backup</artifactId>
+      <artifactId>cordon-index</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>

@@ -1,18 +1,28 @@
 package io.cordon.backup;
 
 import com.google.protobuf.ByteString;
+import io.cordon.client.changefeed.FeedCursor;
+import io.cordon.client.changefeed.ObjectCursor;
+import io.cordon.execution.ChangeHeads;
+import io.cordon.execution.MissingStateException;
+import io.cordon.execution.ObjectState;
 import io.cordon.manager.StateFile;
 import io.cordon.protocol.ClusterIdentity;
-import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.files.DurableFiles;
 import io.cordon.protocol.files.InvalidFileException;
+import io.cordon.protocol.proto.ChangeHead;
 import io.cordon.protocol.proto.StateProof;
 import io.cordon.protocol.runtime.Channel;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,25 +41,33 @@ public record BackupDirectory(
     boolean allowsUncertified,
     boolean allowsOldCertificates,
     List<Integer> lostObjects,
+    Decryption decryption,
     ProofDecoder decoder) {
   /** The cluster state and the epochs each arrived in one message. */
   private static final long MAX_PROOF_BYTES = 2L * Channel.CLIENT.getMaxMessageBytes();
 
   public BackupDirectory(ClusterIdentity cluster, Path directory) {
-    this(cluster, directory, /* allowsUncertified= */ false, /* allowsOldCertificates= */ false);
+    this(
+        cluster,
+        directory,
+        /* allowsUncertified= */ false,
+        /* allowsOldCertificates= */ false,
+        Decryption.NONE);
   }
 
   public BackupDirectory(
       ClusterIdentity cluster,
       Path directory,
       boolean allowsUncertified,
-      boolean allowsOldCertificates) {
+      boolean allowsOldCertificates,
+      Decryption decryption) {
     this(
         cluster,
         directory,
         allowsUncertified,
         allowsOldCertificates,
         List.of(),
+        decryption,
         new ProofDecoder(cluster));
   }
 
@@ -76,6 +94,7 @@ public record BackupDirectory(
         allowsUncertified,
         allowsOldCertificates,
         List.copyOf(objects),
+        decryption,
         decoder);
   }
 
@@ -87,9 +106,8 @@ public record BackupDirectory(
         .toList();
   }
 
-  /** Writes the proof last, so an interrupted backup has no proof without its state. */
-  public void writeObject(ObjectBackup backup) throws IOException {
-    StateFile.writeState(StateFile.getPath(directory, backup.object()), backup.state());
+  /** Follows the object's state file, so an interrupted backup has no proof without its state. */
+  public void writeProof(ObjectBackup backup) throws IOException {
     if (backup.uncertified() instanceof UncertifiedState uncertified) {
       DurableFiles.writePrivateFile(
           getUncertifiedFile(backup.object()), uncertified.encodeJson(backup.object()));
@@ -103,21 +121,70 @@ public record BackupDirectory(
   }
 
   /**
-   * Reads and verifies one object.
+   * Verifies one object, without keeping its state.
    *
    * @throws InvalidFileException if a file is missing, damaged or of another cluster
    */
   public ObjectBackup readObject(int object) throws IOException {
+    return readObject(object, _ -> {});
+  }
+
+  /** Verifies every object, and returns the backup's position in the change feed. */
+  public FeedCursor readFeedCursor(Consumer<String> progress) throws IOException {
+    return new FeedCursor(
+        cluster.getClusterId(), List.copyOf(readCursors(listObjects(), progress).values()));
+  }
+
+  Map<Integer, ObjectCursor> readCursors(List<Integer> objects, Consumer<String> progress)
+      throws IOException {
+    ProgressTimer timer = new ProgressTimer(progress);
+    Map<Integer, ObjectCursor> cursors = new TreeMap<>();
+    for (int object : objects) {
+      cursors.put(object, readCursor(object));
+      timer.reportIfDue(
+          () ->
+              "Verified %d of %d objects of the backup.".formatted(cursors.size(), objects.size()));
+    }
+    return cursors;
+  }
+
+  private ObjectCursor readCursor(int object) throws IOException {
+    List<ChangeHead> heads = new ArrayList<>();
+    readObject(
+        object,
+        chunk -> {
+          try {
+            heads.add(
+                ChangeHeads.readHead(chunk.getPartialState(), cluster.getClusterId(), object));
+          } catch (MissingStateException _) {
+            // Another chunk has the page.
+          }
+        });
+    return ObjectCursor.fromHead(heads.getFirst());
+  }
+
+  ObjectBackup readObject(int object, StateFile.ChunkConsumer consumer) throws IOException {
     CertifiedSnapshot snapshot = readSnapshot(object);
     UncertifiedState uncertified = readUncertifiedState(object);
     ByteString root =
         uncertified != null
             ? uncertified.root()
             : snapshot.reader().getSettledCheckpoint(object).getStateRoot();
+    Path file = requireFile(decryption.resolvePath(StateFile.getPath(directory, object)), object);
+    AtomicLong byteCount = new AtomicLong();
+    StateFile.readChunks(
+        decryption.openFile(file),
+        file,
+        root,
+        chunk -> {
+          byteCount.set(chunk.getPartialState().getByteCount());
+          consumer.addChunk(chunk);
+        });
     return new ObjectBackup(
         object,
         snapshot,
-        StateFile.readState(requireFile(StateFile.getPath(directory, object), object), root),
+        root.isEmpty() ? ObjectState.EMPTY.getRoot() : root,
+        byteCount.get(),
         uncertified);
   }
 
@@ -154,23 +221,11 @@ public record BackupDirectory(
     return newest;
   }
 
-  private CertifiedSnapshot readSnapshot(int object) throws IOException {
+  /** Returns the cluster state with which {@code object} was saved. */
+  public CertifiedSnapshot readSnapshot(int object) throws IOException {
     Path proofFile = getProofFile(object);
-    try {
-      CertifiedSnapshot snapshot =
-          decoder.decodeProof(ByteString.copyFrom(readBoundedFile(proofFile, object)));
-      if (!allowsOldCertificates && cluster.getKnownChain().isForgeable(snapshot.getStatement())) {
-        long epoch = snapshot.getStatement().getEpoch();
-        throw new InvalidFileException(
-            proofFile,
-            "has a certificate of epoch %d, which hostile domains can forge because f has since risen to %d; if the backup has been in trusted storage since then, --allow-old-certificates accepts it"
-                .formatted(epoch, cluster.getKnownChain().getMaxFaultySince(epoch)));
-      }
-      return snapshot;
-    } catch (InvalidMessageException e) {
-      throw new InvalidFileException(
-          proofFile, "is damaged or of another cluster: " + e.getMessage());
-    }
+    return decoder.decodeFile(
+        proofFile, ByteString.copyFrom(readBoundedFile(proofFile, object)), allowsOldCertificates);
   }
 
   private static Path requireFile(Path file, int object) throws InvalidFileException {

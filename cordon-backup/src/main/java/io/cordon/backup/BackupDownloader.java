@@ -2,31 +2,37 @@ package io.cordon.backup;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import io.cordon.backup.OfferRanking.RankedOffer;
 import io.cordon.execution.ObjectState;
-import io.cordon.execution.StateAssembler;
 import io.cordon.execution.StateChunk;
+import io.cordon.manager.StateFile;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Roster;
+import io.cordon.protocol.files.DurableFiles;
 import io.cordon.protocol.proto.BackupChunk;
 import io.cordon.protocol.proto.Checkpoint;
 import io.cordon.protocol.proto.StateOffer;
 import io.cordon.protocol.proto.StateOffers;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.concurrent.ExecutionException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +53,15 @@ public final class BackupDownloader {
    */
   public record Options(long timeoutMs, boolean allowsStale, List<String> sourceNames) {}
 
+  /** Replaces an object's state file atomically. */
+  public interface StateSink {
+    void writeState(int object, DurableFiles.ContentWriter content) throws IOException;
+  }
+
+  private record Chunk(ObjectState partialState, ByteString encoding) {}
+
   private final BackupHosts hosts;
+  private final StateSink sink;
   private final Options options;
   private final Consumer<String> progress;
   private final HedgedCalls calls;
@@ -55,7 +69,9 @@ public final class BackupDownloader {
   private @Nullable CertifiedSnapshot newestSnapshot;
   private long newestSnapshotNs;
 
-  public BackupDownloader(BackupHosts hosts, Options options, Consumer<String> progress) {
+  public BackupDownloader(
+      BackupHosts hosts, Options options, StateSink sink, Consumer<String> progress) {
+    this.sink = sink;
     this.hosts = hosts;
     this.options = options;
     this.progress = progress;
@@ -79,11 +95,9 @@ public final class BackupDownloader {
           List<Integer> sources = new ArrayList<>(snapshot.reader().listGroupHosts(object));
           Collections.shuffle(
               sources.subList(0, snapshot.reader().getView(object).getMembersCount()));
-          return new ObjectBackup(
-              object,
-              snapshot,
-              downloadFromAnyHost(sources, object, getSettledState(snapshot, object)),
-              null);
+          ObjectState state =
+              downloadFromAnyHost(sources, object, getSettledState(snapshot, object));
+          return new ObjectBackup(object, snapshot, state.getRoot(), state.getByteCount(), null);
         } catch (IOException e) {
           if (isLastAttempt || hasElapsed(newestSnapshotNs, options.timeoutMs())) {
             return downloadBestOffer(
@@ -161,7 +175,7 @@ public final class BackupDownloader {
     }
     ObjectState state = downloadFromAnyHost(best.hosts(), object, best.offer());
     reportBlockedCopies(roster, object, best.offer().getHeight(), offersByHost);
-    return new ObjectBackup(object, snapshot, state, uncertified);
+    return new ObjectBackup(object, snapshot, state.getRoot(), state.getByteCount(), uncertified);
   }
 
   /** A fault can be permanent on every host, so the state before it is still saved. */
@@ -266,9 +280,11 @@ public final class BackupDownloader {
         .build();
   }
 
+  /** Writes the state to the sink, and returns a part of it. */
   private ObjectState downloadFromAnyHost(List<Integer> sources, int object, StateOffer state)
       throws IOException, InterruptedException {
     if (ObjectState.EMPTY.hasRoot(state.getStateRoot())) {
+      writeChunks(object, 1, ObjectState.EMPTY::exportChunk);
       return ObjectState.EMPTY;
     }
     BackupChunk first =
@@ -279,11 +295,11 @@ public final class BackupDownloader {
             .build();
     List<Integer> remaining = new ArrayList<>(sources);
     while (true) {
-      Map.Entry<Integer, StateChunk> source =
+      Map.Entry<Integer, Chunk> source =
           calls.callUntilSuccess(remaining, host -> fetchChunk(host, first));
       try {
         return downloadState(source.getKey(), first, source.getValue());
-      } catch (IOException | InvalidMessageException e) {
+      } catch (IOException e) {
         remaining.remove(source.getKey());
         if (remaining.isEmpty()) {
           throw new IOException(e.getMessage(), e);
@@ -292,35 +308,61 @@ public final class BackupDownloader {
     }
   }
 
-  private ObjectState downloadState(int host, BackupChunk first, StateChunk firstChunk)
-      throws IOException, InvalidMessageException, InterruptedException {
-    StateAssembler assembler = new StateAssembler(first.getStateRoot());
-    assembler.addChunk(firstChunk);
+  private ObjectState downloadState(int host, BackupChunk first, Chunk firstChunk)
+      throws IOException {
+    int chunkCount = firstChunk.partialState().getChunkCount();
+    Deque<CompletableFuture<Chunk>> window =
+        new ArrayDeque<>(List.of(CompletableFuture.completedFuture(firstChunk)));
     try (ExecutorService executor = Executors.newFixedThreadPool(PARALLEL_CHUNK_COUNT)) {
-      List<Future<StateChunk>> chunks =
-          IntStream.range(1, assembler.getChunkCount())
-              .mapToObj(
-                  index ->
-                      executor.submit(
-                          () -> fetchChunk(host, first.toBuilder().setIndex(index).build())))
-              .toList();
       try {
-        for (Future<StateChunk> chunk : chunks) {
-          assembler.addChunk(chunk.get());
-        }
-      } catch (ExecutionException e) {
+        writeChunks(
+            first.getObject(),
+            chunkCount,
+            index -> {
+              while (window.size() < Math.min(2 * PARALLEL_CHUNK_COUNT, chunkCount - index)) {
+                window.add(
+                    startFetch(
+                        host, first.toBuilder().setIndex(index + window.size()).build(), executor));
+              }
+              return window.remove().join().encoding();
+            });
+      } catch (CompletionException e) {
         throw new IOException(requireNonNull(e.getCause()).getMessage(), e);
       } finally {
         executor.shutdownNow();
       }
     }
-    return assembler.buildState();
+    return firstChunk.partialState();
   }
 
-  private StateChunk fetchChunk(int host, BackupChunk chunk)
+  /** A local failure is unchecked, because no other source can help. */
+  private void writeChunks(int object, int chunkCount, IntFunction<ByteString> chunks) {
+    try {
+      sink.writeState(object, output -> StateFile.writeChunks(output, chunkCount, chunks));
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot write object " + object + ": " + e.getMessage(), e);
+    }
+  }
+
+  private CompletableFuture<Chunk> startFetch(
+      int host, BackupChunk chunk, ExecutorService executor) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return fetchChunk(host, chunk);
+          } catch (IOException | InvalidMessageException e) {
+            throw new CompletionException(e);
+          }
+        },
+        executor);
+  }
+
+  private Chunk fetchChunk(int host, BackupChunk chunk)
       throws IOException, InvalidMessageException {
-    return StateChunk.verifyChunk(
-        chunk.getStateRoot(), chunk.getIndex(), hosts.fetchChunk(host, chunk));
+    ByteString encoding = hosts.fetchChunk(host, chunk);
+    return new Chunk(
+        StateChunk.verifyChunk(chunk.getStateRoot(), chunk.getIndex(), encoding).getPartialState(),
+        encoding);
   }
 
   static boolean hasElapsed(long startNs, long durationMs) {

@@ -2,6 +2,7 @@ package io.cordon.backup;
 
 import io.cordon.client.ClientKey;
 import io.cordon.client.CordonClient;
+import io.cordon.manager.StateFile;
 import io.cordon.protocol.files.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,6 +20,7 @@ public record BackupWriter(
     CordonClient client,
     ClientKey key,
     BackupDownloader.Options options,
+    Encryption encryption,
     Consumer<String> progress) {
   /**
    * Continues after an object fails, so that the backup has every object that is available.
@@ -34,7 +36,13 @@ public record BackupWriter(
         PosixFilePermissions.fromString("rwx------"));
     BackupDirectory backup = new BackupDirectory(client.getCluster(), outputDirectory);
     BackupHosts hosts = new ConnectedHosts(client, key, options.timeoutMs(), options.allowsStale());
-    BackupDownloader downloader = new BackupDownloader(hosts, options, progress);
+    BackupDownloader downloader =
+        new BackupDownloader(
+            hosts,
+            options,
+            (object, content) ->
+                encryption.writeFile(StateFile.getPath(outputDirectory, object), content),
+            progress);
     List<Integer> failedObjects = new ArrayList<>();
     for (int object : objects) {
       ObjectBackup downloaded;
@@ -45,7 +53,7 @@ public record BackupWriter(
         failedObjects.add(object);
         continue;
       }
-      backup.writeObject(downloaded);
+      backup.writeProof(downloaded);
       objectListener.accept(downloaded);
       if (downloaded.getHeight() < hosts.getOrderedHeight(object)) {
         progress.accept(

@@ -104,7 +104,10 @@ public record CertifiedSnapshot(StateProof proof, SnapshotReader reader) {
 
   /** Returns the service version that was active, with its jar from {@code catalog}. */
   public ServiceSpec loadService(ServiceCatalog catalog) {
-    ServiceVersion version = reader.getConfig().getService();
+    return loadService(reader.getConfig().getService(), catalog);
+  }
+
+  static ServiceSpec loadService(ServiceVersion version, ServiceCatalog catalog) {
     if (version.getJarDigest().isEmpty()) {
       return new ServiceSpec(version, null);
     }

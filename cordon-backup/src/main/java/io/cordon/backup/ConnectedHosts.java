@@ -44,6 +44,14 @@ public final class ConnectedHosts implements BackupHosts {
     start = state;
   }
 
+  /** Accepts no cluster state before {@code start}. */
+  ConnectedHosts(CordonClient client, ClientKey key, VerifiedState start) {
+    this.client = client;
+    this.calls = client.getMaintenanceCalls();
+    this.key = key;
+    this.start = start;
+  }
+
   @Override
   public long getOrderedHeight(int object) {
     return start.getHead(object).getHeight();

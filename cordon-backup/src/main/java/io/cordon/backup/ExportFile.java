@@ -1,5 +1,7 @@
 package io.cordon.backup;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cordon.manager.ServiceCatalog;
 import io.cordon.protocol.files.DurableFiles;
 import io.cordon.protocol.files.InvalidFileException;
@@ -11,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /** Writes an export atomically, to a file that only its owner can read. */
@@ -19,7 +22,11 @@ public final class ExportFile {
 
   /** Returns the line count. {@code outputFile} must not exist. */
   public static long writeExport(
-      BackupDirectory backups, ServiceCatalog catalog, Path outputFile, Consumer<String> progress)
+      BackupDirectory backups,
+      ServiceCatalog catalog,
+      Path outputFile,
+      Encryption encryption,
+      Consumer<String> progress)
       throws IOException {
     CertifiedSnapshot snapshot = backups.readNewestSnapshot();
     ServiceSpec service = snapshot.loadService(catalog);
@@ -31,9 +38,15 @@ public final class ExportFile {
         outputFile.resolveSibling(outputFile.getFileName() + "." + UUID.randomUUID() + ".partial");
     partialFile.toFile().deleteOnExit();
     OutputStream stream = new BufferedOutputStream(DurableFiles.createPrivateFile(partialFile));
-    long lineCount;
+    AtomicLong lineCount = new AtomicLong();
+    Path directory = requireNonNull(outputFile.toAbsolutePath().getParent());
     try (stream) {
-      lineCount = new RecordExporter(backups, snapshot, service, stream).exportBackup(progress);
+      encryption.writeContent(
+          stream,
+          output ->
+              lineCount.set(
+                  new RecordExporter(backups, snapshot, service, output)
+                      .exportBackup(directory, progress)));
     } catch (IOException | RuntimeException | Error e) {
       Files.delete(partialFile);
       throw e;
@@ -41,6 +54,6 @@ public final class ExportFile {
     DurableFiles.syncPath(partialFile);
     Files.move(partialFile, outputFile);
     DurableFiles.syncWithParent(outputFile);
-    return lineCount;
+    return lineCount.get();
   }
 }

@@ -35,7 +35,8 @@ public final class JsonLines {
   /** Reports an {@link IllegalArgumentException} from {@code handler} with the line number. */
   public static void readLines(Path file, ObjIntConsumer<Map<String, Object>> handler)
       throws IOException {
-    splitLines(file, (line, lineNumber) -> handler.accept(parseLine(line), lineNumber));
+    splitLines(
+        file, Decryption.NONE, (line, lineNumber) -> handler.accept(parseLine(line), lineNumber));
   }
 
   static Map<String, Object> parseLine(byte[] line) {
@@ -71,11 +72,11 @@ public final class JsonLines {
     }
   }
 
-  static void splitLines(Path file, LineHandler handler) throws IOException {
+  static void splitLines(Path file, Decryption decryption, LineHandler handler) throws IOException {
     if (!Files.isRegularFile(file)) {
       throw new InvalidFileException(file, "does not exist or is not a regular file");
     }
-    try (InputStream input = Files.newInputStream(file)) {
+    try (InputStream input = decryption.openFile(file)) {
       splitLines(input, file, handler);
     }
   }

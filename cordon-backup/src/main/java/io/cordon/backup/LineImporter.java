@@ -17,6 +17,9 @@ interface LineImporter {
   /** Checks, after the first pass, that the file is complete. */
   default void checkComplete() {}
 
+  /** Precedes each object's lines. The importer may keep its own data in {@code scratch}. */
+  default void startObject(ScratchStore scratch) {}
+
   /** The second pass: all lines of one object in file order, then those of the next. */
   void applyLine(Map<String, Object> line, OfflineObject target);
 

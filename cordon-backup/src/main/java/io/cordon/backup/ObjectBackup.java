@@ -1,18 +1,19 @@
 package io.cordon.backup;
 
-import io.cordon.execution.ObjectState;
+import com.google.protobuf.ByteString;
 import java.time.Instant;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One object's state: at its settled checkpoint in {@code snapshot}, unless it is {@code
- * uncertified}.
+ * Describes one object's saved state: at its settled checkpoint in {@code snapshot}, unless it is
+ * {@code uncertified}.
  */
 public record ObjectBackup(
     int object,
     CertifiedSnapshot snapshot,
-    ObjectState state,
+    ByteString root,
+    long byteCount,
     @Nullable UncertifiedState uncertified) {
   public long getHeight() {
     return uncertified != null ? uncertified.height() : getSettledHeight();

@@ -1,12 +1,7 @@
 package io.cordon.backup;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.protobuf.ByteString;
-import io.cordon.api.ObjectRouter;
 import io.cordon.api.ServiceCodec;
-import io.cordon.api.StoredRecord;
-import io.cordon.execution.ObjectState;
-import io.cordon.execution.ServiceEntries;
 import io.cordon.execution.ServiceEntries.HashedEntry;
 import io.cordon.gateway.Json;
 import io.cordon.protocol.crypto.Digests;
@@ -14,21 +9,15 @@ import io.cordon.setup.ServiceSpec;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.Base64;
-import java.util.Collections;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.function.Consumer;
 
-/**
- * Writes a backup as JSON Lines. Every entry that the service can read is exported exactly once: in
- * a record from which the codec reproduces it, or else as bytes.
- */
-public final class RecordExporter {
+/** Writes a backup as JSON Lines. */
+final class RecordExporter {
   private final BackupDirectory backups;
   private final CertifiedSnapshot snapshot;
   private final ServiceCodec codec;
@@ -38,7 +27,7 @@ public final class RecordExporter {
   private long lineCount;
 
   /** {@code service} is the version in {@code snapshot}, which is the backup's newest. */
-  public RecordExporter(
+  RecordExporter(
       BackupDirectory backups,
       CertifiedSnapshot snapshot,
       ServiceSpec service,
@@ -52,7 +41,8 @@ public final class RecordExporter {
   }
 
   /** Verifies and exports one object at a time, and returns the number of lines. */
-  public long exportBackup(Consumer<String> progress) throws IOException {
+  long exportBackup(Path scratchDirectory, Consumer<String> progress) throws IOException {
+    RecordScanner scanner = new RecordScanner(backups, snapshot, service, scratchDirectory);
     int objectCount = backups.cluster().getObjectCount();
     try {
       writeLine(
@@ -74,9 +64,7 @@ public final class RecordExporter {
           .forEach(client -> writeLine("client", ExportFormat.formatClient(client)));
       for (int object : backups.listObjects()) {
         long previousLineCount = lineCount;
-        ObjectBackup backup = backups.readObject(object);
-        backup.describeUncertifiedState().ifPresent(progress);
-        exportObject(object, backup.state());
+        scanner.scanObject(object, createVisitor(object), progress);
         progress.accept(
             "[%d/%d] object %d: %d lines"
                 .formatted(object + 1, objectCount, object, lineCount - previousLineCount));
@@ -88,63 +76,25 @@ public final class RecordExporter {
     return lineCount;
   }
 
-  private void exportObject(int object, ObjectState state) throws IOException {
-    ServiceEntries entries =
-        new ServiceEntries(
-            StateMigration.migrateBackupState(state, service, snapshot),
-            snapshot.getStatement().getLogTimeMs(),
-            retentionMs);
-    Set<ByteString> exportedKeyHashes = new HashSet<>();
-    OrderedBatch batch = new OrderedBatch();
-    entries.visitEntries(
-        entry -> {
-          try {
-            batch.addTask(
-                entry.value().length,
-                () -> convertRecord(entry, object, entries, exportedKeyHashes));
-          } catch (IOException e) {
-            throw new UncheckedIOException(e.getMessage(), e);
-          }
-        });
-    batch.runTasks();
-    entries.visitEntries(
-        entry -> {
-          if (!exportedKeyHashes.contains(entry.keyHash())) {
-            exportEntry(entry, object);
-          }
-        });
-  }
+  private RecordScanner.Visitor<byte[]> createVisitor(int object) {
+    return new RecordScanner.Visitor<>() {
+      @Override
+      public byte[] convertRecord(Map<String, Object> record) {
+        Map<String, Object> fields = new LinkedHashMap<>();
+        fields.put(ExportFormat.KIND, "record");
+        fields.putAll(record);
+        return Json.encodeLine(fields);
+      }
 
-  /** Only the continuation uses {@code exportedKeyHashes} and the output. */
-  private OrderedBatch.Continuation convertRecord(
-      HashedEntry entry, int object, ServiceEntries entries, Set<ByteString> exportedKeyHashes) {
-    Map<String, Object> record = codec.exportRecord(entry.value(), entries::findValue).orElse(null);
-    if (record == null || record.containsKey(ExportFormat.KIND)) {
-      return () -> {};
-    }
-    StoredRecord stored;
-    try {
-      stored = codec.importRecord(record);
-    } catch (IllegalArgumentException _) {
-      // The import would refuse the record, so its entries are exported as bytes.
-      return () -> {};
-    }
-    List<HashedEntry> imported = stored.entries().stream().map(HashedEntry::hashEntry).toList();
-    if (ObjectRouter.getObjectIndex(stored.routingKey(), backups.cluster().getObjectCount())
-            != object
-        || !imported.stream().allMatch(entries::containsEntry)) {
-      return () -> {};
-    }
-    List<ByteString> keyHashes = imported.stream().map(HashedEntry::keyHash).toList();
-    Map<String, Object> fields = new LinkedHashMap<>();
-    fields.put(ExportFormat.KIND, "record");
-    fields.putAll(record);
-    byte[] line = Json.encodeLine(fields);
-    return () -> {
-      if (Collections.disjoint(exportedKeyHashes, keyHashes)) {
-        exportedKeyHashes.addAll(keyHashes);
+      @Override
+      public void addRecord(byte[] line) throws IOException {
         output.write(line);
         lineCount++;
+      }
+
+      @Override
+      public void addEntry(HashedEntry entry) {
+        exportEntry(entry, object);
       }
     };
   }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Builds state files from requests or from an export. It first partitions the lines by object on
- * disk, so that only one object is in memory at a time, whatever their order.
+ * disk, so that it builds one object at a time, whatever their order.
  */
 public final class RecordImporter {
   private static final int PROGRESS_LINE_COUNT = 500_000;
@@ -59,21 +59,28 @@ public final class RecordImporter {
    * Writes a {@link StateFile} for each object and returns their roots. It stops at a line that
    * does not take effect.
    */
-  public List<ByteString> importFile() throws IOException {
-    LineImporter selected = partitionLines();
+  public List<ByteString> importFile(Decryption decryption) throws IOException {
+    LineImporter selected = partitionLines(decryption);
     List<ByteString> roots = new ArrayList<>();
     for (int object = 0; object < spec.getObjectCount(); object++) {
-      roots.add(importObject(selected, object));
+      try (ScratchStore scratch = new ScratchStore(stagingDirectory);
+          ScratchStore importerScratch = new ScratchStore(stagingDirectory)) {
+        selected.startObject(importerScratch);
+        roots.add(
+            importObject(
+                selected, object, new OfflineObject(ObjectState.EMPTY, scratch::limitMemory)));
+      }
     }
     selected.configureCluster(spec, progress);
     return roots;
   }
 
-  private LineImporter partitionLines() throws IOException {
+  private LineImporter partitionLines(Decryption decryption) throws IOException {
     Map<Integer, DataOutputStream> partitions = new HashMap<>();
     try {
       JsonLines.splitLines(
           file,
+          decryption,
           (line, lineNumber) ->
               JsonLines.addParseTask(
                   batch,
@@ -131,8 +138,8 @@ public final class RecordImporter {
     }
   }
 
-  private ByteString importObject(LineImporter selected, int object) throws IOException {
-    OfflineObject target = new OfflineObject(ObjectState.EMPTY);
+  private ByteString importObject(LineImporter selected, int object, OfflineObject target)
+      throws IOException {
     if (lineCountsByObject.get(object) instanceof Integer lineCount) {
       try (DataInputStream input =
           new DataInputStream(

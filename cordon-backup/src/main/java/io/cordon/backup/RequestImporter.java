@@ -1,5 +1,7 @@
 package io.cordon.backup;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import io.cordon.api.EncodedRequest;
 import io.cordon.api.Service;
@@ -45,10 +47,9 @@ final class RequestImporter implements LineImporter {
   private final long nowMs;
   private final Map<String, Client> clientsByName = new HashMap<>();
   private final int objectCount;
-  private int currentObject;
 
   /** A service may assume that log time never decreases for the data of one routing key. */
-  private final Map<ByteString, Long> timesByRoutingKey = new HashMap<>();
+  private @Nullable KeyTimes keyTimes;
 
   RequestImporter(ClusterSpec spec, long nowMs) {
     version = spec.getService().version();
@@ -91,18 +92,18 @@ final class RequestImporter implements LineImporter {
   }
 
   @Override
+  public void startObject(ScratchStore scratch) {
+    keyTimes = new KeyTimes(scratch);
+  }
+
+  @Override
   public void applyLine(Map<String, Object> record, OfflineObject target) {
     Client client = removeClient(record);
     long timeMs = readTimeMs(record.remove("time"));
     EncodedRequest request = codec.encodeRequest(record);
     int object = request.getObjectIndex(objectCount);
-    if (object != currentObject) {
-      timesByRoutingKey.clear();
-      currentObject = object;
-    }
-    if (timesByRoutingKey.put(ByteString.copyFrom(request.routingKey()), timeMs)
-            instanceof Long previousMs
-        && previousMs > timeMs) {
+    long previousMs = requireNonNull(keyTimes).replaceTime(request.routingKey(), timeMs);
+    if (previousMs > timeMs) {
       throw new IllegalArgumentException(
           "time is before "
               + Instant.ofEpochMilli(previousMs)

@@ -10,12 +10,15 @@ import io.cordon.cluster.proto.StateRecord;
 import io.cordon.execution.ObjectState;
 import io.cordon.execution.StateBuilder;
 import io.cordon.fixtures.TestCluster;
+import io.cordon.manager.StateFile;
 import io.cordon.protocol.crypto.Digests;
+import io.cordon.protocol.files.DurableFiles;
 import io.cordon.protocol.proto.BackupChunk;
 import io.cordon.protocol.proto.StateOffers;
 import io.cordon.protocol.proto.StateProof;
 import io.cordon.protocol.proto.View;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -28,6 +31,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -48,6 +52,8 @@ class BackupDownloaderTest {
   private long timeoutMs;
   private volatile long blockedCopyHeight;
 
+  @TempDir Path directory;
+
   @AfterEach
   void resumeHosts() {
     testEnd.complete(null);
@@ -62,7 +68,7 @@ class BackupDownloaderTest {
     storeStates(host, SETTLED_HEIGHT, 11);
     ObjectBackup backup = downloadObject(false);
     assertThat(backup.uncertified()).isNull();
-    assertThat(backup.state().getRoot()).isEqualTo(createState(SETTLED_HEIGHT).getRoot());
+    assertThat(readSavedRoot(backup)).isEqualTo(createState(SETTLED_HEIGHT).getRoot());
   }
 
   @Test
@@ -82,7 +88,7 @@ class BackupDownloaderTest {
     assertThatThrownBy(() -> downloadObject(false))
         .hasMessageContaining("--allow-stale accepts a state at height 30");
     ObjectBackup backup = downloadObject(true);
-    assertThat(backup.state().getRoot()).isEqualTo(createState(30).getRoot());
+    assertThat(readSavedRoot(backup)).isEqualTo(createState(30).getRoot());
     assertThat(backup.uncertified().hosts()).containsExactly("d00-h00", "d01-h00");
     assertThat(downloadObject(true, "d00-h00").getHeight()).isEqualTo(31);
   }
@@ -101,7 +107,7 @@ class BackupDownloaderTest {
     storeStates(4, 2);
     storeStates(6, 7, 8);
     ObjectBackup backup = downloadObject(true);
-    assertThat(backup.state().getRoot()).isEqualTo(createState(8).getRoot());
+    assertThat(readSavedRoot(backup)).isEqualTo(createState(8).getRoot());
     assertThat(backup.describeUncertifiedState().orElseThrow())
         .contains("d06-h00", "above 8", "settled height 10");
   }
@@ -166,6 +172,7 @@ class BackupDownloaderTest {
         new BackupDownloader(
             new ScriptedHosts(),
             new BackupDownloader.Options(0, true, List.of("d00-h00", "d01-h00")),
+            this::writeState,
             messages::add);
 
     assertThat(downloader.downloadObject(0).getHeight()).isEqualTo(otherHeight);
@@ -199,8 +206,17 @@ class BackupDownloaderTest {
     return new BackupDownloader(
             new ScriptedHosts(),
             new BackupDownloader.Options(timeoutMs, allowsStale, List.of(sourceNames)),
+            this::writeState,
             _ -> {})
         .downloadObject(0);
+  }
+
+  private void writeState(int object, DurableFiles.ContentWriter content) throws IOException {
+    DurableFiles.replacePrivateFile(StateFile.getPath(directory, object), content);
+  }
+
+  private ByteString readSavedRoot(ObjectBackup backup) throws IOException {
+    return StateFile.readState(StateFile.getPath(directory, 0), backup.root()).getRoot();
   }
 
   private void storeStates(int host, long... heights) {

@@ -129,6 +129,6 @@ class RecordImporterTest {
             Files.createTempDirectory(directory, "staging"),
             1_600_000_000_000L,
             _ -> {})
-        .importFile();
+        .importFile(Decryption.NONE);
   }
 }

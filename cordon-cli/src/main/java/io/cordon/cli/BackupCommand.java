@@ -2,6 +2,7 @@ package io.cordon.cli;
 
 import io.cordon.backup.BackupDownloader;
 import io.cordon.backup.BackupWriter;
+import io.cordon.backup.Encryption;
 import io.cordon.client.CordonClient;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -15,7 +16,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "backup",
     description =
-        "Download certified checkpoints that hold every write confirmed so far. A backup holds all data, unencrypted.")
+        "Download certified checkpoints that hold every write confirmed so far. A backup holds all data; see --encrypt-to.")
 final class BackupCommand implements Callable<Integer> {
   @Mixin GenesisOptions genesis;
 
@@ -47,6 +48,7 @@ final class BackupCommand implements Callable<Integer> {
       description = "How long to retry each object. Default: 30.")
   long timeoutMs;
 
+  @Mixin EncryptionOptions encryption;
   @Mixin OutputOptions output;
 
   @Override
@@ -54,6 +56,7 @@ final class BackupCommand implements Callable<Integer> {
     if (!sourceNames.isEmpty() && !allowsStale) {
       throw new IllegalArgumentException("--source needs --allow-stale");
     }
+    Encryption recipients = encryption.readKeys();
     Path outputDirectory = destination.getEmptyDirectory();
     try (CordonClient client = genesis.connectClient()) {
       List<Integer> objects = objectOptions.listObjects(client.getCluster());
@@ -62,6 +65,7 @@ final class BackupCommand implements Callable<Integer> {
               client,
               keyOptions.loadKey(client, genesis),
               new BackupDownloader.Options(timeoutMs, allowsStale, sourceNames),
+              recipients,
               output::printProgress)
           .writeBackup(objects, outputDirectory, report::addObject);
       report.printSummary("Wrote " + outputDirectory);

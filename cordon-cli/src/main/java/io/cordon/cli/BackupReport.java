@@ -25,13 +25,13 @@ final class BackupReport {
 
   void addObject(ObjectBackup backup) {
     long logTimeMs = backup.snapshot().getStatement().getLogTimeMs();
-    byteCount += backup.state().getByteCount();
+    byteCount += backup.byteCount();
     entries
         .addObject()
         .put("object", backup.object())
         .put("height", backup.getHeight())
-        .put("state_root", Digests.formatHex(backup.state().getRoot()))
-        .put("byte_count", backup.state().getByteCount())
+        .put("state_root", Digests.formatHex(backup.root()))
+        .put("byte_count", backup.byteCount())
         .put("certified", backup.uncertified() == null)
         .put("certified_at_ms", logTimeMs);
     if (backup.uncertified() != null) {
@@ -44,7 +44,7 @@ final class BackupReport {
                 objectCount,
                 backup.object(),
                 backup.getHeight(),
-                backup.state().getByteCount(),
+                backup.byteCount(),
                 backup.uncertified() == null
                     ? "certified at " + Instant.ofEpochMilli(logTimeMs)
                     : "not certified"));

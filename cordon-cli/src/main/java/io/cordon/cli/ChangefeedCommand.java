@@ -1,7 +1,7 @@
 package io.cordon.cli;
 
 import io.cordon.api.ServiceCodec;
-import io.cordon.backup.BackupDirectory;
+import io.cordon.backup.ProgressTimer;
 import io.cordon.client.ClientKey;
 import io.cordon.client.CordonClient;
 import io.cordon.client.changefeed.ChangeFeed;
@@ -11,7 +11,6 @@ import io.cordon.client.changefeed.FeedException;
 import io.cordon.client.changefeed.FeedOptions;
 import io.cordon.client.changefeed.FeedPage;
 import io.cordon.client.changefeed.ObjectCursor;
-import io.cordon.execution.ChangeHeads;
 import io.cordon.gateway.Json;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.InvalidMessageException;
@@ -32,7 +31,6 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -46,8 +44,7 @@ import picocli.CommandLine.Spec;
         "Print every executed request that wrote state, verified and in each object's order, as JSON Lines.")
 final class ChangefeedCommand implements Callable<Integer> {
   private static final long PAGE_WAIT_MS = 100;
-  private static final long PROGRESS_INTERVAL_NS = TimeUnit.SECONDS.toNanos(5);
-  private static final long MAX_QUIET_LAG_MS = 10_000;
+
   private static final long MAX_CURSOR_BYTES = 4 << 20;
 
   @Mixin GenesisOptions genesis;
@@ -65,10 +62,7 @@ final class ChangefeedCommand implements Callable<Integer> {
       description = "Without a stored cursor, start after this backup.")
   @Nullable Path backupDirectory;
 
-  @Option(
-      names = "--follow",
-      description = "Continue after the writes that were confirmed before the start.")
-  boolean follow;
+  @Mixin FollowOptions followOptions;
 
   @Option(
       names = "--client",
@@ -90,14 +84,8 @@ final class ChangefeedCommand implements Callable<Integer> {
       description = "Stop after this log time. The cursor stops there too.")
   long untilMs = Long.MAX_VALUE;
 
-  @Option(
-      names = "--timeout",
-      paramLabel = "SECONDS",
-      converter = TimeoutConverter.class,
-      description = "How long an object may make no progress. Default: 60, or 600 with --follow.")
-  long timeoutMs;
-
   @Mixin ServiceOptions services;
+  @Mixin DecryptionOptions decryption;
   @Spec CommandSpec command;
 
   private long changeCount;
@@ -109,17 +97,13 @@ final class ChangefeedCommand implements Callable<Integer> {
     }
     clientNames.replaceAll(name -> name.strip().toLowerCase(Locale.ROOT));
     ChangeDecoder decoder = new ChangeDecoder(services.createCatalog(genesis.file));
-    FeedOptions defaults = follow ? FeedOptions.FOLLOW : FeedOptions.CATCH_UP;
+
     try (CordonClient client = genesis.connectClient()) {
       ClientKey key = keyOptions.loadKey(client, genesis);
       checkClientNames(client);
       FeedCursor start = findStart(client.getCluster());
       try (ChangeFeed feed =
-          ChangeFeed.open(
-              client,
-              key,
-              start,
-              timeoutMs == 0 ? defaults : new FeedOptions(follow, 0, timeoutMs))) {
+          ChangeFeed.open(client, key, start, followOptions.createFeedOptions())) {
         printFeed(feed, decoder, start);
       }
     }
@@ -160,22 +144,7 @@ final class ChangefeedCommand implements Callable<Integer> {
     if (backupDirectory == null) {
       return FeedCursor.createAfterTime(cluster, sinceMs - 1);
     }
-    BackupDirectory backup = new BackupDirectory(cluster, backupDirectory);
-    List<ObjectCursor> cursors = new ArrayList<>();
-    long nextProgressNs = System.nanoTime() + PROGRESS_INTERVAL_NS;
-    for (int object : backup.listObjects()) {
-      cursors.add(
-          ObjectCursor.fromHead(
-              ChangeHeads.readHead(
-                  backup.readObject(object).state(), cluster.getClusterId(), object)));
-      if (System.nanoTime() - nextProgressNs >= 0) {
-        nextProgressNs = System.nanoTime() + PROGRESS_INTERVAL_NS;
-        printProgress(
-            "Verified %d of %d objects of the backup."
-                .formatted(object + 1, cluster.getObjectCount()));
-      }
-    }
-    return new FeedCursor(cluster.getClusterId(), cursors);
+    return decryption.openBackup(cluster, backupDirectory).readFeedCursor(this::printProgress);
   }
 
   private void printFeed(ChangeFeed feed, ChangeDecoder decoder, FeedCursor start)
@@ -183,7 +152,7 @@ final class ChangefeedCommand implements Callable<Integer> {
     try (ChangeOutput output = new ChangeOutput(command.commandLine().getOut(), cursorFile)) {
       output.writePage("", start);
       List<ObjectCursor> cursors = new ArrayList<>(start.objects());
-      long nextProgressNs = System.nanoTime() + PROGRESS_INTERVAL_NS;
+      ProgressTimer progress = new ProgressTimer(this::printProgress);
       Set<Integer> stoppedObjects = new HashSet<>();
       long watermarkMs = start.getWatermarkMs();
       while (!feed.isFinished() && watermarkMs < untilMs) {
@@ -208,10 +177,7 @@ final class ChangefeedCommand implements Callable<Integer> {
           output.writePage(lines.toString(), new FeedCursor(start.clusterId(), cursors));
         }
         watermarkMs = page.cursor().getWatermarkMs();
-        if (System.nanoTime() - nextProgressNs >= 0) {
-          nextProgressNs = System.nanoTime() + PROGRESS_INTERVAL_NS;
-          reportProgress(feed, watermarkMs);
-        }
+        progress.reportFeed(feed, followOptions.follow, changeCount, watermarkMs);
       }
     }
   }
@@ -232,16 +198,6 @@ final class ChangefeedCommand implements Callable<Integer> {
                 Json.encodeLine(ChangeDecoder.decodeChange(codec, block, change, clientName)),
                 StandardCharsets.UTF_8));
       }
-    }
-  }
-
-  private void reportProgress(ChangeFeed feed, long watermarkMs) {
-    if (feed.describeStall().orElse(null) instanceof String stall) {
-      printProgress("warning: " + stall);
-    } else if (!follow || System.currentTimeMillis() - watermarkMs > MAX_QUIET_LAG_MS) {
-      printProgress(
-          "Read %d changes; at least %d blocks remain."
-              .formatted(changeCount, feed.getBacklogBlockCount()));
     }
   }
 

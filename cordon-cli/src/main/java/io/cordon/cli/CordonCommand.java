@@ -55,6 +55,9 @@ public final class CordonCommand {
           EpochsCommand.class,
           DrainCommand.class,
           ChangefeedCommand.class,
+          IndexCommand.class,
+          SearchCommand.class,
+          ArchiveCommand.class,
           BackupCommand.class,
           ExportCommand.class,
           RestoreCommand.class,
@@ -135,7 +138,8 @@ public final class CordonCommand {
     boolean wrongInput =
         (exception instanceof InvalidFileException invalid && !invalid.isIoError())
             || exception instanceof IllegalArgumentException;
-    if (!wrongInput && !(exception instanceof IOException)) {
+    if (!wrongInput
+        && !(exception instanceof IOException || exception instanceof UncheckedIOException)) {
       throw exception;
     }
     String message = describeException(exception);

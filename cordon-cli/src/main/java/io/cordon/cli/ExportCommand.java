@@ -14,7 +14,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "export",
     description =
-        "Verify a backup and write its records and clients as JSON Lines, which 'restore records' accepts. The file holds all data, unencrypted.")
+        "Verify a backup and write its records and clients as JSON Lines, which 'restore records' accepts. The file holds all data; see --encrypt-to.")
 final class ExportCommand implements Callable<Integer> {
   @Mixin GenesisOptions genesis;
 
@@ -35,6 +35,7 @@ final class ExportCommand implements Callable<Integer> {
   @Mixin ServiceOptions services;
   @Mixin UncertifiedOptions uncertifiedOptions;
   @Mixin LostObjectOptions lostObjectOptions;
+  @Mixin EncryptionOptions encryption;
   @Mixin OutputOptions output;
 
   @Override
@@ -44,7 +45,11 @@ final class ExportCommand implements Callable<Integer> {
             uncertifiedOptions.openBackup(genesis.readIdentityWithEpochs(), backupDirectory));
     long lineCount =
         ExportFile.writeExport(
-            backups, services.createCatalog(genesis.file), outputFile, output::printProgress);
+            backups,
+            services.createCatalog(genesis.file),
+            outputFile,
+            encryption.readKeys(),
+            output::printProgress);
     output.printReport(
         Json.createObject().put("file", outputFile.toString()).put("line_count", lineCount),
         List.of("Wrote %s: %d lines.".formatted(outputFile, lineCount)));

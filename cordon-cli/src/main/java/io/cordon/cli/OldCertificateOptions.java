@@ -1,6 +1,7 @@
 package io.cordon.cli;
 
 import io.cordon.backup.BackupDirectory;
+import io.cordon.backup.Decryption;
 import io.cordon.protocol.ClusterIdentity;
 import java.nio.file.Path;
 import picocli.CommandLine.Option;
@@ -14,7 +15,9 @@ final class OldCertificateOptions {
   private boolean allowsOldCertificates;
 
   /** The backup is compared with the known epochs of {@code cluster}. */
-  BackupDirectory openBackup(ClusterIdentity cluster, Path directory, boolean allowsUncertified) {
-    return new BackupDirectory(cluster, directory, allowsUncertified, allowsOldCertificates);
+  BackupDirectory openBackup(
+      ClusterIdentity cluster, Path directory, boolean allowsUncertified, Decryption decryption) {
+    return new BackupDirectory(
+        cluster, directory, allowsUncertified, allowsOldCertificates, decryption);
   }
 }

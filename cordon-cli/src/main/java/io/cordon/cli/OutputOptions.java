@@ -2,10 +2,12 @@ package io.cordon.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cordon.backup.FeedSummary;
 import io.cordon.gateway.Json;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.List;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -32,6 +34,20 @@ final class OutputOptions {
     if (output.checkError()) {
       throw new IOException("stopped after a write error");
     }
+  }
+
+  /** Adds {@code summary} to {@code report}. {@code action} says what was done with the changes. */
+  void printSummary(ObjectNode report, String action, FeedSummary summary) {
+    printReport(
+        report
+            .put("change_count", summary.changeCount())
+            .put("complete_until_ms", summary.completeUntilMs()),
+        List.of(
+            "%s: %d changes, complete until %s."
+                .formatted(
+                    action,
+                    summary.changeCount(),
+                    Instant.ofEpochMilli(summary.completeUntilMs()))));
   }
 
   void printReport(ObjectNode report, List<String> textLines) {

@@ -2,6 +2,8 @@ package io.cordon.cli;
 
 import io.cordon.backup.BackupDirectory;
 import io.cordon.backup.ClusterRestorer;
+import io.cordon.backup.RestoreSource;
+import io.cordon.manager.ServiceCatalog;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.setup.ClusterDirectory;
 import io.cordon.setup.ClusterSpec;
@@ -24,6 +26,7 @@ final class RestoreClusterCommand implements Callable<Integer> {
       description = "A backup of all objects of the cluster that --genesis names.")
   Path backupDirectory;
 
+  @Mixin ArchiveOptions archiveOptions;
   @Mixin NewOperatorsOptions operatorOptions;
 
   @Mixin GenesisOptions genesis;
@@ -43,12 +46,13 @@ final class RestoreClusterCommand implements Callable<Integer> {
     ClusterSpec spec = clusterOptions.readSpec(/* readsService= */ false);
     BackupDirectory backups =
         lostObjectOptions.omitLostObjects(uncertifiedOptions.openBackup(source, backupDirectory));
-    new ClusterRestorer(
-            spec, operatorOptions.hasNewOperators, outputDirectory, output::printProgress)
-        .restoreBackup(
-            backups,
-            services.createCatalog(genesis.file),
-            new BackupReport(output, backups.listObjects())::addObject);
+    ServiceCatalog catalog = services.createCatalog(genesis.file);
+    try (RestoreSource data =
+        archiveOptions.openSource(backups, backups.listObjects(), catalog, output)) {
+      new ClusterRestorer(
+              spec, operatorOptions.hasNewOperators, outputDirectory, output::printProgress)
+          .restoreBackup(data, catalog, new BackupReport(output, backups.listObjects())::addObject);
+    }
     NewClusterReport.printCluster(new ClusterDirectory(outputDirectory), output);
     return CordonCommand.EXIT_SUCCESS;
   }

@@ -2,6 +2,7 @@ package io.cordon.cli;
 
 import io.cordon.backup.BackupDirectory;
 import io.cordon.backup.ObjectRestorer;
+import io.cordon.backup.RestoreSource;
 import io.cordon.client.CordonClient;
 import io.cordon.client.VerifiedState;
 import io.cordon.protocol.ClusterIdentity;
@@ -33,6 +34,8 @@ final class RestoreObjectsCommand implements Callable<Integer> {
 
   @Mixin GenesisOptions genesis;
   @Mixin ObjectOptions objectOptions;
+  @Mixin ArchiveOptions archiveOptions;
+  @Mixin ServiceOptions services;
 
   @Option(
       names = "--discard-members",
@@ -68,16 +71,26 @@ final class RestoreObjectsCommand implements Callable<Integer> {
       BackupDirectory backups =
           openBackup(client.getCluster().withKnownEpochs(state.getChain().getChanges()));
       BackupReport report = new BackupReport(output, objects);
-      OperatorChange change =
-          new ObjectRestorer(state, statuses, backups, discardsMembers, output::printProgress)
-              .buildChange(objects, report::addObject);
-      ChangeFiles.writeUnsignedChange(changeFile, change, output);
+      try (RestoreSource data =
+          archiveOptions.openSource(
+              backups, objects, services.createCatalog(genesis.file), output)) {
+        OperatorChange change =
+            new ObjectRestorer(
+                    state,
+                    statuses,
+                    data,
+                    changeFile.resolveSibling(changeFile.getFileName() + ".states"),
+                    discardsMembers,
+                    output::printProgress)
+                .buildChange(objects, report::addObject);
+        ChangeFiles.writeUnsignedChange(changeFile, change, output);
+      }
       return CordonCommand.EXIT_SUCCESS;
     }
   }
 
   /** The known epochs reject a discarded history's epochs as a forgery. */
-  BackupDirectory openBackup(ClusterIdentity cluster) {
+  BackupDirectory openBackup(ClusterIdentity cluster) throws IOException {
     return uncertifiedOptions.openBackup(
         readsDiscardedHistory
             ? new ClusterIdentity(cluster.getGenesis(), Ed25519.INSTANCE)

@@ -26,6 +26,7 @@ final class RestoreRecordsCommand implements Callable<Integer> {
 
   @Mixin OutputDirectoryOptions destination;
 
+  @Mixin DecryptionOptions decryption;
   @Mixin OutputOptions output;
 
   @Override
@@ -34,7 +35,7 @@ final class RestoreRecordsCommand implements Callable<Integer> {
     ClusterSpec spec = clusterOptions.readSpec(/* readsService= */ true);
     new ClusterRestorer(
             spec, operatorOptions.hasNewOperators, outputDirectory, output::printProgress)
-        .restoreRecords(recordsFile);
+        .restoreRecords(recordsFile, decryption.readKeys());
     NewClusterReport.printCluster(new ClusterDirectory(outputDirectory), output);
     return CordonCommand.EXIT_SUCCESS;
   }

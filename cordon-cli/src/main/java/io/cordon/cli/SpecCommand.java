@@ -1,6 +1,7 @@
 package io.cordon.cli;
 
 import com.google.protobuf.ByteString;
+import io.cordon.backup.Decryption;
 import io.cordon.client.CordonClient;
 import io.cordon.client.History;
 import io.cordon.client.VerifiedState;
@@ -62,7 +63,10 @@ final class SpecCommand {
               : lostObjectOptions
                   .omitLostObjects(
                       certificateOptions.openBackup(
-                          cluster, backupDirectory, /* allowsUncertified= */ false))
+                          cluster,
+                          backupDirectory,
+                          /* allowsUncertified= */ false,
+                          Decryption.NONE))
                   .readNewestSnapshot()
                   .describeCluster(cluster.getGenesis());
       DurableFiles.writePrivateFile(

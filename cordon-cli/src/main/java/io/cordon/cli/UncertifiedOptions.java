@@ -2,6 +2,7 @@ package io.cordon.cli;
 
 import io.cordon.backup.BackupDirectory;
 import io.cordon.protocol.ClusterIdentity;
+import java.io.IOException;
 import java.nio.file.Path;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -14,8 +15,10 @@ final class UncertifiedOptions {
   private boolean allowsUncertified;
 
   @Mixin OldCertificateOptions certificateOptions;
+  @Mixin DecryptionOptions decryption;
 
-  BackupDirectory openBackup(ClusterIdentity cluster, Path directory) {
-    return certificateOptions.openBackup(cluster, directory, allowsUncertified);
+  BackupDirectory openBackup(ClusterIdentity cluster, Path directory) throws IOException {
+    return certificateOptions.openBackup(
+        cluster, directory, allowsUncertified, decryption.readKeys());
   }
 }

@@ -2,6 +2,8 @@ package io.cordon.cli;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
+import io.cordon.backup.ArchiveFiles;
+import io.cordon.backup.ArchiveVerifier;
 import io.cordon.backup.BackupDirectory;
 import io.cordon.gateway.Json;
 import io.cordon.protocol.ClusterIdentity;
@@ -21,7 +23,7 @@ import picocli.CommandLine.Mixin;
 @Command(
     name = "verify",
     description =
-        "Verify an exclusion record, a receipt or a backup offline. Exits 1 if it is not valid.")
+        "Verify an exclusion record, a receipt, a backup or an archive offline. Exits 1 if it is not valid.")
 final class VerifyCommand implements Callable<Integer> {
   /** The largest protobuf message: an exclusion record has the membership of every epoch. */
   private static final long MAX_FILE_BYTES = Integer.MAX_VALUE;
@@ -32,7 +34,7 @@ final class VerifyCommand implements Callable<Integer> {
   @CommandLine.Parameters(
       paramLabel = "RECORD",
       description =
-          "An exclusion record, a receipt record, a saved gateway response, or a backup directory.")
+          "An exclusion record, a receipt record, a saved gateway response, or the directory of a backup or an archive.")
   Path recordFile;
 
   @CommandLine.Option(
@@ -87,6 +89,19 @@ final class VerifyCommand implements Callable<Integer> {
     BackupDirectory backup = uncertifiedOptions.openBackup(cluster, recordFile);
     BackupReport report = new BackupReport(output, objects.listObjects(cluster));
     try {
+      ArchiveFiles archive = new ArchiveFiles(cluster, recordFile);
+      if (archive.isPresent()) {
+        output.printSummary(
+            Json.createObject().put("valid", true).put("kind", "archive"),
+            "Valid archive",
+            ArchiveVerifier.verifyArchive(
+                archive,
+                objects.listObjects(cluster),
+                backup.decryption(),
+                backup.allowsOldCertificates(),
+                output::printProgress));
+        return CordonCommand.EXIT_SUCCESS;
+      }
       for (int object : objects.listObjects(cluster)) {
         report.addObject(backup.readObject(object));
       }

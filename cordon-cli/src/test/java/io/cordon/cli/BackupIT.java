@@ -2,14 +2,20 @@ package io.cordon.cli;
 
 import static io.cordon.cli.CommandResult.runCommand;
 import static io.cordon.cli.OperatedCluster.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
+import io.cordon.api.ObjectRouter;
 import io.cordon.backup.JsonLines;
 import io.cordon.client.CordonClient;
+import io.cordon.execution.ObjectState;
 import io.cordon.fixtures.ReservedPorts;
 import io.cordon.gateway.Json;
 import io.cordon.manager.StateFile;
+import io.cordon.prescriptions.PrescriptionCodec;
+import io.cordon.prescriptions.StorageKeys;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -167,6 +173,9 @@ class BackupIT {
     assertThat(runCommand(restore, cluster.genesis, backup, change).assertExitCode(1).error())
         .contains("has a quorum");
     assertThat(sendRequest(cluster, "authorize", 1, "C2").path("fill_number").asInt()).isEqualTo(2);
+    Path archive = directory.resolve("archive");
+    runCommand("archive --genesis %s --backup %s --output %s", cluster.genesis, backup, archive)
+        .assertExitCode(0);
     // Only the second host of each domain has replicas. One of them keeps its disk, and returns
     // after the restore.
     for (String host : List.of("d00-h01", "d01-h01", "d02-h01", "d03-h01")) {
@@ -189,6 +198,7 @@ class BackupIT {
           "the client reports the lost object",
           () -> client.findNotReadyReason().orElse("").contains("object 0 has fewer members"));
     }
+    checkArchiveRestoresTheLaterClaim(cluster, archive);
     checkBackupContinuesPastLostObjects(cluster, hosts);
     runCommand(restore, cluster.genesis, backup, change).assertExitCode(0);
     installState(hosts, 0);
@@ -202,6 +212,30 @@ class BackupIT {
     runCommand("backup --genesis %s --output %s", cluster.genesis, directory.resolve("later"))
         .assertExitCode(0);
     assertThat(cluster.fetchStatus().path("exclusions")).isEmpty();
+  }
+
+  private void checkArchiveRestoresTheLaterClaim(OperatedCluster cluster, Path archive)
+      throws IOException {
+    int object = ObjectRouter.getObjectIndex("RX-1".getBytes(UTF_8), 3);
+    Path change = directory.resolve("replay.json");
+    runCommand(
+            "restore objects --object %s --genesis %s --backup %s --archive %s --output %s",
+            object, cluster.genesis, backup, archive, change)
+        .assertExitCode(0);
+    ObjectState state =
+        StateFile.readState(
+            StateFile.getPath(directory.resolve("replay.json.states"), object),
+            ByteString.copyFrom(
+                Json.parseObject(Files.readAllBytes(change))
+                    .findValue("state_root")
+                    .binaryValue()));
+    assertThat(
+            new PrescriptionCodec()
+                .exportRecord(
+                    state.findValue(StorageKeys.createPrescriptionKey("RX-1"), 0).orElseThrow(),
+                    storageKey -> state.findValue(storageKey, 0))
+                .orElseThrow())
+        .containsEntry("fills_remaining", 1);
   }
 
   private void checkDamageIsRefused(OperatedCluster cluster, Path outputDirectory)

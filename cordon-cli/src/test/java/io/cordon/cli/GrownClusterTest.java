@@ -112,12 +112,7 @@ class GrownClusterTest {
     assertThatThrownBy(
             () -> parseRestoreCommand("--allow-old-certificates").openBackup(grown).readObject(0))
         .hasMessageContaining("not in the known chain");
-    assertThat(
-            parseRestoreCommand("--discarded-history")
-                .openBackup(grown)
-                .readObject(0)
-                .state()
-                .getRoot())
+    assertThat(parseRestoreCommand("--discarded-history").openBackup(grown).readObject(0).root())
         .isEqualTo(ObjectState.EMPTY.getRoot());
   }
 

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.cordon.backup.BackupDirectory;
 import io.cordon.execution.ObjectState;
 import io.cordon.manager.ClusterFiles;
+import io.cordon.manager.StateFile;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.proto.Client;
 import java.io.IOException;
@@ -87,8 +88,11 @@ class LostObjectTest {
   private Path copyOneObject(int object) throws IOException {
     ClusterIdentity cluster = ClusterFiles.readIdentity(GENESIS);
     Path backup = directory.resolve("backup-" + object);
+    Files.copy(
+        StateFile.getPath(BACKUP, object),
+        StateFile.getPath(Files.createDirectories(backup), object));
     new BackupDirectory(cluster, backup)
-        .writeObject(new BackupDirectory(cluster, BACKUP).readObject(object));
+        .writeProof(new BackupDirectory(cluster, BACKUP).readObject(object));
     return backup;
   }
 

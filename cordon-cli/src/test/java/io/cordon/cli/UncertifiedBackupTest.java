@@ -8,6 +8,7 @@ import io.cordon.backup.ObjectBackup;
 import io.cordon.backup.UncertifiedState;
 import io.cordon.execution.ObjectState;
 import io.cordon.manager.ClusterFiles;
+import io.cordon.manager.StateFile;
 import io.cordon.protocol.ClusterIdentity;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -32,12 +33,17 @@ class UncertifiedBackupTest {
     ClusterIdentity cluster = ClusterFiles.readIdentity(GENESIS);
     BackupDirectory source = new BackupDirectory(cluster, GENESIS.resolveSibling("backup"));
     BackupDirectory target = new BackupDirectory(cluster, backupDirectory);
-    target.writeObject(source.readObject(0));
-    target.writeObject(
+    Files.copy(
+        StateFile.getPath(source.directory(), 0),
+        StateFile.getPath(Files.createDirectories(backupDirectory), 0));
+    StateFile.writeState(StateFile.getPath(backupDirectory, 1), ObjectState.EMPTY);
+    target.writeProof(source.readObject(0));
+    target.writeProof(
         new ObjectBackup(
             1,
             source.readObject(1).snapshot(),
-            ObjectState.EMPTY,
+            ObjectState.EMPTY.getRoot(),
+            0,
             new UncertifiedState(2, ObjectState.EMPTY.getRoot(), List.of("d01-h00"), 9)));
   }
 

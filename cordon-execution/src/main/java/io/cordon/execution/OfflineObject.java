@@ -8,6 +8,7 @@ import io.cordon.protocol.proto.Result;
 import io.cordon.protocol.proto.ServiceVersion;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.UnaryOperator;
 
 /**
  * One object outside a cluster, for imports and service tests. It runs a service under the same
@@ -25,12 +26,19 @@ public final class OfflineObject {
       long logTimeMs,
       ByteString payload) {}
 
+  private final UnaryOperator<ObjectState> commitListener;
   private BatchState pending;
   private int pendingCount;
   private Optional<String> lastFailure = Optional.empty();
   private OptionalLong lastDeletionTimeMs = OptionalLong.empty();
 
   public OfflineObject(ObjectState state) {
+    this(state, UnaryOperator.identity());
+  }
+
+  /** {@code commitListener} returns an equal state to continue with, such as a stored one. */
+  public OfflineObject(ObjectState state, UnaryOperator<ObjectState> commitListener) {
+    this.commitListener = commitListener;
     pending = startBatch(state);
   }
 
@@ -96,7 +104,7 @@ public final class OfflineObject {
 
   /** Returns the state after all calls so far. */
   public ObjectState commitState() {
-    ObjectState state = pending.commitWrites();
+    ObjectState state = commitListener.apply(pending.commitWrites());
     pending = startBatch(state);
     pendingCount = 0;
     return state;

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.ToLongFunction;
 
 /** The entries of a state that a service can read at one log time, for exports and restores. */
@@ -27,9 +28,13 @@ public final class ServiceEntries {
     }
 
     public static HashedEntry hashEntry(StoredRecord.Entry entry) {
+      return new HashedEntry(hashKey(entry.key()), entry.value(), entry.expiresAtMs());
+    }
+
+    public static ByteString hashKey(byte[] key) {
       ByteBuffer hash = ByteBuffer.allocate(KeyHash.BYTES);
-      KeyHash.hashServiceKey(entry.key()).writeHash(hash);
-      return new HashedEntry(ByteString.copyFrom(hash.array()), entry.value(), entry.expiresAtMs());
+      KeyHash.hashServiceKey(key).writeHash(hash);
+      return ByteString.copyFrom(hash.array());
     }
 
     KeyHash decodeKeyHash() {
@@ -51,30 +56,54 @@ public final class ServiceEntries {
     return state.findValue(key, horizonMs);
   }
 
-  /** Returns whether the key is stored with the same value and expiry time. */
-  public boolean containsEntry(HashedEntry entry) {
-    Entry stored = state.reader.findEntry(state.rootNode, entry.decodeKeyHash()).entry();
-    return stored.isVisible(horizonMs)
-        && stored.expiresAtMs() == entry.expiresAtMs()
-        && Arrays.equals(stored.value(), entry.value());
+  /**
+   * Returns the position of {@code entry} among all of the state's entries, if its key is stored
+   * with the same value and expiry time.
+   */
+  public OptionalLong findEntryIndex(HashedEntry entry) {
+    KeyHash key = entry.decodeKeyHash();
+    TrieNode node = state.rootNode;
+    long index = 0;
+    int depth = 0;
+    for (; node instanceof Branch branch; depth++) {
+      node = state.reader.openChild(branch, key.isBitSet(depth), key, depth);
+      index += key.isBitSet(depth) ? branch.entryCount - node.entryCount : 0;
+    }
+    byte[] bytes = state.reader.openPage((Page) node, key, depth);
+    for (int offset = 0; offset < bytes.length; offset = Page.getEntryEnd(bytes, offset), index++) {
+      if (Page.getExpiryMs(bytes, offset) == entry.expiresAtMs()
+          && horizonMs < entry.expiresAtMs()
+          && KeyHash.readHash(bytes, offset).equals(key)
+          && Arrays.equals(readEntry(bytes, offset).value(), entry.value())) {
+        return OptionalLong.of(index);
+      }
+    }
+    return OptionalLong.empty();
   }
 
   /** Visits the entries in order of key hash. */
   public void visitEntries(Consumer<HashedEntry> visitor) {
-    visitNode(state.getRootSubtree(), visitor);
+    visitEntries(_ -> true, visitor);
   }
 
-  private void visitNode(Subtree subtree, Consumer<HashedEntry> visitor) {
+  /** Visits the entries whose {@link #findEntryIndex index} passes {@code filter}. */
+  public void visitEntries(LongPredicate filter, Consumer<HashedEntry> visitor) {
+    visitNode(state.getRootSubtree(), 0, filter, visitor);
+  }
+
+  private void visitNode(
+      Subtree subtree, long firstIndex, LongPredicate filter, Consumer<HashedEntry> visitor) {
     if (subtree.node instanceof Branch) {
       Subtree.Children children = subtree.readChildren();
-      visitNode(children.left(), visitor);
-      visitNode(children.right(), visitor);
+      visitNode(children.left(), firstIndex, filter, visitor);
+      visitNode(children.right(), firstIndex + children.left().node.entryCount, filter, visitor);
       return;
     }
     byte[] bytes = subtree.readEntries();
-    for (int offset = 0; offset < bytes.length; offset = Page.getEntryEnd(bytes, offset)) {
+    long index = firstIndex;
+    for (int offset = 0; offset < bytes.length; offset = Page.getEntryEnd(bytes, offset), index++) {
       long expiresAtMs = Page.getExpiryMs(bytes, offset);
-      if (KeyHash.isServiceKey(bytes, offset) && horizonMs < expiresAtMs) {
+      if (KeyHash.isServiceKey(bytes, offset) && horizonMs < expiresAtMs && filter.test(index)) {
         visitor.accept(readEntry(bytes, offset));
       }
     }
@@ -94,9 +123,11 @@ public final class ServiceEntries {
       Subtree subtree, ToLongFunction<HashedEntry> mapper, boolean deletesExpired) {
     if (subtree.node instanceof Branch) {
       Subtree.Children children = subtree.readChildren();
-      return new Branch(
-          replaceInNode(children.left(), mapper, deletesExpired),
-          replaceInNode(children.right(), mapper, deletesExpired));
+      TrieNode left = replaceInNode(children.left(), mapper, deletesExpired);
+      TrieNode right = replaceInNode(children.right(), mapper, deletesExpired);
+      return left.equals(children.left().node) && right.equals(children.right().node)
+          ? subtree.node
+          : new Branch(left, right);
     }
     byte[] oldBytes = subtree.readEntries();
     byte[] bytes = oldBytes.clone();

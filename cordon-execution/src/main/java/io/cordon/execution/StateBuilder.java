@@ -44,9 +44,13 @@ public final class StateBuilder {
   }
 
   public ObjectState buildState() {
+    return addToState(ObjectState.EMPTY);
+  }
+
+  public ObjectState addToState(ObjectState state) {
     NavigableMap<KeyHash, Entry> entries = new TreeMap<>();
     buckets.forEach(
         bucket -> bucket.forEach(entry -> entries.put(entry.getKey(), entry.getValue())));
-    return ObjectState.EMPTY.applyWrites(entries, Long.MIN_VALUE, Long.MIN_VALUE, 0, 0);
+    return state.applyWrites(entries, Long.MIN_VALUE, Long.MIN_VALUE, 0, 0);
   }
 }

@@ -39,6 +39,11 @@ public final class StateChunk {
     return new StateChunk(state, index);
   }
 
+  /** Returns the state with only this chunk's pages. Its root and sizes are the whole state's. */
+  public ObjectState getPartialState() {
+    return partialState;
+  }
+
   public int getIndex() {
     return index;
   }

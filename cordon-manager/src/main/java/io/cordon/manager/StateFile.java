@@ -1,7 +1,6 @@
 package io.cordon.manager;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -13,21 +12,26 @@ import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.files.DurableFiles;
 import io.cordon.protocol.files.InvalidFileException;
 import java.io.BufferedInputStream;
-import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
+import java.util.function.IntFunction;
 
 /** One object's complete state in a file. docs/state-format.md defines the format. */
 public final class StateFile {
   private static final byte[] MAGIC = "CRDNSTAT".getBytes(US_ASCII);
   private static final int FORMAT_VERSION = 1;
+
+  /** Receives the verified chunks of a state, in order. */
+  public interface ChunkConsumer {
+    void addChunk(StateChunk chunk) throws IOException;
+  }
 
   private StateFile() {}
 
@@ -37,24 +41,21 @@ public final class StateFile {
 
   /** Replaces {@code file} atomically and durably, and creates its directory if necessary. */
   public static void writeState(Path file, ObjectState state) throws IOException {
-    Path directory =
-        DurableFiles.createDirectories(requireNonNull(file.toAbsolutePath().getParent()));
-    Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
-    Files.deleteIfExists(temporaryFile);
-    try (OutputStream stream = DurableFiles.createPrivateFile(temporaryFile)) {
-      DataOutputStream output = new DataOutputStream(new BufferedOutputStream(stream));
-      output.write(MAGIC);
-      output.writeInt(FORMAT_VERSION);
-      for (int index = 0; index < state.getChunkCount(); index++) {
-        ByteString chunk = state.exportChunk(index);
-        output.writeInt(chunk.size());
-        chunk.writeTo(output);
-      }
-      output.flush();
+    DurableFiles.replacePrivateFile(
+        file, stream -> writeChunks(stream, state.getChunkCount(), state::exportChunk));
+  }
+
+  /** Writes a file's content, and requests the encoded chunks in order. */
+  public static void writeChunks(
+      OutputStream stream, int chunkCount, IntFunction<ByteString> chunks) throws IOException {
+    DataOutputStream output = new DataOutputStream(stream);
+    output.write(MAGIC);
+    output.writeInt(FORMAT_VERSION);
+    for (int index = 0; index < chunkCount; index++) {
+      ByteString chunk = chunks.apply(index);
+      output.writeInt(chunk.size());
+      chunk.writeTo(output);
     }
-    DurableFiles.syncPath(temporaryFile);
-    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-    DurableFiles.syncPath(directory);
   }
 
   /**
@@ -63,17 +64,25 @@ public final class StateFile {
    * @throws InvalidFileException unless the file holds exactly the state with {@code expectedRoot}
    */
   public static ObjectState readState(Path file, ByteString expectedRoot) throws IOException {
-    try (DataInputStream input =
-        new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
+    StateAssembler assembler = new StateAssembler(expectedRoot);
+    readChunks(Files.newInputStream(file), file, expectedRoot, assembler::addChunk);
+    return assembler.buildState();
+  }
+
+  /** As {@link #readState}, from the content of {@code file}. It closes {@code stream}. */
+  public static void readChunks(
+      InputStream stream, Path file, ByteString expectedRoot, ChunkConsumer consumer)
+      throws IOException {
+    try (DataInputStream input = new DataInputStream(new BufferedInputStream(stream))) {
       readHeader(input);
-      StateAssembler assembler = new StateAssembler(expectedRoot);
-      for (int index = 0; !assembler.isComplete(); index++) {
-        assembler.addChunk(StateChunk.verifyChunk(expectedRoot, index, readChunk(input)));
+      for (int index = 0, chunkCount = 1; index < chunkCount; index++) {
+        StateChunk chunk = StateChunk.verifyChunk(expectedRoot, index, readChunk(input));
+        chunkCount = chunk.getChunkCount();
+        consumer.addChunk(chunk);
       }
       if (input.read() >= 0) {
         throw new InvalidMessageException("has bytes after its last chunk");
       }
-      return assembler.buildState();
     } catch (EOFException e) {
       throw new InvalidFileException(file, "is truncated");
     } catch (InvalidMessageException e) {

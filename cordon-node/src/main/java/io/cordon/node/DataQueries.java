@@ -81,7 +81,8 @@ final class DataQueries {
             query.getSignature());
     boolean readsCopies =
         !request.hasFailedObject() && (request.hasOfferedObject() || request.hasChunk());
-    if (findRefusal(findClients(readsCopies), credentials, Purpose.BACKUP_REQUEST, Role.ROLE_BACKUP)
+    ClientDirectory clients = findClients(readsCopies);
+    if (findRefusal(clients, credentials, Purpose.BACKUP_REQUEST, selectRole(clients, request))
         instanceof ManagerMessage.Builder refusal) {
       replier.accept(refusal);
     } else if (request.hasFailedObject()) {
@@ -145,6 +146,18 @@ final class DataQueries {
                             createRefusal(
                                 RefusalReason.REFUSAL_REASON_UNAVAILABLE,
                                 "the host is busy or catching up, or cannot read its change files"))));
+  }
+
+  /** An archive needs the state proof, which lists the clients and holds no request data. */
+  private static Role selectRole(@Nullable ClientDirectory clients, BackupRequest request) {
+    boolean readsProof =
+        !request.hasFailedObject() && !request.hasOfferedObject() && !request.hasChunk();
+    return readsProof
+            && clients != null
+            && clients.findActiveClient(request.getClient()) instanceof Client client
+            && client.getRolesList().contains(Role.ROLE_CHANGEFEED)
+        ? Role.ROLE_CHANGEFEED
+        : Role.ROLE_BACKUP;
   }
 
   private record Credentials(

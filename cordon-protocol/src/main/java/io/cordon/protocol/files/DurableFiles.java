@@ -1,11 +1,15 @@
 package io.cordon.protocol.files;
 
+import static java.util.Objects.requireNonNull;
+
+import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -13,7 +17,31 @@ import java.util.Set;
 
 /** Makes new files survive a power loss, which needs a sync of each changed directory too. */
 public final class DurableFiles {
+  /** Writes the content of a file. */
+  public interface ContentWriter {
+    void writeContent(OutputStream output) throws IOException;
+  }
+
   private DurableFiles() {}
+
+  /**
+   * Replaces {@code file} atomically by one that only its owner can read. Creates its directory.
+   */
+  public static void replacePrivateFile(Path file, ContentWriter writer) throws IOException {
+    Path directory = createDirectories(requireNonNull(file.toAbsolutePath().getParent()));
+    Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+    Files.deleteIfExists(temporaryFile);
+    try {
+      try (OutputStream output = new BufferedOutputStream(createPrivateFile(temporaryFile))) {
+        writer.writeContent(output);
+      }
+      syncPath(temporaryFile);
+      Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(temporaryFile);
+    }
+    syncPath(directory);
+  }
 
   /** Syncs a file's content, or the creations, renames and deletions in a directory. */
   public static void syncPath(Path path) throws IOException {

@@ -47,8 +47,9 @@ class ArchitectureTest {
           entry("client", List.of("transport")),
           entry("gateway", List.of("client", "api")),
           entry("setup", List.of("manager", "client", "prescriptions")),
-          entry("backup", List.of("setup", "gateway")),
-          entry("cli", List.of("backup")));
+          entry("backup", List.of("setup", "gateway", "pages")),
+          entry("index", List.of("backup")),
+          entry("cli", List.of("index")));
 
   private static final List<String> DETERMINISTIC_MODULES =
       List.of(

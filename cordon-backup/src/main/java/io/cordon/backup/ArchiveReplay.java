@@ -1,0 +1,215 @@
+package io.cordon.backup;
+
+import io.cordon.api.Service;
+import io.cordon.execution.ChangeReplayer;
+import io.cordon.manager.ServiceCatalog;
+import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.files.InvalidFileException;
+import io.cordon.protocol.proto.ChangeBlock;
+import io.cordon.protocol.proto.ExecutionConfig;
+import io.cordon.protocol.proto.ServiceVersion;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+
+/**
+ * A backup with an archive's changes up to a time. It verifies them all and partitions them by
+ * object into temporary files, before it executes any.
+ */
+public final class ArchiveReplay implements RestoreSource {
+  private static final int CHANGES_PER_COMMIT = 1 << 14;
+
+  private record Partition(FileChannel channel, OutputStream output) {}
+
+  private final BackupDirectory backups;
+  private final ArchiveFiles files;
+  private final ArchiveEnd end;
+  private final OptionalLong untilMs;
+  private final ServiceCatalog catalog;
+  private final Consumer<String> progress;
+  private final Map<Integer, Partition> partitions = new HashMap<>();
+  private final Map<ServiceVersion, Service> services = new HashMap<>();
+  private ChangeBlock latestBlock = ChangeBlock.getDefaultInstance();
+
+  /** Without {@code untilMs}, each of {@code objects} gets all of its proven changes. */
+  public ArchiveReplay(
+      BackupDirectory backups,
+      Path archiveDirectory,
+      List<Integer> objects,
+      OptionalLong untilMs,
+      ServiceCatalog catalog,
+      Consumer<String> progress)
+      throws IOException {
+    this.backups = backups;
+    this.untilMs = untilMs;
+    this.catalog = catalog;
+    this.progress = progress;
+    files = new ArchiveFiles(backups.cluster(), archiveDirectory);
+    end = ArchiveEnd.verifyManifest(files, objects, backups.allowsOldCertificates());
+    if (untilMs.isPresent()) {
+      checkTime(untilMs.getAsLong());
+    }
+  }
+
+  @Override
+  public BackupDirectory getBackups() {
+    return backups;
+  }
+
+  @Override
+  public void prepareObjects(Path scratchDirectory) throws IOException {
+    ArchiveVerifier verifier =
+        new ArchiveVerifier(
+            files,
+            end,
+            backups.decryption(),
+            backups.readCursors(List.copyOf(end.heads().keySet()), progress));
+    verifier.verifySegments(
+        verifier.findFirstSegment(), block -> partitionBlock(block, scratchDirectory), progress);
+    progress.accept(
+        "Restoring every write up to %s, and %s after it."
+            .formatted(
+                Instant.ofEpochMilli(getEndTimeMs()),
+                untilMs.isPresent() ? "none" : "those that the archive has"));
+  }
+
+  /** The clients are the newest, so that no revocation is undone and no id is assigned again. */
+  @Override
+  public Configuration readConfiguration() throws IOException {
+    Configuration saved = new Configuration(backups.readNewestSnapshot());
+    Configuration archived = new Configuration(end.snapshot());
+    Configuration newest = archived.logTimeMs() > saved.logTimeMs() ? archived : saved;
+    Configuration base = newest.logTimeMs() <= untilMs.orElse(Long.MAX_VALUE) ? newest : saved;
+    ExecutionConfig.Builder config = base.config().toBuilder();
+    if (latestBlock.getLogTimeMs() > base.logTimeMs()
+        && !latestBlock.getService().equals(config.getService())) {
+      config.setService(latestBlock.getService()).setMinHorizonMs(latestBlock.getHorizonMs());
+    }
+    return new Configuration(
+        newest.newestSnapshot(),
+        config.build(),
+        Math.max(base.logTimeMs(), Math.max(getEndTimeMs(), latestBlock.getLogTimeMs())));
+  }
+
+  @Override
+  public <T> T readObject(int object, Path scratchDirectory, ObjectFunction<T> function)
+      throws IOException {
+    try (ScratchStore scratch = new ScratchStore(scratchDirectory)) {
+      ObjectBackup backup = backups.readObject(object, scratch);
+      if (backup.uncertified() != null && untilMs.isPresent()) {
+        throw new IllegalArgumentException(
+            "--until needs a certified backup, but object " + object + " is uncertified");
+      }
+      return function.applyToObject(replayObject(backup, scratch));
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (Partition partition : partitions.values()) {
+      partition.channel().close();
+    }
+  }
+
+  private long getEndTimeMs() {
+    return untilMs.orElse(end.getCompleteUntilMs());
+  }
+
+  private void checkTime(long timeMs) throws IOException {
+    if (timeMs > end.getCompleteUntilMs()) {
+      throw new InvalidFileException(
+          files.getManifestFile(),
+          "the archive is incomplete: it ends at %s, before --until %s"
+              .formatted(
+                  Instant.ofEpochMilli(end.getCompleteUntilMs()), Instant.ofEpochMilli(timeMs)));
+    }
+    long backupTimeMs = 0;
+    for (int object : end.heads().keySet()) {
+      backupTimeMs =
+          Math.max(backupTimeMs, backups.readSnapshot(object).getStatement().getLogTimeMs());
+    }
+    if (timeMs < backupTimeMs) {
+      throw new InvalidFileException(
+          backups.directory(),
+          "was saved at %s, after --until %s; use an older backup"
+              .formatted(Instant.ofEpochMilli(backupTimeMs), Instant.ofEpochMilli(timeMs)));
+    }
+  }
+
+  private void partitionBlock(ChangeBlock block, Path scratchDirectory) throws IOException {
+    if (block.getLogTimeMs() > untilMs.orElse(Long.MAX_VALUE)) {
+      return;
+    }
+    Partition partition = partitions.get(block.getObject());
+    if (partition == null) {
+      FileChannel channel = ScratchFiles.createChannel(scratchDirectory);
+      partition =
+          new Partition(channel, new BufferedOutputStream(Channels.newOutputStream(channel)));
+      partitions.put(block.getObject(), partition);
+    }
+    block.writeDelimitedTo(partition.output());
+    if (block.getLogTimeMs() >= latestBlock.getLogTimeMs()) {
+      latestBlock = block;
+    }
+  }
+
+  private InputStream openPartition(int object) throws IOException {
+    if (!(partitions.get(object) instanceof Partition partition)) {
+      return InputStream.nullInputStream();
+    }
+    partition.output().flush();
+    return new BufferedInputStream(Channels.newInputStream(partition.channel().position(0)));
+  }
+
+  private RestoredObject replayObject(ObjectBackup backup, ScratchStore scratch)
+      throws IOException {
+    int object = backup.object();
+    ChangeReplayer replayer =
+        new ChangeReplayer(backups.cluster(), object, scratch.buildState(), getEndTimeMs());
+    ProgressTimer timer = new ProgressTimer(progress);
+    long height = backup.getHeight();
+    int pendingCount = 0;
+    try (InputStream input = openPartition(object)) {
+      while (ChangeBlock.parseDelimitedFrom(input) instanceof ChangeBlock block) {
+        replayer.replayBlock(
+            block,
+            services.computeIfAbsent(
+                block.getService(),
+                version -> CertifiedSnapshot.loadService(version, catalog).getService()));
+        height = block.getHeight();
+        pendingCount += block.getChangesCount();
+        if (pendingCount >= CHANGES_PER_COMMIT) {
+          pendingCount = 0;
+          replayer =
+              new ChangeReplayer(
+                  backups.cluster(),
+                  object,
+                  scratch.limitMemory(replayer.commitState()),
+                  getEndTimeMs());
+          timer.reportIfDue(
+              () ->
+                  "object %d: replayed up to %s"
+                      .formatted(object, Instant.ofEpochMilli(block.getLogTimeMs())));
+        }
+      }
+    } catch (InvalidMessageException e) {
+      throw new IOException(files.directory() + ": " + e.getMessage(), e);
+    }
+    ArchiveEnd.Head head = end.getHead(object);
+    if (replayer.getHead().getSequence() == head.certified().cursor().sequence()) {
+      height = Math.max(height, head.height());
+    }
+    return new RestoredObject(backup, replayer.commitState(), height);
+  }
+}

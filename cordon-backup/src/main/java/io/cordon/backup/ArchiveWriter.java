@@ -1,0 +1,187 @@
+package io.cordon.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cordon.backup.proto.ArchiveManifest;
+import io.cordon.client.ClientKey;
+import io.cordon.client.CordonClient;
+import io.cordon.client.Outcome;
+import io.cordon.client.VerifiedState;
+import io.cordon.client.changefeed.ChangeFeed;
+import io.cordon.client.changefeed.ChangeRange;
+import io.cordon.client.changefeed.FeedCursor;
+import io.cordon.client.changefeed.FeedException;
+import io.cordon.client.changefeed.FeedOptions;
+import io.cordon.client.changefeed.FeedPage;
+import io.cordon.protocol.files.DurableFiles;
+import io.cordon.protocol.files.InvalidFileException;
+import io.cordon.protocol.proto.ChangeBlock;
+import io.cordon.protocol.proto.VerifiableRecord;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Appends the change feed to an archive. Replacing the manifest commits a segment, so a writer can
+ * stop at any point. {@code key} needs the changefeed role.
+ */
+public final class ArchiveWriter {
+  private static final long PAGE_WAIT_MS = 250;
+  private static final long COMMIT_INTERVAL_MS = 3_000;
+  private static final long MAX_SEGMENT_BYTES = 8 << 20;
+  private static final long STATUS_TIMEOUT_MS = 5_000;
+
+  private final CordonClient client;
+  private final ClientKey key;
+  private final ArchiveFiles files;
+  private final Encryption encryption;
+  private final Consumer<String> progress;
+  private final ArchiveManifest.Builder manifest = ArchiveManifest.newBuilder();
+  private final List<ChangeBlock> pendingBlocks = new ArrayList<>();
+  private final Map<Integer, Outcome.Certified> pendingHeads = new HashMap<>();
+  private long pendingByteCount;
+  private long changeCount;
+
+  /** The manifest's state proof is at least as new as this. */
+  private @Nullable VerifiedState provenState;
+
+  public ArchiveWriter(
+      CordonClient client,
+      ClientKey key,
+      Path directory,
+      Encryption encryption,
+      Consumer<String> progress) {
+    this.client = client;
+    this.key = key;
+    this.encryption = encryption;
+    this.progress = progress;
+    files = new ArchiveFiles(client.getCluster(), directory);
+  }
+
+  /** A new archive starts after {@code backups}, or else at the log time {@code sinceMs}. */
+  public FeedSummary updateArchive(
+      @Nullable BackupDirectory backups, long sinceMs, FeedOptions options)
+      throws IOException, InterruptedException {
+    Path directory =
+        DurableFiles.createDirectories(
+            files.directory(),
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    try (FileChannel lock =
+        FileChannel.open(
+            directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      if (lock.tryLock() == null) {
+        throw new IOException("another 'cordon archive' is writing to " + directory);
+      }
+      FeedCursor cursor = findStart(backups, sinceMs);
+      manifest.setFormatVersion(ArchiveFiles.FORMAT_VERSION).setCursor(cursor.toRecord());
+      ProgressTimer timer = new ProgressTimer(progress);
+      try (ChangeFeed feed = ChangeFeed.open(client, key, cursor, options)) {
+        refreshStateProof(options.timeoutMs());
+        long lastCommitNs = System.nanoTime();
+        while (!feed.isFinished()) {
+          FeedPage page = feed.pollPage(PAGE_WAIT_MS);
+          page.ranges().forEach(this::addRange);
+          cursor = page.cursor();
+          if (pendingByteCount >= MAX_SEGMENT_BYTES
+              || BackupDownloader.hasElapsed(lastCommitNs, COMMIT_INTERVAL_MS)) {
+            lastCommitNs = System.nanoTime();
+            commitWhileReading(cursor);
+          }
+          timer.reportFeed(feed, options.follow(), changeCount, cursor.getWatermarkMs());
+        }
+        refreshStateProof(options.timeoutMs());
+      } catch (FeedException e) {
+        commitWhileReading(cursor);
+        throw e;
+      }
+      commitPending(cursor);
+      return new FeedSummary(changeCount, cursor.getWatermarkMs());
+    }
+  }
+
+  private FeedCursor findStart(@Nullable BackupDirectory backups, long sinceMs) throws IOException {
+    if (!files.isPresent()) {
+      return backups != null
+          ? backups.readFeedCursor(progress)
+          : FeedCursor.createAfterTime(client.getCluster(), sinceMs - 1);
+    }
+    manifest.mergeFrom(files.readManifest());
+    Path lastFile = files.getSegmentFile(manifest.getSegmentCount());
+    if (lastFile.toString().endsWith(Encryption.FILE_SUFFIX) && !encryption.isEnabled()) {
+      throw new InvalidFileException(lastFile, "is encrypted, so the archive needs --encrypt-to");
+    }
+    return files.decodeCursor(files.getManifestFile(), manifest.getCursor());
+  }
+
+  private void addRange(ChangeRange range) {
+    for (ChangeBlock block : range.blocks()) {
+      pendingBlocks.add(block);
+      pendingByteCount += block.getSerializedSize();
+      changeCount += block.getChangesCount();
+    }
+    range.headReceipt().ifPresent(receipt -> pendingHeads.put(range.object(), receipt));
+  }
+
+  /** The last blocks of a cluster that has failed are saved too, with the clients last known. */
+  private void commitWhileReading(FeedCursor cursor) throws IOException, InterruptedException {
+    if (pendingBlocks.isEmpty() && pendingHeads.isEmpty()) {
+      return;
+    }
+    try {
+      refreshStateProof(STATUS_TIMEOUT_MS);
+    } catch (IOException e) {
+      progress.accept("warning: cannot fetch the current clients: " + e.getMessage());
+    }
+    commitPending(cursor);
+  }
+
+  private void commitPending(FeedCursor cursor) throws IOException {
+    if (!pendingBlocks.isEmpty()) {
+      manifest.setSegmentCount(manifest.getSegmentCount() + 1);
+      files.writeSegment(
+          manifest.getSegmentCount(),
+          files.decodeCursor(files.getManifestFile(), manifest.getCursor()),
+          pendingBlocks,
+          encryption);
+      pendingBlocks.clear();
+      pendingByteCount = 0;
+    }
+    Map<Integer, VerifiableRecord> heads = ArchiveEnd.mapHeads(manifest.getHeadsList());
+    long epoch = requireNonNull(provenState).getRoster().getEpoch();
+    pendingHeads.forEach(
+        (object, receipt) -> {
+          if (receipt.state().getRoster().getEpoch() <= epoch) {
+            heads.put(object, receipt.toRecord());
+          }
+        });
+    pendingHeads.values().removeIf(receipt -> receipt.state().getRoster().getEpoch() <= epoch);
+    files.writeManifest(
+        manifest.setCursor(cursor.toRecord()).clearHeads().addAllHeads(heads.values()).build());
+  }
+
+  private void refreshStateProof(long timeoutMs) throws IOException, InterruptedException {
+    VerifiedState state = client.fetchStatus(timeoutMs);
+    if (provenState != null
+        && state.getRoster().getEpoch() <= provenState.getRoster().getEpoch()
+        && state.getStanding().getOperatorSequence()
+            <= provenState.getStanding().getOperatorSequence()
+        && !state.getStanding().getExclusionAlarm()) {
+      return;
+    }
+    BackupHosts hosts = new ConnectedHosts(client, key, state);
+    CertifiedSnapshot snapshot =
+        new HedgedCalls(hosts::getReceivedBytes)
+            .callUntilSuccess(hosts.shuffleStandbys(), hosts::fetchSnapshot)
+            .getValue();
+    manifest.setStateProof(snapshot.proof().toByteString());
+    provenState = state;
+  }
+}

@@ -1,0 +1,103 @@
+package io.cordon.index;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.cordon.protocol.files.DurableFiles;
+import io.cordon.protocol.files.InvalidFileException;
+import java.io.IOException;
+import java.net.URLDecoder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.Properties;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.sqlite.SQLiteConfig;
+
+/**
+ * The JDBC form of {@code --database}.
+ *
+ * @param name has no credentials, so messages may quote it
+ */
+record DatabaseAddress(String jdbcUrl, Properties properties, String name, boolean isPostgres) {
+  private static final Pattern URL_START =
+      Pattern.compile("jdbc:|[a-z0-9+]+://|.*password=", Pattern.CASE_INSENSITIVE);
+  private static final Pattern POSTGRES_URL =
+      Pattern.compile(
+          "(?:jdbc:)?postgres(?:ql)?://(?:(?<user>[^:/?]*)(?::(?<password>[^/?]*))?@)?(?<host>[^/?@]+)(?<path>/[^?@]*)?(?:\\?(?<query>.*))?",
+          Pattern.CASE_INSENSITIVE);
+
+  /** Creates a missing SQLite file, for its owner only, unless {@code readOnly}. */
+  static DatabaseAddress resolveLocation(String location, boolean readOnly) throws IOException {
+    return URL_START.matcher(location.strip()).lookingAt()
+        ? parsePostgresUrl(location.strip(), readOnly)
+        : prepareSqliteFile(Path.of(location), readOnly);
+  }
+
+  private static DatabaseAddress parsePostgresUrl(String location, boolean readOnly) {
+    Matcher url = POSTGRES_URL.matcher(location);
+    if (!url.matches()) {
+      throw new IllegalArgumentException(
+          "--database must be a file or postgresql://[USER[:PASSWORD]@]HOST[:PORT]/DATABASE[?OPTIONS], with special characters percent-encoded");
+    }
+    Properties properties = new Properties();
+    properties.setProperty("ApplicationName", "cordon");
+    properties.setProperty("reWriteBatchedInserts", "true");
+    properties.setProperty("tcpKeepAlive", "true");
+    // The details of an error quote rows, which are patient data.
+    properties.setProperty("logServerErrorDetail", "false");
+    // A search reads one snapshot. The writer's cached plans must not assume that tables stay
+    // small.
+    properties.setProperty(
+        "options",
+        readOnly
+            ? "-c default_transaction_isolation=repeatable\\ read"
+            : "-c enable_seqscan=off -c jit=off");
+    if (System.getenv("PGPASSWORD") instanceof String password) {
+      properties.setProperty("password", password);
+    }
+    for (String key : List.of("user", "password")) {
+      if (url.group(key) instanceof String value) {
+        properties.setProperty(key, decodeComponent(value));
+      }
+    }
+    for (String option : Objects.requireNonNullElse(url.group("query"), "").split("&", -1)) {
+      String[] parts = option.split("=", 2);
+      properties.setProperty(parts[0], parts.length == 2 ? decodeComponent(parts[1]) : "");
+    }
+    String name =
+        "postgresql://" + url.group("host") + Objects.requireNonNullElse(url.group("path"), "/");
+    return new DatabaseAddress("jdbc:" + name, properties, name, /* isPostgres= */ true);
+  }
+
+  private static String decodeComponent(String text) {
+    return URLDecoder.decode(text.replace("+", "%2B"), UTF_8);
+  }
+
+  private static DatabaseAddress prepareSqliteFile(Path file, boolean readOnly) throws IOException {
+    if (!readOnly && !Files.exists(file)) {
+      // SQLite gives its other files the same permissions.
+      DurableFiles.writePrivateFile(file, new byte[0]);
+    }
+    if (!Files.isRegularFile(file)) {
+      throw new InvalidFileException(file, "does not exist or is not a regular file");
+    }
+    SQLiteConfig config = new SQLiteConfig();
+    config.setReadOnly(readOnly);
+    config.setBusyTimeout(30_000);
+    config.setGetGeneratedKeys(false);
+    if (!readOnly) {
+      config.setJournalMode(SQLiteConfig.JournalMode.WAL);
+      // A power loss can undo the last transactions with their cursor, which the feed then repeats.
+      config.setSynchronous(SQLiteConfig.SynchronousMode.NORMAL);
+      config.setCacheSize(-(256 << 10));
+      config.setJournalSizeLimit(256 << 20);
+    }
+    return new DatabaseAddress(
+        "jdbc:sqlite:" + file.toUri(),
+        config.toProperties(),
+        file.toString(),
+        /* isPostgres= */ false);
+  }
+}

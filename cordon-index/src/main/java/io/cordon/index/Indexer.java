@@ -1,0 +1,97 @@
+package io.cordon.index;
+
+import io.cordon.backup.BackupDirectory;
+import io.cordon.backup.FeedSummary;
+import io.cordon.backup.ProgressTimer;
+import io.cordon.client.ClientKey;
+import io.cordon.client.CordonClient;
+import io.cordon.client.VerifiedState;
+import io.cordon.client.changefeed.ChangeFeed;
+import io.cordon.client.changefeed.FeedException;
+import io.cordon.client.changefeed.FeedOptions;
+import io.cordon.client.changefeed.FeedPage;
+import io.cordon.protocol.proto.ChangeBlock;
+import io.cordon.protocol.proto.ServiceVersion;
+import io.cordon.setup.ServiceSpec;
+import java.io.IOException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps a database up to date from the change feed. {@code key} needs the changefeed role. */
+public final class Indexer {
+  private static final long PAGE_WAIT_MS = 250;
+  private static final long HORIZON_INTERVAL_MS = 60_000;
+  private static final long STATUS_TIMEOUT_MS = 2_000;
+
+  private final CordonClient client;
+  private final ClientKey key;
+  private final FeedOptions options;
+  private final Consumer<String> progress;
+  private long changeCount;
+
+  public Indexer(
+      CordonClient client, ClientKey key, FeedOptions options, Consumer<String> progress) {
+    this.client = client;
+    this.key = key;
+    this.options = options;
+    this.progress = progress;
+  }
+
+  /** Reads {@code backups} only for a new index, or if the feed cannot continue from the cursor. */
+  public FeedSummary updateIndex(Database database, @Nullable BackupDirectory backups)
+      throws IOException, InterruptedException {
+    IndexWriter writer = new IndexWriter(database, client.getCluster(), progress);
+    // Refuses a key without the role before a long load.
+    ChangeFeed.open(client, key, writer.getCursor(), options).close();
+    writer.loadMissingObjects(backups);
+    try {
+      applyFeed(writer);
+    } catch (FeedException e) {
+      if (backups == null
+          || (e.getReason() != FeedException.Reason.DIVERGED
+              && e.getReason() != FeedException.Reason.HISTORY_UNAVAILABLE)
+          || !writer.replaceOlderObjects(backups)) {
+        throw e;
+      }
+      applyFeed(writer);
+    }
+    return new FeedSummary(changeCount, writer.getCursor().getWatermarkMs());
+  }
+
+  private void applyFeed(IndexWriter writer) throws IOException, InterruptedException {
+    addCurrentHorizon(writer, options.timeoutMs());
+    long horizonTimeMs = client.getLogTimeMs();
+    ProgressTimer timer = new ProgressTimer(progress);
+    try (ChangeFeed feed = ChangeFeed.open(client, key, writer.getCursor(), options)) {
+      while (!feed.isFinished()) {
+        FeedPage page = feed.pollPage(PAGE_WAIT_MS);
+        if (!page.ranges().isEmpty()) {
+          writer.applyPage(page, feed::getClientName);
+          changeCount += page.listBlocks().stream().mapToLong(ChangeBlock::getChangesCount).sum();
+        }
+        long watermarkMs = page.cursor().getWatermarkMs();
+        timer.reportFeed(feed, options.follow(), changeCount, watermarkMs);
+        if (watermarkMs - horizonTimeMs > HORIZON_INTERVAL_MS) {
+          horizonTimeMs = watermarkMs;
+          try {
+            addCurrentHorizon(writer, STATUS_TIMEOUT_MS);
+          } catch (IOException _) {
+            // Expired rows stay until the next attempt, and the feed reports an outage.
+          }
+        }
+      }
+    }
+  }
+
+  /** Expiry is not a change, so the blocks of an idle cluster do not report it. */
+  private void addCurrentHorizon(IndexWriter writer, long timeoutMs) throws IOException {
+    VerifiedState state = client.fetchStatus(timeoutMs);
+    ServiceVersion version = state.getStanding().getService();
+    ChangeApplier.checkService(version);
+    new ServiceSpec(version, null)
+        .findRetentionMs()
+        .ifPresent(
+            retentionMs ->
+                writer.addHorizon(state.getLogTimeMs(), state.getLogTimeMs() - retentionMs));
+  }
+}
