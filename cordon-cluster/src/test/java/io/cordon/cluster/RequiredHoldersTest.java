@@ -6,6 +6,7 @@ import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.OperatorChange;
 import io.cordon.protocol.proto.Payload;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -73,6 +74,23 @@ class RequiredHoldersTest {
     startCluster(/* capacity= */ 5);
 
     assertThat(listGroups()).allMatch(group -> group.getSettledHeight() >= 1);
+  }
+
+  @Test
+  void aChangeThatTakesAwayTheRoomForTheCopiesNeedsTheAcceptanceOfLoss() {
+    driver =
+        new LogDriver(
+            TestCluster.newBuilder()
+                .setDomains(DOMAIN_COUNT, 2)
+                .setObjects(OBJECT_COUNT, 4)
+                .setCapacity(3));
+    driver.runFor(25_000);
+    OperatorChange.Builder change = OperatorChange.newBuilder();
+    change.addActionsBuilder().setRemoveHost(driver.clusterState.getRoster().getHost(1).getName());
+
+    assertThat(new ChangeDriver(driver).applyChange(change)).contains("capacity for 6 copies");
+    IntStream.range(0, OBJECT_COUNT).forEach(change::addAllowLossOfObjects);
+    assertThat(new ChangeDriver(driver).applyChange(change)).isEmpty();
   }
 
   private void assertSettledWithRequiredCopies() {

@@ -1,6 +1,7 @@
 package io.cordon.cluster.operator;
 
 import io.cordon.cluster.operator.ChangeContext.ObjectStatus;
+import io.cordon.cluster.state.RequiredHolders;
 import io.cordon.protocol.Endorsements;
 import io.cordon.protocol.EpochTransition;
 import io.cordon.protocol.InvalidMessageException;
@@ -12,6 +13,7 @@ import io.cordon.protocol.proto.ObjectLearners;
 import io.cordon.protocol.proto.OperatorChange;
 import io.cordon.protocol.proto.View;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -25,6 +27,9 @@ record RemovalChecks(ChangeContext context, Roster roster) {
   static void validateRemovals(ChangeContext context, OperatorChange change, OperatorPlan plan)
       throws InvalidMessageException {
     RemovalChecks checks = new RemovalChecks(context, new Roster(plan.membership.build()));
+    if (ProtocolFeature.LEARNERS.isEnabled(context.standing())) {
+      checks.validateCopyCapacity(change);
+    }
     if (IntStream.range(0, context.roster().getHostCount()).noneMatch(checks::removesHost)) {
       return;
     }
@@ -45,6 +50,22 @@ record RemovalChecks(ChangeContext context, Roster roster) {
 
   private boolean removesHost(int host) {
     return context.roster().isActiveHost(host) && !roster.isActiveHost(host);
+  }
+
+  /**
+   * Without room for f + 2 copies, checkpoints settle without them. Additions can cause that too: a
+   * domain can raise f, and a host can make its domain's standbys dedicated.
+   */
+  private void validateCopyCapacity(OperatorChange change) throws InvalidMessageException {
+    int objectCount = context.objects().size();
+    if (RequiredHolders.countRequiredHolders(context.roster(), objectCount) > 0
+        && RequiredHolders.countRequiredHolders(roster, objectCount) == 0
+        && !IntStream.range(0, objectCount)
+            .allMatch(Set.copyOf(change.getAllowLossOfObjectsList())::contains)) {
+      throw new InvalidMessageException(
+          "the hosts would lack the capacity for %d copies of each object, so f domains could destroy one; add hosts with more capacity, or list every object in change prepare --allow-loss",
+          Endorsements.getRequiredDomainCount(roster));
+    }
   }
 
   /** New standbys fetch the log from the previous ones, of which one must be correct. */
