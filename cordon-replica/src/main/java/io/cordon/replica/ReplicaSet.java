@@ -337,7 +337,8 @@ final class ReplicaSet {
     } else if (RetirementPolicy.findDeletionReason(copy, getCopies(role.getObject()))
         instanceof String reason) {
       deleteCopy(copy, reason);
-    } else if (copy.needsReplay()) {
+    } else if (copy.needsReplay()
+        || (copy.loader.isReopeningDue() && RetirementPolicy.mayBeOnlySource(copy))) {
       reopenCopy(copy);
     } else if (findSupersedingCopy(copy) instanceof Replica retired) {
       long replicaId = role.getReplicaId();

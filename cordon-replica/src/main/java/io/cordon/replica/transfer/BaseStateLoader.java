@@ -27,6 +27,7 @@ import org.slf4j.LoggerFactory;
 public final class BaseStateLoader {
   private static final Logger LOG = LoggerFactory.getLogger(BaseStateLoader.class);
   private static final long RETRY_DELAY_MS = 1_000;
+  private static final long REOPENING_DELAY_MS = 5_000;
 
   private final ReplicaContext context;
   private final ReplicaRole role;
@@ -40,6 +41,7 @@ public final class BaseStateLoader {
   private DataState dataState = DataState.PENDING;
   private boolean hasOtherCopy;
   private boolean hasRetried;
+  private long reopeningDueMs = Long.MAX_VALUE;
 
   public BaseStateLoader(
       ReplicaContext context,
@@ -65,15 +67,14 @@ public final class BaseStateLoader {
 
   private void selectSource() {
     if (!snapshots.hasPages()) {
-      transitionTo(DataState.FAILED);
+      handleUnreadableSnapshot();
     } else if (snapshots.isChunked()) {
       importChunk(startImport(DataState.IMPORTING), this::readSnapshotChunk, /* index= */ 0);
     } else if (ObjectState.EMPTY.hasRoot(base.getStateRoot())) {
       acceptState(snapshots.openEmptyState());
     } else if (snapshots.getManifest() != null) {
       transitionTo(DataState.OPENING);
-      snapshots.openState(
-          base.getStateRoot(), this::acceptState, () -> abortLoading(DataState.FAILED));
+      snapshots.openState(base.getStateRoot(), this::acceptState, this::handleUnreadableSnapshot);
     } else if (base.getHeight() == 0 || base.getRestored()) {
       ChunkReader file = context.initialStates.openState(role.getObject());
       importChunk(startImport(DataState.IMPORTING), _ -> file, /* index= */ 0);
@@ -130,6 +131,16 @@ public final class BaseStateLoader {
   /** Returns whether the base state cannot be obtained. */
   public boolean hasFailed() {
     return dataState == DataState.FAILED || (download != null && download.isAbandonedBySources());
+  }
+
+  /** Returns whether the snapshot could not be opened, and the error may have ended since. */
+  public boolean isReopeningDue() {
+    return context.getNowMs() >= reopeningDueMs;
+  }
+
+  private void handleUnreadableSnapshot() {
+    reopeningDueMs = context.getNowMs() + REOPENING_DELAY_MS;
+    abortLoading(DataState.FAILED);
   }
 
   private void transitionTo(DataState next) {

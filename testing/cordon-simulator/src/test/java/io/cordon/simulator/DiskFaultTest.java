@@ -55,6 +55,20 @@ class DiskFaultTest {
   }
 
   @Test
+  void anObjectRecoversAfterNoHostCouldReadItsPagesAtTheStart() {
+    cluster.runSteps(
+        () -> {
+          List<SimulatedHost> hosts = cluster.simulation.cluster.getHosts();
+          hosts.forEach(host -> host.getStateDisk().setFailsReads(true));
+          hosts.forEach(SimulatedHost::restart);
+          cluster.simulation.runForMs(300);
+          hosts.forEach(host -> host.getStateDisk().setFailsReads(false));
+
+          cluster.waitForReceipt(20_000);
+        });
+  }
+
+  @Test
   void membersThatCannotReadAreReplaced() {
     cluster.runSteps(
         () -> {
