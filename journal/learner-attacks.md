@@ -65,7 +65,7 @@ The group was whole 1.7 s after the restart. Now three learners need 15 s to bec
 ## Open
 
 - Learners that report but do not endorse keep the object on proofs: 240 KB/s after 30 s, at 40 requests/s. The log has no input that says so.
-- A host deletes its kept copy as it leaves purgatory, and downloads the state. Letting the new id reuse a stalled copy was tried and did not suffice. Peers also need to keep only 15 s of history, and purgatory lasts 30 s.
+- A host deletes its kept copy as it leaves purgatory, and downloads the state. Letting the new id reuse a stalled copy was tried and did not suffice. Peers also need to keep only 15 s of history, and purgatory lasts 30 s. It now [fetches the differences](stored-copies.md#returning-and-damaged-copies).
 
 ## Wrong guesses
 

@@ -8,7 +8,8 @@
  *       CollectionTrigger}, {@code HeapReserve}, {@code TrainedClasses}, {@code WarmUpThread},
  *       {@code BackgroundPriority}
  *   <li>The environment of the cores: {@code SystemEnvironment}, {@code EventLoop}, {@code
- *       WorkerPool}, {@code LoopMonitor}, {@code ThreadBusyTime}
+ *       WorkerPool}, {@code LoopMonitor}, {@code ThreadBusyTime}, {@code DiskSpaceMonitor}, {@code
+ *       HeapMonitor}
  *   <li>Service jars and state files: {@code ServiceCatalog}, {@code ServiceJar}, {@code
  *       StateFile}, {@code InitialStateFiles}
  *   <li>Monitoring: {@code MonitoringServer}, {@code LoopQuery}, {@code MetricRegistry}, {@code

@@ -9,6 +9,7 @@
  *       {@code LogOptions}, {@code DamagedStoreException}
  *   <li>Files: {@code SegmentChain}, {@code SegmentFiles}, {@code Segment}, {@code DiskFile},
  *       {@code ChannelFile}, {@code PageCache}
+ *   <li>The files of the page stores: {@code StateDirectories}, {@code DirectoryFiles}
  *   <li>Encoding: {@code GroupHeader}, {@code LogRecord}, {@code ValueSource}, {@code Checksums}
  * </ul>
  */
