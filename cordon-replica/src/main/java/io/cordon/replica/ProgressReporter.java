@@ -46,6 +46,7 @@ final class ProgressReporter {
     List<Long> replicaIds =
         replicas.listCopies().stream()
             .filter(copy -> copy.role.isCandidate() && !replicas.isRepeatedTransfer(copy))
+            .filter(copy -> !copy.loader.failsRepeatedly())
             .filter(copy -> copy.loader.isDownloading() ? receivesChunks : isCatchingUp(copy))
             .map(copy -> copy.role.getReplicaId())
             .toList();

@@ -7,6 +7,8 @@ import io.cordon.execution.NodePosition;
 import io.cordon.execution.ObjectState;
 import io.cordon.execution.StateChunk;
 import io.cordon.execution.StateImporter;
+import io.cordon.execution.StateReadException;
+import io.cordon.execution.StateScrubber;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -91,6 +93,12 @@ public final class StateImport {
               .filter(other -> !state.hasRoot(other))
               .forEach(pages.store::deleteVersion);
           pages.store.commitDeletions();
+          // Otherwise a host that can write but not read would join and resign for ever.
+          List<StateReadException> failures =
+              new StateScrubber(pages.states).verifyNextRecords(root, /* maxBytes= */ 1).failures();
+          if (!failures.isEmpty()) {
+            throw failures.getFirst();
+          }
           return state;
         },
         state -> {

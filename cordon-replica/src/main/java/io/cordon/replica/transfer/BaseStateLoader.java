@@ -27,6 +27,7 @@ import org.slf4j.LoggerFactory;
 public final class BaseStateLoader {
   private static final Logger LOG = LoggerFactory.getLogger(BaseStateLoader.class);
   private static final long RETRY_DELAY_MS = 1_000;
+  private static final int MAX_RETRY_DELAY_FACTOR = 10;
   private static final long REOPENING_DELAY_MS = 5_000;
 
   private final ReplicaContext context;
@@ -40,7 +41,7 @@ public final class BaseStateLoader {
   private long importBytes;
   private DataState dataState = DataState.PENDING;
   private boolean hasOtherCopy;
-  private boolean hasRetried;
+  private int retryCount;
   private long reopeningDueMs = Long.MAX_VALUE;
 
   public BaseStateLoader(
@@ -120,6 +121,11 @@ public final class BaseStateLoader {
     return dataState == DataState.IMPORTING && !snapshots.isChunked();
   }
 
+  /** Returns whether the disk has failed even an import that used no base. */
+  public boolean failsRepeatedly() {
+    return retryCount > 1 && dataState != DataState.LOADED;
+  }
+
   public boolean isDownloadStalled() {
     return download != null && download.isStalled();
   }
@@ -178,17 +184,17 @@ public final class BaseStateLoader {
     stateImport =
         snapshots.startImport(
             base.getStateRoot(),
-            /* mayUseBase= */ next == DataState.DOWNLOADING && !hasRetried,
+            /* mayUseBase= */ next == DataState.DOWNLOADING && retryCount == 0,
             this::scheduleRetry);
     return stateImport;
   }
 
   /** A full disk can have space again later. The cause can also be a base with unknown damage. */
   private void scheduleRetry() {
-    hasRetried = true;
+    retryCount++;
     abortLoading(DataState.PENDING);
     context.environment.schedule(
-        RETRY_DELAY_MS,
+        RETRY_DELAY_MS * Math.min(retryCount, MAX_RETRY_DELAY_FACTOR),
         () -> {
           if (dataState == DataState.PENDING) {
             selectSource();

@@ -85,6 +85,24 @@ class DiskFaultTest {
   }
 
   @Test
+  void aHostThatCannotReadCompletesNoFurtherCopy() {
+    cluster.runSteps(
+        () -> {
+          applyToFaultyDisks(disk -> disk.setFailsReads(true));
+          cluster.waitUntil(
+              "both members have resigned",
+              () -> Collections.disjoint(cluster.listHolderDomains(), FAULTY_HOSTS),
+              5_000);
+
+          for (int step = 0; step < 300; step++) {
+            cluster.simulation.runForMs(100);
+            assertThat(cluster.listHolderDomains()).doesNotContainAnyElementsOf(FAULTY_HOSTS);
+            assertThat(getMetric(0, "replica_copies")).isLessThanOrEqualTo(3);
+          }
+        });
+  }
+
+  @Test
   void membersThatReadFlippedBitsAreRepaired() {
     cluster.runSteps(
         () -> {
