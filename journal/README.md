@@ -78,6 +78,7 @@ Each entry records one decision or check, with its options and measurements as t
 ## Operations
 
 - [Membership changes](membership-changes.md)
+- [Limits on removed hosts and domains](membership-limits.md)
 - [Changes that stall the log, and the protocol version](change-checks.md)
 - [Upgrades stop the cluster, and blocks activate the version](protocol-activation.md)
 - [Enrolling and rotating clients while the cluster serves](client-enrolment.md)

@@ -1,6 +1,5 @@
 package io.cordon.manager;
 
-import io.cordon.protocol.Limits;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.files.InvalidFileException;
 import io.cordon.protocol.files.TextFiles;
@@ -117,7 +116,7 @@ public record ManagerConfig(
         hostName,
         host,
         entry == null
-            ? settings.getInteger("domain_index", 0, Limits.MAX_DOMAINS - 1, null)
+            ? settings.getInteger("domain_index", 0, Integer.MAX_VALUE, null)
             : entry.getDomain(),
         settings.getText("listen_address", entry == null ? null : entry.getAddress()),
         settings.getInteger("port", 1, MAX_PORT, entry == null ? null : entry.getPort()),
@@ -147,7 +146,7 @@ public record ManagerConfig(
   private static int findHostIndex(Settings settings, String hostName, Roster genesisRoster)
       throws InvalidFileException {
     if (settings.values.containsKey("host_index")) {
-      return settings.getInteger("host_index", 0, Limits.MAX_HOSTS - 1, null);
+      return settings.getInteger("host_index", 0, Integer.MAX_VALUE, null);
     }
     return genesisRoster
         .findHost(hostName)

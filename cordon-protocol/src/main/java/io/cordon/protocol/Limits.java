@@ -16,10 +16,13 @@ public final class Limits {
   /** The only protocol version under which this build connects and serves. */
   public static final int MAX_PROTOCOL_VERSION = 4;
 
-  /** A set of domains fits in two machine words. */
   public static final int MAX_DOMAINS = 128;
 
   public static final int MAX_HOSTS = 4096;
+
+  /** Removed domains and hosts count only toward this, so an index can exceed the limits above. */
+  public static final int MAX_MEMBERSHIP_BYTES = 2 << 20;
+
   public static final int MAX_OBJECTS = 4096;
   public static final int MAX_REPLICA_COUNT = 64;
 

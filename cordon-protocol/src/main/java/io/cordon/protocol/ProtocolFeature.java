@@ -62,6 +62,9 @@ public enum ProtocolFeature {
   /** Any vacancy without a candidate shortens purgatory, not only one that endangers a quorum. */
   VACANCY_RELEASES(4),
 
+  /** Removed domains and hosts do not count toward the limits on their numbers. */
+  UNCOUNTED_REMOVALS(4),
+
   /** Domains outside a group hold complete copies of its object. */
   LEARNERS(4);
 

@@ -45,6 +45,7 @@ public final class GenesisValidator {
     checkRange("seed length", genesis.getSeed().size(), 1, MAX_TEXT_LENGTH);
     checkRange("membership epoch", genesis.getMembership().getEpoch(), 0, 0);
     validateParameters(genesis.getParameters());
+    validateEntryCounts(genesis.getMembership());
     validateMembership(genesis.getMembership());
     validateOperators(genesis.getOperators());
     validateService(genesis.getService());
@@ -68,9 +69,28 @@ public final class GenesisValidator {
     Placement.createPlacement(genesis);
   }
 
-  public static void validateMembership(Membership membership) throws InvalidMessageException {
+  /** Counts removed domains and hosts too. */
+  static void validateEntryCounts(Membership membership) throws InvalidMessageException {
     checkRange("domain count", membership.getDomainsCount(), 1, Limits.MAX_DOMAINS);
     checkRange("host count", membership.getHostsCount(), 1, Limits.MAX_HOSTS);
+  }
+
+  public static void validateMembership(Membership membership) throws InvalidMessageException {
+    checkRange(
+        "domain count",
+        membership.getDomainsList().stream().filter(domain -> !domain.getRemoved()).count(),
+        0,
+        Limits.MAX_DOMAINS);
+    checkRange(
+        "host count",
+        membership.getHostsList().stream().filter(host -> !host.getRemoved()).count(),
+        0,
+        Limits.MAX_HOSTS);
+    checkRange(
+        "byte count of the membership with its removed entries",
+        membership.getSerializedSize(),
+        0,
+        Limits.MAX_MEMBERSHIP_BYTES);
     Set<String> names = new HashSet<>();
     Set<ByteString> publicKeys = new HashSet<>();
     for (Host host : membership.getHostsList()) {

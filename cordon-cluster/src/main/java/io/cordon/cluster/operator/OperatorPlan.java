@@ -73,6 +73,9 @@ final class OperatorPlan {
         throw new InvalidMessageException("action %d: %s", i + 1, String.valueOf(e.getMessage()));
       }
     }
+    if (!ProtocolFeature.UNCOUNTED_REMOVALS.isEnabled(context.standing())) {
+      GenesisValidator.validateEntryCounts(plan.membership.build());
+    }
     GenesisValidator.validateMembership(plan.membership.build());
     Roster roster = new Roster(plan.membership.build());
     plan.validateGroups(roster);

@@ -38,8 +38,8 @@ public final class HostSelector {
   private final ClusterState state;
 
   // Recomputed for each plan.
-  private final int[] transferCounts = new int[Limits.MAX_HOSTS];
-  private final int[] evictableCounts = new int[Limits.MAX_HOSTS];
+  private int[] transferCounts = new int[Limits.MAX_HOSTS];
+  private int[] evictableCounts = new int[Limits.MAX_HOSTS];
   private int urgentCount;
   private int backgroundCount;
 
@@ -59,6 +59,10 @@ public final class HostSelector {
   }
 
   void countTransfers() {
+    if (transferCounts.length < state.hosts.size()) {
+      transferCounts = new int[state.hosts.size()];
+      evictableCounts = new int[state.hosts.size()];
+    }
     Arrays.fill(transferCounts, 0, state.hosts.size(), 0);
     Arrays.fill(evictableCounts, 0, state.hosts.size(), 0);
     urgentCount = 0;

@@ -39,6 +39,7 @@ public final class PlacementReconciler {
   private final TransferQueue queue;
   private final StalledCandidates stalledCandidates;
   private final LearnerPlanner learners;
+  private boolean countedForPromotions;
 
   public PlacementReconciler(
       ClusterState state,
@@ -50,9 +51,7 @@ public final class PlacementReconciler {
     this.viewChanges = viewChanges;
     this.purgatory = purgatory;
     this.hostSelector = hostSelector;
-    promotions =
-        new Promotions(
-            state, viewChanges, joins, (group, domain) -> !findFreeHosts(group, domain).isEmpty());
+    promotions = new Promotions(state, viewChanges, joins, this::hasFreeHost);
     queue = new TransferQueue(state, viewChanges, hostSelector);
     stalledCandidates = new StalledCandidates(state, viewChanges, hostSelector, queue);
     learners =
@@ -66,6 +65,7 @@ public final class PlacementReconciler {
   /** Publishes the commit's views, and then places and cancels candidates. */
   public void reconcileGroups(boolean sweepDue) {
     purgatory.convictOnComplaints();
+    countedForPromotions = false;
     List<GroupState> groups = selectGroups(sweepDue);
     groups.forEach(this::updateMembers);
     viewChanges.publishViews();
@@ -357,6 +357,15 @@ public final class PlacementReconciler {
     return acceptsCandidate(group, domain)
         ? hostSelector.findEligibleHosts(group, domain, lastResort)
         : List.of();
+  }
+
+  /** An earlier commit's counts are in no snapshot, so a restored state machine would differ. */
+  private boolean hasFreeHost(GroupState group, int domain) {
+    if (!countedForPromotions && state.isEnabled(ProtocolFeature.LEARNERS)) {
+      countedForPromotions = true;
+      hostSelector.countTransfers();
+    }
+    return !findFreeHosts(group, domain).isEmpty();
   }
 
   private Stream<List<Integer>> streamFreeDomainHosts(GroupState group) {

@@ -23,6 +23,7 @@ import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.Standing;
 import io.cordon.protocol.proto.View;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +45,7 @@ public final class ClusterState {
   public final LinkedHashMap<ByteString, RecentBundle.Builder> bundles = new LinkedHashMap<>();
 
   /** Members and candidates by host index. */
-  public final int[] hostLoads = new int[Limits.MAX_HOSTS];
+  public int[] hostLoads;
 
   public Roster roster;
   public CommitChanges changes = new CommitChanges();
@@ -67,6 +68,7 @@ public final class ClusterState {
     configs = new ConfigHistory(record);
     record.getDomainsList().forEach(domain -> domains.add(domain.toBuilder()));
     record.getHostsList().forEach(host -> hosts.add(host.toBuilder()));
+    hostLoads = new int[record.getMembership().getHostsCount()];
     for (GroupRecord groupRecord : record.getGroupsList()) {
       GroupState group = new GroupState(groups.size(), groupRecord, configs);
       group.members.forEach(member -> hostLoads[member.host]++);
@@ -208,6 +210,7 @@ public final class ClusterState {
     while (domains.size() < roster.getDomainCount()) {
       domains.add(DomainRecord.newBuilder().setGraceEndMs(graceEndMs));
     }
+    hostLoads = Arrays.copyOf(hostLoads, roster.getHostCount());
     while (hosts.size() < roster.getHostCount()) {
       hosts.add(HostRecord.newBuilder().setGraceEndMs(graceEndMs));
     }

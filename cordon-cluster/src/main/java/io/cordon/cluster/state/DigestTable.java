@@ -87,6 +87,19 @@ final class DigestTable {
     return UnsafeByteOperations.unsafeWrap(bytes);
   }
 
+  /** Returns a copy whose rows have a further field of 0 at index {@code newField}. */
+  DigestTable insertField(int newField) {
+    int fieldCount = rowWords - DIGEST_WORDS;
+    DigestTable table = new DigestTable(fieldCount + 1);
+    for (int row = 0; row < rowCount; row++) {
+      table.addRow(getDigest(row));
+      for (int field = 0; field < fieldCount; field++) {
+        table.setField(row, field < newField ? field : field + 1, getField(row, field));
+      }
+    }
+    return table;
+  }
+
   int getRowCount() {
     return rowCount;
   }

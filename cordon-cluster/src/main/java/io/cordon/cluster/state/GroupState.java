@@ -10,7 +10,6 @@ import io.cordon.cluster.proto.FormerMember;
 import io.cordon.cluster.proto.GroupRecord;
 import io.cordon.cluster.proto.LostBatchRecord;
 import io.cordon.cluster.proto.PlacementRecord;
-import io.cordon.protocol.Limits;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Checkpoint;
@@ -61,17 +60,15 @@ public final class GroupState {
   private long viewNumber;
 
   // An index of the candidates by domain, which each learner's vote reads.
-  private final CandidateRecord.@Nullable Builder[] candidatesByDomain =
-      new CandidateRecord.Builder[Limits.MAX_DOMAINS];
-  private final long[] candidateIdsByDomain = new long[Limits.MAX_DOMAINS];
-  private final int[] candidateHostsByDomain = new int[Limits.MAX_DOMAINS];
+  private CandidateRecord.@Nullable Builder[] candidatesByDomain = {};
+  private long[] candidateIdsByDomain = {};
+  private int[] candidateHostsByDomain = {};
 
   private List<Integer> ranking = List.of();
   private int[] ranks = new int[0];
 
   GroupState(int object, GroupRecord record, ConfigHistory configs) {
     this.object = object;
-    Arrays.fill(candidateHostsByDomain, NO_HOST);
     placement = record.getPlacement().toBuilder();
     setViews(record.getViews());
     lostBatch = record.getLostBatch().toBuilder();
@@ -188,16 +185,18 @@ public final class GroupState {
   }
 
   public CandidateRecord.@Nullable Builder findCandidate(long replicaId, int domain) {
-    return candidateIdsByDomain[domain] == replicaId ? candidatesByDomain[domain] : null;
+    return domain < candidateIdsByDomain.length && candidateIdsByDomain[domain] == replicaId
+        ? candidatesByDomain[domain]
+        : null;
   }
 
   public CandidateRecord.@Nullable Builder findCandidateInDomain(int domain) {
-    return candidatesByDomain[domain];
+    return domain < candidatesByDomain.length ? candidatesByDomain[domain] : null;
   }
 
   /** Returns the host of the candidate in {@code domain}, or a negative number. */
   public int getCandidateHost(int domain) {
-    return candidateHostsByDomain[domain];
+    return domain < candidateHostsByDomain.length ? candidateHostsByDomain[domain] : NO_HOST;
   }
 
   public void addCandidate(CandidateRecord.Builder candidate) {
@@ -212,8 +211,19 @@ public final class GroupState {
     candidateHostsByDomain[domain] = NO_HOST;
   }
 
+  private void extendArrays(int domainCount) {
+    int oldCount = candidatesByDomain.length;
+    if (oldCount < domainCount) {
+      candidatesByDomain = Arrays.copyOf(candidatesByDomain, domainCount);
+      candidateIdsByDomain = Arrays.copyOf(candidateIdsByDomain, domainCount);
+      candidateHostsByDomain = Arrays.copyOf(candidateHostsByDomain, domainCount);
+      Arrays.fill(candidateHostsByDomain, oldCount, domainCount, NO_HOST);
+    }
+  }
+
   private void appendCandidate(CandidateRecord.Builder candidate) {
     int domain = candidate.getMember().getDomain();
+    extendArrays(domain + 1);
     checkInvariant(
         candidatesByDomain[domain] == null,
         "object %d already has a candidate in domain %d",

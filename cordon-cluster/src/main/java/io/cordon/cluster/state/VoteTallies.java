@@ -63,10 +63,7 @@ public final class VoteTallies {
   /** The first word of the set of domains with a storage vote, which is encoded separately. */
   private static final int STORAGE_MASK = FIELD_COUNT;
 
-  private static final int STORAGE_WORDS = Limits.MAX_DOMAINS / Long.SIZE;
-
-  /** Likewise, the domains whose learner holds the tally as that of its own batch. */
-  private static final int LEARNER_PROPOSER_MASK = STORAGE_MASK + STORAGE_WORDS;
+  private static final int MIN_DOMAIN_WORDS = Limits.MAX_DOMAINS / Long.SIZE;
 
   private static final Comparator<Key> SMALLEST_FIRST =
       Comparator.comparingInt(Key::batchKib)
@@ -75,7 +72,10 @@ public final class VoteTallies {
               key -> key.batchDigest().toByteString(),
               ByteString.unsignedLexicographicalComparator());
 
-  private final DigestTable rows;
+  private DigestTable rows;
+
+  /** The length of each set of domains. Removed domains keep their indexes, so it can grow. */
+  private int domainWords;
 
   /** The number of tallies that each voter bit holds, in each of the two masks. */
   private final byte[] heldCounts = new byte[2 * Long.SIZE];
@@ -84,10 +84,10 @@ public final class VoteTallies {
   private long lastDueCommitIndex;
 
   public VoteTallies(GroupRecord record) {
-    rows =
-        DigestTable.decodeRows(record.getTallies(), FIELD_COUNT, FIELD_COUNT + 2 * STORAGE_WORDS);
+    domainWords = MIN_DOMAIN_WORDS + record.getExtraDomainWords();
+    rows = DigestTable.decodeRows(record.getTallies(), FIELD_COUNT, FIELD_COUNT + 2 * domainWords);
     decodeDomains(STORAGE_MASK, record.getStorageVoteMasksList());
-    decodeDomains(LEARNER_PROPOSER_MASK, record.getLearnerProposerMasksList());
+    decodeDomains(getLearnerProposerField(), record.getLearnerProposerMasksList());
     for (int row = 0; row < rows.getRowCount(); row++) {
       lastDueCommitIndex = Math.max(lastDueCommitIndex, rows.getField(row, DUE_COMMIT_INDEX));
       adjustCounts(HOLDER_MASK, rows.getField(row, HOLDER_MASK), 1);
@@ -98,20 +98,34 @@ public final class VoteTallies {
   public void addToRecord(GroupRecord.Builder record) {
     record
         .setTallies(rows.encodeRows(FIELD_COUNT))
+        .setExtraDomainWords(domainWords - MIN_DOMAIN_WORDS)
         .addAllStorageVoteMasks(encodeDomains(STORAGE_MASK))
-        .addAllLearnerProposerMasks(encodeDomains(LEARNER_PROPOSER_MASK));
+        .addAllLearnerProposerMasks(encodeDomains(getLearnerProposerField()));
+  }
+
+  /** Returns the first word of the set of domains whose learner holds the tally as its own. */
+  private int getLearnerProposerField() {
+    return STORAGE_MASK + domainWords;
+  }
+
+  private void ensureDomainWords(int wordCount) {
+    for (; domainWords < wordCount; domainWords++) {
+      rows =
+          rows.insertField(getLearnerProposerField() + domainWords)
+              .insertField(getLearnerProposerField());
+    }
   }
 
   private void decodeDomains(int firstField, List<Long> masks) {
     for (int index = 0; index < masks.size(); index++) {
-      rows.setField(index / STORAGE_WORDS, firstField + index % STORAGE_WORDS, masks.get(index));
+      rows.setField(index / domainWords, firstField + index % domainWords, masks.get(index));
     }
   }
 
   private List<Long> encodeDomains(int firstField) {
     List<Long> masks = new ArrayList<>();
-    for (int index = 0; index < rows.getRowCount() * STORAGE_WORDS; index++) {
-      masks.add(rows.getField(index / STORAGE_WORDS, firstField + index % STORAGE_WORDS));
+    for (int index = 0; index < rows.getRowCount() * domainWords; index++) {
+      masks.add(rows.getField(index / domainWords, firstField + index % domainWords));
     }
     while (!masks.isEmpty() && masks.getLast() == 0) {
       masks.removeLast();
@@ -152,6 +166,7 @@ public final class VoteTallies {
   public void addStorageVotes(Key key, BitSet domains) {
     int row = findOrAddRow(key);
     long[] words = domains.toLongArray();
+    ensureDomainWords(words.length);
     for (int index = 0; index < words.length; index++) {
       rows.setBits(row, STORAGE_MASK + index, words[index]);
     }
@@ -168,20 +183,22 @@ public final class VoteTallies {
    * have not voted.
    */
   public void addLearnerProposer(Key key, int domain, long commitIndex) {
+    ensureDomainWords(domain / Long.SIZE + 1);
     int row = findOrAddRow(key);
     if (hasNoHolder(row)) {
       rows.setField(row, FIRST_COMMIT_INDEX, commitIndex);
     }
-    rows.setBits(row, LEARNER_PROPOSER_MASK + domain / Long.SIZE, 1L << domain);
-    releaseOldest(LEARNER_PROPOSER_MASK, domain, _ -> true, MAX_LEARNER_TALLIES);
+    rows.setBits(row, getLearnerProposerField() + domain / Long.SIZE, 1L << domain);
+    releaseOldest(getLearnerProposerField(), domain, _ -> true, MAX_LEARNER_TALLIES);
   }
 
   /** Removes the votes of a domain whose copy is retired, because it may delete their batches. */
   public void removeStorageVotes(int domain) {
+    ensureDomainWords(domain / Long.SIZE + 1);
     for (int row = rows.getRowCount() - 1; row >= 0; row--) {
       boolean wasHeld = !hasNoHolder(row);
       rows.clearBits(row, STORAGE_MASK + domain / Long.SIZE, 1L << domain);
-      rows.clearBits(row, LEARNER_PROPOSER_MASK + domain / Long.SIZE, 1L << domain);
+      rows.clearBits(row, getLearnerProposerField() + domain / Long.SIZE, 1L << domain);
       removeIfReleased(row, wasHeld);
     }
   }
@@ -282,7 +299,7 @@ public final class VoteTallies {
   }
 
   private BitSet readStorageDomains(int row) {
-    long[] words = new long[STORAGE_WORDS];
+    long[] words = new long[domainWords];
     Arrays.setAll(words, index -> rows.getField(row, STORAGE_MASK + index));
     return BitSet.valueOf(words);
   }
@@ -321,8 +338,8 @@ public final class VoteTallies {
 
   private boolean hasNoHolder(int row) {
     long mask = rows.getField(row, HOLDER_MASK) | rows.getField(row, PROPOSER_MASK);
-    for (int index = 0; index < STORAGE_WORDS; index++) {
-      mask |= rows.getField(row, LEARNER_PROPOSER_MASK + index);
+    for (int index = 0; index < domainWords; index++) {
+      mask |= rows.getField(row, getLearnerProposerField() + index);
     }
     return mask == 0;
   }

@@ -9,12 +9,12 @@ import io.cordon.consensus.proto.BlockReference;
 import io.cordon.consensus.proto.ConsensusMessage;
 import io.cordon.consensus.proto.HoldingQuery;
 import io.cordon.consensus.proto.Progress;
-import io.cordon.protocol.Limits;
 import io.cordon.protocol.Quorums;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.HostContext;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -55,7 +55,7 @@ public final class Peers {
   private final HostContext context;
   private final LocalLog log;
   private final Map<Integer, Peer> peersByHost = new TreeMap<>();
-  private final @Nullable Peer[] validators = new Peer[Limits.MAX_DOMAINS];
+  private final Map<Integer, Peer> validators = new HashMap<>();
   private final IndexSet startedDomains = new IndexSet();
   private long validatorBallot;
   private int requestedIntervalMs;
@@ -126,7 +126,7 @@ public final class Peers {
   public boolean recordMessage(int host, ConsensusMessage message) {
     Roster roster = log.getChain().getRoster();
     Peer peer = peersByHost.computeIfAbsent(host, _ -> new Peer(host, roster.getDomainOf(host)));
-    Peer validator = validators[peer.domain];
+    Peer validator = validators.get(peer.domain);
     long endTick =
         tickCount + context.cluster().getParameters().getSuspicionTimeoutMs() / 2 / TICK_MS;
     if (message.getCanCatchUp()
@@ -146,7 +146,7 @@ public final class Peers {
     }
     // A replaced validator can still send for a moment; it must not displace its successor.
     if (validator == null || peer.ballot > validator.ballot || !isRecent(validator)) {
-      validators[peer.domain] = peer;
+      validators.put(peer.domain, peer);
       return true;
     }
     return false;
@@ -174,7 +174,7 @@ public final class Peers {
   public boolean isValidator(int host) {
     Roster roster = log.getChain().getRoster();
     return roster.isStandby(host)
-        && validators[roster.getDomainOf(host)] instanceof Peer validator
+        && validators.get(roster.getDomainOf(host)) instanceof Peer validator
         && validator.host == host;
   }
 
@@ -238,7 +238,7 @@ public final class Peers {
   }
 
   private @Nullable Peer findLiveValidator(int domain) {
-    Peer validator = validators[domain];
+    Peer validator = validators.get(domain);
     return validator != null && validator.ballot != 0 && isRecent(validator) ? validator : null;
   }
 

@@ -17,7 +17,6 @@ import io.cordon.consensus.validator.ColdStart;
 import io.cordon.consensus.validator.RoundInterval;
 import io.cordon.consensus.validator.Validator;
 import io.cordon.protocol.EpochChain;
-import io.cordon.protocol.Limits;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.EpochChange;
 import io.cordon.protocol.runtime.Channel;
@@ -25,8 +24,8 @@ import io.cordon.protocol.runtime.Environment;
 import io.cordon.protocol.runtime.HostContext;
 import io.cordon.protocol.runtime.Metrics;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -53,7 +52,8 @@ public final class ConsensusLog {
   private final MessageHandler handler;
   private final long followerCommitDelayMs;
   private final long silenceThresholdMs;
-  private final long[] blockTimesMs = new long[Limits.MAX_DOMAINS];
+  private final Map<Integer, Long> blockTimesMs = new HashMap<>();
+  private long startTimeMs;
   private long tickCount;
 
   /** Reads the epoch chain from storage. The application is not called before {@link #start}. */
@@ -78,7 +78,7 @@ public final class ConsensusLog {
 
   /** Replays the stored snapshot and commits to the application, then starts the timers. */
   public void start() {
-    Arrays.fill(blockTimesMs, environment.getMonotonicTimeMs());
+    startTimeMs = environment.getMonotonicTimeMs();
     log.recoverFromDisk();
     failover.updateStandbys();
     registerGauges(environment.getMetrics());
@@ -175,7 +175,7 @@ public final class ConsensusLog {
     long nowMs = environment.getMonotonicTimeMs();
     Map<Integer, Long> silenceMsByDomain = new TreeMap<>();
     for (int domain : log.getChain().getRoster().getActiveDomains()) {
-      silenceMsByDomain.put(domain, nowMs - blockTimesMs[domain]);
+      silenceMsByDomain.put(domain, nowMs - blockTimesMs.getOrDefault(domain, startTimeMs));
     }
     Progress progress = log.getProgress();
     return new ConsensusStatus(
@@ -303,7 +303,7 @@ public final class ConsensusLog {
   private final class LogListener implements LocalLog.Listener {
     @Override
     public void onBlockAccepted(Block block, BlockSource source) {
-      blockTimesMs[block.getDomain()] = environment.getMonotonicTimeMs();
+      blockTimesMs.put(block.getDomain(), environment.getMonotonicTimeMs());
       peers.recordBlock(block.getDomain());
       Validator validator = failover.getValidator();
       if (validator != null) {

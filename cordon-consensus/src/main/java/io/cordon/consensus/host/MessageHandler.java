@@ -18,14 +18,14 @@ import io.cordon.consensus.proto.StatementAttestation;
 import io.cordon.consensus.validator.ColdStart;
 import io.cordon.consensus.validator.Validator;
 import io.cordon.protocol.InvalidMessageException;
-import io.cordon.protocol.Limits;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.BlockHeader;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.HostContext;
-import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,7 +54,7 @@ final class MessageHandler {
   final LogServer server;
   final ForkDetector forkDetector;
   private final LongConsumer rejectionCounter;
-  private final long[] penaltyEndTimesMs = new long[Limits.MAX_HOSTS];
+  private final Map<Integer, Long> penaltyEndTimesMs = new HashMap<>();
 
   MessageHandler(HostContext context, LocalLog log, Peers peers, Failover failover) {
     this.context = context;
@@ -70,7 +70,6 @@ final class MessageHandler {
             .environment()
             .getMetrics()
             .registerCounter("consensus_invalid_messages", "Consensus messages that were rejected");
-    Arrays.fill(penaltyEndTimesMs, Long.MIN_VALUE);
   }
 
   boolean isCatchUpServer(int host) {
@@ -222,7 +221,7 @@ final class MessageHandler {
   private void rejectMessage(int host, Channel channel, InvalidMessageException error) {
     LOGGER.debug("Rejected a {} message of host {}: {}", channel, host, error.getMessage());
     rejectionCounter.accept(1);
-    penaltyEndTimesMs[host] = context.environment().getMonotonicTimeMs() + PENALTY_MS;
+    penaltyEndTimesMs.put(host, context.environment().getMonotonicTimeMs() + PENALTY_MS);
     catchUp.onInvalidMessage(host);
   }
 
@@ -273,7 +272,9 @@ final class MessageHandler {
 
   private boolean isPenalized(int host, int domain) {
     return domain != context.domain()
-        && context.environment().getMonotonicTimeMs() < penaltyEndTimesMs[host];
+        && !penaltyEndTimesMs.isEmpty()
+        && context.environment().getMonotonicTimeMs()
+            < penaltyEndTimesMs.getOrDefault(host, Long.MIN_VALUE);
   }
 
   private boolean isWritable() {

@@ -3,7 +3,6 @@ package io.cordon.replica.endorsement;
 import com.google.protobuf.ByteString;
 import io.cordon.protocol.Batches;
 import io.cordon.protocol.ClientDirectory;
-import io.cordon.protocol.Limits;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.proto.Batch;
@@ -100,7 +99,7 @@ final class StorageVoter {
       Vote.Builder vote =
           Batches.createVote(batch, digest)
               .setReplicaId(batch.getObject())
-              .setQueueKey((long) Limits.MAX_DOMAINS + sender.getDomain());
+              .setQueueKey((long) Integer.MAX_VALUE + sender.getDomain());
       authenticateBatch(sender, proposal, batch, () -> storage.sync(() -> submitVote(vote)));
     }
   }

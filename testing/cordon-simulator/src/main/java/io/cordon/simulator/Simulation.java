@@ -16,6 +16,7 @@ import io.cordon.prescriptions.PrescriptionService;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Roster;
+import io.cordon.protocol.proto.Host;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.Membership;
 import io.cordon.protocol.proto.OperatorAction;
@@ -301,9 +302,11 @@ public final class Simulation {
   /** Starts the machines that an operator change has enrolled. */
   private void provisionHosts(Membership membership) {
     while (cluster.getHosts().size() < membership.getHostsCount()) {
-      cluster
-          .addHost(membership.getHosts(cluster.getHosts().size()).getDomain())
-          .start(this::createHandler);
+      Host entry = membership.getHosts(cluster.getHosts().size());
+      SimulatedHost host = cluster.addHost(entry.getDomain());
+      if (!entry.getRemoved()) {
+        host.start(this::createHandler);
+      }
     }
   }
 
