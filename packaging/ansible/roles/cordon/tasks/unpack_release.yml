@@ -33,3 +33,10 @@
   environment: "{{ cordon_command_environment }}"
   register: cordon_release_version
   changed_when: false
+
+- name: Archive the manager's classes
+  ansible.builtin.command: {argv: [nice, "{{ cordon_release }}/bin/create-manager-cache"]}
+  environment: "{{ cordon_command_environment | combine({'HOME': cordon_home, 'XDG_CACHE_HOME': '', 'CORDON_NO_CLASS_CACHE': ''}) }}"
+  become_user: "{{ cordon_user }}"
+  register: cordon_cache_result
+  changed_when: cordon_cache_result.stdout is match('Wrote')

@@ -82,6 +82,7 @@ public final class CordonCommand {
     if (isManager) {
       BackgroundPriority.lowerPriority();
     } else if (name.equals("request") || name.equals("status")) {
+      GenesisPreloader.startReading(List.of(arguments));
       LibraryPreloader.startLoading();
     }
     try {

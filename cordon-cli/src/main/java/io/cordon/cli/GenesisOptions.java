@@ -22,7 +22,9 @@ final class GenesisOptions {
   }
 
   ClusterIdentity readIdentityWithEpochs() throws InvalidFileException {
-    return ClusterFiles.readIdentityWithEpochs(file);
+    return GenesisPreloader.findIdentity(file) instanceof ClusterIdentity cluster
+        ? cluster
+        : ClusterFiles.readIdentityWithEpochs(file);
   }
 
   /** Returns a client sized for a few calls. */

@@ -232,6 +232,25 @@ class ReleaseIT {
   }
 
   @Test
+  void aManagerUsesTheClassArchiveOfCreateManagerCache(@TempDir Path cache) throws Exception {
+    String script =
+        """
+        export CORDON_NO_CLASS_CACHE= XDG_CACHE_HOME=$0
+        bin/create-manager-cache
+        CORDON_JAVA_OPTIONS='-Xmx512m -Xlog:class+load' bin/cordon manager --help | grep node.Node
+        """;
+    assertThat(runProgram(installation, "bash", "-ec", script, cache))
+        .contains("io.cordon.node.Node source: shared objects file");
+  }
+
+  @Test
+  void ansibleAcceptsThePlaybooks() throws Exception {
+    String script = "LC_ALL=C.UTF-8 \"$0\" --syntax-check -i inventory.example.ini *.yml";
+    runProgram(
+        installation.resolve("ansible"), "sh", "-c", script, findProgram("ansible-playbook"));
+  }
+
+  @Test
   void managerNotifiesReadinessAndExportsEveryAlertMetricWithoutAQuorum() throws Exception {
     Path socket = directory.resolveSibling(directory.getFileName() + ".socket");
     EventLoopGroup group = new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
