@@ -1,4 +1,4 @@
-# Withholding makes endorsements saturate busy hosts (open)
+# Withholding makes endorsements saturate busy hosts
 
 A model [found it](relays-starve-probes.md#a-second-fix-undone) in the simulator: under `withhold-replies`, failures rise until nearly all requests time out.
 Another isolated the cause with patched builds, one seed each.
@@ -31,3 +31,5 @@ so the log cannot count that vote. The patched runs printed this and continued. 
 At 460eb209, this run also failed `REPLACEMENT_DEADLINE`. That it has the same cause was not confirmed.
 
     bin/cordon-simulator attack --domains 16 --hostile-members 1,2,3 --copies 8 --cpu-slowdown 5 --behaviors withhold-replies --duration-ms 45000
+
+**Resolution.** See [partial copies](../partial-copies.md#saturation). The test now passes.

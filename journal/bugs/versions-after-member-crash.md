@@ -30,3 +30,5 @@ whose sizes do not depend on the heap. Admission cannot know how much state a re
 The members' largest sampled queue total fell from 47 to 18 MB, and a member exited only without the patch. Over 90% of the requests timed out with both.
 That is no bound: each domain can still hold another proof of up to 13 MiB. A dropped proof is also sent again only once a second. On paper, one budget for the host lets a stalled endorser
 fill it and stop every receipt, and evicting a partly written frame closes a connection that also carries state transfers.
+
+**Resolution.** Each endorser now has a [window](../partial-copies.md#memory), and the test passes.

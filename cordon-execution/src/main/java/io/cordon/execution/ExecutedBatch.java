@@ -36,4 +36,20 @@ public record ExecutedBatch(
     int[] clientIds) {
   /** An entry of the deduplication table, which does not itself name its client. */
   public record RetainedResult(int client, int byteCount, long expiresAtMs) {}
+
+  /** {@code equalState} has the same root. */
+  public ExecutedBatch withState(ObjectState equalState) {
+    return new ExecutedBatch(
+        equalState,
+        results,
+        resultsTree,
+        header,
+        usedUnits,
+        newRequestBytes,
+        repeats,
+        retainedResults,
+        failures,
+        changeBlock,
+        clientIds);
+  }
 }

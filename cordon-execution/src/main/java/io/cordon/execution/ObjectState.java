@@ -98,6 +98,34 @@ public final class ObjectState {
         : older.byteCount;
   }
 
+  /**
+   * Returns the memory of this partial state minus that of {@code other}, from the differing nodes.
+   */
+  public long subtractMemoryBytes(ObjectState other) {
+    return subtractMemoryBytes(rootNode, other.rootNode);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Equal nodes can differ in what is loaded.
+  private static long subtractMemoryBytes(@Nullable TrieNode node, @Nullable TrieNode other) {
+    if (node == other) {
+      return 0;
+    }
+    Branch branch = node instanceof Branch first ? first : null;
+    Branch otherBranch = other instanceof Branch second ? second : null;
+    return getOwnMemoryBytes(node)
+        - getOwnMemoryBytes(other)
+        + subtractMemoryBytes(
+            branch == null ? null : branch.left, otherBranch == null ? null : otherBranch.left)
+        + subtractMemoryBytes(
+            branch == null ? null : branch.right, otherBranch == null ? null : otherBranch.right);
+  }
+
+  private static long getOwnMemoryBytes(@Nullable TrieNode node) {
+    return node == null
+        ? 0
+        : TrieNode.MEMORY_BYTES + (node instanceof Page && node.isLoaded() ? node.byteCount : 0);
+  }
+
   /** Returns the size of the deduplication table, or 0 if the whole state is one page. */
   public long getStoredResultBytes() {
     return rootNode instanceof Branch root && root.right instanceof TrieNode results

@@ -1,94 +1,134 @@
 package io.cordon.execution;
 
-import static io.cordon.protocol.Invariants.checkInvariant;
-
 import com.google.protobuf.ByteString;
-import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
+import io.cordon.execution.RecordedProof.Node;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Encodes the proofs of consecutive heights for a receiver that keeps what it has received and
- * computed, so that no node is sent twice. The receiver decodes the first with {@link
- * ObjectState#decodeProof}, and each later one with {@link ObjectState#extendWithProof} on the
- * state that its last execution returned. It is for one thread.
+ * Records the proofs of consecutive heights for receivers that keep what they have received and
+ * computed. A receiver that has executed every height from some <em>base height</em> on has exactly
+ * the nodes that those executions opened or computed, whichever copies sent it their proofs. So the
+ * stream needs no state for each receiver: it remembers the last height that used each node.
  *
- * <p>The proofs depend only on the first height, so every copy computes the same stream. Both sides
- * grow with the nodes sent; a new stream frees them.
+ * <p>It is for one thread at a time.
  */
 public final class ProofStream {
-  /** Where the receiver has a loaded node. */
-  private final TreeSet<NodePosition> loadedPositions = new TreeSet<>();
+  /** Takes 3 MiB, and covers about 40 MB of pages. The stream then starts again. */
+  private static final int MAX_USE_COUNT = 1 << 17;
 
-  private @Nullable ByteString receiverRoot;
+  /** Mirrors the used nodes of the trie. */
+  private static final class Use {
+    long height;
+    @Nullable Use left;
+    @Nullable Use right;
+
+    Use(long height) {
+      this.height = height;
+    }
+  }
+
+  private Use rootUse = new Use(0);
+  private int useCount;
+  private long startHeight;
+  private long height;
+
+  /** Is null while a height is being recorded, so that a failed read starts a new stream. */
+  private @Nullable ByteString endRoot;
 
   /**
    * Returns the proof of the execution that {@code recorder} saw and that gave {@code endState}.
    */
-  public ByteString encodeNextProof(ProofRecorder recorder, ObjectState endState) {
+  public RecordedProof recordHeight(long nextHeight, ProofRecorder recorder, ObjectState endState) {
     Subtree start = recorder.getRecordedState().getRootSubtree();
-    checkInvariant(
-        receiverRoot == null || receiverRoot.equals(start.getHash()),
-        "the execution does not start where the previous one ended");
-    List<NodePosition> sentPositions = new ArrayList<>(List.of(NodePosition.ROOT));
-    ByteString proof =
-        TrieCodec.encodeTrie(
-            start,
-            new TrieCodec.Selection() {
-              @Override
-              public boolean isSelected(Subtree subtree, long offset) {
-                return recorder.hasOpened(subtree.node) && sentPositions.add(subtree.getPosition());
-              }
-
-              @Override
-              public boolean isKept(Subtree subtree) {
-                NodePosition position = subtree.getPosition();
-                return recorder.hasOpened(subtree.node)
-                    ? subtree.node instanceof Page && loadedPositions.contains(position)
-                    : loadedPositions.contains(
-                        NodePosition.createOnPath(position.path, Math.max(0, position.depth - 1)));
-              }
-            });
-    loadedPositions.addAll(sentPositions);
-    addComputedNodes(start, endState.getRootSubtree());
-    receiverRoot = endState.getRoot();
-    return proof;
+    if (nextHeight != height + 1 || !start.getHash().equals(endRoot) || useCount > MAX_USE_COUNT) {
+      rootUse = new Use(0);
+      useCount = 0;
+      startHeight = nextHeight;
+    }
+    height = nextHeight;
+    endRoot = null;
+    Node root = recordOpened(recorder, start, rootUse);
+    rootUse =
+        recordComputed(root, endState.getRootSubtree(), rootUse) instanceof Use use
+            ? use
+            : new Use(0);
+    endRoot = endState.getRoot();
+    return new RecordedProof(height, startHeight, root);
   }
 
-  private void addComputedNodes(@Nullable Subtree older, Subtree newer) {
-    if (older != null && older.node.equals(newer.node)) {
-      return;
+  private Node recordOpened(ProofRecorder recorder, Subtree subtree, Use use) {
+    long usedHeight = use.height;
+    use.height = height;
+    if (subtree.node instanceof Page) {
+      long minUsedHeight = subtree.isEmpty() ? Long.MAX_VALUE : usedHeight;
+      return new Node(subtree.node, usedHeight, minUsedHeight, subtree.readEntries(), null, null);
     }
-    NodePosition position = newer.getPosition();
-    if (newer.node instanceof Branch) {
-      Subtree.Children olderChildren =
-          older != null && older.node instanceof Branch ? older.readChildren() : null;
-      Subtree.Children children = newer.readChildren();
-      addComputedNodes(olderChildren == null ? null : olderChildren.left(), children.left());
-      addComputedNodes(olderChildren == null ? null : olderChildren.right(), children.right());
-      loadedPositions.add(position);
-      return;
-    }
-    // A page can move up without being opened.
-    Set<TrieNode> omittedNodes = new HashSet<>();
-    if (older != null) {
-      removePositions(older, omittedNodes);
-    }
-    if (!omittedNodes.contains(newer.node)) {
-      loadedPositions.add(position);
-    }
+    Subtree.Children children = subtree.readChildren();
+    Node left = recordChild(recorder, children.left(), use, /* isRight= */ false);
+    Node right = recordChild(recorder, children.right(), use, /* isRight= */ true);
+    long minUsedHeight =
+        Math.min(usedHeight, Math.min(left.minUsedHeight(), right.minUsedHeight()));
+    return new Node(subtree.node, usedHeight, minUsedHeight, null, left, right);
   }
 
-  private void removePositions(Subtree replaced, Set<TrieNode> omittedNodes) {
-    if (!loadedPositions.remove(replaced.getPosition())) {
-      omittedNodes.add(replaced.node);
-    } else if (replaced.node instanceof Branch) {
-      Subtree.Children children = replaced.readChildren();
-      removePositions(children.left(), omittedNodes);
-      removePositions(children.right(), omittedNodes);
+  private Node recordChild(ProofRecorder recorder, Subtree child, Use parent, boolean isRight) {
+    if (!recorder.hasOpened(child.node)) {
+      return new Node(child.node, 0, Long.MAX_VALUE, null, null, null);
     }
+    Use use = getOrCreateUse(isRight ? parent.right : parent.left);
+    if (isRight) {
+      parent.right = use;
+    } else {
+      parent.left = use;
+    }
+    return recordOpened(recorder, child, use);
+  }
+
+  /** Returns the use of {@code newer}, which has replaced {@code older}. */
+  private @Nullable Use recordComputed(@Nullable Node older, Subtree newer, @Nullable Use use) {
+    if (older != null && older.summary().equals(newer.node)) {
+      return use;
+    }
+    if (newer.node instanceof Page) {
+      Use page = hasUnopenedEntries(older) ? findMovedUse(older, use) : new Use(height);
+      useCount += countUses(page) - countUses(use);
+      return page;
+    }
+    Use branch = getOrCreateUse(use);
+    Subtree.Children children = newer.readChildren();
+    branch.height = height;
+    branch.left = recordComputed(older == null ? null : older.left(), children.left(), branch.left);
+    branch.right =
+        recordComputed(older == null ? null : older.right(), children.right(), branch.right);
+    return branch;
+  }
+
+  private Use getOrCreateUse(@Nullable Use use) {
+    if (use != null) {
+      return use;
+    }
+    useCount++;
+    return new Use(0);
+  }
+
+  private static int countUses(@Nullable Use use) {
+    return use == null ? 0 : 1 + countUses(use.left) + countUses(use.right);
+  }
+
+  /** A page beside an empty one moves up without being opened, so the receiver may lack it. */
+  private static @Nullable Use findMovedUse(@Nullable Node node, @Nullable Use use) {
+    if (node == null || use == null || !node.isOpened()) {
+      return use;
+    }
+    return hasUnopenedEntries(node.left())
+        ? findMovedUse(node.left(), use.left)
+        : findMovedUse(node.right(), use.right);
+  }
+
+  private static boolean hasUnopenedEntries(@Nullable Node node) {
+    return node != null
+        && (node.isOpened()
+            ? hasUnopenedEntries(node.left()) || hasUnopenedEntries(node.right())
+            : node.summary().entryCount > 0);
   }
 }

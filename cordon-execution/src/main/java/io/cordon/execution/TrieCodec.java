@@ -15,11 +15,11 @@ final class TrieCodec {
   static final int LEVEL_BYTES = 2 + TrieNode.SUMMARY_BYTES;
 
   private static final byte FORMAT_VERSION = 1;
-  private static final byte EMPTY_MARKER = 0;
-  private static final byte PAGE_MARKER = 1;
-  private static final byte BRANCH_MARKER = 2;
-  private static final byte STUB_MARKER = 3;
-  private static final byte KEPT_MARKER = 4;
+  static final byte EMPTY_MARKER = 0;
+  static final byte PAGE_MARKER = 1;
+  static final byte BRANCH_MARKER = 2;
+  static final byte STUB_MARKER = 3;
+  static final byte KEPT_MARKER = 4;
 
   /** A branch can take two encoded bytes, so the size alone does not bound memory and hashing. */
   private static final int MAX_BRANCHES = 1 << 18;
@@ -30,15 +30,17 @@ final class TrieCodec {
   /** Chooses the nodes to expand. {@code offset} counts the state's bytes to the left of a node. */
   interface Selection {
     boolean isSelected(Subtree subtree, long offset);
-
-    /** Returns whether the receiver already has all that it needs of the subtree. */
-    default boolean isKept(Subtree subtree) {
-      return false;
-    }
   }
 
   @SuppressWarnings("ArrayRecordComponent") // Items are never compared.
-  private record Item(byte marker, TrieNode node, byte @Nullable [] entries) {}
+  record Item(byte marker, TrieNode node, byte @Nullable [] entries) {
+    int getByteCount() {
+      if (entries != null) {
+        return 1 + Character.BYTES + entries.length;
+      }
+      return marker == STUB_MARKER ? 1 + TrieNode.SUMMARY_BYTES : 1;
+    }
+  }
 
   private final ByteBuffer input;
   private final long[] path = new long[KeyHash.BITS / Long.SIZE];
@@ -52,7 +54,17 @@ final class TrieCodec {
   /** The root is always expanded, because no parent authenticates its totals. */
   static ByteString encodeTrie(Subtree root, Selection selection) {
     List<Item> items = new ArrayList<>();
-    ByteBuffer output = ByteBuffer.allocate(1 + collectItems(root, 0, selection, items));
+    collectItems(root, 0, selection, items);
+    return encodeItems(items);
+  }
+
+  /** A list of items costs less than the copies of a growing buffer. */
+  static ByteString encodeItems(List<Item> items) {
+    int byteCount = 1;
+    for (Item item : items) {
+      byteCount = Math.addExact(byteCount, item.getByteCount());
+    }
+    ByteBuffer output = ByteBuffer.allocate(byteCount);
     output.put(FORMAT_VERSION);
     for (Item item : items) {
       output.put(item.marker);
@@ -89,28 +101,21 @@ final class TrieCodec {
     }
   }
 
-  /** Returns the encoded size. A list of items costs less than the copies of a growing buffer. */
-  private static int collectItems(
+  private static void collectItems(
       Subtree subtree, long offset, Selection selection, List<Item> items) {
     TrieNode node = subtree.node;
     if (node.entryCount == 0) {
       items.add(new Item(EMPTY_MARKER, node, null));
-      return 1;
-    } else if (selection.isKept(subtree)) {
-      items.add(new Item(KEPT_MARKER, node, null));
-      return 1;
     } else if (subtree.getPosition().depth > 0 && !selection.isSelected(subtree, offset)) {
       items.add(new Item(STUB_MARKER, node, null));
-      return 1 + TrieNode.SUMMARY_BYTES;
     } else if (node instanceof Page) {
       items.add(new Item(PAGE_MARKER, node, subtree.readEntries()));
-      return 1 + Character.BYTES + (int) node.byteCount;
+    } else {
+      items.add(new Item(BRANCH_MARKER, node, null));
+      Subtree.Children children = subtree.readChildren();
+      collectItems(children.left(), offset, selection, items);
+      collectItems(children.right(), offset + children.left().node.byteCount, selection, items);
     }
-    items.add(new Item(BRANCH_MARKER, node, null));
-    Subtree.Children children = subtree.readChildren();
-    return Math.addExact(
-        1 + collectItems(children.left(), offset, selection, items),
-        collectItems(children.right(), offset + children.left().node.byteCount, selection, items));
   }
 
   private TrieNode decodeNode(int depth, @Nullable TrieNode kept) throws InvalidMessageException {
@@ -122,7 +127,7 @@ final class TrieCodec {
       case EMPTY_MARKER -> Page.EMPTY;
       case PAGE_MARKER -> decodePage(depth);
       case BRANCH_MARKER -> decodeBranch(depth, kept instanceof Branch branch ? branch : null);
-      case STUB_MARKER -> decodeStub();
+      case STUB_MARKER -> decodeStub(kept);
       default -> throw new InvalidMessageException("state node marker %d is unknown", marker);
     };
   }
@@ -143,7 +148,8 @@ final class TrieCodec {
     return branch;
   }
 
-  private TrieNode decodeStub() throws InvalidMessageException {
+  /** A sender need not know all that the receiver has, and must not make it lose any. */
+  private TrieNode decodeStub(@Nullable TrieNode kept) throws InvalidMessageException {
     input.get(summaryBuffer);
     TrieNode stub = TrieNode.readSummary(summaryBuffer, 0);
     if (stub.entryCount <= 0
@@ -152,7 +158,7 @@ final class TrieCodec {
       throw new InvalidMessageException(
           "omitted subtree has %d entries in %d bytes", stub.entryCount, stub.byteCount);
     }
-    return stub;
+    return kept != null && kept.equals(stub) ? kept : stub;
   }
 
   private TrieNode decodePage(int depth) throws InvalidMessageException {

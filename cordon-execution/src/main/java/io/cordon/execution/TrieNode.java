@@ -20,6 +20,9 @@ abstract sealed class TrieNode permits Branch, Page {
   static final int SUMMARY_BYTES = Digests.DIGEST_BYTES + 3 * Long.BYTES;
   static final int PAGE_BYTES = 2048;
 
+  /** The heap that a node takes without its entries. */
+  static final long MEMORY_BYTES = 80;
+
   final long entryCount;
   final long byteCount;
   final long minExpiryMs;

@@ -11,9 +11,9 @@
  *       TrieUpdate}, {@code StateBuilder}, {@code StateHashes}, {@code BigEndian}
  *   <li>States on disk: {@code StoredStates}, {@code PageStore}, {@code NodeRecord}, {@code
  *       NodeCache}, {@code StateScrubber}, {@code StateReadException}
- *   <li>Proofs and transfers: {@code ProofRecorder}, {@code ProofStream}, {@code StateImporter},
- *       {@code MissingStateException}, {@code StateChunk}, {@code StateAssembler}, {@code
- *       TrieCodec}
+ *   <li>Proofs and transfers: {@code ProofRecorder}, {@code ProofStream}, {@code RecordedProof},
+ *       {@code StateImporter}, {@code MissingStateException}, {@code StateChunk}, {@code
+ *       StateAssembler}, {@code TrieCodec}
  * </ul>
  */
 package io.cordon.execution;

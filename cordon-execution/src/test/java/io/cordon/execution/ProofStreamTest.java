@@ -25,6 +25,8 @@ class ProofStreamTest {
     final ProofStream stream = new ProofStream();
     ObjectState sender;
     ObjectState receiver;
+    long height;
+    long baseHeight;
 
     Pair(ObjectState sender) {
       this.sender = sender;
@@ -34,7 +36,7 @@ class ProofStreamTest {
       ProofRecorder recorder = new ProofRecorder(sender);
       ByteString root = sender.getRoot();
       sender = recorder.detachState(execution.apply(recorder.getRecordedState()));
-      ByteString proof = stream.encodeNextProof(recorder, sender);
+      ByteString proof = stream.recordHeight(++height, recorder, sender).encodeProof(baseHeight);
       assertThat(proof.size()).isLessThanOrEqualTo(recorder.encodeProof().size());
       receiver =
           execution.apply(
@@ -81,6 +83,34 @@ class ProofStreamTest {
       streamLoadedPages(before.extendWithProof(proof).rootNode)
           .forEach(page -> pages.put(page, page));
       assertThat(streamLoadedPages(before.rootNode)).allMatch(page -> pages.get(page) == page);
+    }
+  }
+
+  @Property(tries = 200)
+  void proofsSufficeForAReceiverThatStartsLateOrWhoseSenderAssumesLess(@ForAll long seed)
+      throws InvalidMessageException {
+    Random random = new Random(seed);
+    Pair pair = new Pair(buildState(300, random.nextInt(3000), 20 + random.nextInt(40)));
+    long firstExecutedHeight = 1;
+    long memoryBytes = 0;
+    for (long height = 1; height <= 60; height++) {
+      if (random.nextInt(15) == 0) {
+        pair.receiver = null;
+        firstExecutedHeight = height;
+        memoryBytes = 0;
+      }
+      pair.baseHeight =
+          random.nextBoolean()
+              ? firstExecutedHeight
+              : random.nextLong(firstExecutedHeight, height + 1);
+      long nowMs = height;
+      NavigableMap<KeyHash, Entry> writes = drawWrites(random, nowMs, new TreeMap<>());
+      ObjectState before = pair.receiver == null ? ObjectState.EMPTY : pair.receiver;
+
+      pair.executeOnBoth(state -> state.applyWrites(writes, nowMs, nowMs, 0, 6000));
+
+      memoryBytes += pair.receiver.subtractMemoryBytes(before);
+      assertThat(memoryBytes).isEqualTo(pair.receiver.subtractMemoryBytes(ObjectState.EMPTY));
     }
   }
 

@@ -242,7 +242,7 @@ final class Replica implements ExecutionPipeline.Listener {
             : 0);
     changes.recordExecuted(executed);
     proposer.recordExecuted(entry, executed);
-    endorsements.recordExecuted(entry, executed.state());
+    endorsements.recordExecuted(entry);
     clientResults.recordExecuted(executed, entry.getLogTimeMs());
     context.activity.recordBatch(entry, executed.clientIds(), context.clusterState.getLogTimeMs());
     if (batches.findBatch(entry.getBatchDigest()) instanceof StoredBatch stored) {

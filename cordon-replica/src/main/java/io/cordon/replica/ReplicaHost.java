@@ -46,7 +46,7 @@ import io.cordon.replica.proto.ChunkReply;
 import io.cordon.replica.proto.Demand;
 import io.cordon.replica.proto.EndorsementMessage;
 import io.cordon.replica.proto.HostActivity;
-import io.cordon.replica.proto.ObjectHeight;
+import io.cordon.replica.proto.MissingProofs;
 import io.cordon.replica.proto.ProbeMessage;
 import io.cordon.replica.proto.ReplicaMessage;
 import io.cordon.replica.proto.TransferMessage;
@@ -430,9 +430,9 @@ public final class ReplicaHost {
           .getCopies(endorsement.getHeader().getObject())
           .forEach(copy -> copy.endorsements.acceptEndorsement(host, endorsement));
     }
-    for (ObjectHeight missing : message.getMissingProofsList()) {
+    for (MissingProofs missing : message.getMissingProofsList()) {
       if (replicas.findHolder(missing.getObject()) instanceof Replica holder) {
-        holder.endorsements.sendMissingProofs(host, missing.getHeight());
+        holder.endorsements.sendMissingProofs(host, missing);
       }
     }
     for (int object : new TreeSet<>(message.getOfferedObjectsList())) {

@@ -1,6 +1,5 @@
 package io.cordon.replica.endorsement;
 
-import io.cordon.execution.ObjectState;
 import io.cordon.protocol.Endorsements;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.Views;
@@ -17,7 +16,7 @@ import io.cordon.replica.ordering.Proposer;
 import io.cordon.replica.ordering.SignatureCollector;
 import io.cordon.replica.proto.BatchRequest;
 import io.cordon.replica.proto.EndorsementMessage;
-import io.cordon.replica.proto.ObjectHeight;
+import io.cordon.replica.proto.MissingProofs;
 import io.cordon.replica.store.BatchStore;
 import io.cordon.replica.store.CheckpointTracker;
 import io.cordon.replica.store.OrderLog;
@@ -41,8 +40,8 @@ public final class EndorsementRequester {
   private static final long MIN_TIMEOUT_MS = 100;
   private static final int TIMEOUT_ROUNDS = 2;
 
-  /** On a host that is short of processor time, more endorsers would only add to the delay. */
-  private static final int SATURATED_TIMEOUT_FACTOR = 4;
+  /** On a busy host, more endorsers would only add to the delay. */
+  private static final int BUSY_TIMEOUT_FACTOR = 4;
 
   private static final long MIN_CHECKPOINT_TIMEOUT_MS = 250;
 
@@ -52,9 +51,6 @@ public final class EndorsementRequester {
   private static final int MAX_TIMEOUT_FACTOR = 3;
 
   private static final int MAX_DOUBLINGS = 4;
-
-  /** An endorser gets the proof of a height again only after this interval. */
-  private static final long RESEND_INTERVAL_MS = 1_000;
 
   /**
    * Two requests fit in before a copy claims that a batch is lost, after which it may not sign for
@@ -83,26 +79,18 @@ public final class EndorsementRequester {
     }
   }
 
-  /** What one endorser has been asked for, and the missing proofs that it was last sent. */
-  private static final class Peer {
-    long requestedHeight;
-    long resentHeight;
-    long resentAtMs;
-  }
-
   private final ReplicaContext context;
   private final ReplicaRole role;
   private final OrderLog order;
   private final BatchStore batches;
   private final Proposer proposer;
-  private final ProofSender proofs;
+  private final ProofSource proofs;
+  private final ProofSender sender;
   private final EndorserSelector selector;
   private final LearnerComplainant complainant;
   private final TreeMap<Long, Demand> receiptDemands = new TreeMap<>();
   private final Map<Long, SignatureCollector> collectors = new HashMap<>();
-  private final Map<Integer, Peer> peersByHost = new HashMap<>();
   private @Nullable Demand checkpointDemand;
-  private long lastProofMs = Long.MIN_VALUE / 2;
   private long nextBatchRequestStalledMs = BATCH_REQUEST_DELAY_MS;
 
   public EndorsementRequester(
@@ -118,26 +106,23 @@ public final class EndorsementRequester {
     this.order = order;
     this.batches = batches;
     this.proposer = proposer;
-    proofs = new ProofSender(context, execution, checkpoints);
+    proofs = new ProofSource(context, execution, checkpoints);
+    sender = new ProofSender(context, role.getObject(), proofs);
     selector = new EndorserSelector(context, role);
     complainant = new LearnerComplainant(context, role);
   }
 
   /** Call it after {@link Proposer#recordExecuted}. */
-  public void recordExecuted(OrderEntry entry, ObjectState state) {
+  public void recordExecuted(OrderEntry entry) {
+    proofs.recordExecuted(entry.getHeight(), getFirstAwaitedHeight());
     if (!Endorsements.isRequired(context.clusterState, role.findViewAt(entry))) {
       return;
     }
-    SignatureCollector collector = proposer.findCollector(entry);
-    int missingCount = collector == null ? 0 : selector.countMissingHolders();
-    if (missingCount > 0 || context.getNowMs() - lastProofMs < RESEND_INTERVAL_MS) {
-      proofs.addState(entry.getHeight(), state);
-    }
-    if (collector != null) {
+    if (proposer.findCollector(entry) instanceof SignatureCollector collector) {
       Demand demand = new Demand(entry.getHeight(), context.getNowMs());
       receiptDemands.put(demand.height, demand);
       collectors.put(demand.height, collector);
-      askEndorsers(demand, missingCount);
+      askEndorsers(demand, selector.countMissingHolders());
     }
   }
 
@@ -153,14 +138,13 @@ public final class EndorsementRequester {
       }
     }
     requestCheckpointEndorsements();
-    proofs.dropOldItems(
-        receiptDemands.isEmpty() ? Long.MAX_VALUE : receiptDemands.firstKey(),
-        role.getLatestCheckpoint().getHeight());
+    proofs.dropOldItems(getFirstAwaitedHeight(), role.getLatestCheckpoint().getHeight());
   }
 
   /** Takes an endorsement whose signature is not verified yet. Each endorser has one attempt. */
   public void acceptEndorsement(int host, SignedHeader endorsement) {
     long height = endorsement.getHeader().getHeight();
+    sender.recordAnswer(host, height);
     if (receiptDemands.get(height) instanceof Demand demand
         && collectors.get(height) instanceof SignatureCollector collector
         && endorsement.getSignature().getHost() == host
@@ -172,11 +156,9 @@ public final class EndorsementRequester {
     }
   }
 
-  /** Sends an endorser the proofs from {@code missingHeight} on, or from a later checkpoint. */
-  public void sendMissingProofs(int host, long missingHeight) {
-    if (!(peersByHost.get(host) instanceof Peer peer) || missingHeight > peer.requestedHeight) {
-      return;
-    }
+  /** Sends an endorser the proofs that it lacks, or those from a later checkpoint on. */
+  public void sendMissingProofs(int host, MissingProofs missing) {
+    long missingHeight = missing.getHeight();
     long targetHeight =
         Objects.requireNonNullElse(receiptDemands.ceilingKey(missingHeight), Long.MAX_VALUE);
     long firstHeight = Math.max(missingHeight, order.getFirstHeight());
@@ -185,19 +167,18 @@ public final class EndorsementRequester {
         firstHeight = Math.max(firstHeight, checkpoint.getHeight() + 1);
       }
     }
-    long nowMs = context.getNowMs();
-    if (firstHeight <= peer.requestedHeight
-        && (firstHeight > peer.resentHeight || nowMs - peer.resentAtMs >= RESEND_INTERVAL_MS)) {
-      peer.resentAtMs = nowMs;
-      peer.resentHeight = peer.requestedHeight;
-      proofs.sendProofs(
-          host, firstHeight, peer.requestedHeight, height -> peer.resentHeight = height);
-    }
+    long reusableCount =
+        firstHeight == missingHeight
+            ? Math.clamp(missing.getReusableHeightCount(), 0, firstHeight)
+            : 0;
+    long lastHeight =
+        missing.getLastHeight() < firstHeight ? Long.MAX_VALUE : missing.getLastHeight();
+    sender.sendMissingProofs(host, firstHeight - reusableCount, firstHeight, lastHeight);
   }
 
   /**
    * Asks all endorsers for the batches that no peer has supplied for {@code stalledMs}, at doubling
-   * intervals. A saturated host waits for their offers, because the delay may be its own.
+   * intervals. A busy host waits for their offers, because the delay may be its own.
    */
   public void requestStalledBatches(long stalledMs) {
     if (stalledMs < BATCH_REQUEST_DELAY_MS) {
@@ -205,7 +186,7 @@ public final class EndorsementRequester {
     } else if (stalledMs >= nextBatchRequestStalledMs
         && role.isHolder()
         && !batches.getMissingHeights().isEmpty()
-        && context.probes.saturation().getAsDouble() < 1) {
+        && !context.load.isBusy()) {
       nextBatchRequestStalledMs = 2 * stalledMs;
       selector.selectHosts(Set.of(), Integer.MAX_VALUE).forEach(this::requestBatches);
     }
@@ -227,15 +208,13 @@ public final class EndorsementRequester {
     }
   }
 
-  /**
-   * Returns the memory of the cached proofs, and of the state versions that are kept for proofs.
-   */
+  /** Returns the memory of the cached proofs. */
   public long countProofBytes() {
     return proofs.countMemoryBytes();
   }
 
   public void stopRequests() {
-    proofs.stopProofs();
+    sender.stopProofs();
   }
 
   private void checkReceiptTimeout(Demand demand, SignatureCollector collector) {
@@ -340,14 +319,15 @@ public final class EndorsementRequester {
     }
     return timeoutMs
         * (1 + Math.min(MAX_DOUBLINGS, demand.timeoutCount))
-        * (context.probes.saturation().getAsDouble() >= 1 ? SATURATED_TIMEOUT_FACTOR : 1);
+        * (context.load.isBusy() ? BUSY_TIMEOUT_FACTOR : 1);
   }
 
   private void repeatRequests(Demand demand, int missingCount) {
     demand.askedHosts.stream()
         .filter(host -> !demand.answeredHosts.contains(host))
-        .forEach(host -> sendRequest(host, demand.height));
-    askEndorsers(demand, missingCount << Math.min(MAX_DOUBLINGS, demand.timeoutCount++));
+        .forEach(host -> sender.sendRequest(host, demand.height));
+    int maxDoublings = context.load.isBusy() ? 0 : MAX_DOUBLINGS;
+    askEndorsers(demand, missingCount << Math.min(maxDoublings, demand.timeoutCount++));
   }
 
   /** Asks one endorser more than {@code missingCount}, so that the slowest is not awaited. */
@@ -356,20 +336,15 @@ public final class EndorsementRequester {
     demand.askedAtMs = context.getNowMs();
     demand.progressAtMs = demand.askedAtMs;
     if (missingCount > 0) {
-      lastProofMs = demand.askedAtMs;
       for (int host : selector.selectHosts(demand.askedHosts, missingCount + 1)) {
         demand.askedHosts.add(host);
-        proofs.sendProofs(host, height, height, _ -> sendRequest(host, height));
+        sender.sendProofAndRequest(host, height);
       }
     }
   }
 
-  private void sendRequest(int host, long height) {
-    Peer peer = peersByHost.computeIfAbsent(host, _ -> new Peer());
-    peer.requestedHeight = Math.max(peer.requestedHeight, height);
-    ObjectHeight.Builder request =
-        ObjectHeight.newBuilder().setObject(role.getObject()).setHeight(height);
-    context.outbox.sendEndorsement(host, EndorsementMessage.newBuilder().addRequests(request));
+  private long getFirstAwaitedHeight() {
+    return receiptDemands.isEmpty() ? Long.MAX_VALUE : receiptDemands.firstKey();
   }
 
   private int countMissingDomains(int domainCount) {

@@ -21,6 +21,8 @@ import io.cordon.replica.proto.EndorsementMessage;
 import io.cordon.replica.proto.HeightProof;
 import io.cordon.replica.proto.ObjectHeight;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -34,6 +36,9 @@ public final class Endorser {
   static final long QUERY_SEQUENCE = -1;
 
   private static final long OFFER_INTERVAL_MS = 500;
+
+  /** The partial copies of all objects take at most this part of the state memory. */
+  private static final int COPY_MEMORY_DIVISOR = 4;
 
   private final ReplicaContext context;
   private final BiPredicate<Integer, Long> copyHasBatch;
@@ -66,6 +71,13 @@ public final class Endorser {
             "replica_waiting_proof_bytes",
             "Proofs that wait at this endorser",
             budget::getWaitingBytes);
+    context
+        .environment
+        .getMetrics()
+        .registerGauge(
+            "replica_partial_copy_bytes",
+            "State that this endorser keeps from proofs",
+            this::countCopyBytes);
   }
 
   /** Returns the objects whose order entries the host needs as an endorser. */
@@ -179,11 +191,20 @@ public final class Endorser {
   private void handleTick() {
     objects.values().forEach(ObjectEndorser::handleTick);
     objects.values().removeIf(ObjectEndorser::isIdle);
+    long maxCopyBytes = context.environment.getStateMemoryBytes() / COPY_MEMORY_DIVISOR;
+    while (countCopyBytes() > maxCopyBytes) {
+      Collections.max(objects.values(), Comparator.comparingLong(ObjectEndorser::getCopyBytes))
+          .dropCopy();
+    }
     if (placementChanged) {
       placementChanged = false;
       expectedSenders.clear();
       IntStream.range(0, context.cluster.getObjectCount()).forEach(this::addExpectedSenders);
     }
+  }
+
+  private long countCopyBytes() {
+    return objects.values().stream().mapToLong(ObjectEndorser::getCopyBytes).sum();
   }
 
   private void addExpectedSenders(int object) {

@@ -2,6 +2,7 @@ package io.cordon.replica.endorsement;
 
 import com.google.protobuf.ByteString;
 import io.cordon.api.Service;
+import io.cordon.execution.ExecutedBatch;
 import io.cordon.execution.MissingStateException;
 import io.cordon.execution.ObjectState;
 import io.cordon.protocol.ClientDirectory;
@@ -22,10 +23,11 @@ import io.cordon.replica.host.ReplicaContext;
 import io.cordon.replica.proto.BatchRequest;
 import io.cordon.replica.proto.EndorsementMessage;
 import io.cordon.replica.proto.HeightProof;
-import io.cordon.replica.proto.ObjectHeight;
+import io.cordon.replica.proto.MissingProofs;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -52,15 +54,12 @@ final class ObjectEndorser {
   /** With {@code isBlocked}, the proof of an earlier height was missing when this one arrived. */
   private record WaitingProof(HeightProof proof, boolean isBlocked, long expiryMs) {}
 
-  /** {@code missingHeight} is the last height whose proof the member was asked for, or 0. */
-  private record WaitingRequest(long missingHeight, long expiryMs) {}
-
   /** An execution of the proof that a member of {@code domain} has sent. */
   private record Task(long height, boolean abandoned, ByteString previousRoot, int domain) {}
 
   private sealed interface Outcome {}
 
-  private record Execution(Batch batch, ResultHeader header) implements Outcome {}
+  private record Execution(Batch batch, ResultHeader header, PartialCopy copy) implements Outcome {}
 
   private enum Failure implements Outcome {
     INVALID_PROOF,
@@ -74,13 +73,18 @@ final class ObjectEndorser {
   private final int object;
   private final TrustedChain chain = new TrustedChain();
   private final TreeMap<Key, WaitingProof> proofs = new TreeMap<>(Key.ORDER);
-  private final TreeMap<Key, WaitingRequest> requests = new TreeMap<>(Key.ORDER);
+
+  /** The values are expiry times. */
+  private final TreeMap<Key, Long> requests = new TreeMap<>(Key.ORDER);
+
+  private final ProofFetches fetches = new ProofFetches();
   private final Runnable configCallback = this::advanceRequests;
   private Group group = Group.getDefaultInstance();
 
   /** The feed carries the object's entries, which it does from the host's next heartbeat on. */
   private boolean followed;
 
+  private @Nullable PartialCopy copy;
   private @Nullable Task task;
   private long attemptedHeight;
   private long nextExecutionMs = Long.MIN_VALUE;
@@ -101,8 +105,11 @@ final class ObjectEndorser {
   void addProof(Member sender, HeightProof proof) {
     Key key = new Key(proof.getHeight(), sender.getHost(), sender.getDomain());
     boolean isBlocked = !hasPredecessor(key);
+    if (proofs.containsKey(key)) {
+      // The new one can rely on fewer nodes.
+      removeProof(key);
+    }
     if (chain.findHeader(key.height()) == null
-        && !proofs.containsKey(key)
         && budget.tryReserve(key.domain(), proof.getSerializedSize(), isBlocked)) {
       proofs.put(key, new WaitingProof(proof, isBlocked, context.getNowMs() + MAX_WAIT_MS));
     }
@@ -116,7 +123,9 @@ final class ObjectEndorser {
       lastQueryMs = lastRequestMs;
     }
     if (height > 0 && (requests.containsKey(key) || budget.tryReserveRequest(key.domain()))) {
-      requests.put(key, new WaitingRequest(0, lastRequestMs + MAX_WAIT_MS));
+      if (requests.put(key, lastRequestMs + MAX_WAIT_MS) != null) {
+        fetches.allowRepeat(key.host());
+      }
       if (!followed && height > chain.getHeadHeight()) {
         sendQuery(ReplicaContext.TICK_MS / 2);
       }
@@ -147,8 +156,8 @@ final class ObjectEndorser {
       }
     }
     for (Key key : List.copyOf(requests.keySet())) {
-      if (requests.get(key) instanceof WaitingRequest waiting
-          && (nowMs > waiting.expiryMs() || chain.isUnreachable(key.height()))) {
+      if (requests.get(key) instanceof Long expiryMs
+          && (nowMs > expiryMs || chain.isUnreachable(key.height()))) {
         removeRequest(key);
       }
     }
@@ -161,6 +170,7 @@ final class ObjectEndorser {
     } else if (!batches.isEmpty() || !storageVoter.isEmpty()) {
       sendQuery(IDLE_QUERY_INTERVAL_MS);
     }
+    fetches.removeHeights(height -> requests.isEmpty() || chain.isUnreachable(height));
     dropBlockedProofs();
     storageVoter.deleteExpired(chain.getCommitIndex());
   }
@@ -181,6 +191,15 @@ final class ObjectEndorser {
 
   EndorserResults createResults() {
     return chain.createResults(attemptedHeight);
+  }
+
+  long getCopyBytes() {
+    return copy == null ? 0 : copy.byteCount();
+  }
+
+  /** The proofs that rely on the dropped nodes are then fetched again. */
+  void dropCopy() {
+    copy = null;
   }
 
   boolean isIdle() {
@@ -208,6 +227,7 @@ final class ObjectEndorser {
       } else if (!isExecuting()
           && context.getNowMs() >= nextExecutionMs
           && chain.findEntry(chain.findNextHeight(key.height())) instanceof OrderEntry entry) {
+        dropUnusableProofs(entry.getHeight());
         if (findProofKey(entry.getHeight()) instanceof Key proofKey) {
           startExecution(entry, proofKey);
         } else {
@@ -242,6 +262,42 @@ final class ObjectEndorser {
     }
   }
 
+  /** Returns the partial copy if it has the state before {@code height}. */
+  private @Nullable PartialCopy findCopy(long height) {
+    return copy != null
+            && copy.height() == height - 1
+            && chain.findRoot(copy.height()) instanceof ByteString root
+            && copy.state().hasRoot(root)
+        ? copy
+        : null;
+  }
+
+  private long getBaseHeight(long height) {
+    return findCopy(height) instanceof PartialCopy start ? start.baseHeight() : height;
+  }
+
+  private static boolean isUsable(HeightProof proof, long baseHeight) {
+    return Long.compareUnsigned(proof.getReusedHeightCount(), proof.getHeight() - baseHeight) <= 0;
+  }
+
+  /**
+   * A sender does not know of a restart, a skipped height or a dropped copy, so it is not blamed.
+   */
+  private void dropUnusableProofs(long height) {
+    long baseHeight = getBaseHeight(height);
+    new TreeMap<>(listProofs(height))
+        .forEach(
+            (key, waiting) -> {
+              if (!isUsable(waiting.proof(), baseHeight)) {
+                removeProof(key);
+              }
+            });
+  }
+
+  private SortedMap<Key, WaitingProof> listProofs(long height) {
+    return proofs.subMap(new Key(height, 0, 0), new Key(height, Integer.MAX_VALUE, 0));
+  }
+
   private void sendQuery(long minIntervalMs) {
     if (context.getNowMs() - lastQueryMs >= minIntervalMs) {
       lastQueryMs = context.getNowMs();
@@ -255,24 +311,52 @@ final class ObjectEndorser {
   }
 
   private @Nullable Key findProofKey(long height) {
-    return proofs
-        .subMap(new Key(height, 0, 0), new Key(height, Integer.MAX_VALUE, 0))
-        .keySet()
-        .stream()
+    return listProofs(height).keySet().stream()
         .filter(key -> !budget.isPenalized(key.domain(), object, context.getNowMs()))
         .findFirst()
         .orElse(null);
   }
 
+  /** The proof of another proposer's height is probably on its way, and must not be sent twice. */
   private void requestProof(Key key, long missingHeight) {
-    if (requests.get(key) instanceof WaitingRequest waiting
-        && waiting.missingHeight() != missingHeight) {
-      requests.put(key, new WaitingRequest(missingHeight, waiting.expiryMs()));
-      ObjectHeight.Builder missing =
-          ObjectHeight.newBuilder().setObject(object).setHeight(missingHeight);
-      context.outbox.sendEndorsement(
-          key.host(), EndorsementMessage.newBuilder().addMissingProofs(missing));
+    boolean expectsProof =
+        missingHeight < key.height()
+            && findCopy(missingHeight) != null
+            && Objects.requireNonNull(chain.findEntry(missingHeight)).getBatchKib() > 0;
+    if (fetches.tryStartFetch(
+        missingHeight,
+        key.host(),
+        expectsProof,
+        context.feed.getRoundIntervalMs(),
+        context.getNowMs())) {
+      context.endorsementTasks.addTask(
+          () -> {
+            if (fetches.isMissing(missingHeight)) {
+              context.outbox.sendEndorsement(
+                  key.host(),
+                  EndorsementMessage.newBuilder()
+                      .addMissingProofs(describeMissingProofs(key, missingHeight)));
+            }
+          });
     }
+  }
+
+  private MissingProofs describeMissingProofs(Key key, long missingHeight) {
+    MissingProofs.Builder missing =
+        MissingProofs.newBuilder().setObject(object).setHeight(missingHeight);
+    long baseHeight = getBaseHeight(missingHeight);
+    // A self-contained proof rules out that the sender's last one failed for a lack of nodes here.
+    if (!budget.hasSentInvalidProof(key.domain(), object, context.getNowMs())) {
+      missing.setReusableHeightCount(missingHeight - baseHeight);
+    }
+    proofs.tailMap(new Key(missingHeight + 1, 0, 0)).entrySet().stream()
+        .filter(
+            later ->
+                later.getKey().host() == key.host()
+                    && isUsable(later.getValue().proof(), baseHeight))
+        .findFirst()
+        .ifPresent(later -> missing.setLastHeight(later.getKey().height() - 1));
+    return missing.build();
   }
 
   private void startExecution(OrderEntry entry, Key proofKey) {
@@ -289,7 +373,9 @@ final class ObjectEndorser {
     ByteString root = Objects.requireNonNull(chain.findRoot(entry.getHeight() - 1));
     boolean abandoned = chain.isAbandoned(entry.getHeight());
     Task started = new Task(entry.getHeight(), abandoned, root, proofKey.domain());
+    PartialCopy start = findCopy(entry.getHeight());
     task = started;
+    fetches.removeHeight(entry.getHeight());
     attemptedHeight = entry.getHeight();
     context.environment.<Outcome>compute(
         () -> {
@@ -303,10 +389,14 @@ final class ObjectEndorser {
             if (service == null) {
               return Failure.SERVICE_UNAVAILABLE;
             }
-            ObjectState state = ObjectState.decodeProof(root, proof.getStateProof());
+            ObjectState state =
+                start == null
+                    ? ObjectState.decodeProof(root, proof.getStateProof())
+                    : start.state().extendWithProof(proof.getStateProof());
+            ExecutedBatch executed =
+                context.executor.executeBatch(state, entry, batch, clients, service);
             return new Execution(
-                batch,
-                context.executor.executeBatch(state, entry, batch, clients, service).header());
+                batch, executed.header(), PartialCopy.createAfter(start, executed));
           } catch (InvalidMessageException | MissingStateException e) {
             return Failure.INVALID_PROOF;
           } catch (VirtualMachineError | LinkageError e) {
@@ -347,6 +437,8 @@ final class ObjectEndorser {
 
   private void acceptExecution(Execution execution) {
     long height = execution.header().getHeight();
+    // A copy that was dropped during the execution stays dropped.
+    copy = copy != null || execution.copy().baseHeight() == height ? execution.copy() : null;
     context.metrics.endorsedHeights.accept(1);
     batches.storeBatch(Objects.requireNonNull(chain.findEntry(height)), execution.batch());
     while (findProofKey(height) instanceof Key duplicate) {

@@ -67,7 +67,11 @@ final class ProofBudget {
   /** Other objects are exempt, because a diverged object's correct members send invalid proofs. */
   boolean isPenalized(int domain, int object, long nowMs) {
     return nowMs < penaltyEndsMsByDomain.getOrDefault(domain, Long.MIN_VALUE)
-        && nowMs < scopeEndsMsBySender.getOrDefault(new Sender(domain, object), Long.MIN_VALUE);
+        && hasSentInvalidProof(domain, object, nowMs);
+  }
+
+  boolean hasSentInvalidProof(int domain, int object, long nowMs) {
+    return nowMs < scopeEndsMsBySender.getOrDefault(new Sender(domain, object), Long.MIN_VALUE);
   }
 
   long getWaitingBytes() {

@@ -1,209 +1,203 @@
 package io.cordon.replica.endorsement;
 
 import com.google.protobuf.ByteString;
-import io.cordon.evidence.ExecutionInput;
-import io.cordon.execution.ObjectState;
-import io.cordon.execution.ProofRecorder;
-import io.cordon.execution.ServiceFailures;
-import io.cordon.execution.StateReadException;
-import io.cordon.replica.execution.ExecutionPipeline;
-import io.cordon.replica.execution.ExecutionPipeline.Step;
 import io.cordon.replica.host.ReplicaContext;
 import io.cordon.replica.proto.EndorsementMessage;
-import io.cordon.replica.proto.HeightProof;
-import io.cordon.replica.store.CheckpointTracker;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
+import io.cordon.replica.proto.ObjectHeight;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** Builds the proofs of one copy's heights by executing them again, once for all endorsers. */
+/**
+ * Sends one copy's requests and proofs to its endorsers. A request brings its proof if that is
+ * recorded and the endorser's window is open. Otherwise the endorser fetches it, so one that stalls
+ * gets no further proof.
+ */
 final class ProofSender {
-  private static final Logger LOG = LoggerFactory.getLogger(ProofSender.class);
-
   /** One transfer ends with the proof that reaches this size. The endorser then asks for more. */
   static final int MAX_TRANSFER_BYTES = 1 << 20;
 
-  private static final int MAX_TRANSFER_HEIGHTS = 128;
-  private static final int MAX_CACHED_BYTES = 1 << 20;
-  private static final int MAX_QUEUED_TRANSFERS = 4096;
+  /** An endorser can fetch the proof of a height again only after this interval. */
+  private static final long RESEND_INTERVAL_MS = 1_000;
 
-  /** {@code callback} receives the last height that was sent. */
-  private record Transfer(int host, long firstHeight, long lastHeight, LongConsumer callback) {}
+  private static final int MAX_UNACKNOWLEDGED_HEIGHTS = 256;
 
-  private final ReplicaContext context;
-  private final ExecutionPipeline execution;
-  private final CheckpointTracker checkpoints;
-  private final RecentStates recentStates = new RecentStates();
+  private static final class Peer {
+    /** The endorser is assumed to have executed every height from this one on. */
+    long baseHeight;
 
-  /** Each is an encoded message with one proof, which the frames of all endorsers share. */
-  private final TreeMap<Long, ByteString> proofs = new TreeMap<>();
+    long requestedHeight;
+    long fetchedHeight;
+    long fetchedAtMs;
 
-  private final ArrayDeque<Transfer> transfers = new ArrayDeque<>();
-  private boolean building;
-  private boolean stopped;
+    /** A repeat reuses these bytes, which the transport may still hold. */
+    @Nullable SentProof firstUnanswered;
 
-  ProofSender(ReplicaContext context, ExecutionPipeline execution, CheckpointTracker checkpoints) {
-    this.context = context;
-    this.execution = execution;
-    this.checkpoints = checkpoints;
-  }
+    /** Where each unacknowledged proof ends in the endorser's window. */
+    final TreeMap<Long, Long> endOffsetsByHeight = new TreeMap<>();
 
-  void addState(long height, ObjectState state) {
-    recentStates.addState(height, state);
-  }
+    /** The last fetch got only {@link #firstUnanswered}. */
+    boolean awaitsRepeat;
 
-  long countMemoryBytes() {
-    return recentStates.countReplacedBytes() + countCachedBytes();
-  }
+    Peer(long baseHeight) {
+      this.baseHeight = baseHeight;
+    }
 
-  private long countCachedBytes() {
-    return proofs.values().stream().mapToLong(ByteString::size).sum();
-  }
-
-  /** Drops the states and proofs that only heights below the given ones need. */
-  void dropOldItems(long firstAwaitedHeight, long certifiedHeight) {
-    recentStates.dropStatesBelow(
-        Math.min(
-            firstAwaitedHeight - 1,
-            execution.getExecutedHeight() + 1 - RecentStates.MIN_RECENT_STATES));
-    proofs.headMap(Math.min(firstAwaitedHeight, certifiedHeight + 1)).clear();
-  }
-
-  /**
-   * Sends {@code host} the proof of {@code firstHeight}, and of later heights as far as they fit.
-   */
-  void sendProofs(int host, long firstHeight, long lastHeight, LongConsumer callback) {
-    Transfer transfer = new Transfer(host, firstHeight, lastHeight, callback);
-    if (!trySend(transfer) && transfers.size() < MAX_QUEUED_TRANSFERS) {
-      transfers.add(transfer);
-      startBuilding();
+    /** Earlier heights go first, because nobody can endorse them once later ones have settled. */
+    boolean mayFetch(long height, long nowMs) {
+      return (awaitsRepeat ? height == fetchedHeight + 1 : height > fetchedHeight)
+          || nowMs - fetchedAtMs >= RESEND_INTERVAL_MS;
     }
   }
 
-  /** A late callback must not start a proof: the batches may be deleted. */
+  private record SentProof(long height, long baseHeight, ByteString message) {}
+
+  private record Transfer(int host, Peer peer, long firstHeight, long lastHeight) {}
+
+  private final ReplicaContext context;
+  private final int object;
+  private final ProofSource source;
+  private final Map<Integer, Peer> peersByHost = new TreeMap<>();
+  private final Map<Integer, Transfer> waitingTransfersByHost = new TreeMap<>();
+  private boolean replaying;
+  private boolean stopped;
+
+  ProofSender(ReplicaContext context, int object, ProofSource source) {
+    this.context = context;
+    this.object = object;
+    this.source = source;
+  }
+
+  /** Asks {@code host} for the first time to endorse {@code height}. */
+  void sendProofAndRequest(int host, long height) {
+    source.extendRecording();
+    if (context.proofWindows.isOpen(host)) {
+      sendProof(host, getPeer(host, height), height);
+    }
+    sendRequest(host, height);
+  }
+
+  void sendRequest(int host, long height) {
+    Peer peer = getPeer(host, height);
+    peer.requestedHeight = Math.max(peer.requestedHeight, height);
+    ObjectHeight.Builder request = ObjectHeight.newBuilder().setObject(object).setHeight(height);
+    sendMessage(host, EndorsementMessage.newBuilder().addRequests(request).build().toByteString());
+  }
+
+  /** Records that {@code host} has received the proofs up to {@code height}, or has lost them. */
+  void recordAnswer(int host, long height) {
+    if (peersByHost.get(host) instanceof Peer peer) {
+      Map<Long, Long> answered = peer.endOffsetsByHeight.headMap(height, /* inclusive= */ true);
+      answered.values().forEach(offset -> context.proofWindows.recordAcknowledged(host, offset));
+      answered.clear();
+      if (peer.firstUnanswered != null && peer.firstUnanswered.height() <= height) {
+        peer.firstUnanswered = null;
+      }
+    }
+  }
+
+  /**
+   * Answers an endorser that has executed the heights from {@code baseHeight} up to, and excluding,
+   * {@code firstHeight}.
+   */
+  void sendMissingProofs(int host, long baseHeight, long firstHeight, long lastHeight) {
+    long nowMs = context.getNowMs();
+    if (peersByHost.get(host) instanceof Peer peer
+        && firstHeight <= peer.requestedHeight
+        && peer.mayFetch(firstHeight, nowMs)) {
+      peer.baseHeight = baseHeight;
+      peer.fetchedAtMs = nowMs;
+      peer.fetchedHeight = firstHeight;
+      peer.awaitsRepeat = false;
+      if (peer.firstUnanswered instanceof SentProof sent
+          && sent.height() == firstHeight
+          && sent.baseHeight() >= baseHeight) {
+        context.metrics.proofBytes.accept(sent.message().size());
+        sendMessage(host, sent.message());
+        peer.awaitsRepeat = true;
+        return;
+      }
+      recordAnswer(host, firstHeight);
+      waitingTransfersByHost.put(
+          host,
+          new Transfer(
+              host, peer, firstHeight, Math.clamp(lastHeight, firstHeight, peer.requestedHeight)));
+      advanceTransfers();
+    }
+  }
+
+  /** A late callback must not start a replay: the batches may be deleted. */
   void stopProofs() {
     stopped = true;
   }
 
-  private boolean trySend(Transfer transfer) {
-    List<ByteString> messages = new ArrayList<>();
+  private void advanceTransfers() {
+    List<Transfer> transfers =
+        waitingTransfersByHost.values().stream()
+            .sorted(Comparator.comparingLong(transfer -> transfer.peer().fetchedAtMs))
+            .toList();
+    for (Transfer transfer : transfers) {
+      if (source.hasProof(transfer.firstHeight())) {
+        waitingTransfersByHost.remove(transfer.host());
+        sendTransfer(transfer);
+      } else if (!replaying && !stopped) {
+        replaying =
+            source.tryStartReplay(
+                transfer.firstHeight(), transfer.lastHeight(), () -> finishReplay(transfer));
+        if (!replaying) {
+          waitingTransfersByHost.remove(transfer.host());
+        }
+      }
+    }
+  }
+
+  private void finishReplay(Transfer transfer) {
+    replaying = false;
+    if (!source.hasProof(transfer.firstHeight())) {
+      waitingTransfersByHost
+          .values()
+          .removeIf(other -> other.firstHeight() == transfer.firstHeight());
+    }
+    advanceTransfers();
+  }
+
+  /** The first proof needs no window, so that no object waits for another's answers. */
+  private void sendTransfer(Transfer transfer) {
     long height = transfer.firstHeight();
     long byteCount = 0;
-    while (height <= transfer.lastHeight()
+    do {
+      byteCount += sendProof(transfer.host(), transfer.peer(), height);
+      transfer.peer().fetchedHeight = height++;
+    } while (height <= transfer.lastHeight()
         && byteCount < MAX_TRANSFER_BYTES
-        && proofs.get(height) instanceof ByteString proof) {
-      messages.add(proof);
-      byteCount += proof.size();
-      height++;
-    }
-    if (byteCount > 0) {
-      long lastSentHeight = height - 1;
-      context.metrics.proofBytes.accept(byteCount);
-      context.endorsementTasks.addTask(
-          () -> {
-            context.outbox.sendEndorsement(transfer.host(), ByteString.copyFrom(messages));
-            transfer.callback().accept(lastSentHeight);
-          });
-    }
-    return byteCount > 0;
+        && source.hasProof(height)
+        && context.proofWindows.isOpen(transfer.host()));
   }
 
-  private void startBuilding() {
-    while (!building && !stopped && transfers.peekFirst() instanceof Transfer transfer) {
-      Map.Entry<Long, ObjectState> start = findStartState(transfer.firstHeight() - 1);
-      // One task serves consecutive transfers, so a slow worker does not limit the rate of heights.
-      long lastHeight = transfer.lastHeight();
-      for (Transfer other : transfers) {
-        if (other.firstHeight() <= lastHeight + 1) {
-          lastHeight = Math.max(lastHeight, other.lastHeight());
-        }
-      }
-      List<Step> steps =
-          start == null
-              ? List.of()
-              : listSteps(
-                  start.getKey() + 1,
-                  Math.min(lastHeight, transfer.firstHeight() + MAX_TRANSFER_HEIGHTS));
-      if (start == null || start.getKey() + steps.size() < transfer.firstHeight()) {
-        transfers.removeFirst();
-        continue;
-      }
-      building = true;
-      context.environment.compute(
-          () -> buildProofs(start.getValue(), steps, transfer.firstHeight()), this::acceptProofs);
+  /** Returns the size of the proof, or 0 if it is not available. */
+  private long sendProof(int host, Peer peer, long height) {
+    if (!(source.findMessage(height, peer.baseHeight) instanceof ByteString message)) {
+      return 0;
     }
+    context.metrics.proofBytes.accept(message.size());
+    peer.endOffsetsByHeight.put(height, context.proofWindows.recordSent(host, message.size()));
+    if (peer.endOffsetsByHeight.size() > MAX_UNACKNOWLEDGED_HEIGHTS) {
+      peer.endOffsetsByHeight.pollFirstEntry();
+    }
+    if (peer.firstUnanswered == null || height < peer.firstUnanswered.height()) {
+      peer.firstUnanswered = new SentProof(height, Math.min(height, peer.baseHeight), message);
+    }
+    sendMessage(host, message);
+    return message.size();
   }
 
-  private Map.@Nullable Entry<Long, ObjectState> findStartState(long height) {
-    Map.Entry<Long, ObjectState> recent = recentStates.findFloorState(height);
-    return recent == null ? checkpoints.findFloorState(height) : recent;
+  private void sendMessage(int host, ByteString message) {
+    context.endorsementTasks.addTask(() -> context.outbox.sendEndorsement(host, message));
   }
 
-  private List<Step> listSteps(long firstHeight, long lastHeight) {
-    List<Step> steps = new ArrayList<>();
-    while (firstHeight + steps.size() <= lastHeight
-        && execution.findStep(firstHeight + steps.size()) instanceof Step step) {
-      steps.add(step);
-    }
-    return steps;
-  }
-
-  private static List<HeightProof> buildProofs(
-      ObjectState startState, List<Step> steps, long firstHeight) {
-    List<HeightProof> built = new ArrayList<>();
-    ObjectState state = startState;
-    long byteCount = 0;
-    try {
-      for (int i = 0; i < steps.size() && byteCount < MAX_TRANSFER_BYTES; i++) {
-        ExecutionInput input = steps.get(i).input();
-        ProofRecorder recorder = new ProofRecorder(state);
-        state = steps.get(i).executeBatch(recorder.getRecordedState()).state();
-        if (input.entry().getHeight() >= firstHeight) {
-          built.add(
-              HeightProof.newBuilder()
-                  .setObject(input.entry().getObject())
-                  .setHeight(input.entry().getHeight())
-                  .setBatch(input.batch().toByteString())
-                  .setStateProof(recorder.encodeProof())
-                  .build());
-          byteCount += built.getLast().getSerializedSize();
-        }
-      }
-    } catch (StateReadException e) {
-      LOG.warn("A proof cannot be built: {}", e.getMessage());
-    } catch (VirtualMachineError | LinkageError e) {
-      LOG.warn(
-          "The service failed while a proof was built: {}", ServiceFailures.describeFailure(e));
-    }
-    return built;
-  }
-
-  private void acceptProofs(List<HeightProof> built) {
-    building = false;
-    long cachedBytes = countCachedBytes();
-    while (cachedBytes > MAX_CACHED_BYTES) {
-      cachedBytes -= proofs.pollFirstEntry().getValue().size();
-    }
-    built.forEach(
-        proof ->
-            proofs.put(
-                proof.getHeight(),
-                EndorsementMessage.newBuilder().addProofs(proof).build().toByteString()));
-    if (built.isEmpty() || stopped) {
-      transfers.clear();
-    }
-    for (int count = transfers.size(); count > 0; count--) {
-      Transfer transfer = transfers.removeFirst();
-      if (!trySend(transfer)) {
-        transfers.addLast(transfer);
-      }
-    }
-    startBuilding();
+  private Peer getPeer(int host, long height) {
+    return peersByHost.computeIfAbsent(host, _ -> new Peer(height));
   }
 }

@@ -139,8 +139,10 @@ public final class StorageRequester {
             + (long) proposal.sendCount * FeedMonitor.MIN_STALL_ROUNDS;
     for (int host : selectEndorsers()) {
       proposal.askedDomains.set(context.clusterState.getRoster().getDomainOf(host));
-      context.outbox.sendEndorsement(
-          host, EndorsementMessage.newBuilder().addProposals(proposal.batch));
+      context.endorsementTasks.runTaskUnlessBusy(
+          () ->
+              context.outbox.sendEndorsement(
+                  host, EndorsementMessage.newBuilder().addProposals(proposal.batch)));
     }
   }
 

@@ -60,6 +60,11 @@ public final class ExecutionPipeline {
     }
   }
 
+  /** Runs on a worker, for one height at a time. */
+  public interface StepExecutor {
+    ExecutedBatch executeStep(Step step, ObjectState state);
+  }
+
   /** Consecutive heights on a worker. The event loop can take the outcomes of a task that hangs. */
   private static final class Task {
     final Queue<ExecutedBatch> outcomes = new ConcurrentLinkedQueue<>();
@@ -70,11 +75,11 @@ public final class ExecutionPipeline {
     boolean readFailed;
 
     /** Returns the failure of this host, such as a lack of memory, that ended the task early. */
-    Optional<String> executeSteps(ObjectState startState, List<Step> steps) {
+    Optional<String> executeSteps(StepExecutor executor, ObjectState startState, List<Step> steps) {
       ObjectState state = startState;
       try {
         for (Step step : steps) {
-          ExecutedBatch executed = step.executeBatch(state);
+          ExecutedBatch executed = executor.executeStep(step, state);
           outcomes.add(executed);
           state = executed.state();
         }
@@ -93,6 +98,7 @@ public final class ExecutionPipeline {
   private final BatchStore batches;
   private final Listener listener;
   private final Runnable configCallback = this::advanceExecution;
+  private StepExecutor stepExecutor = Step::executeBatch;
   private @Nullable ObjectState state;
   private long executedHeight;
   private long releasedHeight;
@@ -138,6 +144,11 @@ public final class ExecutionPipeline {
 
   public void stopExecution() {
     stopped = true;
+  }
+
+  /** Applies from the next task on. */
+  public void setStepExecutor(StepExecutor executor) {
+    stepExecutor = executor;
   }
 
   /** Continues as far as the entries and batches allow. */
@@ -323,8 +334,10 @@ public final class ExecutionPipeline {
     Task started = new Task();
     task = started;
     context.signer.recordExecutionStart();
+    StepExecutor executor = stepExecutor;
     context.environment.compute(
-        () -> started.executeSteps(startState, steps), failure -> finishTask(started, failure));
+        () -> started.executeSteps(executor, startState, steps),
+        failure -> finishTask(started, failure));
   }
 
   private void finishTask(Task finished, Optional<String> failure) {

@@ -80,6 +80,7 @@ public final class ReplicaContext {
 
   public final BatchCache batchCache = new BatchCache();
   public final SlowSigners slowSigners = new SlowSigners();
+  public final ProofWindows proofWindows = new ProofWindows(this);
   public final TaskBatcher endorsementTasks = new TaskBatcher(this);
 
   private final ResultHeaders resultHeaders;

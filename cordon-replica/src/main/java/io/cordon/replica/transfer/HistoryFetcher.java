@@ -37,6 +37,7 @@ public final class HistoryFetcher {
   private static final int FULL_REQUEST_COUNT = 2;
 
   private static final long STALLED_REQUEST_INTERVAL_MS = 250;
+  private static final long BUSY_DELAY_MS = 150;
 
   /** The outstanding request for one batch. */
   private static final class Attempt {
@@ -157,13 +158,25 @@ public final class HistoryFetcher {
   }
 
   /**
-   * A saturated host reads its feed before its groups' links, so most batches that it lacks are in
-   * its sockets. Fetching them as well would keep it saturated.
+   * A busy host reads its feed before its groups' links, so most batches that it lacks are in its
+   * sockets. Fetching them as well would saturate it.
    */
   private boolean isRequestDue() {
-    return getStalledMs() > STALLED_REQUEST_INTERVAL_MS
-        ? context.getNowMs() - requestTimeMs >= STALLED_REQUEST_INTERVAL_MS
-        : !context.load.isSaturated();
+    long elapsedMs = context.getNowMs() - requestTimeMs;
+    // A retired copy gets no proposals, and would otherwise send requests for every height.
+    if (!role.isMember()
+        && !role.isCandidate()
+        && role.hasGroup()
+        && Views.hasQuorum(role.getGroup().getView())) {
+      return elapsedMs >= MAX_RETRY_MS;
+    }
+    if (getStalledMs() > STALLED_REQUEST_INTERVAL_MS) {
+      return elapsedMs >= STALLED_REQUEST_INTERVAL_MS;
+    }
+    return !context.load.isBusy()
+        || (!context.load.isSaturated()
+            && getMissingMs() >= BUSY_DELAY_MS
+            && elapsedMs >= BUSY_DELAY_MS);
   }
 
   /** The last holder can lack any unsettled entry, if it was down or has lost its feed. */

@@ -80,10 +80,6 @@ class AvailabilityUnderAttackTest {
 
   /** Without the attack no request fails, and if the hostile domains crash, none after a second. */
   @Test
-  @ExpectedFailure(
-      reason =
-          "Members that block no quorum stay, and endorsing in their place saturates the hosts",
-      messagePattern = FAILURE_PATTERN)
   void withheldRepliesThatNeedEndorsersFailNoRequestAfterFifteenSeconds() {
     AttackScript script =
         new AttackScript("withhold-replies", 10, 1, 4, List.of(1, 2, 1, 2, 1, 2, 1, 2, 1, 2, 1, 2));

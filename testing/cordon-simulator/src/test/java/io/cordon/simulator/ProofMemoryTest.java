@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteOutput;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.runtime.Channel;
 import java.io.IOException;
@@ -21,16 +20,15 @@ import org.junit.jupiter.api.Test;
 class ProofMemoryTest {
   @Test
   void theFramesForThreeEndorsersShareOneEncodingOfAProof() throws IOException {
-    List<ByteString> largeFrames = collectLargeFrames(Long.MAX_VALUE, /* stallsProofs= */ false);
+    // With more memory, endorsers would keep all 8 MB of values, and no proof would be large.
+    List<ByteString> largeFrames =
+        collectLargeFrames(/* stateMemoryBytes= */ 16 << 20, /* stallsProofs= */ false);
 
     assertThat(countArrayBytes(largeFrames))
         .isLessThan(largeFrames.stream().mapToLong(ByteString::size).sum() / 2);
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "only the transport's fixed queue size limits the proofs that await delivery",
-      messagePattern = "undelivered proof bytes")
   void undeliveredProofsFitTheStateMemory() throws IOException {
     long stateMemoryBytes = 4 << 20;
 

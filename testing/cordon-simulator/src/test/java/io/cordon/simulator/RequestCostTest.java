@@ -213,7 +213,7 @@ class RequestCostTest {
         /* outage= */ false);
   }
 
-  private static final class CountingScheme implements SignatureScheme {
+  static final class CountingScheme implements SignatureScheme {
     final Map<Purpose, Long> countsByPurpose = new EnumMap<>(Purpose.class);
 
     @Override
