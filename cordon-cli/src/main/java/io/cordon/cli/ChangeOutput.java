@@ -12,16 +12,21 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes lines and then the cursor after them, so a kill can repeat lines but never lose one.
- * SIGTERM and SIGINT wait for the cursor, and so repeat none.
+ * Writes lines, and once a second the cursor after them, so a kill can repeat lines but never lose
+ * one. An exit, SIGTERM and SIGINT store the last cursor, and so repeat none.
  */
 final class ChangeOutput implements AutoCloseable {
   private static final long SHUTDOWN_TIMEOUT_MS = 5_000;
 
+  /** Its syncs delay those of every other process on the disk. */
+  private static final long CURSOR_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
+
   private final PrintWriter output;
   private final @Nullable Path cursorFile;
   private final Semaphore writePermit = new Semaphore(1, /* fair= */ true);
-  private final Thread shutdownHook = new Thread(this::blockWrites);
+  private final Thread shutdownHook = new Thread(this::finishOnSignal);
+  private @Nullable FeedCursor unstoredCursor;
+  private long nextStoreNs = System.nanoTime();
 
   ChangeOutput(PrintWriter output, @Nullable Path cursorFile) {
     this.output = output;
@@ -36,9 +41,9 @@ final class ChangeOutput implements AutoCloseable {
       if (output.checkError()) {
         throw new IOException("stopped after a write error");
       }
-      if (cursorFile != null) {
-        syncStandardOutput();
-        JsonFiles.writeMessage(cursorFile, cursor.toRecord(), "rw-------");
+      unstoredCursor = cursor;
+      if (System.nanoTime() - nextStoreNs >= 0) {
+        storeCursor();
       }
     } finally {
       writePermit.release();
@@ -46,7 +51,17 @@ final class ChangeOutput implements AutoCloseable {
   }
 
   @Override
-  public void close() {
+  public void close() throws IOException {
+    writePermit.acquireUninterruptibly();
+    try {
+      storeCursor();
+    } finally {
+      writePermit.release();
+      removeShutdownHook();
+    }
+  }
+
+  private void removeShutdownHook() {
     try {
       Runtime.getRuntime().removeShutdownHook(shutdownHook);
     } catch (IllegalStateException _) {
@@ -54,17 +69,25 @@ final class ChangeOutput implements AutoCloseable {
     }
   }
 
-  private static void syncStandardOutput() throws IOException {
-    if (Files.isRegularFile(Path.of("/dev/stdout"))) {
-      FileDescriptor.out.sync();
+  private void storeCursor() throws IOException {
+    if (cursorFile != null && unstoredCursor instanceof FeedCursor cursor) {
+      unstoredCursor = null;
+      if (Files.isRegularFile(Path.of("/dev/stdout"))) {
+        FileDescriptor.out.sync();
+      }
+      JsonFiles.writeMessage(cursorFile, cursor.toRecord(), "rw-------");
+      nextStoreNs = System.nanoTime() + CURSOR_INTERVAL_NS;
     }
   }
 
-  private void blockWrites() {
+  /** Keeps the permit, so that no line follows the cursor. */
+  private void finishOnSignal() {
     try {
-      boolean _ = writePermit.tryAcquire(SHUTDOWN_TIMEOUT_MS, TimeUnit.MILLISECONDS);
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
+      if (writePermit.tryAcquire(SHUTDOWN_TIMEOUT_MS, TimeUnit.MILLISECONDS)) {
+        storeCursor();
+      }
+    } catch (IOException | InterruptedException e) {
+      System.err.println("error: the cursor was not stored: " + e);
     }
   }
 }
