@@ -1,5 +1,6 @@
 package io.cordon.cli;
 
+import com.google.protobuf.ByteString;
 import io.cordon.api.ServiceCodec;
 import io.cordon.backup.ProgressTimer;
 import io.cordon.client.ClientKey;
@@ -90,6 +91,9 @@ final class ChangefeedCommand implements Callable<Integer> {
 
   private long changeCount;
 
+  /** Null with a backup, and after the warning. */
+  private @Nullable FeedCursor emptyStart;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (sinceMs > untilMs) {
@@ -104,6 +108,8 @@ final class ChangefeedCommand implements Callable<Integer> {
       FeedCursor start = findStart(client.getCluster());
       try (ChangeFeed feed =
           ChangeFeed.open(client, key, start, followOptions.createFeedOptions())) {
+        emptyStart =
+            backupDirectory == null ? FeedCursor.createAtEmptyState(client.getCluster()) : null;
         printFeed(feed, decoder, start);
       }
     }
@@ -159,6 +165,9 @@ final class ChangefeedCommand implements Callable<Integer> {
         FeedPage page = feed.pollPage(PAGE_WAIT_MS);
         StringBuilder lines = new StringBuilder();
         for (ChangeRange range : page.ranges()) {
+          if (start.objects().get(range.object()).digest().isEmpty()) {
+            warnOfEarlierData(range);
+          }
 
           for (ChangeBlock block : range.blocks()) {
             if (block.getLogTimeMs() <= untilMs) {
@@ -179,6 +188,21 @@ final class ChangefeedCommand implements Callable<Integer> {
         watermarkMs = page.cursor().getWatermarkMs();
         progress.reportFeed(feed, followOptions.follow, changeCount, watermarkMs);
       }
+    }
+  }
+
+  private void warnOfEarlierData(ChangeRange range) {
+    ByteString startDigest =
+        range.blocks().isEmpty()
+            ? range.end().digest()
+            : range.blocks().getFirst().getPreviousDigests(0);
+    if (emptyStart != null
+        && range.end().sequence() == range.blocks().size()
+        && !startDigest.equals(emptyStart.objects().get(range.object()).digest())) {
+      emptyStart = null;
+      printProgress(
+          "warning: object %d has data from an import, a restore or an earlier release, which precedes the feed; 'cordon export' prints it"
+              .formatted(range.object()));
     }
   }
 

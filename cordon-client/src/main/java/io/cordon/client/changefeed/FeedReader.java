@@ -43,13 +43,11 @@ public final class FeedReader {
     clusterId = cursor.clusterId();
     lastTickMs = environment.getMonotonicTimeMs();
     SourceRanking ranking = new SourceRanking(environment);
-    FeedOptions resolved =
-        new FeedOptions(
-            options.follow(),
-            options.resolvePollIntervalMs(cursor.objects().size()),
-            options.timeoutMs());
+
     for (ObjectCursor start : cursor.objects()) {
-      readers.add(new ObjectReader(readers.size(), start, environment, ranking, resolved));
+      readers.add(
+          new ObjectReader(
+              readers.size(), cursor.objects().size(), start, environment, ranking, options));
     }
   }
 

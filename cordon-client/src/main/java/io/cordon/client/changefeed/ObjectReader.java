@@ -12,6 +12,7 @@ final class ObjectReader {
   private static final long MIN_LACKING_MS = 5_000;
 
   private final int object;
+  private final int objectCount;
   private final FeedEnvironment environment;
   private final SourceRanking ranking;
   private final FeedOptions options;
@@ -24,17 +25,19 @@ final class ObjectReader {
   private boolean reachedHead;
   private long nextReadMs = Long.MIN_VALUE;
   private long nextFetchMs = Long.MIN_VALUE;
+  private long readStartMs;
   private long stalledMs;
   private String headError = "no reply yet";
 
-  /** The {@code pollIntervalMs} of {@code options} is not 0. */
   ObjectReader(
       int object,
+      int objectCount,
       ObjectCursor cursor,
       FeedEnvironment environment,
       SourceRanking ranking,
       FeedOptions options) {
     this.object = object;
+    this.objectCount = objectCount;
     this.cursor = cursor;
     this.environment = environment;
     this.ranking = ranking;
@@ -69,6 +72,10 @@ final class ObjectReader {
     if (headOutcome instanceof Outcome outcome) {
       headOutcome = null;
       readingHead = false;
+      nextReadMs =
+          readStartMs
+              + options.computePollIntervalMs(
+                  objectCount, environment.getMonotonicTimeMs() - readStartMs);
       if (acceptHeadOutcome(outcome)) {
         return true;
       }
@@ -78,7 +85,7 @@ final class ObjectReader {
     }
     if (!readingHead && environment.getMonotonicTimeMs() >= nextReadMs) {
       readingHead = true;
-      nextReadMs = environment.getMonotonicTimeMs() + options.pollIntervalMs();
+      readStartMs = environment.getMonotonicTimeMs();
       environment.readHead(object, outcome -> headOutcome = outcome);
     }
     return false;

@@ -77,6 +77,7 @@ final class SimulatedConsumer implements FeedEnvironment {
             Request.newBuilder()
                 .setObject(object)
                 .setReadsChangeHead(true)
+                .setSessionId(client.getCore().getSessionId())
                 .setRequestId(Digests.encodeLong(getRandom().nextLong()))
                 .setDeadlineMs(getDeadlineMs()));
     client.schedule(0, () -> client.getCore().submitRequest(request, TIMEOUT_MS, callback));
