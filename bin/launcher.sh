@@ -49,7 +49,8 @@ select_jvm_options() {
         -XX:TrimNativeHeapInterval=2000 -Dio.netty.leakDetection.level=disabled)
       ;;
     # These hash much data, and only C2 uses the SHA instructions.
-    backup | export | restore | verify) JVM_OPTIONS=(-XX:+UseG1GC) ;;
+    archive | backup | export | index | restore | verify) JVM_OPTIONS=(-XX:+UseG1GC) ;;
+    changefeed) JVM_OPTIONS=(-XX:+UseSerialGC) ;;
     *) JVM_OPTIONS=(-XX:+UseSerialGC -XX:TieredStopAtLevel=1) ;;
   esac
   # Commands that execute a service must see the same exception messages as managers.
