@@ -29,14 +29,6 @@ import java.util.stream.Stream;
 
 /** A witness's probes and handovers for one object. */
 final class ObjectWitness {
-  /**
-   * A member that the witness waits for beyond the ordinary allowance.
-   *
-   * @param late false if a gap's extension still covers the wait
-   * @param gapMs the extension that a blocked group waits for, which shortens the tolerated pause
-   */
-  record Delay(MemberStatus member, boolean late, long gapMs) {}
-
   private final int object;
   private final ProbeContext context;
   private final ProbeClock clock;
@@ -146,8 +138,8 @@ final class ObjectWitness {
     return query.addAllRootObjects(memoryExcuses.prepareQuery()).build();
   }
 
-  /** Sends the demands that are due, and returns the delays of the members. */
-  List<Delay> applyStatus(ObjectStatus status) {
+  /** Sends the demands that are due, and returns the members that are late. */
+  List<MemberStatus> applyStatus(ObjectStatus status) {
     renumberedHeight = status.getRenumberedHeight();
     memoryExcuses.applyRoots(status.getCertifiedStateRootsList());
     handoversByReplica.keySet().removeIf(id -> context.findReplica(object, id) == null);
@@ -167,7 +159,7 @@ final class ObjectWitness {
     // Late votes and headers harm nobody while q others answer, and a replacement only adds load.
     long delayingCount = status.getMembersList().stream().filter(this::delaysRequests).count();
     boolean blocked = status.getMembersCount() - delayingCount < status.getQuorum();
-    List<Delay> delays = new ArrayList<>();
+    List<MemberStatus> lateMembers = new ArrayList<>();
     Map<Long, Probe> probes = new TreeMap<>(probesByReplica);
     probesByReplica.clear();
     for (MemberStatus member : status.getMembersList()) {
@@ -175,14 +167,10 @@ final class ObjectWitness {
       boolean late =
           handoversByReplica.values().stream()
               .anyMatch(item -> item.isVoterLate(member, clock.getCrashAllowanceMs()));
-      long gapMs = 0;
       if (probes.get(replicaId) instanceof Probe probe) {
         sendDemand(member.getMember(), probe.takeDemand());
         long extensionMs = getExtensionMs(member, status);
         late |= probe.isReportLate(extensionMs) || (blocked && probe.delaysRequests(extensionMs));
-        if (blocked && extensionMs == clock.getGapAllowanceMs() && probe.delaysRequests(0)) {
-          gapMs = extensionMs;
-        }
         // A complaint about a late domain's member has no effect, so the probe only relays.
         boolean redundant =
             context.clusterState().isInLateDomain(member.getMember().getHost())
@@ -191,11 +179,11 @@ final class ObjectWitness {
           probesByReplica.put(replicaId, probe);
         }
       }
-      if ((late || gapMs > 0) && !member.getInGracePeriod()) {
-        delays.add(new Delay(member, late, gapMs));
+      if (late && !member.getInGracePeriod()) {
+        lateMembers.add(member);
       }
     }
-    return delays;
+    return lateMembers;
   }
 
   /** A late domain's member has no lasting probe, and must not shield other late members. */

@@ -151,15 +151,15 @@ final class Probe {
   }
 
   /**
-   * Returns whether a vote or a header is late by more than {@code extensionMs}. A vote gets no
-   * extension for an ordinary gap, because a request would then wait for it twice.
+   * Returns whether a vote or a header is late. An ordinary gap extends neither allowance, because
+   * two correct hosts store each ordered batch, and the member can fetch it from them.
    */
   boolean delaysRequests(long extensionMs) {
-    long voteExtensionMs = Math.max(0, extensionMs - clock.getGapAllowanceMs());
+    long excessMs = Math.max(0, extensionMs - clock.getGapAllowanceMs());
     return votes.values().stream()
-            .anyMatch(item -> clock.isRecordLate(item.start().addTime(voteExtensionMs)))
+            .anyMatch(item -> clock.isRecordLate(item.start().addTime(excessMs)))
         || headers.values().stream()
-            .anyMatch(item -> clock.isMessageLate(item.start().addTime(extensionMs)));
+            .anyMatch(item -> clock.isMessageLate(item.start().addTime(excessMs)));
   }
 
   /** {@code extensionMs} counts twice, because a report also passes the log. */

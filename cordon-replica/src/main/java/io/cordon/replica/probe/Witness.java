@@ -140,9 +140,9 @@ public final class Witness {
         witness
             .applyStatus(objectStatus)
             .forEach(
-                delay ->
+                member ->
                     chargeLateness(
-                        objectStatus.getObject(), delay, elapsedMs, status.getActiveTimeMs()));
+                        objectStatus.getObject(), member, elapsedMs, status.getActiveTimeMs()));
       }
     }
     submittedComplaints.values().removeIf(clock::isRecordLate);
@@ -158,19 +158,14 @@ public final class Witness {
         member -> withholdingBuckets.emptyBucket(object, member.getDomain()));
   }
 
-  private void chargeLateness(
-      int object, ObjectWitness.Delay delay, long elapsedMs, long activeTimeMs) {
-    MemberStatus status = delay.member();
+  private void chargeLateness(int object, MemberStatus status, long lateMs, long activeTimeMs) {
     Member member = status.getMember();
-    if (delay.late()) {
-      latenessCounter.accept(1);
-      context.askerBudget().setLate(object, true);
-    }
-    boolean full = chargeDelay(object, delay, elapsedMs, activeTimeMs);
+    latenessCounter.accept(1);
+    context.askerBudget().setLate(object, true);
+    boolean full = chargeBuckets(object, member.getDomain(), lateMs, activeTimeMs);
     if (status.getDomainLagging()) {
       withholdingBuckets.emptyBucket(object, member.getDomain());
     }
-    long lateMs = delay.late() ? elapsedMs : 0;
     boolean slow =
         !withholdingBuckets.addLateness(object, member.getDomain(), lateMs, activeTimeMs);
     if (full
@@ -185,22 +180,12 @@ public final class Witness {
   }
 
   /** Returns whether the member's short-term or long-term bucket is full. */
-  private boolean chargeDelay(
-      int object, ObjectWitness.Delay delay, long elapsedMs, long activeTimeMs) {
-    int domain = delay.member().getMember().getDomain();
-    long lateMs = delay.late() ? elapsedMs : 0;
+  private boolean chargeBuckets(int object, int domain, long lateMs, long activeTimeMs) {
     boolean full = shortTermBuckets.addLateness(object, domain, lateMs, activeTimeMs);
-    if (delay.late() && activeTimeMs < outageEndMsByObject.getOrDefault(object, 0L)) {
-      full |= shortTermBuckets.getRemainingMs(object, domain) <= suspicionMs / 2;
-    }
-    if (!delay.late()) {
-      // The wait for a gap's extension uses up the tolerated pause, but never fills the bucket.
-      long chargeableMs = shortTermBuckets.getRemainingMs(object, domain) - delay.gapMs();
-      shortTermBuckets.addLateness(
-          object, domain, Math.clamp(chargeableMs, 0, elapsedMs), activeTimeMs);
-    }
-    longTermBuckets.addLateness(object, domain, lateMs, activeTimeMs);
-    return full || longTermBuckets.getRemainingMs(object, domain) <= delay.gapMs();
+    full |= longTermBuckets.addLateness(object, domain, lateMs, activeTimeMs);
+    return full
+        || (activeTimeMs < outageEndMsByObject.getOrDefault(object, 0L)
+            && shortTermBuckets.getRemainingMs(object, domain) <= suspicionMs / 2);
   }
 
   /** Only a new commit advances the clock or shows a vote. */
