@@ -9,6 +9,7 @@ import io.cordon.replica.proto.ProbeRequest;
 import io.cordon.replica.proto.ProbedBatch;
 import io.cordon.replica.proto.Reservation;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -31,7 +32,9 @@ public final class Asker {
       Map<Long, List<Long>> heightsByReplica,
       List<Long> unreportedReplicaIds) {}
 
-  /** At one tick in 50 ms, each witness is asked once a second. */
+  private static final long TICK_MS = 50;
+
+  /** Each witness is asked once a second. */
   private static final int TICKS_PER_ROTATION = 20;
 
   /** A reservation may start this early, and still follows the vote for a stalled batch. */
@@ -67,7 +70,9 @@ public final class Asker {
 
   private long nextFreeRound;
   private long lastLocalRound;
-  private int rotation;
+
+  /** The domains that the current rotation has yet to ask, in order. */
+  private final List<Integer> unaskedDomains = new ArrayList<>();
 
   /** Rises with each tick at which something is overdue, and falls with each other one. */
   private int overdueTicks;
@@ -97,7 +102,7 @@ public final class Asker {
       reservedBatches.clear();
       overdueTicks = Math.max(0, overdueTicks - 1);
       if (overdueTicks == 0) {
-        rotation = 0;
+        unaskedDomains.clear();
         requestCredit = 1;
       }
       return;
@@ -152,8 +157,15 @@ public final class Asker {
       selected.add(deliveringDomains.removeFirst());
     }
     for (; requestCredit >= 1; requestCredit--) {
-      selected.add(
-          domains.get(Math.floorMod(context.host().domain() + ++rotation, domains.size())));
+      unaskedDomains.removeIf(unasked -> !context.getRoster().isActiveDomain(unasked));
+      if (unaskedDomains.isEmpty()) {
+        unaskedDomains.addAll(domains);
+        Collections.rotate(unaskedDomains, -context.host().domain() - 1);
+      }
+      Integer domain =
+          context.askerBudget().selectDomain(unaskedDomains, context.getNowMs() / TICK_MS);
+      unaskedDomains.remove(domain);
+      selected.add(domain);
     }
     return selected;
   }

@@ -1,6 +1,7 @@
 package io.cordon.replica.probe;
 
 import java.util.BitSet;
+import java.util.List;
 
 /**
  * Selects the objects of one host whose stalled batches go to other domains' witnesses. While the
@@ -11,11 +12,29 @@ public final class AskerBudget {
   /** The objects in which the local witness has found a member late since its last delivery. */
   private final BitSet lateObjects = new BitSet();
 
+  /** The domains that any object of the host has asked in the tick {@link #askedTick}. */
+  private final BitSet askedDomains = new BitSet();
+
+  private long askedTick;
   private int timelyObject;
   private long timelyObjectRound = -1;
 
   void setLate(int object, boolean late) {
     lateObjects.set(object, late);
+  }
+
+  /**
+   * Returns the first of {@code domains} that another object has asked in this tick, so that both
+   * requests share a frame, and otherwise the first one.
+   */
+  int selectDomain(List<Integer> domains, long tick) {
+    if (tick != askedTick) {
+      askedTick = tick;
+      askedDomains.clear();
+    }
+    int domain = domains.stream().filter(askedDomains::get).findFirst().orElse(domains.getFirst());
+    askedDomains.set(domain);
+    return domain;
   }
 
   /** Admits each late object, and on a host with idle processor time one other in each round. */
