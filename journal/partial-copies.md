@@ -51,6 +51,11 @@ The window alone left 18.6 MB undelivered in `ProofMemoryTest`, whose limit is 4
 The last row also has a new selection of storage voters and new rules for pauses, which were not measured apart. Only seed 1 is in `bin/check`.
 With seed 3, the bridge's frames fell below their rate before the attack. But probes and relays kept the witnesses saturated, so withholders that block a quorum stayed: the README's issue about saturated hosts.
 
+## Real processes
+
+At d8c02236, 13 managers shared three cores, with three groups of 4, `copy_count: 4` and 200 requests/s for 40 s. One domain was killed and restarted. All 8,000 requests got a receipt, with no violation.
+The proofs of all endorsers together had about 950 bytes for each receipt; most endorsers had computed the state themselves. An earlier run with groups of 3 failed 155 requests, because a killed member left no quorum for 5 s.
+
 ## Mistakes
 
 - A page that moves up unopened was first treated as unknown to the endorser. The property test found it sent twice.
