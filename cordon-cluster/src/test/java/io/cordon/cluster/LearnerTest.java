@@ -115,6 +115,24 @@ class LearnerTest {
   }
 
   @Test
+  void aSilentMemberDelaysNoNewLearnerAndTransfersStayUrgentUntilSixteenCopiesReport()
+      throws InvalidMessageException {
+    List<Integer> ranking = driver.getRanking(0);
+    driver.stallingDomains.addAll(domains.subList(6, 13));
+    driver.joinFilter = learner -> ranking.indexOf(learner.getDomain()) < COPY_COUNT + 2;
+    for (int second = 0; second < 5; second++) {
+      driver.orderBatch(0);
+      driver.runFor(1_000);
+    }
+    assertThat(getGroup().getCandidatesList()).hasSize(19);
+    assertThat(getGroup().getUrgent()).isTrue();
+
+    driver.joinFilter = learner -> ranking.indexOf(learner.getDomain()) < COPY_COUNT + 3;
+    driver.runFor(500);
+    assertThat(getGroup().getUrgent()).isFalse();
+  }
+
+  @Test
   void anObjectWithTooFewCopiesSettlesNothingAndReachesNoLimit() {
     driver.checksRestore = false;
     driver.joinFilter = learner -> domains.subList(0, 14).contains(learner.getDomain());

@@ -35,6 +35,9 @@ public final class HostSelector {
 
   private static final int IDLE_HOST_ATTEMPTS = 3;
 
+  /** A host downloads in turn, so a large bundle is split among several. */
+  private static final int MAX_BUNDLED_EXCESS_LOAD = 4;
+
   private final ClusterState state;
 
   // Recomputed for each plan.
@@ -175,6 +178,17 @@ public final class HostSelector {
       }
     }
     return hosts;
+  }
+
+  /** Returns the hosts on which the group's votes would join a bundle, or else all of them. */
+  List<Integer> preferBundledHosts(GroupState group, List<Integer> hosts) {
+    int minLoad = hosts.stream().mapToInt(host -> state.hostLoads[host]).min().orElse(0);
+    List<Integer> bundledHosts =
+        hosts.stream()
+            .filter(host -> state.hostLoads[host] < minLoad + MAX_BUNDLED_EXCESS_LOAD)
+            .filter(host -> state.hasBundledReplica(group, host))
+            .toList();
+    return bundledHosts.isEmpty() ? hosts : bundledHosts;
   }
 
   /** A receiver's core limits a transfer, so an idle host is preferred to a less loaded one. */

@@ -45,15 +45,32 @@ final class LearnerPlanner {
     for (CandidateRecord.Builder candidate : group.candidates) {
       Candidates.checkReports(state, group, candidate);
       Candidates.checkDeadline(state, group, candidate);
-      if (group.checkpoints.awaitsCopies()
-          && candidate.getState() == State.SPARE
+      if (candidate.getState() == State.SPARE
           && Candidates.isComplete(candidate)
-          && nowMs - candidate.getCaughtUpMs() > state.timeouts.suspicionMs) {
+          && nowMs - candidate.getCaughtUpMs() > state.timeouts.suspicionMs
+          && lacksReports(group)) {
         Candidates.transitionTo(State.EXPIRED, state, group, candidate);
         // Otherwise learners could cause transfers without end by reporting now and then.
         group.placement.setNextTrimMs(nowMs + state.timeouts.decayMs);
       }
     }
+  }
+
+  /** A silent member keeps a checkpoint from becoming final, so a certified one counts too. */
+  private boolean lacksReports(GroupState group) {
+    return group.checkpoints.awaitsCopies()
+        || group.countHolders(group.checkpoints.getLatestHeight())
+            < state.getRequiredHolderCount(group);
+  }
+
+  /** Returns whether transfers must run at full speed, because one slow copy would cause proofs. */
+  boolean needsUrgentTransfers(GroupState group) {
+    return countMissingCopies(group) > 0
+        || (state.getRequiredHolderCount(group) > 0
+            && group.countHolders(group.checkpoints.getPreviousHeight())
+                <= state.getRequiredHolderCount(group)
+            && group.candidates.stream()
+                .anyMatch(learner -> hostSelector.isTransferring(learner, /* urgent= */ true)));
   }
 
   /** Returns whether every learner of the group has a complete copy, and only follows. */
@@ -67,7 +84,7 @@ final class LearnerPlanner {
   }
 
   /** Returns how many more complete copies the group needs before a checkpoint can settle. */
-  int countMissingCopies(GroupState group) {
+  private int countMissingCopies(GroupState group) {
     return Math.max(0, state.getRequiredHolderCount(group) - Candidates.countCurrentCopies(group));
   }
 
@@ -110,9 +127,12 @@ final class LearnerPlanner {
         loadedCount += usableDomains.get(domain) && hasState(candidate) ? 1 : 0;
         continue;
       }
-      boolean required =
-          group.members.size() + usableDomains.cardinality() + requestCount
-              < state.getRequiredHolderCount(group);
+      int copyMargin =
+          group.members.size()
+              + usableDomains.cardinality()
+              + requestCount
+              - state.getRequiredHolderCount(group);
+      boolean required = copyMargin < 0;
       List<Integer> hosts = findLearnerHosts(group, domain, required);
       if (hosts.isEmpty()) {
         continue;
@@ -123,7 +143,7 @@ final class LearnerPlanner {
             Priority.REQUIRED_COPY, usableDomains.cardinality() + requestCount, group, hosts);
       } else if (uncoveredCount > 0) {
         requestLearner(Priority.EARLY_SPARE, demand.quorumMargin() - uncoveredCount, group, hosts);
-      } else if (countMissingCopies(group) > 0) {
+      } else if (copyMargin == 0 || countMissingCopies(group) > 0) {
         requestLearner(
             Priority.MISSING_COPY, usableDomains.cardinality() + requestCount, group, hosts);
       } else if (!transferring && requestCount == 0) {

@@ -337,7 +337,7 @@ public final class PlacementReconciler {
             || (demand.unresponsiveCount() > 0
                 && group.candidates.stream().anyMatch(other -> !other.getLoaded()));
     boolean atRisk = urgent && demand.quorumMargin() < demand.unresponsiveCount();
-    urgent |= learners.countMissingCopies(group) > 0;
+    urgent |= learners.needsUrgentTransfers(group);
     group.placement.setLearnersStable(
         state.isEnabled(ProtocolFeature.LEARNERS) && !urgent && learners.areComplete(group));
     if (urgent != group.placement.getUrgent() || atRisk != group.placement.getQuorumAtRisk()) {

@@ -41,7 +41,7 @@ final class TransferQueue {
     /** A learner without which no checkpoint can settle. It evicts another object's surplus. */
     REQUIRED_COPY,
 
-    /** A further learner of an object that has too few complete copies to settle a checkpoint. */
+    /** A further learner of an object that has no copy to spare. */
     MISSING_COPY,
     /** A move or spare of a group that has no candidate. */
     FIRST_CANDIDATE,
@@ -184,6 +184,9 @@ final class TransferQueue {
           request.hosts().stream()
               .filter(host -> hostSelector.hasMemberCapacity(host, request.lastResort()))
               .toList();
+    }
+    if (spare) {
+      hosts = hostSelector.preferBundledHosts(request.group(), hosts);
     }
     return switch (request.priority()) {
       case QUORUM -> hostSelector.selectUrgentHost(hosts, Integer.MAX_VALUE);

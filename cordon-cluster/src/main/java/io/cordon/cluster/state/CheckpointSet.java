@@ -78,6 +78,11 @@ public final class CheckpointSet {
     return certified.lastKey();
   }
 
+  /** Returns the certified height before the latest, which timely replicas have reported. */
+  public long getPreviousHeight() {
+    return Objects.requireNonNullElse(certified.lowerKey(getLatestHeight()), getLatestHeight());
+  }
+
   /** Returns the newest checkpoint that no member can still dispute. */
   public Checkpoint getFinal() {
     var entry =

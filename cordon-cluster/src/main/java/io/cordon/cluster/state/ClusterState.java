@@ -3,6 +3,7 @@ package io.cordon.cluster.state;
 import static io.cordon.protocol.Invariants.checkInvariant;
 
 import com.google.protobuf.ByteString;
+import io.cordon.cluster.proto.CandidateRecord;
 import io.cordon.cluster.proto.DomainRecord;
 import io.cordon.cluster.proto.GroupRecord;
 import io.cordon.cluster.proto.HostRecord;
@@ -150,6 +151,20 @@ public final class ClusterState {
     return isEnabled(ProtocolFeature.LEARNERS) && getCopyCount(group) >= requiredHolderCount
         ? requiredHolderCount
         : 0;
+  }
+
+  /** Returns whether {@code host} has a replica of an object that is bundled with the group's. */
+  public boolean hasBundledReplica(GroupState group, int host) {
+    int domain = roster.getDomainOf(host);
+    return placement.listBundledObjects(group.object).stream()
+        .map(groups::get)
+        .anyMatch(
+            other ->
+                (other.findMemberInDomain(domain) instanceof MemberState member
+                        && member.host == host)
+                    || (other.findCandidateInDomain(domain)
+                            instanceof CandidateRecord.Builder learner
+                        && learner.getMember().getHost() == host));
   }
 
   public StateRecord toRecord() {

@@ -4,6 +4,7 @@ import io.cordon.protocol.Copies;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.ProtocolFeature;
 import io.cordon.protocol.Roster;
+import io.cordon.protocol.Views;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.CandidateChange;
@@ -16,8 +17,10 @@ import io.cordon.protocol.proto.ViewChange;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -34,6 +37,7 @@ public final class Placement {
   private final List<List<Integer>> leadingDomains = new ArrayList<>();
   private final List<View> initialViews = new ArrayList<>();
   private final List<List<Member>> initialLearners = new ArrayList<>();
+  private final List<List<Integer>> bundledObjects = new ArrayList<>();
   private final boolean hasLearners;
   private final Copysets copysets;
 
@@ -78,7 +82,16 @@ public final class Placement {
     }
     placement.rankLearnerDomains();
     placement.initialViews.forEach(placement::placeLearners);
+    placement.groupBundledObjects();
     return placement;
+  }
+
+  /**
+   * Returns the objects that start with the copyset and the preferred proposer of {@code object},
+   * itself included. They share their later ranks and hosts, so that a repair keeps their bundles.
+   */
+  public List<Integer> listBundledObjects(int object) {
+    return bundledObjects.get(object);
   }
 
   /** Returns view 0 of every object. */
@@ -141,7 +154,7 @@ public final class Placement {
       }
     }
     Set<Integer> ranking = new LinkedHashSet<>(leaders);
-    ranking.addAll(shuffleDomains(object, domainCount));
+    ranking.addAll(shuffleDomains(listBundledObjects(object).getFirst(), domainCount));
     return List.copyOf(ranking);
   }
 
@@ -225,6 +238,25 @@ public final class Placement {
           domainLoads[domain]++;
         }
       }
+    }
+  }
+
+  private void groupBundledObjects() {
+    Map<List<Object>, List<Integer>> objectsByKey = new HashMap<>();
+    for (View view : initialViews) {
+      int object = view.getObject();
+      List<Integer> objects = new ArrayList<>();
+      if (!copysets.listDomains(object).isEmpty()) {
+        Member proposer =
+            Collections.min(
+                view.getMembersList(),
+                Comparator.comparing(Member::getDomain, Views.createProposerOrder(object)));
+        objects =
+            objectsByKey.computeIfAbsent(
+                List.of(copysets.listDomains(object), proposer.getHost()), _ -> new ArrayList<>());
+      }
+      objects.add(object);
+      bundledObjects.add(objects);
     }
   }
 
