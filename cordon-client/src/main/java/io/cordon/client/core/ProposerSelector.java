@@ -91,7 +91,9 @@ final class ProposerSelector {
    */
   boolean tryAcquireFreeHedge(int object, long sendMs, long intervalMs, long nowMs) {
     Entry entry = entries[object];
-    if (hasReceiptSince(object, sendMs) || nowMs < entry.nextFreeHedgeMs) {
+    // One request must get successive hedges, or each would only reach the second member.
+    long delayMs = nowMs - sendMs < 2 * intervalMs ? 0 : intervalMs;
+    if (hasReceiptSince(object, sendMs) || nowMs < entry.nextFreeHedgeMs + delayMs) {
       return false;
     }
     entry.nextFreeHedgeMs = nowMs + intervalMs;
