@@ -82,6 +82,16 @@ class ServiceIsolationTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void anErrorInTheInitializerOfAnUnusedClassDoesNotPreventLoading(int version) throws IOException {
+    buildJar(
+        "return 1;", "static class Unused { static { if (true) throw new AssertionError(); } }");
+    loadService(version);
+
+    assertThat(readResult("a")).isEqualTo(1);
+  }
+
   @Test
   void concurrentRequestsShareNoState() throws Exception {
     buildJar(

@@ -46,11 +46,10 @@ final class ServiceInstance {
     for (String className : classNames) {
       try {
         classes.add(runInitializer(() -> initializeClass(loader.loadClass(className))));
-      } catch (ClassNotFoundException
-          | LinkageError
-          | MissingClassException
-          | SecurityException
-          | CallMeter.StepLimitError _) {
+      } catch (VirtualMachineError e) {
+        // The class can be usable on other hosts.
+        throw e;
+      } catch (ClassNotFoundException | Error | MissingClassException | SecurityException _) {
         // A library can have unusable classes. Only a call that reaches one fails.
       }
     }

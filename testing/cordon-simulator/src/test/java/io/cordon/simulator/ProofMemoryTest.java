@@ -36,6 +36,7 @@ class ProofMemoryTest {
 
     assertThat(countArrayBytes(largeFrames))
         .as("undelivered proof bytes")
+        .isPositive()
         .isLessThan(stateMemoryBytes);
   }
 
