@@ -133,6 +133,23 @@ class LearnerTest {
   }
 
   @Test
+  void noVacancyWaitsForATransferThatIsNeverStarted() {
+    driver.joinFilter = learner -> holders.subList(0, 18).contains(learner);
+    driver.orderBatch(0);
+    driver.runFor(1_500);
+    holders
+        .subList(0, 13)
+        .forEach(
+            holder ->
+                driver.getPayload(holder.getDomain()).addResignedReplicaIds(holder.getReplicaId()));
+    driver.applyCommit();
+    assertThat(driver.getMembers(0)).hasSize(5);
+
+    driver.joinFilter = _ -> true;
+    driver.runUntil(() -> driver.getMembers(0).size() == REPLICA_COUNT, 1_000);
+  }
+
+  @Test
   void anObjectWithTooFewCopiesSettlesNothingAndReachesNoLimit() {
     driver.checksRestore = false;
     driver.joinFilter = learner -> domains.subList(0, 14).contains(learner.getDomain());

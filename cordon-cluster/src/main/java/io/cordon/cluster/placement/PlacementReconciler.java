@@ -181,7 +181,9 @@ public final class PlacementReconciler {
       boolean responsive = !Demand.isUnresponsive(state, domain);
       boolean counted = demand.waitsFor(group, domain);
       if (group.findCandidateInDomain(domain) instanceof CandidateRecord.Builder candidate) {
-        index += responsive && counted && candidate.getState() != State.EXPIRED ? 1 : 0;
+        // A complete offender waits for worse-ranked domains, so those need their candidates.
+        boolean waiting = Candidates.isComplete(candidate) && group.penalties.containsKey(domain);
+        index += responsive && counted && !waiting && candidate.getState() != State.EXPIRED ? 1 : 0;
       } else if (responsive
           && requestMember(group, demand, domain, index, /* lastResort= */ false)) {
         index += counted ? 1 : 0;

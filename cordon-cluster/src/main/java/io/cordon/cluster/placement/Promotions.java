@@ -196,10 +196,19 @@ final class Promotions {
     }
     long reservedCount =
         ranking.subList(0, rank).stream()
+            .filter(domain -> !isWorseOffender(group, domain, candidate))
             .filter(domain -> reservesVacancy(group, demand, domain))
             .count();
     return reservedCount
         >= (demand.urgentCount() > 0 ? demand.urgentCount() : demand.vacancyCount());
+  }
+
+  /** Domains with an offence on record keep their order among themselves. */
+  private boolean isWorseOffender(GroupState group, int domain, CandidateRecord.Builder candidate) {
+    return state.isEnabled(ProtocolFeature.LEARNERS)
+        && group.penalties.containsKey(domain)
+        && group.getRank(domain) > group.getRank(candidate.getMember().getDomain())
+        && !Penalties.isIneligible(state, group, candidate.getMember().getDomain());
   }
 
   /** Substitutes have no attempts, so the time of each counts from its placement. */
