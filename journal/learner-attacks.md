@@ -29,8 +29,11 @@ Then the correct hosts without any one of them can rebuild every receipt. It doe
 
 These are of 223fd091 with the fixes below. Withholding takes two rounds of probes, because the first promotes the six hostile learners.
 
-Two figures were far lower on top of 15545488, and their causes are not established. Settling after the stop took 4.7 s; the further 20 s equal the wait of an unconfirmed checkpoint.
-The group was whole 1.7 s after the restart. Now three learners need 15 s to become complete, and one vacancy stays open until then.
+Two figures had been far lower on top of 15545488. Both causes were found later, and are fixed:
+
+- **Settling after the stop, now 4.8 s.** New learners replay an unconfirmed checkpoint, but their joins name a later one. So they never confirmed it, and it waited its full 20 s.
+- **The group after the restart.** A domain that has resigned yields a vacancy to every free domain that ranks before the worst member. Its own candidate filled the attempt, so those got no candidate until a wider attempt, 5 to 15 s later.
+  That depends on the commits in which the resignations arrive. The 16.6 s did not recur, but a run with 11.6 s showed it.
 
 ## The runs
 
@@ -64,7 +67,7 @@ The group was whole 1.7 s after the restart. Now three learners need 15 s to bec
 
 ## Open
 
-- Learners that report but do not endorse keep the object on proofs: 240 KB/s after 30 s, at 40 requests/s. The log has no input that says so.
+- Learners that reported but did not endorse kept the object on proofs: 240 KB/s after 30 s, at 40 requests/s. [Fixed later](sanctions-with-learners.md#learners-that-do-not-sign).
 - A host deletes its kept copy as it leaves purgatory, and downloads the state. Letting the new id reuse a stalled copy was tried and did not suffice. Peers also need to keep only 15 s of history, and purgatory lasts 30 s. It now [fetches the differences](stored-copies.md#returning-and-damaged-copies).
 
 ## Wrong guesses
