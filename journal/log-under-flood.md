@@ -5,3 +5,6 @@ fail requests? Where do a request's 4.7 rounds go, and what saturates first on t
 
 **Question, before the second run.** What does the page store cost a one-core machine with the reference deployment's 21 copies of 100 MB? Disk writes cost a virtual machine CPU time
 that the development machine does not show. Seven replica hosts suffice.
+
+**Question, before the third run.** Does the reference deployment run with 100 million prescriptions on disk, and with which collector options? Do `flood` and `silent` still collapse,
+with 20 and with 28 copies?
