@@ -20,8 +20,11 @@ public final class TransferQuotas {
   /** For spares and members, whose transfer fills no vacancy. They use several sources at once. */
   private static final int BACKGROUND_BYTES_PER_SECOND = 2 << 20;
 
-  /** A host that limits its requests serves such a transfer one chunk a second. */
-  private static final int SATURATED_COST_FACTOR = 4;
+  /**
+   * A busy host serves all such transfers together one chunk in this time, so idle holders supply
+   * the rest.
+   */
+  private static final long BUSY_CHUNK_INTERVAL_MS = 1_000;
 
   /** A download can start again from a newer checkpoint. */
   private static final int FREE_STATE_COPIES = 2;
@@ -40,6 +43,8 @@ public final class TransferQuotas {
   private final LruCache<Requester, Long> servedHeights = new LruCache<>(MAX_TRACKED_REQUESTERS);
   private final LruCache<Long, Integer> chunkCountsByReplica =
       new LruCache<>(MAX_TRACKED_REQUESTERS);
+
+  private long nextBusyChunkMs = Long.MIN_VALUE;
 
   public TransferQuotas(ReplicaContext context) {
     this.context = context;
@@ -81,11 +86,21 @@ public final class TransferQuotas {
           ? backgroundLimiter.tryAcquire(roster, host, byteCount, context.getNowMs())
           : tryChargeRepeat(host, byteCount);
     }
-    long costBytes = byteCount * (context.load.delaysRequests() ? SATURATED_COST_FACTOR : 1);
-    if (!urgent && !backgroundLimiter.tryAcquire(roster, host, costBytes, context.getNowMs())) {
+
+    if (!urgent && !tryChargeBackground(roster, host, byteCount)) {
       return false;
     }
     chunkCountsByReplica.put(requester.getReplicaId(), servedCount + 1);
+    return true;
+  }
+
+  private boolean tryChargeBackground(Roster roster, int host, long byteCount) {
+    long nowMs = context.getNowMs();
+    if ((context.load.isBusy() && nowMs < nextBusyChunkMs)
+        || !backgroundLimiter.tryAcquire(roster, host, byteCount, nowMs)) {
+      return false;
+    }
+    nextBusyChunkMs = nowMs + BUSY_CHUNK_INTERVAL_MS * byteCount / StateChunk.SPAN_BYTES;
     return true;
   }
 }
