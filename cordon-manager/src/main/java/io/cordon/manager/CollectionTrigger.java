@@ -16,7 +16,7 @@ final class CollectionTrigger {
   /** The kernel keeps 15 characters, and {@link BackgroundPriority} matches them. */
   static final String THREAD_NAME = "cordon-heap";
 
-  static final long MAX_GROWTH_BYTES = 40L << 20;
+  static final long MAX_GROWTH_BYTES = 256L << 20;
 
   /** The least distance from the peak at the start of a cycle. Released pages fault again later. */
   static final long MIN_RELEASE_BYTES = 64L << 20;
