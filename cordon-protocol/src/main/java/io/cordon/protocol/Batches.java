@@ -5,6 +5,7 @@ import io.cordon.protocol.crypto.SignatureScheme;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.SignedRequest;
 import io.cordon.protocol.proto.Vote;
+import java.util.List;
 
 /** The limits on a batch that may be ordered. */
 public final class Batches {
@@ -47,5 +48,19 @@ public final class Batches {
         .setBatchDigest(digest)
         .setExpiryMs(batch.getExpiryMs())
         .setBatchKib(getSizeKib(batch));
+  }
+
+  /**
+   * Returns the first bytes of each request's signature. Only its client can create another one.
+   */
+  public static long[] listRequestKeys(List<SignedRequest> requests) {
+    long[] keys = new long[requests.size()];
+    for (int index = 0; index < keys.length; index++) {
+      ByteString signature = requests.get(index).getSignature();
+      for (int offset = 0; offset < Math.min(Long.BYTES, signature.size()); offset++) {
+        keys[index] = (keys[index] << Byte.SIZE) | Byte.toUnsignedLong(signature.byteAt(offset));
+      }
+    }
+    return keys;
   }
 }

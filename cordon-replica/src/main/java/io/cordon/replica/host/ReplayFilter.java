@@ -1,11 +1,12 @@
 package io.cordon.replica.host;
 
-import com.google.protobuf.ByteString;
+import io.cordon.protocol.Batches;
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.proto.SignedRequest;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 
 /**
  * Limits the <em>replays</em> of each proposer's host: batches that have no new request. Every
@@ -38,6 +39,9 @@ public final class ReplayFilter {
   /** The low 31 bits of the round of each entry's proposal, or {@link #EXECUTED}. */
   private final int[] rounds = new int[1 << INDEX_BITS];
 
+  /** The low bits of each entry's proposing host. */
+  private final short[] hosts = new short[1 << INDEX_BITS];
+
   ReplayFilter(int localHost, LocalClusterState clusterState, long seed) {
     this.localHost = localHost;
     this.clusterState = clusterState;
@@ -45,28 +49,22 @@ public final class ReplayFilter {
   }
 
   /**
-   * Returns the first bytes of each request's signature. Only its client can create another one.
+   * Records a proposal of {@code host}, unless it is a replay that exceeds the host's budget.
+   *
+   * @param isAddressed whether a session tag shows that a client sent the batch's first request to
+   *     {@code host}. Otherwise a fast relay could turn a correct proposer's batches into replays.
    */
-  public static long[] listKeys(List<SignedRequest> requests) {
-    long[] keys = new long[requests.size()];
-    for (int index = 0; index < keys.length; index++) {
-      ByteString signature = requests.get(index).getSignature();
-      for (int offset = 0; offset < Math.min(Long.BYTES, signature.size()); offset++) {
-        keys[index] = (keys[index] << Byte.SIZE) | Byte.toUnsignedLong(signature.byteAt(offset));
-      }
-    }
-    return keys;
-  }
-
-  /** Records a proposal of {@code host}, unless it is a replay that exceeds the host's budget. */
-  public boolean tryAdmitProposal(int host, long viewNumber, List<SignedRequest> requests) {
+  public boolean tryAdmitProposal(
+      int host, long viewNumber, List<SignedRequest> requests, BooleanSupplier isAddressed) {
     long round = clusterState.getCommitIndex();
-    long[] keys = listKeys(requests);
+    long[] keys = Batches.listRequestKeys(requests);
     boolean hasNewRequest = false;
     for (int index = 0; index < keys.length; index++) {
       long hash = computeHash(keys[index], viewNumber);
       if (requests.get(index).getRequest().getDeadlineMs() >= clusterState.getLogTimeMs()
-          && !isKnown(hash, round)) {
+          && (!isKnown(hash, round)
+              || (index == 0 && isProposedByOther(hash, host) && isAddressed.getAsBoolean()))) {
+        hosts[getIndex(hash)] = (short) host;
         hasNewRequest = true;
         putEntry(hash, (int) round & Integer.MAX_VALUE);
       }
@@ -75,8 +73,8 @@ public final class ReplayFilter {
   }
 
   /**
-   * {@code keys} is the result of {@link #listKeys} for a batch that was ordered in {@code
-   * viewNumber}.
+   * {@code keys} is the result of {@link Batches#listRequestKeys} for a batch that was ordered in
+   * {@code viewNumber}.
    */
   public void recordExecuted(long viewNumber, long[] keys) {
     for (long key : keys) {
@@ -101,6 +99,10 @@ public final class ReplayFilter {
     return fingerprints[index] == getFingerprint(hash)
         && (rounds[index] == EXECUTED
             || ((round - rounds[index]) & Integer.MAX_VALUE) < FeedMonitor.MIN_STALL_ROUNDS);
+  }
+
+  private boolean isProposedByOther(long hash, int host) {
+    return rounds[getIndex(hash)] != EXECUTED && hosts[getIndex(hash)] != (short) host;
   }
 
   private void putEntry(long hash, int round) {

@@ -15,17 +15,44 @@ public final class RoundSchedule {
   private static final long MAX_PROPOSAL_LEAD_MS = 40;
 
   private static final int ROUNDS_PER_PROPOSAL_LEAD = 2;
+  private static final int BUSY_ROUNDS_PER_BUNDLE = 2;
+  private static final int SATURATED_ROUNDS_PER_BUNDLE = 3;
   private static final long MIN_SYNC_LEAD_MS = 3;
   private static final double SYNC_SAMPLE_WEIGHT = 0.125;
 
   private final ReplicaContext context;
   private final TreeMap<Long, List<Runnable>> proposalsByTime = new TreeMap<>();
   private List<Runnable> waitingSyncs = new ArrayList<>();
+  private long lastBundleMs = Long.MIN_VALUE / 2;
   private long lastSyncMs = Long.MIN_VALUE / 2;
   private double syncLatencyMs;
 
   RoundSchedule(ReplicaContext context) {
     this.context = context;
+  }
+
+  /**
+   * Returns how long a busy host holds its proposals back, because each bundle costs every copy two
+   * packets.
+   */
+  public long getBackoffMs() {
+    if (!context.load.isBusy()) {
+      return 0;
+    }
+    long roundMs = getRoundMs();
+    int roundCount =
+        context.load.isSaturated() ? SATURATED_ROUNDS_PER_BUNDLE : BUSY_ROUNDS_PER_BUNDLE;
+    long remainingMs = lastBundleMs + roundCount * roundMs - context.getNowMs();
+    if (remainingMs <= 0) {
+      return 0;
+    }
+    long delayMs = getProposalDelayMs(lastBundleMs);
+    return delayMs
+        + Math.max(0, Math.floorDiv(remainingMs - delayMs + roundMs / 2, roundMs)) * roundMs;
+  }
+
+  public void recordProposal() {
+    lastBundleMs = context.getNowMs();
   }
 
   /** Returns the delay until the next proposal time that is half a round after the previous one. */

@@ -117,6 +117,18 @@ public final class SessionAuthenticator {
     return -1;
   }
 
+  /**
+   * Returns whether the session of the batch's first request made its tag. That authenticates no
+   * client.
+   */
+  public boolean hasValidFirstTag(Batch batch, ByteString tags) {
+    Request request = batch.getRequests(0).getRequest();
+    return tags.size() >= TAG_BYTES
+        && keysBySession.get(SessionKeys.getSessionRoot(request)) instanceof ByteString key
+        && SessionKeys.isValidTag(
+            key, MessageDigests.hashRequest(request), tags.substring(0, TAG_BYTES));
+  }
+
   /** Returns whether the tag sufficed. */
   private boolean authenticateRequest(
       SignedRequest signedRequest, ByteString tag, int object, ClientDirectory clients)

@@ -276,7 +276,8 @@ public final class Proposer {
           proposalScheduled = false;
           proposeDueBatches();
         };
-    long delayMs = getProposalDelayMs();
+    long delayMs =
+        Math.max(getProposalDelayMs(), calls.hasFullBatch() ? 0 : context.schedule.getBackoffMs());
     if (delayMs <= 0) {
       context.environment.defer(task);
     } else {
@@ -308,7 +309,8 @@ public final class Proposer {
       if (!context.replays.tryAdmitProposal(
           context.localHost,
           getViewNumber(),
-          batchCalls.stream().map(call -> call.request).toList())) {
+          batchCalls.stream().map(call -> call.request).toList(),
+          /* isAddressed= */ () -> false)) {
         // They leave with the next new request, or when the budget allows.
         calls.restoreBatch(batchCalls);
         return;
@@ -353,6 +355,7 @@ public final class Proposer {
     pendingBatches.put(stored.digest, pending);
     unorderedBatches.put(stored.digest, pending);
     lastProposalMs = context.getNowMs();
+    context.schedule.recordProposal();
     context.metrics.proposedBatches.accept(1);
     Group group = role.getGroup();
     List<Member> recipients = new ArrayList<>(group.getView().getMembersList());

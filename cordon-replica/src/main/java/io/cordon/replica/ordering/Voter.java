@@ -74,7 +74,7 @@ public final class Voter {
     if (batches.findBatch(digest) != null || !(role.isMember() || role.isCandidate())) {
       return;
     }
-    if (!isValidProposal(host, batch)) {
+    if (!isValidProposal(host, batch, proposal.tags())) {
       context.metrics.rejectedItems.accept(1);
       return;
     }
@@ -137,7 +137,7 @@ public final class Voter {
     nextVotes.replaceAll(this::submitIfDue);
   }
 
-  private boolean isValidProposal(int host, Batch batch) {
+  private boolean isValidProposal(int host, Batch batch, ByteString tags) {
     Member proposer = Views.findReplicaOn(role.getGroup(), host);
     return proposer != null
         && proposer.getReplicaId() == batch.getProposerReplicaId()
@@ -148,7 +148,10 @@ public final class Voter {
         && getTokens(proposer.getDomain()).getTokenCount(context.clusterState.getCommitIndex()) >= 0
         && batches.getUnorderedCount(proposer.getReplicaId()) < MAX_UNORDERED_PER_PROPOSER
         && context.replays.tryAdmitProposal(
-            host, role.getGroup().getView().getNumber(), batch.getRequestsList());
+            host,
+            role.getGroup().getView().getNumber(),
+            batch.getRequestsList(),
+            () -> context.sessions.hasValidFirstTag(batch, tags));
   }
 
   private boolean isSettled(StoredBatch stored) {

@@ -9,7 +9,6 @@ import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.runtime.Storage;
 import io.cordon.protocol.runtime.StorageKey;
 import io.cordon.protocol.runtime.Table;
-import io.cordon.replica.host.ReplayFilter;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,7 +37,7 @@ public final class BatchStore {
 
     public int bundleIndex;
 
-    /** The batch's {@link ReplayFilter#listKeys}, until it is executed. */
+    /** The batch's {@link Batches#listRequestKeys}, until it is executed. */
     public long[] requestKeys;
 
     /** The digest of the configuration under which every signature was found valid. */
@@ -54,7 +53,7 @@ public final class BatchStore {
       this.sizeBytes = batch.getSerializedSize();
       this.sizeKib = Batches.getSizeKib(batch);
       this.sequence = sequence;
-      requestKeys = ReplayFilter.listKeys(batch.getRequestsList());
+      requestKeys = Batches.listRequestKeys(batch.getRequestsList());
     }
 
     public boolean isOrdered() {
