@@ -29,9 +29,13 @@ final class SettlingChecker implements ReferenceLog.Listener {
   private final Map<Copy, Long> statedHeights = new HashMap<>();
   private final long[] settledHeights;
 
+  /** A commit settles checkpoints before it changes the membership. */
+  private Roster rosterBeforeCommit;
+
   SettlingChecker(ClusterIdentity cluster, LocalClusterState state) {
     this.cluster = cluster;
     this.state = state;
+    rosterBeforeCommit = cluster.getGenesisRoster();
     settledHeights = new long[cluster.getObjectCount()];
   }
 
@@ -46,6 +50,7 @@ final class SettlingChecker implements ReferenceLog.Listener {
       }
       settledHeights[object] = height;
     }
+    rosterBeforeCommit = state.getRoster();
   }
 
   private void recordStatements(DomainBlock block) {
@@ -84,7 +89,7 @@ final class SettlingChecker implements ReferenceLog.Listener {
 
   /** Only a low {@code copy_count} or total capacity waives the copies. */
   private void checkHolders(int object, long height) {
-    Roster roster = state.getRoster();
+    Roster roster = rosterBeforeCommit;
     int requiredCount = Math.min(roster.getActiveDomains().size(), roster.getMaxFaulty() + 2);
     int copyCount = cluster.getParameters().getCopyCount();
     if ((copyCount != 0 && copyCount < requiredCount)
