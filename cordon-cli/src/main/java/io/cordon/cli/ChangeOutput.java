@@ -12,14 +12,14 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes lines, and once a second the cursor after them, so a kill can repeat lines but never lose
+ * Writes lines, and now and then the cursor after them, so a kill can repeat lines but never lose
  * one. An exit, SIGTERM and SIGINT store the last cursor, and so repeat none.
  */
 final class ChangeOutput implements AutoCloseable {
   private static final long SHUTDOWN_TIMEOUT_MS = 5_000;
 
   /** Its syncs delay those of every other process on the disk. */
-  private static final long CURSOR_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MAX_CURSOR_INTERVAL_NS = TimeUnit.SECONDS.toNanos(5);
 
   private final PrintWriter output;
   private final @Nullable Path cursorFile;
@@ -27,6 +27,9 @@ final class ChangeOutput implements AutoCloseable {
   private final Thread shutdownHook = new Thread(this::finishOnSignal);
   private @Nullable FeedCursor unstoredCursor;
   private long nextStoreNs = System.nanoTime();
+
+  /** It starts short, so that a process that is killed early still advances. */
+  private long cursorIntervalNs = TimeUnit.MILLISECONDS.toNanos(250);
 
   ChangeOutput(PrintWriter output, @Nullable Path cursorFile) {
     this.output = output;
@@ -76,7 +79,8 @@ final class ChangeOutput implements AutoCloseable {
         FileDescriptor.out.sync();
       }
       JsonFiles.writeMessage(cursorFile, cursor.toRecord(), "rw-------");
-      nextStoreNs = System.nanoTime() + CURSOR_INTERVAL_NS;
+      nextStoreNs = System.nanoTime() + cursorIntervalNs;
+      cursorIntervalNs = Math.min(2 * cursorIntervalNs, MAX_CURSOR_INTERVAL_NS);
     }
   }
 

@@ -317,7 +317,7 @@ class OperationsIT {
   private void checkListings(String newOperatorKey) {
     assertThat(runCommand("clients --genesis %s", cluster.genesis).assertExitCode(0).output())
         .containsPattern("0 +client-0000 .* active")
-        .containsPattern("3 +shop +backup +revoked +50 ");
+        .containsPattern("4 +shop +backup +revoked +50 ");
     assertThat(runCommand("change list --genesis %s", cluster.genesis).assertExitCode(0).output())
         .contains("\"name\":\"shop\"", "operator 0, key " + newOperatorKey, "Operator changes: 5.");
     JsonNode changes =

@@ -14,8 +14,8 @@ public enum Channel {
   SUBMISSION(5, 4 << 20, false, true),
   /** Batches and result headers among the members of a group. */
   REPLICA(6, 4 << 20, false, false),
-  /** State chunks and past batches for candidates and lagging members. */
-  TRANSFER(7, 8 << 20, true, false),
+  /** State chunks, past batches and change blocks, of up to 8.2 MiB, for other holders. */
+  TRANSFER(7, 10 << 20, true, false),
   /** Evidence on its way to verifiers and standbys. */
   EVIDENCE(8, 16 << 20, true, false),
   /** Management records and past evidence for standbys that lack them, and reports of load. */

@@ -9,7 +9,6 @@ import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.proto.ChangeBlock;
 import io.cordon.protocol.proto.ChangeBlocks;
 import io.cordon.protocol.proto.ChangePath;
-import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.DomainLimiter;
 import io.cordon.replica.host.ReplicaContext;
 import io.cordon.replica.proto.ChangeReply;
@@ -20,8 +19,6 @@ import java.util.function.Consumer;
 
 /** Stores the blocks that a host's copies compute, and serves them to consumers and new holders. */
 public final class ChangeHistory {
-  /** Leaves room for the other items of a frame. */
-  private static final int MAX_PEER_REPLY_BYTES = Channel.TRANSFER.getMaxMessageBytes() - (1 << 20);
 
   /** All peers share one client's allowance of open reads. */
   private static final long PEER_SOURCE = -1;
@@ -100,11 +97,8 @@ public final class ChangeHistory {
                     .addChangeReplies(
                         ChangeReply.newBuilder()
                             .setPath(path)
-                            .setBlocks(
-                                blocks
-                                    .filter(
-                                        reply -> reply.getSerializedSize() <= MAX_PEER_REPLY_BYTES)
-                                    .orElse(ChangeBlocks.getDefaultInstance()))));
+                            .setBlocks(blocks.orElse(ChangeBlocks.getDefaultInstance()))));
+
     if (!context.clusterState.isInitialized()
         || !context.cluster.isKnownObject(path.getObject())
         || path.getDigest().size() != Digests.DIGEST_BYTES

@@ -7,8 +7,11 @@ import io.cordon.fixtures.SimulatedCluster;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.fixtures.TestChain;
 import io.cordon.fixtures.TestCluster;
+import io.cordon.protocol.ChangeChains;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.ChangeBlocks;
 import io.cordon.protocol.proto.ChangePath;
+import io.cordon.protocol.runtime.Channel;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -126,6 +129,27 @@ class ChangeStoreTest {
 
     assertThat(disk.files.countBytes()).isBetween(150_000L, 200_000L);
     assertServes(chain, 10_000, 8_000);
+  }
+
+  @Test
+  void theLargestReplyFitsInAFrameBetweenHosts() {
+    int largestBlockBytes =
+        Limits.MAX_BATCH_REQUESTS * (Limits.MAX_RESULT_PAYLOAD_BYTES + 64)
+            + Limits.MAX_BATCH_BYTES
+            + Limits.MAX_OPERATOR_CHANGE_BYTES;
+    TestChain large =
+        new TestChain(1)
+            .appendBlocks(1, "x".repeat(largestBlockBytes))
+            .appendBlocks(1, "x".repeat(ChangeChains.FULL_REPLY_BYTES - 1_000));
+    writeBlocks(large, 0, 2);
+    restartStore();
+
+    ChangeBlocks reply = readPath(large.createPath(2, 0));
+
+    assertThat(reply.getBlocksCount()).isEqualTo(2);
+    // The frame can already have 512 KiB of other items.
+    assertThat(reply.getSerializedSize())
+        .isLessThan(Channel.TRANSFER.getMaxMessageBytes() - (513 << 10));
   }
 
   private void addBlocks(TestChain source, int afterSequence, int lastSequence) {
