@@ -47,9 +47,10 @@ The window alone left 18.6 MB undelivered in `ProofMemoryTest`, whose limit is 4
 | C alone: a retired copy fetches once a second while its group has a quorum | 84 | 801 | 499 |
 | B and C | 213 | 70 | 2 |
 | Also: a busy host neither doubles its endorsers nor fetches batches at once, and an endorser waits a round for another proposer's proof | 0 | 118 | 0 |
+| Also: the wait is up to 200 ms, and a busy host proposes less often (dd727338) | 0 | 0 | 0 |
 
-The last row also has a new selection of storage voters and new rules for pauses, which were not measured apart. Only seed 1 is in `bin/check`.
-With seed 3, the bridge's frames fell below their rate before the attack. But probes and relays kept the witnesses saturated, so withholders that block a quorum stayed: the README's issue about saturated hosts.
+The last two rows also have other changes of the main line, such as the selection of storage voters, which were not measured apart. The first of them was marginal: seed 1 failed again a few commits later.
+With the last, seeds 7, 9 and 11 pass too. All six fail 25 to 48 requests in the first 8 s, and none afterwards. Only seed 1 is in `bin/check`.
 
 ## Real processes
 

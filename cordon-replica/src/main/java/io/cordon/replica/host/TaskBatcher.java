@@ -12,7 +12,7 @@ public final class TaskBatcher {
   private static final long MAX_DELAY_MS = 50;
 
   /** Is added in proportion to the load, so that more work causes larger frames and not more. */
-  private static final long SATURATED_DELAY_MS = 100;
+  private static final long SATURATED_DELAY_MS = 200;
 
   private final ReplicaContext context;
   private List<Runnable> tasks = new ArrayList<>();
