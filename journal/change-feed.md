@@ -67,3 +67,6 @@ Its first run reported two approvals twice. The check was wrong: a `rebill` to a
 It now identifies a write by the reversed claim too. That run's consumers were mostly killed before they had started, so most lifetimes now count from the first output.
 
 `ChainDownloadTest` found that the last 63 blocks of a backlog each took a call. A reviewer found that a block over 7 MiB could not be copied to a new holder.
+
+Seeds 1 to 40 of `cordon-simulator run --changefeed` passed. `ChangeFeedTest` fails if snapshots do not wait for blocks, if new holders copy nothing, or if digests go unchecked.
+A cluster of the real 0.3.0 build, upgraded by hand, gave exactly the later writes, and refused a backup that earlier writes had followed.
