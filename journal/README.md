@@ -50,6 +50,7 @@ Each entry records one decision or check, with its options and measurements as t
 ## Storage and the platform
 
 - [States on disk](page-store.md)
+- [Copies in the page store](stored-copies.md)
 - [Storing object state](state-storage.md)
 - [The write-ahead log](write-ahead-log.md)
 - [The durability fixes: simulation and cost](durability-fixes.md)

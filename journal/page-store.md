@@ -168,32 +168,4 @@ The cells are the mean proof bytes a request since the start of a `ProofStream`,
 The target of 3 KB holds over the first thousand requests, and not for the first batch. A request touches two or three pages, and a page's hash covers all its bytes,
 so only another state format could send less.
 
-## Plan for the replica
-
-Nothing below is built.
-
-1. **Host.** `Manager` opens a `PageDirectory` in `pages/` of the data directory, and one `NodeCache`. `Node` gets an interface of `cordon-execution` with `openStore`, `deleteStore`, `listStoreIds` and
-   `runCompactionStep`, since `Environment` cannot name `PageStore`. A store's id is its copy's partition. The simulator runs `FilePageStore` on `MemoryFiles`, which moves there from the tests, so
-   `PageDirectory` must take its `StoreFiles` from a factory. Every call except `listRoots` and `deleteVersion` blocks, and needs threads apart from the compute pool: about four for reads, one for versions and one for compaction.
-   Start with 256 MiB of nodes and 64 MiB of groups.
-2. **Failures first.** `StateReadException` is not among the errors that `ExecutionPipeline`, `ProofSender`, `ExecutionProver`, `Replayer`, `TransferServer` and `LocalStates` catch. Each must end without a statement: `Replayer` as
-   undecided, never as invalid, and `ExecutionPipeline` without recording a fault of the service. A deleted version gives the same exception, so repair only if the root is still in `listRoots`.
-3. **Event loop.** `StoredResultLimit` calls `hasStoredResult` there. It must move to a worker. Roots and sizes never read the disk.
-4. **`SnapshotStore`.** `writeSnapshot` becomes `writeState`, and then the `SnapshotManifest`, whose checkpoint names the root. `loadState` becomes `openState`. Delete the previous version only when
-   the new manifest is durable. At start, delete the versions and stores that no record names. The chunk partitions, their pacing and `SnapshotQueue` go.
-5. **`Compactor` and `CheckpointTracker`.** Separate writing a version from advancing the snapshot. Write checkpoint states in order of height, as they are executed, because only written nodes can be evicted.
-   Advance the manifest to the oldest listed and agreed checkpoint as today, which then copies nothing. A restart replays from there. Keep a version while `CheckpointTracker` holds its state, and while a held state lies
-   between it and the next version (`RecentStates`, skipped checkpoints); count references by root, since two heights can have one. If the writer is behind, skip checkpoints, which also saves CPU. If the unwritten
-   bytes (`countUnsharedBytes(EMPTY)`) pass a limit, or the disk is nearly full, withhold credits. Execution must continue from the state that `openState` or `writeState` returned.
-6. **`MemoryPolicy`** then counts only unwritten bytes, and admission of a copy checks the disk: 1.5 times the states, plus the largest copy for a pass.
-7. **`StateDownload`.** Replace `StateAssembler` and `putChunk` by a `StateImporter`, on one worker at a time. Request chunks in roughly ascending order, because each gap keeps up to 0.5 MB in the heap. A copy that has a version sends `listMissingPositions`
-   in a new request, which `TransferServer` answers with `exportSubtrees`; that needs a wire form of `NodePosition` and a limit of about 32 positions, for the largest pages to fit a frame. A transfer of 1.5 GB can outlast
-   `MAX_PIN_MS`, and an abandoned import keeps nothing. So make pins last while there is progress, and afterwards fetch the difference to a newer checkpoint.
-8. **Repair and scrub.** Run a `StateScrubber` step on a timer, at about 1 MB/s a host. On damage, stop the copy's execution and versions, import the latest certified checkpoint with the damaged positions, delete the other versions, and
-   replay. If the store cannot be opened, delete it and download the state. A damaged group costs its whole subtree.
-9. **Prefetch.** When a batch is accepted, call `prefetchRequest` for its requests on the read threads, and ignore failures. It runs the service a second time, so use it only while reads are slow, and under the same watch for hung calls.
-10. **Migration.** A manifest with a chunk partition is a released one. Feed its chunks to a `StateImporter` and commit, then replace the manifest with one that has no chunks, sync, and delete the chunks. A kill before the new manifest
-    repeats the import, and one after it leaves chunks that no manifest names. Migrate one copy at a time, at 50 to 150 MB/s. `StateFile` and the backup commands use the importer in the same way. `replaceExpiries` and `StateBuilder` still build whole states in the heap;
-    imports can use `OfflineObject` on a stored state and write it periodically.
-11. **Endorsers.** `ObjectEndorser` keeps the state that its last execution returned, and a request for proofs names the height at which its stream began. The sender keeps a `ProofStream` for that height, and feeds it
-    every height from a `ProofRecorder` of the first execution. Any invalid or insufficient proof, or a memory limit, starts a new stream.
+[Copies in the page store](stored-copies.md) continues with the managers.
