@@ -57,6 +57,29 @@ The target was 0.7 s. `status` meets it with a small genesis file, and `request`
 
 - The guess that an archive alone would do was wrong: it left 1.4 s.
 - Delaying the compiler, a larger young generation, and turning off performance counters, Netty's leak detection and its flight recorder events gained nothing.
-- picocli has class version 49, which a linked archive omits. Rewriting a library's bytecode is too much for 0.03 to 0.09 s, and repacking the native libraries for 0.03 s.
-- Parsing and hashing a genesis file of 1.5 MB adds a quarter of a second. A cache of the parsed file would have to be trusted like the file itself.
-- `status` on 400 hosts, with a handshake for each, was not measured. Nor was an idle machine.
+
+## A second attempt
+
+Three options had been rejected as too small or too risky. They are now in, because `request` still missed its target. The cache already holds code, so a parsed genesis file there needs no further trust.
+Series 8 has means of 15 consecutive runs, and the others medians of 15 alternating runs.
+
+| series | variant | `request` | `status` |
+|---|---|---|---|
+| 8 | The first attempt's launcher | 0.70 | |
+| | Its JVM without the shell script | 0.64 | |
+| | And picocli with stack maps, so that it is archived | 0.57 | |
+| | **And the native libraries extracted once** | 0.50 | |
+| | The JDK's ahead-of-time cache in place of the class archive | 0.64 | |
+| | The class archive without relocation | 0.57 | |
+| 9 | The first attempt | 0.62 (0.57 to 0.70) | 0.54 |
+| | **Both changes, and the genesis file read on another thread** | 0.57 (0.49 to 0.75) | 0.43 |
+| 10 | The same, with 300 objects and 9,000 clients; load average 58 | 1.29 (1.05 to 1.55) | 1.25 |
+| | **And the validated genesis cached** | 1.16 (0.91 to 1.29) | 0.90 |
+
+The target holds only for a small cluster on a machine with spare processor time. A command still needs about 0.75 s of that time, and takes [1 to 3 s](operator-trial.md#times-of-the-commands) without it.
+
+## The manager
+
+Five alternating starts of an empty host took 3.0 to 3.8 s until it had recovered its stores, 2.8 to 3.3 s with the cache's jars and libraries, and 1.5 to 1.8 s with a class archive too.
+A manager does not write that archive itself, because the unit would then need writable code. `create-manager-cache` does, outside the unit.
+Its training first included a request. One of 14 runs on saturated cores then failed without a message, probably at that request's timeout, so the request was dropped.

@@ -53,3 +53,29 @@ configuration files, and all 97 system calls that `strace` saw from that manager
 
 The archive and a clone were tried side by side: each certified 15,000 of 15,000 requests with no violation and no
 purgatory, at a p99 of 103 and 111 ms.
+
+## Times of the commands
+
+The release archive of e8fc597a ran outside the checkout. Commands, managers and the load shared three cores of a 32-core machine whose load average was 55 to 90.
+Times are seconds, of single runs, except medians of 5 to 11 for the first three rows. The small cluster under load ran an earlier build, which cached classes only for those rows.
+
+| command | 4 objects, idle | 4 objects, under load | 300 objects and 9,000 clients, idle | the same, under load | and 400 hosts |
+|---|---|---|---|---|---|
+| `request` | 0.92 | 1.75 | 1.01 | 3.07 | 0.99 |
+| `status` | 0.66 | 1.49 | 0.79 | 3.28 | 1.33 |
+| `top` | 0.80 | 2.07 | 1.16 | 4.06 | 1.51 |
+| `plan`; `init`; `init-host` | 1.4; 2.8; - | | -; 11.1; - | | 6.1; 19.9; 2.0 |
+| `cluster up`; `cluster down` | 12.1; 1.5 | | 8.5; 2.0 | | |
+| `keygen` in a token | | 5.0 | | 1.5 | |
+| Rotating a client's key: `prepare`; `sign` with a token; `submit` | | 7.1; 5.5; 9.9 | | 3.7; 1.8; 6.7 | |
+| Enrolling 3 or 9,000 clients, likewise | | 6.0; 3.7; 7.3 | | 15.9; 4.4; 29.4 | |
+| `clients`; `change list`; `epochs`; `audit` | | 7.0; 3.9; 2.7; 3.3 | | 5.7; 5.0; 2.2; 4.6 | |
+| `drain`; `drain --cancel`; `wait` | | 4.8; 4.4; 2.6 | | 6.2; 4.2; 3.2 | |
+| `backup`; `verify`; `export` | | 6.2; 2.1; 3.3 | | 109; 23; 24 | |
+
+Idle clusters had four managers and loaded ones five. Of the 400 hosts only four ran, so no command made 400 handshakes. `restore`, `evidence export` and `service` were not timed.
+Two other pharmacies sent 7,272 and 6,564 requests through one gateway process, and none failed.
+
+Two times need work. After 9,000 enrolments each object's proof in a backup has 1.9 MB, so a backup of 3,000 prescriptions took 535 MB. And after a cancelled drain, the 300 objects needed 109 s to have all their copies.
+
+`bin/ansible-trial` restarted five domains under load, with an interruption, and none of its 27,000 requests failed. Its first run stopped because 240 s of load ended before the restart did.
