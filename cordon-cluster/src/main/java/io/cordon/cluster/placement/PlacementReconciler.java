@@ -31,6 +31,8 @@ public final class PlacementReconciler {
   private static final int MAX_SWEEPS_PER_TURN = 6;
   private static final int MIN_GROUPS_PER_SWEEP = 50;
 
+  private static final int SLOW_COMMITS_PER_PLAN = 4;
+
   private final ClusterState state;
   private final ViewChanges viewChanges;
   private final Purgatory purgatory;
@@ -98,17 +100,23 @@ public final class PlacementReconciler {
     int turn = state.progress.getPlacementTurn();
     state.progress.setPlacementTurn(sweepDue ? (turn + 1) % turnCount : turn);
     return state.groups.stream()
-        .filter(group -> (sweepDue && group.object % turnCount == turn) || !isStable(group))
+        .filter(group -> (sweepDue && group.object % turnCount == turn) || needsPlan(group))
         .toList();
   }
 
-  private boolean isStable(GroupState group) {
+  /** Planning all groups of a broad repair in each commit would keep slow rounds slow. */
+  private boolean needsPlan(GroupState group) {
     Demand demand = Demand.computeDemand(state, group);
-    return group.placement.getLearnersStable()
-        && !group.checkpoints.awaitsCopies()
-        && !state.changes.isPlacementChanged(group)
-        && demand.vacancyCount() == 0
-        && demand.unresponsiveCount() + demand.suspectedCount() == 0;
+    if (state.changes.isPlacementChanged(group) || demand.vacancyCount() != 0) {
+      return true;
+    }
+    boolean stable =
+        group.placement.getLearnersStable()
+            && !group.checkpoints.awaitsCopies()
+            && demand.unresponsiveCount() + demand.suspectedCount() == 0;
+    return !stable
+        && (state.progress.getMeanRoundMs() <= state.timeouts.maxRoundMs
+            || (group.object + state.progress.getCommitIndex()) % SLOW_COMMITS_PER_PLAN == 0);
   }
 
   /** Returns a description of a group that is not on its first n eligible domains, or null. */
