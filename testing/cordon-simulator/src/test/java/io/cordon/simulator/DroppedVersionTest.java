@@ -15,7 +15,9 @@ class DroppedVersionTest {
   void twoIntactMembersRebuildTheirGroup() {
     TestCluster cluster =
         TestCluster.newBuilder()
-            .setHostCounts(1, 1, 1, 1, 1, 1, 1, 1, 1, 1)
+            // With f = 4, the four holders cannot confirm a checkpoint that the first member
+            // missed.
+            .setDomains(13, 1)
             .setObjects(1, 4)
             .setParameters(
                 FailureCaseTest.PARAMETERS.toBuilder()
