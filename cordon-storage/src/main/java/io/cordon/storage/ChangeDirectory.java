@@ -11,7 +11,20 @@ import java.nio.file.Path;
  * The history of changes in a data directory. It is verified when read, so it outlasts the loss of
  * the stores.
  */
-public record ChangeDirectory(Path dataDirectory, long retentionMs) implements ChangeDisk {
+public final class ChangeDirectory implements ChangeDisk {
+  private final Path dataDirectory;
+  private final long retentionMs;
+
+  private long capacityBytes = Long.MAX_VALUE;
+
+  /** The largest size that the history has had within its capacity. */
+  private long peakBytes;
+
+  public ChangeDirectory(Path dataDirectory, long retentionMs) {
+    this.dataDirectory = dataDirectory;
+    this.retentionMs = retentionMs;
+  }
+
   @Override
   public StoreFiles openFiles() {
     return new DirectoryFiles(dataDirectory.resolve("changes"));
@@ -22,10 +35,19 @@ public record ChangeDirectory(Path dataDirectory, long retentionMs) implements C
     return retentionMs;
   }
 
-  /** The history shrinks as other data grows, so it never fills the disk. */
   @Override
   public long getCapacityBytes(long usedBytes) throws IOException {
     FileStore store = Files.getFileStore(dataDirectory);
-    return Math.min(store.getTotalSpace() / 4, (usedBytes + store.getUsableSpace()) / 2);
+    return updateCapacity(usedBytes, store.getUsableSpace(), store.getTotalSpace());
+  }
+
+  /**
+   * The history grows into at most half of the space that other data leaves. Other data never
+   * shrinks it, because one cause can fill the disks of all its holders.
+   */
+  synchronized long updateCapacity(long usedBytes, long freeBytes, long totalBytes) {
+    peakBytes = Math.max(peakBytes, Math.min(usedBytes, capacityBytes));
+    capacityBytes = Math.min(totalBytes / 4, Math.max(peakBytes, (usedBytes + freeBytes) / 2));
+    return capacityBytes;
   }
 }
