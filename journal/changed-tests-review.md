@@ -52,3 +52,31 @@ The change is right: a memory report no longer lowers `countRequiredHolders`, an
 - `COPIES_BEFORE_SETTLING` is skipped if any host's capacity is at most the object count, which includes this case. `CopyChecker` has no such exemption.
 
 The cost of the change is that no batch is deleted while memory is short, so disk use grows meanwhile.
+
+## From a06185d5 to 80e8224c
+
+A third model that wrote none of them read these changes and the new tests, and ran the suspect ones. Every new test has an assertion.
+Most of the loss was in lines that had **not** changed: states moved to the page store, while faults and limits stayed on the snapshot store and the memory.
+
+| weaker | state |
+|---|---|
+| `WhollyHostileGroupTest.writesReadBackAfterEveryLearnerResignsForMemory`: no learner resigned any more | Replaced, with the same timing and seed. Learners now resign for read errors and space, and the test asserts that. |
+| `BoundsChecker` limited a table that is now always empty | Restored: its 100 chunks are 50 MiB of page files |
+| `DurabilityTest`'s full and slow disks spared the pages | Restored |
+| `aFalseAccusationLoadsNoService` was deleted with `CacheCheck`, but also tested `ClaimCheck` | That half is restored |
+| `aLearnerThatLeavesPurgatoryNeedsNoStateTransfer` passed only because its filter now admits subtrees, of any size | Still weaker. The learner fetches 666 KB of a state of 1,367 KB. The test is renamed, and limits that to two thirds. |
+| `CompactionTest.everyObjectGetsASnapshot…` slows only the manifests | Open. With slow pages too it fails: the snapshots take about 26 s, and its limit is 15 s. Eight new stores need 48 syncs on one queue. |
+| `TransferTest.candidateAsksToJoinOnlyAfterItsStateIsDurable…`, likewise | Open. With slow pages the join takes 6.3 s, and its limit is 3 s. The state survives the crash. |
+| A simulated page sync is durable at once, and only its callback is late | Open. No simulation crashes within a write of pages. The page store's own tests do. |
+| `RestartTest.diskUseStaysFlat…` allows 16 times the state, where it required one chunk | The store keeps garbage by design. It measures 5.4 to 7.7 times, without growth. |
+| A removed copy's pages may stay for ten minutes in `TransferTest` | A documented change of the product |
+
+| change | verdict |
+|---|---|
+| Memory cases of `HostResourceTest`, `CopyReplacementTest`, `RetirementTest` and `RebuildTest`; `RecentStatesTest`; the rest of `CacheCheckTest` | Deleted with their code. The remaining cases keep their timeouts. |
+| `SettlingChecker` | Stricter: the exemption is narrower, and the roster is the one under which the commit settled |
+| `CopyChecker` | As strict for a deleted store or root. It reads only the manifest, so it would miss a wrongly deleted segment. |
+| `BlockFiller`, `BlockLimitsTest` | Justified: under the lower limit the old filler would add nothing. No attack uses the larger limit of an upgraded cluster. |
+| The six tests of [request isolation](request-isolation.md#tests) | As strict on agreement. A request that succeeded only with a filled cache now always fails. |
+| `ProofMemoryTest`, `SlowDiskSanctionTest`, `ManagerJvmTest`, the other removed `@ExpectedFailure`s | Stricter, or as strict |
+| All others | As strict: new signatures, or a disk limit in place of a memory limit |

@@ -43,6 +43,14 @@ class StepLimitObserverTest {
     assertThat(verifier.verifyEvidence(evidence, chain).accusedHost()).isEqualTo(HOST);
   }
 
+  @Test
+  void aFalseAccusationIsRejected() throws Exception {
+    Evidence.Builder evidence = history.proveWrongRoot(HOST).toBuilder();
+    evidence.getWrongExecutionBuilder().setDisputed(history.signHeader(HOST, history.getHeader(4)));
+
+    assertThat(checkClaim(evidence.build())).isEqualTo(OfferStatus.OFFER_STATUS_REJECTED);
+  }
+
   private OfferStatus checkClaim(Evidence evidence) {
     ClaimedEvidence delivery =
         ClaimedEvidence.newBuilder()

@@ -25,6 +25,7 @@ class DurabilityTest {
   void membersThatJoinedWithAnEmptyStateKeepTheirWritesWithoutASnapshot() {
     harness = new ReplicaHarness(4);
     NEW_HOSTS.forEach(host -> harness.getHost(host).getSnapshotStorage().setFull(true));
+    NEW_HOSTS.forEach(host -> harness.getHost(host).getStateDisk().setFull(true));
     rebuildGroup(Checkpoint.newBuilder().setStateRoot(ObjectState.EMPTY.getRoot()));
     assertWriteSurvivesPowerLoss(NEW_HOSTS);
   }
@@ -52,6 +53,7 @@ class DurabilityTest {
     stateFileExists = true;
     harness.getHost(0).restart();
     harness.getHost(3).getSnapshotStorage().setSyncLatency(Latency.ofMs(500, 500));
+    harness.getHost(3).getStateDisk().setSyncLatency(Latency.ofMs(500, 500));
     harness.waitForJoin(3, 20_000);
     assertThat(harness.getHost(3).getSnapshotStorage().getDurableEntries(Table.REPLICA_STATE))
         .hasSize(1);

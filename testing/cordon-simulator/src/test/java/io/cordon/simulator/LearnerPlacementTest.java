@@ -48,7 +48,7 @@ class LearnerPlacementTest {
   }
 
   @Test
-  void aLearnerThatLeavesPurgatoryNeedsNoStateTransfer() {
+  void aLearnerThatLeavesPurgatoryFetchesOnlyWhatHasChanged() {
     assertJoinAfterPurgatory(/* allowsTransfers= */ false);
   }
 
@@ -117,6 +117,8 @@ class LearnerPlacementTest {
               "the host has joined", () -> cluster.listMemberDomains().contains(host), 10_000);
           assertThat(Views.findReplicaOn(cluster.getGroup(), host).getReplicaId())
               .isNotEqualTo(oldReplicaId);
+          assertThat(getCounter(cluster.getHost(host), "replica_transferred_bytes"))
+              .isLessThan(getCounter(cluster.getHost(1), "replica_state_bytes") * 2 / 3);
         });
   }
 

@@ -14,6 +14,7 @@ import io.cordon.protocol.Messages;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.ClientMessage;
 import io.cordon.protocol.proto.ManagerMessage;
+import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.OperatorAction;
 import io.cordon.protocol.proto.RefusalReason;
 import io.cordon.protocol.runtime.Channel;
@@ -49,8 +50,9 @@ class WhollyHostileGroupTest {
         });
   }
 
+  /** A complete copy resigns only for damage, and its replacement for a lack of space. */
   @Test
-  void writesReadBackAfterEveryLearnerResignsForMemory() {
+  void writesReadBackAfterEveryLearnerResigns() {
     Simulation simulation = createSimulation(/* hostsPerDomain= */ 2);
     List<SimulatedHost> correctHosts =
         simulation.cluster.getHosts().stream()
@@ -59,8 +61,16 @@ class WhollyHostileGroupTest {
     StagedAttack.runStages(
         simulation,
         () -> {
-          correctHosts.forEach(host -> host.getEnvironment().setStateMemoryBytes(1));
+          List<Member> learners = simulation.getClusterState().getGroup(0).getCandidatesList();
+          for (SimulatedHost host : correctHosts) {
+            host.getEnvironment().setStateMemoryBytes(1);
+            host.getEnvironment().setStateCapacityBytes(1);
+            host.getStateDisk().setFailsReads(true);
+          }
           simulation.runForMs(85_000);
+          assertThat(simulation.getClusterState().getGroup(0).getFormerMembersList())
+              .containsAll(learners);
+          correctHosts.forEach(host -> host.getStateDisk().setFailsReads(false));
           correctHosts.forEach(SimulatedHost::restart);
 
           eraseMembersAndReadBack(simulation);

@@ -62,6 +62,8 @@ public final class BoundsChecker {
     for (Table table : Table.values()) {
       checkSize(host, table.name(), countKeys(host, table), getKeyLimit(table, copyFactor));
     }
+    checkSize(host, "page stores", host.getStateDisk().listDirectories().size(), 100 * copyFactor);
+    checkSize(host, "page bytes", host.getStateDisk().countBytes(), (50 << 20) * copyFactor);
   }
 
   private static long getKeyLimit(Table table, long copyFactor) {
