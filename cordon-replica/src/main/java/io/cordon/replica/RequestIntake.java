@@ -33,6 +33,9 @@ final class RequestIntake {
   /** One connection may send one signed request this many times. */
   static final int MAX_COPIES = 16;
 
+  /** Clients ask learners to confirm a rate limit, which must not multiply that limit. */
+  private static final int LEARNER_RATE_COST = 8;
+
   private static final int MAX_REQUEST_BYTES = Limits.MAX_REQUEST_PAYLOAD_BYTES + 256;
   private static final int MAX_TRACKED_ITEMS = 1 << 14;
 
@@ -168,7 +171,9 @@ final class RequestIntake {
       rate = new ClientRate(limit, context.getNowMs());
       rates.put(call.getClient(), rate);
     }
-    if (!rate.bucket.tryAcquire(1, context.getNowMs())) {
+    int cost =
+        replicas.findMember(call.getObject()) != null ? 1 : Math.min(limit, LEARNER_RATE_COST);
+    if (!rate.bucket.tryAcquire(cost, context.getNowMs())) {
       rate.refusedUntilMs = context.getNowMs() + BACKOFF_MS;
       return RATE_LIMITED;
     }

@@ -150,8 +150,18 @@ public final class ClientCore {
       return;
     }
     long nowMs = environment.getMonotonicTimeMs();
+    SendWindow window = pushback.selectWindow(request.getRequest());
+    if (!window.tryAcquireCredit(nowMs)) {
+      callback.accept(
+          PendingRequest.createBackoff(
+              Outcome.BackoffCause.OVERLOADED,
+              "a quorum of members is refusing requests as OVERLOADED",
+              environment.getRandom()));
+      return;
+    }
     lastCallId += 2;
-    PendingRequest pending = new PendingRequest(lastCallId, request, nowMs + timeoutMs, callback);
+    PendingRequest pending =
+        new PendingRequest(lastCallId, request, nowMs + timeoutMs, window, callback);
     pending.observer = observer;
     pendingRequests.put(pending.callId, pending);
     advanceRequest(pending, nowMs);
@@ -316,9 +326,9 @@ public final class ClientCore {
         tracker.requestRefresh();
       }
       sendRequest(pending, send, nowMs);
-    } else if (retries.isShed(pending, view, nowMs)) {
+    } else if (retries.isRefusedByQuorum(pending, view, nowMs)) {
       if (pending.shedReason == RefusalReason.REFUSAL_REASON_OVERLOADED) {
-        pushback.recordShedRequest(pending.getObject(), nowMs);
+        pending.window.recordShedRequest(nowMs);
       }
       completeRequest(pending, pending.createBackoff(environment.getRandom()));
     }
@@ -377,10 +387,9 @@ public final class ClientCore {
       PendingRequest pending, Attempt attempt, Progress progress, String error) {
     attempt.progress = progress;
     pending.lastError = getHostName(attempt.host) + ": " + error;
-    int quorumSize = Views.getQuorum(getCurrentState().getView(pending.getObject()));
-    if (attempt.rejected
-        && pending.attempts.stream().filter(other -> other.rejected).count() >= quorumSize) {
-      completeRequest(pending, pending.createRejection(quorumSize));
+    View view = getCurrentState().getView(pending.getObject());
+    if (attempt.rejected && retries.isRejected(pending, view, environment.getMonotonicTimeMs())) {
+      completeRequest(pending, pending.createRejection());
     }
     advanceRequest(pending, environment.getMonotonicTimeMs());
   }
@@ -448,8 +457,12 @@ public final class ClientCore {
       }
     }
     pending.attempts.forEach(other -> health.recordUnusedHedge(other.host, attempt.firstSendMs));
-    proposers.recordReceipt(pending.getObject(), attempt.host, attempt.firstSendMs);
-    proposers.recordBatchSize(pending.getObject(), receipt.getPath().getLeafCount(), nowMs);
+    proposers.recordReceipt(
+        pending.getObject(),
+        attempt.host,
+        receipt.getPath().getLeafCount(),
+        attempt.firstSendMs,
+        nowMs);
     auditor.addReceipt(state, pending, receipt);
     pending.observer.onReceiptVerified(getHostName(attempt.host));
     completeRequest(pending, outcome);
@@ -458,6 +471,7 @@ public final class ClientCore {
   private void completeRequest(PendingRequest pending, Outcome outcome) {
     if (!pending.completed) {
       pending.completed = true;
+      pending.window.recordOutcome(outcome instanceof Outcome.Certified);
       pendingRequests.remove(pending.callId);
       pending.callback.accept(outcome);
     }

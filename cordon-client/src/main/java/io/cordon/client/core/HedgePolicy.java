@@ -1,5 +1,8 @@
 package io.cordon.client.core;
 
+import java.util.HashSet;
+import java.util.Set;
+
 /**
  * Decides when a request may be sent again. The delay follows the median latency, which a minority
  * of slow hosts cannot raise, and a budget keeps hedges to a fraction of the batches.
@@ -17,6 +20,7 @@ final class HedgePolicy {
   private static final double BUDGET_PERIOD_MS = 5_000;
 
   private static final int MIN_BUDGET_CAPACITY = 64;
+  private static final int MAX_OVERDRAFT = 256;
   private static final double BUDGET_PER_MS = 0.005;
   private static final double INITIAL_MEDIAN_MS = 100;
   private static final double MIN_MEDIAN_STEP = 1.0 / 64;
@@ -26,6 +30,9 @@ final class HedgePolicy {
   private static final long MAX_UNPROVEN_DELAY_MS = 400;
   private static final long MAX_SILENCE_MS = 1_000;
 
+  private record Batch(int object, int host) {}
+
+  private final Set<Batch> chargedBatches = new HashSet<>();
   private double medianMs = INITIAL_MEDIAN_MS;
   private long sampleCount;
   private double budget = MIN_BUDGET_CAPACITY;
@@ -77,8 +84,26 @@ final class HedgePolicy {
     return true;
   }
 
+  /**
+   * Takes the budget for a request that is presumed lost. Those that leave together for one
+   * proposer make one batch, and are charged once. They may overdraw the budget, so that hedges
+   * cannot starve them.
+   */
+  boolean tryAcquireRetry(int object, int host, long nowMs) {
+    refillBudget(nowMs);
+    Batch batch = new Batch(object, host);
+    if (!chargedBatches.contains(batch) && budget >= 1 - MAX_OVERDRAFT) {
+      budget--;
+      chargedBatches.add(batch);
+    }
+    return chargedBatches.contains(batch);
+  }
+
   private void refillBudget(long nowMs) {
     double elapsedMs = (double) (nowMs - lastRefillMs);
+    if (elapsedMs > 0) {
+      chargedBatches.clear();
+    }
     lastRefillMs = nowMs;
     recentGain /= 1 + elapsedMs / BUDGET_PERIOD_MS;
     budget =

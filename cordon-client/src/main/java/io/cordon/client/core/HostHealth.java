@@ -16,6 +16,7 @@ final class HostHealth {
   private static final int MAX_CONSECUTIVE_SLOW_REPLIES = 8;
   private static final long RECENT_RECEIPT_MS = 4_000;
   private static final long MAX_PROGRESS_STEP_MS = 50;
+  private static final long MAX_DELIVERY_GAP_MS = 2_000;
   private static final long NEVER = Long.MIN_VALUE / 2;
 
   private static final class Entry {
@@ -111,6 +112,7 @@ final class HostHealth {
   void recordDisconnect(int host, long nowMs) {
     Entry entry = getEntry(host);
     entry.disconnectCount++;
+    entry.lastReplyMs = NEVER;
     if (!entry.suspected) {
       recordFailure(host, nowMs, nowMs);
     }
@@ -143,6 +145,13 @@ final class HostHealth {
   /** Returns true if the host has recently sent a valid receipt, however late. */
   boolean hasRecentReceipt(int host, long nowMs) {
     return nowMs - getEntry(host).lastReceiptMs <= RECENT_RECEIPT_MS;
+  }
+
+  /** Returns true if the host is still connected and returns receipts, however late. */
+  boolean isDelivering(int host, long nowMs) {
+    return hasRecentReceipt(host, nowMs)
+        && getEntry(host).lastReplyMs != NEVER
+        && getSilenceMs(host) < MAX_DELIVERY_GAP_MS;
   }
 
   int getFailureCount(int host) {

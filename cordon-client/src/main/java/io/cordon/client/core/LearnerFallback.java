@@ -1,9 +1,11 @@
 package io.cordon.client.core;
 
-import io.cordon.protocol.Views;
+import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.View;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * A group of hostile members could ignore its clients unseen. So a request that has waited long
@@ -15,18 +17,15 @@ record LearnerFallback(
     StateTracker tracker,
     ClientEnvironment environment) {
   private static final long FALLBACK_DELAY_MS = 1_000;
-  private static final long RECENT_SEND_MS = 8_000;
-  private static final int MAX_CONFIRMING_LEARNERS = 3;
 
   /**
    * Returns the next member or, in turn with them once the object seems to ignore this client, a
    * random learner. A learner that is returning receipts comes before both.
    */
   OptionalInt selectNextHost(PendingRequest pending, View view, long nowMs) {
-    OptionalInt answering = findAnsweringLearner(view);
-    if (answering.isPresent()
-        && health.hasRecentReceipt(answering.getAsInt(), nowMs)
-        && !pending.isTriedInPass(answering.getAsInt())) {
+    OptionalInt answering = findAnsweringLearner(view, nowMs);
+    if (answering.isPresent() && !pending.isTriedInPass(answering.getAsInt())) {
+
       return answering;
     }
     OptionalInt member = proposers.selectNextHost(view, pending::isTriedInPass, nowMs);
@@ -38,37 +37,49 @@ record LearnerFallback(
             && (pending.attempts.size() == 1 || pending.attempts.size() % 2 == 0))) {
       return member;
     }
-    OptionalInt learner = selectLearner(pending, view);
+    OptionalInt learner = selectLearner(view, pending::isTriedInPass);
     return learner.isPresent() ? learner : member;
   }
 
   /** Returns the last learner that returned a receipt, unless it has failed or left since. */
-  OptionalInt findAnsweringLearner(View view) {
-    int host = proposers.getAnsweringLearner(view.getObject());
-    return host >= 0
-            && !health.isSuspected(host)
-            && tracker.getLearners(view.getObject()).getCompleteHostsList().contains(host)
+  OptionalInt findAnsweringLearner(View view, long nowMs) {
+    int host = proposers.getAnsweringLearner(view.getObject(), nowMs);
+    return host >= 0 && !health.isSuspected(host) && listLearners(view).contains(host)
         ? OptionalInt.of(host)
         : OptionalInt.empty();
   }
 
-  /** Returns a learner to ask before a request is shed on the word of members that certify none. */
-  OptionalInt selectConfirmingLearner(PendingRequest pending, View view, long nowMs) {
-    return nowMs - proposers.getMemberAnsweredSendMs(view.getObject()) > RECENT_SEND_MS
-            && pending.attempts.stream()
-                    .filter(
-                        attempt -> Views.findByHost(view.getMembersList(), attempt.host) == null)
-                    .count()
-                < MAX_CONFIRMING_LEARNERS
-        ? selectLearner(pending, view)
-        : OptionalInt.empty();
+  /**
+   * Returns a learner to ask while at most f domains refuse the request, since they may all be
+   * hostile.
+   */
+  OptionalInt selectConfirmingLearner(
+      PendingRequest pending, View view, IntPredicate isRefusing, long nowMs) {
+    long refusingCount =
+        IntStream.concat(
+                view.getMembersList().stream().mapToInt(Member::getHost),
+                listLearners(view).stream().mapToInt(host -> host))
+            .filter(isRefusing)
+            .map(tracker.getRoster()::getDomainOf)
+            .distinct()
+            .count();
+    if (refusingCount > tracker.getRoster().getMaxFaulty()) {
+      return OptionalInt.empty();
+    }
+    IntPredicate isExcluded = isRefusing.or(pending::isTriedInPass);
+    OptionalInt answering = findAnsweringLearner(view, nowMs);
+    return answering.isPresent() && !isExcluded.test(answering.getAsInt())
+        ? answering
+        : selectLearner(view, isExcluded);
   }
 
-  private OptionalInt selectLearner(PendingRequest pending, View view) {
+  private List<Integer> listLearners(View view) {
+    return tracker.getLearners(view.getObject()).getCompleteHostsList();
+  }
+
+  private OptionalInt selectLearner(View view, IntPredicate isExcluded) {
     List<Integer> learners =
-        tracker.getLearners(view.getObject()).getCompleteHostsList().stream()
-            .filter(host -> !pending.isTriedInPass(host))
-            .toList();
+        listLearners(view).stream().filter(host -> !isExcluded.test(host)).toList();
     return learners.isEmpty()
         ? OptionalInt.empty()
         : OptionalInt.of(learners.get(environment.getRandom().nextInt(learners.size())));

@@ -52,6 +52,7 @@ final class PendingRequest {
   final long callId;
   final SignedRequest request;
   final long expiryMs;
+  final SendWindow window;
   final Consumer<Outcome> callback;
 
   /** One entry per host, in the order of their first sends. */
@@ -62,7 +63,13 @@ final class PendingRequest {
   long firstSendLogTimeMs;
   long firstSendHistoryLength;
   int pass;
-  int shedRetryCount;
+
+  /** Selects one of the object's proposers. */
+  int turn;
+
+  /** The usual proposer is slow, and the request is being offered to idle members first. */
+  boolean leavesSlowHost;
+
   boolean completed;
   String lastError = "";
 
@@ -75,7 +82,13 @@ final class PendingRequest {
   /** The reason of the latest refusal that was {@link Progress#SHED}. */
   RefusalReason shedReason = RefusalReason.REFUSAL_REASON_UNSPECIFIED;
 
-  PendingRequest(long callId, SignedRequest request, long expiryMs, Consumer<Outcome> callback) {
+  PendingRequest(
+      long callId,
+      SignedRequest request,
+      long expiryMs,
+      SendWindow window,
+      Consumer<Outcome> callback) {
+    this.window = window;
     this.callId = callId;
     this.request = request;
     this.expiryMs = expiryMs;
@@ -105,6 +118,21 @@ final class PendingRequest {
       }
     }
     return latest;
+  }
+
+  /** A request that one queue has shed does not start another. */
+  Admission getFailoverAdmission() {
+    return refusedQueueing && shedReason == RefusalReason.REFUSAL_REASON_OVERLOADED
+        ? Admission.ADMISSION_IF_IDLE
+        : Admission.ADMISSION_DEFAULT;
+  }
+
+  int countRejections() {
+    return (int) attempts.stream().filter(attempt -> attempt.rejected).count();
+  }
+
+  boolean isRejectedBy(int host) {
+    return findAttempt(host) instanceof Attempt attempt && attempt.rejected;
   }
 
   boolean isTriedInPass(int host) {
@@ -141,16 +169,18 @@ final class PendingRequest {
         shedReason == RefusalReason.REFUSAL_REASON_RATE_LIMITED
             ? Outcome.BackoffCause.RATE_LIMITED
             : Outcome.BackoffCause.OVERLOADED;
-    long retryAfterMs = random.nextLong(MIN_RETRY_AFTER_MS, 3 * MIN_RETRY_AFTER_MS);
-    return new Outcome.Unknown(
-        "a quorum of members is refusing requests: " + lastError,
-        /* rejection= */ null,
-        new Outcome.Backoff(cause, retryAfterMs));
+    return createBackoff(cause, "a quorum of members is refusing requests: " + lastError, random);
   }
 
-  Outcome createRejection(int memberCount) {
+  static Outcome createBackoff(Outcome.BackoffCause cause, String reason, RandomGenerator random) {
+    long retryAfterMs = random.nextLong(MIN_RETRY_AFTER_MS, 3 * MIN_RETRY_AFTER_MS);
     return new Outcome.Unknown(
-        memberCount + " members rejected the request: " + lastError,
+        reason, /* rejection= */ null, new Outcome.Backoff(cause, retryAfterMs));
+  }
+
+  Outcome createRejection() {
+    return new Outcome.Unknown(
+        countRejections() + " members or learners rejected the request: " + lastError,
         new Outcome.Rejection(firstSendHistoryLength, request.getRequest().getDeadlineMs(), false));
   }
 }

@@ -8,7 +8,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.IntPredicate;
-import java.util.function.Supplier;
 
 /**
  * Chooses the member that receives a request. Members are ranked by a hash of the object and their
@@ -22,6 +21,13 @@ final class ProposerSelector {
 
   private static final int MERGE_BELOW_BATCH_SIZE = 24;
   private static final long SPREAD_CHANGE_INTERVAL_MS = 500;
+  private static final long LEARNER_MEMORY_MS = 4_000;
+
+  /**
+   * Beyond this latency a batch is large because it has waited, which more proposers would worsen.
+   */
+  private static final long MAX_SPREAD_LATENCY_MS = 400;
+
   private static final double BATCH_SIZE_WEIGHT = 1.0 / 64;
 
   private static final class Entry {
@@ -33,9 +39,10 @@ final class ProposerSelector {
     long nextChangeMs = Long.MIN_VALUE;
     long lastReceiptMs = Long.MIN_VALUE;
     long latestAnsweredSendMs = Long.MIN_VALUE / 2;
-    long memberAnsweredSendMs = Long.MIN_VALUE / 2;
+
     long nextFreeHedgeMs = Long.MIN_VALUE;
     int answeringLearner = -1;
+    long learnerReceiptMs = Long.MIN_VALUE / 2;
   }
 
   private final HostHealth health;
@@ -47,22 +54,32 @@ final class ProposerSelector {
     Arrays.setAll(entries, _ -> new Entry());
   }
 
-  /** Returns the host for a request's first attempt. The view must have a member. */
-  int selectFirstHost(View view, long nowMs) {
-    return selectFirstHost(view, OptionalInt::empty, nowMs);
+  /** Returns the index, among the object's proposers, of the one for a new request. */
+  int takeTurn(View view) {
+    Entry entry = getEntry(view);
+    return Math.floorMod(entry.requestCount++, entry.proposerCount);
   }
 
-  /** As above, but {@code fallback} can name a host to prefer if every member is suspected. */
-  int selectFirstHost(View view, Supplier<OptionalInt> fallback, long nowMs) {
-    Entry entry = getEntry(view);
-    int skipCount = Math.floorMod(entry.requestCount++, entry.proposerCount);
-    for (int host : entry.rankedHosts) {
+  /** Returns an unsuspected member, or a better-ranked one whose probe is due. */
+  OptionalInt findFirstHost(View view, int turn, long nowMs) {
+    int skipCount = turn;
+    for (int host : getEntry(view).rankedHosts) {
       if (health.isSuspected(host) ? health.tryAcquireProbe(host, nowMs) : skipCount-- == 0) {
-        return host;
+        return OptionalInt.of(host);
       }
     }
-    int host = selectNextHost(view, _ -> false, nowMs).orElseThrow();
-    return health.isSuspected(host) ? fallback.get().orElse(host) : host;
+    return OptionalInt.empty();
+  }
+
+  /** Returns the proposer among the members that are at worst slow. */
+  OptionalInt findUsualHost(View view, int turn, long nowMs) {
+    int hostCount = 0;
+    for (int host : getEntry(view).rankedHosts) {
+      if ((!health.isSuspected(host) || health.isDelivering(host, nowMs)) && hostCount++ == turn) {
+        return OptionalInt.of(host);
+      }
+    }
+    return hostCount == 0 ? OptionalInt.empty() : findUsualHost(view, turn % hostCount, nowMs);
   }
 
   /**
@@ -104,21 +121,23 @@ final class ProposerSelector {
     return entries[object].lastReceiptMs >= timeMs;
   }
 
-  /** Returns when the latest request was sent for which a member returned the receipt. */
-  long getMemberAnsweredSendMs(int object) {
-    return entries[object].memberAnsweredSendMs;
+  /**
+   * Returns a host outside the view that has recently returned a receipt for {@code object}, or -1.
+   */
+  int getAnsweringLearner(int object, long nowMs) {
+    return nowMs - entries[object].learnerReceiptMs <= LEARNER_MEMORY_MS
+        ? entries[object].answeringLearner
+        : -1;
   }
 
-  /** Returns the last host outside the view that returned a receipt for {@code object}, or -1. */
-  int getAnsweringLearner(int object) {
-    return entries[object].answeringLearner;
-  }
-
-  void recordReceipt(int object, int host, long sendMs) {
-    if (entries[object].rankedHosts.contains(host)) {
-      entries[object].memberAnsweredSendMs = sendMs;
-    } else {
+  void recordReceipt(int object, int host, int batchSize, long sendMs, long nowMs) {
+    recordBatchSize(
+        object,
+        (int) (batchSize * MAX_SPREAD_LATENCY_MS / Math.max(MAX_SPREAD_LATENCY_MS, nowMs - sendMs)),
+        nowMs);
+    if (!entries[object].rankedHosts.contains(host)) {
       entries[object].answeringLearner = host;
+      entries[object].learnerReceiptMs = nowMs;
     }
     entries[object].latestAnsweredSendMs = Math.max(entries[object].latestAnsweredSendMs, sendMs);
   }
@@ -144,19 +163,6 @@ final class ProposerSelector {
     } else if (entry.meanBatchSize < MERGE_BELOW_BATCH_SIZE) {
       entry.proposerCount = Math.max(1, entry.proposerCount - 1);
     }
-  }
-
-  /**
-   * As {@link #selectFirstHost}, among the members that satisfy {@code isUsable}. Overloaded
-   * proposers are slow and so suspected, but further ones would only add batches.
-   */
-  int selectOverloadedHost(View view, IntPredicate isUsable, long nowMs) {
-    Entry entry = getEntry(view);
-    List<Integer> hosts =
-        entry.rankedHosts.stream().filter(isUsable::test).limit(entry.proposerCount).toList();
-    return hosts.isEmpty()
-        ? selectFirstHost(view, nowMs)
-        : hosts.get(Math.floorMod(entry.requestCount++, hosts.size()));
   }
 
   private boolean isBetter(int host, int otherHost, long nowMs) {

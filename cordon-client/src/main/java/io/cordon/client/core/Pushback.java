@@ -1,12 +1,12 @@
 package io.cordon.client.core;
 
 import io.cordon.protocol.LruCache;
+import io.cordon.protocol.RecentSources;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.RefusalReason;
 import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.View;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -20,8 +20,6 @@ final class Pushback {
   private static final long UNAVAILABLE_MEMORY_MS = 300;
   private static final long SHEDDING_MEMORY_MS = 10_000;
   private static final int MAX_KEYS = 1 << 14;
-  private static final int SAMPLED_REQUESTS = 64;
-  private static final int MIN_DOMINANT_REQUESTS = SAMPLED_REQUESTS / 3;
 
   /** {@code index} is that of the client for a rate limit, and otherwise of the object. */
   private record Key(RefusalReason reason, int index) {
@@ -34,14 +32,23 @@ final class Pushback {
     }
   }
 
-  private final LruCache<Key, Map<Integer, Long>> refusalTimesMs = new LruCache<>(MAX_KEYS);
-  private final Map<Integer, Long> shedTimesMsByObject = new HashMap<>();
-  private final int[] sampledClients = new int[SAMPLED_REQUESTS];
-  private int nextSampleIndex;
-  private long dominatedAtMs = Long.MIN_VALUE / 2;
+  private record Windows(RecentSources clients, SendWindow ordinary, SendWindow dominant) {}
 
-  Pushback() {
-    Arrays.fill(sampledClients, -1);
+  private final LruCache<Key, Map<Integer, Long>> refusalTimesMs = new LruCache<>(MAX_KEYS);
+
+  private final Map<Integer, Windows> windowsByObject = new HashMap<>();
+
+  /**
+   * Records a new request. As at the proposers, dominant clients do not share the others' limit.
+   */
+  SendWindow selectWindow(Request request) {
+    Windows windows =
+        windowsByObject.computeIfAbsent(
+            request.getObject(),
+            _ -> new Windows(new RecentSources(), new SendWindow(), new SendWindow()));
+    return windows.clients().recordRequest(request.getClient())
+        ? windows.dominant()
+        : windows.ordinary();
   }
 
   void recordRefusal(RefusalReason reason, Request request, int host, long nowMs) {
@@ -54,22 +61,9 @@ final class Pushback {
     timesByHost.put(host, nowMs);
   }
 
-  /** Records a new request of {@code client} to an overloaded object. */
-  void sampleClient(int client, long nowMs) {
-    sampledClients[nextSampleIndex] = client;
-    nextSampleIndex = (nextSampleIndex + 1) % SAMPLED_REQUESTS;
-    if (isDominantClient(client)) {
-      dominatedAtMs = nowMs;
-    }
-  }
-
-  /** Records that a request to {@code object} has ended because of an overload. */
-  void recordShedRequest(int object, long nowMs) {
-    shedTimesMsByObject.put(object, nowMs);
-  }
-
   boolean isShedding(int object, long nowMs) {
-    return shedTimesMsByObject.get(object) instanceof Long timeMs && nowMs - timeMs <= MEMORY_MS;
+    return windowsByObject.get(object) instanceof Windows windows
+        && (windows.ordinary().isShedding(nowMs) || windows.dominant().isShedding(nowMs));
   }
 
   boolean isRefusing(RefusalReason reason, Request request, int host, long nowMs) {
@@ -117,21 +111,5 @@ final class Pushback {
                 .filter(member -> isRefusing(reason, request, member.getHost(), nowMs))
                 .count()
             >= Views.getQuorum(view);
-  }
-
-  boolean hasDominantClient(long nowMs) {
-    return nowMs - dominatedAtMs <= MEMORY_MS;
-  }
-
-  /**
-   * Returns whether {@code client} sends so many of those requests that it would use up the retry
-   * budget.
-   */
-  boolean isDominantClient(int client) {
-    int requestCount = 0;
-    for (int sampledClient : sampledClients) {
-      requestCount += sampledClient == client ? 1 : 0;
-    }
-    return requestCount >= MIN_DOMINANT_REQUESTS;
   }
 }

@@ -5,12 +5,12 @@ import static io.cordon.protocol.proto.RefusalReason.REFUSAL_REASON_UNAVAILABLE;
 
 import io.cordon.client.core.PendingRequest.Attempt;
 import io.cordon.client.core.PendingRequest.Progress;
+import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Admission;
 import io.cordon.protocol.proto.RefusalReason;
 import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.View;
 import java.util.OptionalInt;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,11 +19,8 @@ import org.jspecify.annotations.Nullable;
  * the budget of {@link HedgePolicy} or a member with idle capacity, and mostly both.
  */
 final class RetryPolicy {
-  /** From this age, a request that is presumed lost is sent again without budget. */
+  /** From this age, a request that is presumed lost is sent again before any hedge. */
   private static final long RETRY_DELAY_MS = 2_000;
-
-  private static final int MAX_FREE_RETRIES = 8;
-  private static final long FREE_RETRY_DELAY_MS = 100;
 
   /** The next attempt of a request. */
   record Send(int host, Admission admission) {
@@ -52,18 +49,55 @@ final class RetryPolicy {
   }
 
   Send planFirstSend(PendingRequest pending, View view, long nowMs) {
-    boolean shedding = pushback.isShedding(pending.getObject(), nowMs);
-    if (shedding && pending.attempts.isEmpty()) {
-      pushback.sampleClient(pending.request.getRequest().getClient(), nowMs);
+    pending.turn = proposers.takeTurn(view);
+    if (pushback.isShedding(pending.getObject(), nowMs)
+        || isQuorumRefusing(REFUSAL_REASON_OVERLOADED, pending, view, nowMs)) {
+      return planQueueing(pending, view, nowMs);
     }
-    if (shedding || isQuorumRefusing(REFUSAL_REASON_OVERLOADED, pending, view, nowMs)) {
-      return new Send(
-          proposers.selectOverloadedHost(view, getResponsiveHosts(pending, nowMs), nowMs),
-          shedding ? Admission.ADMISSION_DURING_OVERLOAD : Admission.ADMISSION_DEFAULT);
+    OptionalInt first = proposers.findFirstHost(view, pending.turn, nowMs);
+    if (first.isEmpty()) {
+      return planQueueing(pending, view, nowMs);
     }
-    int host = proposers.selectFirstHost(view, () -> fallback.findAnsweringLearner(view), nowMs);
+    int host = first.getAsInt();
+    OptionalInt usualHost = proposers.findUsualHost(view, pending.turn, nowMs);
+    if (usualHost.isPresent()
+        && health.isSuspected(usualHost.getAsInt())
+        && !health.isSuspected(host)) {
+      // A slow proposer is left only for an idle one. Another would be as slow, and add batches.
+      pending.leavesSlowHost = true;
+      return pushback.isRefusing(
+              REFUSAL_REASON_OVERLOADED, pending.request.getRequest(), host, nowMs)
+          ? planMove(pending, view, nowMs)
+          : new Send(host, Admission.ADMISSION_IF_IDLE);
+    }
     pending.probesSuspectedHost = health.isSuspected(host);
     return new Send(host);
+  }
+
+  private Send planMove(PendingRequest pending, View view, long nowMs) {
+    OptionalInt host = selectIdleHost(REFUSAL_REASON_OVERLOADED, pending, view, nowMs);
+    pending.leavesSlowHost = host.isPresent() && !health.isSuspected(host.getAsInt());
+    return pending.leavesSlowHost
+        ? new Send(host.getAsInt(), Admission.ADMISSION_IF_IDLE)
+        : planQueueing(pending, view, nowMs);
+  }
+
+  /** Without an idle member, all clients return to the same proposers. */
+  private Send planQueueing(PendingRequest pending, View view, long nowMs) {
+    int host =
+        proposers
+            .findUsualHost(view, pending.turn, nowMs)
+            .orElseGet(
+                () ->
+                    fallback
+                        .findAnsweringLearner(view, nowMs)
+                        .orElseGet(
+                            () -> proposers.selectNextHost(view, _ -> false, nowMs).orElseThrow()));
+    return new Send(
+        host,
+        pending.window.isShedding(nowMs)
+            ? Admission.ADMISSION_DURING_OVERLOAD
+            : Admission.ADMISSION_DEFAULT);
   }
 
   /** Returns null if the request must not be sent now. Otherwise its budget has been taken. */
@@ -86,30 +120,42 @@ final class RetryPolicy {
     if (current.progress == Progress.WAITING) {
       return overdue ? planHedge(pending, current, view, nowMs) : null;
     }
+    if (pending.countRejections() >= Views.getQuorum(view)) {
+      OptionalInt host =
+          fallback.selectConfirmingLearner(pending, view, pending::isRejectedBy, nowMs);
+      if (host.isPresent()) {
+        return new Send(host.getAsInt());
+      }
+    }
+    if (pending.leavesSlowHost
+        && last.progress == Progress.SHED
+        && pending.attempts.stream()
+            .allMatch(attempt -> attempt.admission == Admission.ADMISSION_IF_IDLE)) {
+      return planMove(pending, view, nowMs);
+    }
     if (planFailover(pending, view, nowMs) instanceof Send send) {
       return send;
     }
     if (isRefusedByQuorum(pending, view, nowMs)) {
-      OptionalInt host = fallback.selectConfirmingLearner(pending, view, nowMs);
+      OptionalInt host = selectIdleLearner(pending, view, nowMs);
       if (host.isEmpty()) {
         host = pushback.tryAcquireProbe(pending.request.getRequest(), view, nowMs);
       }
-      return host.isPresent()
-          ? new Send(host.getAsInt(), Admission.ADMISSION_IF_IDLE)
-          : planShedRetry(pending, last, view, nowMs);
+      return host.isPresent() ? new Send(host.getAsInt(), Admission.ADMISSION_IF_IDLE) : null;
     }
     return overdue && tryAcquirePass(pending, last, view, nowMs)
-        ? new Send(selectAnyHost(pending, view, nowMs))
+        ? new Send(selectAnyHost(pending, view, nowMs), pending.getFailoverAdmission())
         : null;
   }
 
-  /** Returns whether a request for which {@link #planNextSend} has no send ends now. */
-  boolean isShed(PendingRequest pending, View view, long nowMs) {
-    return isRefusedByQuorum(pending, view, nowMs) && !hasFreeRetry(pending, nowMs);
+  /** Returns whether q hosts have rejected the request, and no learner need confirm that. */
+  boolean isRejected(PendingRequest pending, View view, long nowMs) {
+    return pending.countRejections() >= Views.getQuorum(view)
+        && fallback.selectConfirmingLearner(pending, view, pending::isRejectedBy, nowMs).isEmpty();
   }
 
   /** Returns whether q members are refusing, and the request has no receipt to wait for. */
-  private boolean isRefusedByQuorum(PendingRequest pending, View view, long nowMs) {
+  boolean isRefusedByQuorum(PendingRequest pending, View view, long nowMs) {
     return pending.refusedQueueing
         && pending.shedReason != REFUSAL_REASON_UNAVAILABLE
         && pending.findWaitingAttempt() == null
@@ -135,39 +181,7 @@ final class RetryPolicy {
     if (host.isEmpty()) {
       return null;
     }
-    return reason == REFUSAL_REASON_OVERLOADED
-        ? new Send(host.getAsInt(), Admission.ADMISSION_IF_IDLE)
-        : new Send(host.getAsInt());
-  }
-
-  /**
-   * A short queue can drop a request of a client that is below its fair share. Its retry is free if
-   * it displaces the request of a dominant client.
-   */
-  private @Nullable Send planShedRetry(
-      PendingRequest pending, Attempt last, View view, long nowMs) {
-    boolean due =
-        hasFreeRetry(pending, nowMs)
-            ? nowMs - last.lastSendMs >= FREE_RETRY_DELAY_MS * (pending.shedRetryCount + 1)
-            : isBelowFairShare(pending)
-                && pending.shedRetryCount == 0
-                && hedging.tryAcquireHedge(nowMs);
-    if (!due) {
-      return null;
-    }
-    pending.shedRetryCount++;
-    return planFirstSend(pending, view, nowMs);
-  }
-
-  private boolean hasFreeRetry(PendingRequest pending, long nowMs) {
-    return pushback.hasDominantClient(nowMs)
-        && pending.shedRetryCount < MAX_FREE_RETRIES
-        && isBelowFairShare(pending);
-  }
-
-  private boolean isBelowFairShare(PendingRequest pending) {
-    return pending.shedReason == REFUSAL_REASON_OVERLOADED
-        && !pushback.isDominantClient(pending.request.getRequest().getClient());
+    return new Send(host.getAsInt(), pending.getFailoverAdmission());
   }
 
   private @Nullable Send planHedge(PendingRequest pending, Attempt waiting, View view, long nowMs) {
@@ -188,12 +202,18 @@ final class RetryPolicy {
         || pushback.isRefusing(
             REFUSAL_REASON_OVERLOADED, pending.request.getRequest(), host, nowMs)) {
       OptionalInt idleHost = selectIdleHost(REFUSAL_REASON_OVERLOADED, pending, view, nowMs);
+      if (idleHost.isEmpty() && pending.refusedQueueing) {
+        idleHost = selectIdleLearner(pending, view, nowMs);
+      }
       if (idleHost.isEmpty()) {
         return null;
       }
       host = idleHost.getAsInt();
     }
-    return silent || isLost(pending, waiting, nowMs) || hedging.tryAcquireHedge(nowMs)
+    return silent
+            || (isLost(pending, waiting, nowMs)
+                && hedging.tryAcquireRetry(pending.getObject(), host, nowMs))
+            || hedging.tryAcquireHedge(nowMs)
         ? new Send(host, Admission.ADMISSION_IF_IDLE)
         : null;
   }
@@ -245,12 +265,12 @@ final class RetryPolicy {
         nowMs);
   }
 
-  private IntPredicate getResponsiveHosts(PendingRequest pending, long nowMs) {
-    Request request = pending.request.getRequest();
-    return host ->
-        !health.isSuspected(host)
-            || (health.hasRecentReceipt(host, nowMs)
-                && pushback.isRefusing(REFUSAL_REASON_OVERLOADED, request, host, nowMs));
+  private OptionalInt selectIdleLearner(PendingRequest pending, View view, long nowMs) {
+    return fallback.selectConfirmingLearner(
+        pending,
+        view,
+        host -> pushback.isRefusing(pending.shedReason, pending.request.getRequest(), host, nowMs),
+        nowMs);
   }
 
   private boolean isQuorumRefusing(

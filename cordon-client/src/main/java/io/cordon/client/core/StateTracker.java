@@ -11,6 +11,7 @@ import io.cordon.protocol.proto.CertifiedState;
 import io.cordon.protocol.proto.ClientMessage;
 import io.cordon.protocol.proto.ManagerMessage;
 import io.cordon.protocol.proto.ObjectLearners;
+import io.cordon.protocol.proto.ReceiptAudit;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -18,7 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the newest certified state, from a standby of each domain in turn. It never waits for one
- * host: until a recent state arrives it asks a further standby at growing intervals.
+ * host: until a recent state arrives it asks a further standby at growing intervals. While a reply
+ * is outstanding, that standby must first answer an empty call quickly. Otherwise the client's own
+ * link may be the cause, and another state would only fill it.
  */
 final class StateTracker {
   private static final long MIN_QUERY_INTERVAL_MS = 20;
@@ -31,6 +34,8 @@ final class StateTracker {
 
   private record Query(int host, long sendMs, @Nullable VerifiedState known, boolean detailed) {}
 
+  private record Ping(int host, long sendMs) {}
+
   private record Verification(@Nullable VerifiedState state, long ageMs, String error) {}
 
   final HeightFloors floors = new HeightFloors();
@@ -40,6 +45,8 @@ final class StateTracker {
   private final HostHealth health;
   private final Runnable stateListener;
   private final LinkedHashMap<Long, Query> queries = new LinkedHashMap<>();
+  private final LinkedHashMap<Long, Ping> pings = new LinkedHashMap<>();
+  private @Nullable Query awaitedQuery;
   private @Nullable VerifiedState state;
   private @Nullable VerifiedState detailedState;
 
@@ -130,23 +137,30 @@ final class StateTracker {
   }
 
   void start() {
-    sendQuery();
+    sendQuery(selectStandby());
   }
 
   /** Sends a query as soon as the rate limit allows. */
   void requestRefresh() {
     refreshRequested = true;
-    if (lastQueryMs + getQueryIntervalMs() < nextQueryMs) {
+    if (pings.isEmpty() && lastQueryMs + getQueryIntervalMs() < nextQueryMs) {
       scheduleQuery(lastQueryMs + getQueryIntervalMs());
     }
   }
 
   void onReply(int host, ManagerMessage message) {
+    long nowMs = environment.getMonotonicTimeMs();
+    if (pings.get(message.getCallId()) instanceof Ping ping
+        && ping.host() == host
+        && nowMs - ping.sendMs() <= ping.sendMs() - lastQueryMs) {
+      sendQuery(host);
+    }
     Query query = queries.get(message.getCallId());
     if (query == null || query.host() != host) {
       return;
     }
     queries.remove(message.getCallId());
+    endWait();
     if (!message.hasState()) {
       onVerification(query, new Verification(null, 0, Refusals.describeReply(message)));
       return;
@@ -156,6 +170,9 @@ final class StateTracker {
   }
 
   void onConnectionFailure(int host) {
+    if (awaitedQuery != null && awaitedQuery.host() == host) {
+      endWait();
+    }
     if (queries.values().stream().anyMatch(query -> query.host() == host)) {
       lastError = getRoster().getHost(host).getName() + ": connection failed";
       if (state == null || !state.isRecent(cluster.getParameters(), getLogTimeMs())) {
@@ -215,7 +232,7 @@ final class StateTracker {
 
   private long getQueryIntervalMs() {
     return MIN_QUERY_INTERVAL_MS
-        << Math.min(MAX_DOUBLINGS, queriesWithoutProgress / QUERIES_PER_DOUBLING);
+        << Math.min(MAX_DOUBLINGS, (queriesWithoutProgress + pings.size()) / QUERIES_PER_DOUBLING);
   }
 
   private void scheduleQuery(long timeMs) {
@@ -224,14 +241,44 @@ final class StateTracker {
     environment.schedule(
         Math.max(0, timeMs - environment.getMonotonicTimeMs()),
         () -> {
-          if (generation == timerGeneration) {
-            sendQuery();
+          if (generation != timerGeneration) {
+            return;
+          }
+          if (awaitedQuery == null) {
+            sendQuery(selectStandby());
+          } else {
+            sendPing(drawStandby());
           }
         });
   }
 
-  private void sendQuery() {
-    int host = selectStandby();
+  private void endWait() {
+    awaitedQuery = null;
+    pings.clear();
+    if (refreshRequested) {
+      requestRefresh();
+    }
+  }
+
+  private void sendPing(int host) {
+    long nowMs = environment.getMonotonicTimeMs();
+    lastCallId += 2;
+    pings.put(lastCallId, new Ping(host, nowMs));
+    if (pings.size() > MAX_OUTSTANDING_QUERIES) {
+      pings.pollFirstEntry();
+    }
+    ClientMessage message =
+        ClientMessage.newBuilder()
+            .setCallId(lastCallId)
+            .setReceiptAudit(ReceiptAudit.getDefaultInstance())
+            .build();
+    environment.send(host, getRoster().getHost(host), message.toByteString());
+    scheduleQuery(
+        nowMs + Math.min(pings.size(), UNANSWERED_INTERVAL_FACTOR) * getQueryIntervalMs());
+  }
+
+  private void sendQuery(int host) {
+    pings.clear();
     lastQueryMs = environment.getMonotonicTimeMs();
     refreshRequested = false;
     queriesWithoutProgress =
@@ -244,7 +291,8 @@ final class StateTracker {
             || !state.isRecent(cluster.getParameters(), getLogTimeMs())
             || floors.needsHeads(lastQueryMs);
     VerifiedState known = findKnownState();
-    queries.put(lastCallId, new Query(host, lastQueryMs, known, detailed));
+    awaitedQuery = new Query(host, lastQueryMs, known, detailed);
+    queries.put(lastCallId, awaitedQuery);
     if (queries.size() > MAX_OUTSTANDING_QUERIES) {
       queries.pollFirstEntry();
     }

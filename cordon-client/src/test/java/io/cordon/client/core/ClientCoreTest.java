@@ -375,7 +375,7 @@ class ClientCoreTest {
       } else if (ms == 5_000) {
         proposers.clear();
       }
-      proposers.add(selector.selectFirstHost(view, ms));
+      proposers.add(selector.findFirstHost(view, selector.takeTurn(view), ms).orElseThrow());
       selector.recordBatchSize(
           0, ms < 1_400 ? ProposerSelector.SPREAD_ABOVE_BATCH_SIZE + 8 : 4, ms);
     }

@@ -73,6 +73,20 @@ public final class FairQueue<T> {
     return item;
   }
 
+  /** As {@link #pollItem} in reverse: new sources come first, and each gives its newest item. */
+  public @Nullable T pollNewestItem() {
+    Map.Entry<Long, ArrayDeque<T>> last = queues.pollLastEntry();
+    if (last == null) {
+      return null;
+    }
+    T item = last.getValue().removeLast();
+    if (!last.getValue().isEmpty()) {
+      queues.putFirst(last.getKey(), last.getValue());
+    }
+    size--;
+    return item;
+  }
+
   public int getSize() {
     return size;
   }

@@ -33,8 +33,10 @@ public final class LoadMonitor {
   private final Environment environment;
   private final Set<Object> backloggedQueues = new HashSet<>();
   private double baseLatencyMs;
+  private double sampledMs;
+  private long minLatencyMs = Long.MAX_VALUE;
   private long latencySampledAtMs = Long.MIN_VALUE / 2;
-  private long lastOverloadMs = Long.MIN_VALUE / 2;
+
   private long dueMs;
   private long latestDelayMs;
   private double averageDelayMs;
@@ -79,10 +81,11 @@ public final class LoadMonitor {
     long nowMs = environment.getMonotonicTimeMs();
     if (backloggedQueues.isEmpty() && averageDelayMs < SATURATED_DELAY_MS) {
       long weightMs = Math.min(MAX_SAMPLE_MS, nowMs - latencySampledAtMs);
-      baseLatencyMs +=
-          weightMs / BASE_LATENCY_PERIOD_MS * Math.min(MAX_BASE_STEP_MS, latencyMs - baseLatencyMs);
+      sampledMs = Math.clamp(sampledMs + (double) weightMs, 1, BASE_LATENCY_PERIOD_MS);
+      baseLatencyMs += weightMs / sampledMs * Math.min(MAX_BASE_STEP_MS, latencyMs - baseLatencyMs);
     }
     latencySampledAtMs = nowMs;
+    minLatencyMs = Math.min(minLatencyMs, latencyMs);
   }
 
   /** Returns the average latency of the last seconds without a backlog or saturation. */
@@ -90,13 +93,9 @@ public final class LoadMonitor {
     return (long) baseLatencyMs;
   }
 
-  public void recordOverload() {
-    lastOverloadMs = environment.getMonotonicTimeMs();
-  }
-
-  /** Returns when any object of this host was last found overloaded. */
-  public long getLastOverloadMs() {
-    return lastOverloadMs;
+  /** Returns the lowest latency so far, which is high in a cluster that has just started. */
+  public long getMinLatencyMs() {
+    return minLatencyMs;
   }
 
   public int getBacklogCount() {

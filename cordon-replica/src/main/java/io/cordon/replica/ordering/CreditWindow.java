@@ -10,22 +10,17 @@ import java.util.LinkedHashMap;
  * in its backlog, and so get equal rates.
  */
 final class CreditWindow {
-  /**
-   * The latency up to which credits are issued. A target below the latency without a backlog would
-   * shrink the window to its floor, so each is a multiple of that latency.
-   */
+  /** The latency up to which credits are issued. */
   enum Target {
-    IDLE(/* minLatencyMs= */ 1_500, /* baseFactor= */ 4, /* hostFloor= */ 256),
-    BUSY(/* minLatencyMs= */ 1_200, /* baseFactor= */ 4, /* hostFloor= */ 48),
-    OVERLOAD(/* minLatencyMs= */ 400, /* baseFactor= */ 2, /* hostFloor= */ 16);
+    IDLE(/* minLatencyMs= */ 1_500, /* hostFloor= */ 256),
+    BUSY(/* minLatencyMs= */ 1_200, /* hostFloor= */ 48),
+    OVERLOAD(/* minLatencyMs= */ 600, /* hostFloor= */ 0);
 
     private final long minLatencyMs;
-    private final int baseFactor;
     private final int hostFloor;
 
-    Target(long minLatencyMs, int baseFactor, int hostFloor) {
+    Target(long minLatencyMs, int hostFloor) {
       this.minLatencyMs = minLatencyMs;
-      this.baseFactor = baseFactor;
       this.hostFloor = hostFloor;
     }
   }
@@ -37,6 +32,11 @@ final class CreditWindow {
 
   private static final double INHERITED_SHARE = 0.25;
   private static final int MIN_BASE_ROUNDS = 4;
+  private static final int BASE_FACTOR = 4;
+  private static final long OVERLOAD_BACKLOG_MS = 300;
+  private static final int OVERLOAD_ROUNDS = 7;
+  private static final double USUAL_LATENCY_FACTOR = 1.25;
+  private static final double USUAL_LATENCY_PERIOD_MS = 4_000;
 
   /** A standby's own requests slow the log, which must not enlarge its window without limit. */
   private static final long MAX_STANDBY_ROUND_MS = 100;
@@ -46,8 +46,10 @@ final class CreditWindow {
   private static final long LOST_AFTER_MS = 2_000;
   private static final long MAX_GAP_IN_BATCH_MS = 2;
   private static final int MAX_FLOOR_FACTOR = 5;
-  private static final int MIN_CREDITS = 4;
+  private static final int MIN_CREDITS = 6;
   private static final int MAX_CREDITS = 16_384;
+  private static final int MIN_QUEUE_CREDITS = 4_096;
+  private static final long QUEUE_DURATION_MS = 3_000;
 
   private final ReplicaContext context;
   private final LinkedHashMap<ClientCall, Long> admissionTimesMs = new LinkedHashMap<>();
@@ -64,11 +66,36 @@ final class CreditWindow {
   private long lastReceiptMs = Long.MIN_VALUE / 2;
   private long lastGapMs = 1;
   private int usedCredits;
+  private boolean backlogged;
+
+  /** The average latency while no call waits for credits, even on a saturated host. */
+  private double usualLatencyMs;
+
+  private long totalCompletedCredits;
 
   CreditWindow(ReplicaContext context) {
     this.context = context;
     decayedAtMs = context.getNowMs();
     executedAtMs = decayedAtMs;
+  }
+
+  long getTotalCompletedCredits() {
+    return totalCompletedCredits;
+  }
+
+  /** Returns the credits that complete in {@code durationMs}, at the recent rate. */
+  double countCompletedCredits(long durationMs) {
+    return completedCredits * durationMs / RATE_PERIOD_MS;
+  }
+
+  int getQueueCapacity() {
+    return Math.clamp(
+        (int) countCompletedCredits(QUEUE_DURATION_MS), MIN_QUEUE_CREDITS, MAX_CREDITS);
+  }
+
+  void setBacklogged(boolean value) {
+    backlogged = value;
+    context.load.setBacklog(this, value);
   }
 
   void acquireCredits(ClientCall call) {
@@ -87,6 +114,7 @@ final class CreditWindow {
 
   /** Also releases much older calls, whose batches or headers are probably lost. */
   void recordReceipt(ClientCall call) {
+    totalCompletedCredits += call.getCredits();
     long gapMs = context.getNowMs() - lastReceiptMs;
     lastReceiptMs += gapMs;
     if (gapMs >= STALL_MS && lastGapMs < STALL_MS / 2) {
@@ -102,6 +130,9 @@ final class CreditWindow {
     if (admissionTimesMs.get(call) instanceof Long admittedAtMs) {
       long latencyMs = Math.max(1, lastReceiptMs - admittedAtMs);
       context.load.recordLatency(latencyMs);
+      if (!backlogged && gapMs < STALL_MS) {
+        usualLatencyMs += gapMs / USUAL_LATENCY_PERIOD_MS * (latencyMs - usualLatencyMs);
+      }
       // A batch's receipts stand for work that was spread over the gap before them.
       double periodCount = Math.min(lastGapMs, latencyMs) / RATE_PERIOD_MS;
       double weight =
@@ -155,16 +186,22 @@ final class CreditWindow {
     return lastReceiptMs;
   }
 
-  long getLatencyMs(Target target) {
+  /** A target below the latency without a backlog would shrink the window to its floor. */
+  private long getLatencyMs(Target target) {
+    boolean standby = context.clusterState.getRoster().isStandby(context.localHost);
     long roundMs = context.feed.getRoundIntervalMs();
-    if (context.clusterState.getRoster().isStandby(context.localHost)) {
-      roundMs = Math.min(roundMs, MAX_STANDBY_ROUND_MS);
+    long baseMs = Math.min(MAX_MEASURED_BASE_MS, context.load.getBaseLatencyMs());
+    long latencyMs;
+    if (target == Target.OVERLOAD) {
+      latencyMs = Math.max(baseMs + OVERLOAD_BACKLOG_MS, standby ? 0 : OVERLOAD_ROUNDS * roundMs);
+      latencyMs = Math.max(latencyMs, (long) (USUAL_LATENCY_FACTOR * usualLatencyMs));
+      latencyMs = Math.max(latencyMs, 2 * Math.min(MAX_LATENCY_MS, context.load.getMinLatencyMs()));
+      latencyMs = Math.min(latencyMs, getLatencyMs(Target.BUSY));
+    } else {
+      roundMs = standby ? Math.min(roundMs, MAX_STANDBY_ROUND_MS) : roundMs;
+      latencyMs = BASE_FACTOR * Math.max(baseMs, MIN_BASE_ROUNDS * roundMs);
     }
-    long baseMs =
-        Math.max(
-            MIN_BASE_ROUNDS * roundMs,
-            Math.min(MAX_MEASURED_BASE_MS, context.load.getBaseLatencyMs()));
-    return Math.clamp(target.baseFactor * baseMs, target.minLatencyMs, MAX_LATENCY_MS);
+    return Math.clamp(latencyMs, target.minLatencyMs, MAX_LATENCY_MS);
   }
 
   private void decayCompletedCredits() {

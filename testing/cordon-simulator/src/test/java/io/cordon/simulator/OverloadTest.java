@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.client.Outcome;
 import io.cordon.client.Outcome.BackoffCause;
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.fixtures.SimulatedNetwork;
 import io.cordon.protocol.proto.ManagementRecord;
@@ -57,8 +56,13 @@ class OverloadTest {
           List<Completion> certified = steady.stream().filter(Completion::isCertified).toList();
           assertThat(certified.size() * 1e3 / (OVERLOAD_MS - ONSET_MS))
               .isGreaterThan(0.9 * CAPACITY);
-          assertThat(getPercentileMs(certified, 50)).isLessThan(1_000);
-          assertThat(getPercentileMs(certified, 99)).isLessThan(2_000);
+          assertThat(getPercentileMs(certified, 99)).isLessThan(1_000);
+          assertThat(
+                  load.stream()
+                      .filter(item -> item.isCertified() && item.latencyMs() >= 1_000)
+                      .count())
+              .as("slow receipts, against a hundredth of those of a minute")
+              .isLessThan(CAPACITY * 60 / 100);
           assertQuickBackoffs(steady, BackoffCause.OVERLOADED);
           if (killsDomain) {
             assertThat(listRecords())
@@ -68,6 +72,34 @@ class OverloadTest {
           } else {
             assertThat(listRecords()).hasSize(recordCount);
           }
+        });
+  }
+
+  /** Each object has 20 copies, and every host is a validator too. */
+  @ParameterizedTest
+  @CsvSource({"2, 6, 800, true", "4, 1, 400, false"})
+  void goodputHoldsWithFortyDomains(
+      int factor, int objectCount, int capacity, boolean killsDomain) {
+    OverloadScript large = new OverloadScript(40, Long.getLong("overload.seed", 1));
+    large.runSteps(
+        () -> {
+          long startMs = large.getTimeMs();
+          List<Completion> load =
+              large.startLoad(
+                  factor * capacity, 2 * ONSET_MS, new Range(0, objectCount), ALL_CLIENTS);
+          large.simulation.runForMs(ONSET_MS);
+          if (killsDomain) {
+            int host =
+                large.simulation.getClusterState().getGroup(0).getView().getMembers(0).getHost();
+            large.simulation.cluster.getHost(host).crash();
+          }
+          large.finishLoad(ONSET_MS);
+
+          List<Completion> steady = listSentFrom(load, startMs + ONSET_MS);
+          List<Completion> certified = steady.stream().filter(Completion::isCertified).toList();
+          assertThat(certified.size() * 1e3 / ONSET_MS).isGreaterThan(0.9 * capacity);
+          assertThat(getPercentileMs(certified, 99)).isLessThan(1_000);
+          assertQuickBackoffs(steady, BackoffCause.OVERLOADED);
         });
   }
 
@@ -93,9 +125,6 @@ class OverloadTest {
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "A refused request can wait out its timeout at another proposer",
-      messagePattern = "failed requests")
   void aClientWithMostOfTheLoadFailsNoRequestOfAnother() {
     assertIsolation(CAPACITY, ALL_OBJECTS, CAPACITY * 2 / 3, ALL_OBJECTS);
   }
@@ -114,9 +143,6 @@ class OverloadTest {
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "The requests of the last 5 s are served first",
-      messagePattern = "p99 after two seconds")
   void latencyIsNormalTwoSecondsAfterALongStallOfTheGroups() {
     script.runSteps(
         () -> {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.cordon.adversary.Behavior;
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.fixtures.SimulatedNetwork;
 import io.cordon.fixtures.TestCluster;
@@ -121,10 +120,13 @@ class WhollyHostileGroupTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"100, REFUSAL_REASON_NOT_AUTHENTIC", "50, REFUSAL_REASON_OVERLOADED"})
-  @ExpectedFailure(
-      reason = "A client can end a request after q refusals without asking a learner.",
-      messagePattern = "failed requests of")
+  @CsvSource({
+    "100, REFUSAL_REASON_NOT_AUTHENTIC",
+    "50, REFUSAL_REASON_OVERLOADED",
+    "50, REFUSAL_REASON_RATE_LIMITED",
+    "50, REFUSAL_REASON_UNAVAILABLE",
+    "100, REFUSAL_REASON_NOT_MEMBER"
+  })
   void requestsThatEveryMemberCensorsGetReceipts(int censoredPercent, RefusalReason reason) {
     assertCensoredRequestsGetReceipts(censoredPercent, reason);
   }
