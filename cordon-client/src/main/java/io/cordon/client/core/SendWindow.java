@@ -10,11 +10,21 @@ final class SendWindow {
   private static final int MIN_PENDING_REQUESTS = 64;
   private static final double CREDITS_PER_RECEIPT = 1.5;
 
+  /** Receipts arrive in batches, but the short queue of a proposer needs a steady supply. */
+  private static final double PACING_PERIOD_MS = 500;
+
   private int pendingCount;
+  private double earnedCredits;
+  private long releasedAtMs = Long.MIN_VALUE / 2;
   private double credits;
   private long lastShedMs = Long.MIN_VALUE / 2;
 
   boolean tryAcquireCredit(long nowMs) {
+    double releasedCredits =
+        earnedCredits * Math.min(1, (double) (nowMs - releasedAtMs) / PACING_PERIOD_MS);
+    releasedAtMs = nowMs;
+    earnedCredits -= releasedCredits;
+    credits += releasedCredits;
     if (isShedding(nowMs) && credits < 1 && pendingCount >= MIN_PENDING_REQUESTS) {
       return false;
     }
@@ -25,7 +35,7 @@ final class SendWindow {
 
   void recordOutcome(boolean certified) {
     pendingCount--;
-    credits += certified ? CREDITS_PER_RECEIPT : 0;
+    earnedCredits += certified ? CREDITS_PER_RECEIPT : 0;
   }
 
   void recordShedRequest(long nowMs) {

@@ -12,6 +12,7 @@ import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.Receipt;
 import io.cordon.protocol.proto.RefusalReason;
 import io.cordon.replica.execution.ExecutionPipeline;
+import io.cordon.replica.host.FeedMonitor;
 import io.cordon.replica.host.ReplicaContext;
 import io.cordon.replica.host.RoundBucket;
 import io.cordon.replica.host.RoundSchedule;
@@ -399,6 +400,14 @@ public final class Proposer {
       call.sendReceipt(outcome.createReceipt(index, signatures));
     }
     context.metrics.receipts.accept(pending.calls.size());
+    // The group answers again, so a new batch is faster than probes for those that it has missed.
+    for (PendingBatch earlier : List.copyOf(unorderedBatches.values())) {
+      if (earlier.stalled
+          && !pending.stalled
+          && pending.proposedAtMs - earlier.proposedAtMs >= FeedMonitor.MIN_STALL_DELAY_MS) {
+        abandonBatch(earlier, /* retry= */ true);
+      }
+    }
     context.metrics.receiptWaitMs.accept(context.getNowMs() - pending.proposedAtMs);
     admission.admitCalls();
   }
