@@ -50,6 +50,7 @@ final class ClientLoop implements ClientEnvironment, ClientTransport.Listener {
   private final ClientCore core;
   private final LogTimeEstimator logTime;
   private final SigningQueue signingQueue;
+  private final SendPacer pacer = new SendPacer(this::schedule);
   private final Map<Integer, List<Supplier<Runnable>>> tasksByWorker = new HashMap<>();
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final Map<Long, Call> calls = new ConcurrentHashMap<>();
@@ -240,7 +241,7 @@ final class ClientLoop implements ClientEnvironment, ClientTransport.Listener {
   @Override
   public void send(int host, Host endpoint, ByteString message) {
     if (!stopped) {
-      transport.send(host, endpoint, message);
+      pacer.submitSend(host, () -> transport.send(host, endpoint, message));
     }
   }
 

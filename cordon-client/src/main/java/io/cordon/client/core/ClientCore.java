@@ -97,7 +97,7 @@ public final class ClientCore {
             hedging,
             proposers,
             pushback,
-            new LearnerFallback(proposers, health, tracker, environment));
+            new LearnerFallback(proposers, health, hedging, tracker, environment));
     this.session = session;
     tagger = new RequestTagger(session, environment);
     auditor =

@@ -15,7 +15,7 @@ import java.util.random.RandomGenerator;
  * session by signing a request that names the id. It is immutable.
  */
 public final class ClientSession {
-  /** Hosts that operators add later get keys too, up to this multiple of the initial count. */
+  /** Hosts that operators add later get keys too, up to this multiple of the known count. */
   private static final int HOST_COUNT_FACTOR = 2;
 
   private final List<ByteString> keys = new ArrayList<>();
@@ -26,7 +26,9 @@ public final class ClientSession {
     byte[] secret = new byte[SessionKeys.KEY_BYTES];
     random.nextBytes(secret);
     int hostCount =
-        Math.min(Limits.MAX_HOSTS, HOST_COUNT_FACTOR * cluster.getGenesisRoster().getHostCount());
+        Math.min(
+            Limits.MAX_HOSTS,
+            HOST_COUNT_FACTOR * cluster.getKnownChain().getRoster().getHostCount());
     List<ByteString> leaves = new ArrayList<>();
     for (int host = 0; host < hostCount; host++) {
       keys.add(SessionKeys.deriveKey(ByteString.copyFrom(secret), host));

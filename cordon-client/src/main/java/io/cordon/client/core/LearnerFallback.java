@@ -14,24 +14,31 @@ import java.util.stream.IntStream;
 record LearnerFallback(
     ProposerSelector proposers,
     HostHealth health,
+    HedgePolicy hedging,
     StateTracker tracker,
     ClientEnvironment environment) {
   private static final long FALLBACK_DELAY_MS = 1_000;
 
   /**
    * Returns the next member or, in turn with them once the object seems to ignore this client, a
-   * random learner. A learner that is returning receipts comes before both.
+   * random learner. A learner that is returning receipts comes before both, except one member that
+   * returns receipts too.
    */
   OptionalInt selectNextHost(PendingRequest pending, View view, long nowMs) {
     OptionalInt answering = findAnsweringLearner(view, nowMs);
-    if (answering.isPresent() && !pending.isTriedInPass(answering.getAsInt())) {
+    OptionalInt member = proposers.selectNextHost(view, pending::isTriedInPass, nowMs);
+    if (answering.isPresent()
+        && (member.isEmpty()
+            || !health.isDelivering(member.getAsInt(), nowMs)
+            || pending.attempts.size() > 1)
+        && !pending.isTriedInPass(answering.getAsInt())) {
 
       return answering;
     }
-    OptionalInt member = proposers.selectNextHost(view, pending::isTriedInPass, nowMs);
+
     long firstSendMs = pending.attempts.getFirst().firstSendMs;
     // Receipts for other requests do not excuse a group of which every member ignores this one.
-    if (nowMs - firstSendMs < FALLBACK_DELAY_MS
+    if (nowMs - firstSendMs < Math.max(FALLBACK_DELAY_MS, hedging.getHedgeDelayMs())
         || (member.isPresent() && proposers.getOvertakenMs(view.getObject(), firstSendMs) >= 0)
         || (member.isPresent()
             && (pending.attempts.size() == 1 || pending.attempts.size() % 2 == 0))) {

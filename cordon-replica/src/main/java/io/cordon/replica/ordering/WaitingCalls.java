@@ -109,7 +109,7 @@ final class WaitingCalls {
     if (!hasLongWait) {
       return;
     }
-    if (hasOldestWaiter(isLate.and(this::isStanding))) {
+    if (waiters.hasExpired(isLate.and(this::isStanding)) || hasLastingSurge()) {
       lastOverloadMs = nowMs;
     }
     if (isShort()) {
@@ -182,11 +182,19 @@ final class WaitingCalls {
   /** A queue that shrinks is the backlog of a burst or a pause. */
   private boolean isStanding(Waiter waiter) {
     return waiter.call().admission == Admission.ADMISSION_DURING_OVERLOAD
-        || ((isSurging() || queuedCredits >= averageQueuedCredits)
-            && Math.min(
-                    context.getNowMs() - waiter.arrivalMs(),
-                    window.getProgressMs() - waiter.progressMs())
-                >= STANDING_WAIT_MS);
+        || (queuedCredits >= averageQueuedCredits && hasStandingWait(waiter));
+  }
+
+  private boolean hasLastingSurge() {
+    return deferredWaiters.peekFirst() instanceof Waiter oldest
+        && lastSurgeMs - oldest.arrivalMs() >= STANDING_WAIT_MS
+        && hasStandingWait(oldest);
+  }
+
+  private boolean hasStandingWait(Waiter waiter) {
+    return Math.min(
+            context.getNowMs() - waiter.arrivalMs(), window.getProgressMs() - waiter.progressMs())
+        >= STANDING_WAIT_MS;
   }
 
   private void evictWaiter(Waiter waiter) {
