@@ -5,7 +5,9 @@ import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.View;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 import java.util.function.IntPredicate;
 
@@ -21,6 +23,11 @@ final class ProposerSelector {
 
   private static final int MERGE_BELOW_BATCH_SIZE = 24;
   private static final long SPREAD_CHANGE_INTERVAL_MS = 500;
+
+  /** An object spreads only until each part is a third of a member's average load. */
+  private static final int PARTS_PER_HOST = Integer.getInteger("pph", 3);
+
+  private static final long RECEIPT_HALF_LIFE_MS = 1_000;
   private static final long LEARNER_MEMORY_MS = 4_000;
 
   /**
@@ -35,6 +42,7 @@ final class ProposerSelector {
     List<Integer> rankedHosts = List.of();
     int proposerCount = 1;
     int requestCount;
+    int receiptCount;
     double meanBatchSize;
     long nextChangeMs = Long.MIN_VALUE;
     long lastReceiptMs = Long.MIN_VALUE;
@@ -47,6 +55,8 @@ final class ProposerSelector {
 
   private final HostHealth health;
   private final Entry[] entries;
+  private final Map<Integer, Integer> receiptCountsByHost = new HashMap<>();
+  private long nextDecayMs = Long.MIN_VALUE;
 
   ProposerSelector(int objectCount, HostHealth health) {
     this.health = health;
@@ -131,6 +141,13 @@ final class ProposerSelector {
   }
 
   void recordReceipt(int object, int host, int batchSize, long sendMs, long nowMs) {
+    if (nowMs >= nextDecayMs) {
+      nextDecayMs = nowMs + RECEIPT_HALF_LIFE_MS;
+      receiptCountsByHost.replaceAll((_, count) -> count / 2);
+      Arrays.stream(entries).forEach(entry -> entry.receiptCount /= 2);
+    }
+    receiptCountsByHost.merge(host, 1, Integer::sum);
+    entries[object].receiptCount++;
     recordBatchSize(
         object,
         (int) (batchSize * MAX_SPREAD_LATENCY_MS / Math.max(MAX_SPREAD_LATENCY_MS, nowMs - sendMs)),
@@ -159,10 +176,25 @@ final class ProposerSelector {
     entry.nextChangeMs = nowMs + SPREAD_CHANGE_INTERVAL_MS;
     if (entry.meanBatchSize > SPREAD_ABOVE_BATCH_SIZE) {
       entry.proposerCount =
-          Math.max(1, Math.min(entry.rankedHosts.size(), entry.proposerCount + 1));
+          Math.max(1, Math.min(countUsefulProposers(entry), entry.proposerCount + 1));
     } else if (entry.meanBatchSize < MERGE_BELOW_BATCH_SIZE) {
       entry.proposerCount = Math.max(1, entry.proposerCount - 1);
     }
+  }
+
+  /** Further proposers would not balance the members' load, and only make batches smaller. */
+  private int countUsefulProposers(Entry entry) {
+    int memberCount = entry.rankedHosts.size();
+    long groupCount =
+        entry.rankedHosts.stream()
+            .mapToLong(host -> receiptCountsByHost.getOrDefault(host, 0))
+            .sum();
+    return groupCount == 0
+        ? memberCount
+        : (int)
+            Math.min(
+                memberCount,
+                Math.ceilDiv((long) PARTS_PER_HOST * memberCount * entry.receiptCount, groupCount));
   }
 
   private boolean isBetter(int host, int otherHost, long nowMs) {
