@@ -145,7 +145,10 @@ public final class AdmissionQueue {
   }
 
   private boolean hasIdleCapacity() {
-    return !ordinaryCalls.isCongested() && !dominantCalls.isCongested() && !isSaturated();
+    return !ordinaryCalls.isCongested()
+        && !dominantCalls.isCongested()
+        && !isSaturated()
+        && !window.isBlocked();
   }
 
   /** This is first-hand evidence, which no peer can cause by withholding. */
@@ -156,7 +159,7 @@ public final class AdmissionQueue {
   private int countAdmissibleCredits(WaitingCalls queue) {
     long nowMs = context.getNowMs();
     Target target = selectTarget(queue);
-    int freeCredits = window.getFreeCredits(target);
+    int freeCredits = window.isBlocked() ? 0 : window.getFreeCredits(target);
     int credits =
         Math.min(Math.min(queue.getCredits(), freeCredits), MAX_UNVERIFIED_CALLS - unverifiedCount);
     if (nowMs - Math.max(window.getLastReceiptMs(), queue.lastAdmissionMs) >= STALL_INTERVAL_MS) {

@@ -43,6 +43,7 @@ final class CreditWindow {
 
   private static final long MAX_LATENCY_MS = 4_000;
   private static final long MAX_MEASURED_BASE_MS = 500;
+  private static final long BLOCKED_MS = 3_000;
   private static final long LOST_AFTER_MS = 2_000;
   private static final long MAX_GAP_IN_BATCH_MS = 2;
   private static final int MAX_FLOOR_FACTOR = 5;
@@ -180,6 +181,13 @@ final class CreditWindow {
   /** Returns a clock that advances with each receipt, except the first after a stall. */
   long getProgressMs() {
     return progressMs;
+  }
+
+  /** Returns whether calls have waited for longer than a tolerated pause, without any receipt. */
+  boolean isBlocked() {
+    return usedCredits > 0
+        && context.getNowMs() - Math.max(lastReceiptMs, admissionTimesMs.firstEntry().getValue())
+            >= BLOCKED_MS;
   }
 
   long getLastReceiptMs() {
