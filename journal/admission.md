@@ -49,6 +49,7 @@ Rows are single simulated runs with 7 hosts and a capacity near 460 requests/s, 
 | A saturated proposer sends a batch every 100 ms | 50,300, with failures. Removed. |
 
 Sending at most one packet in 8 ms to a host, and the later fallback to learners, were not measured by themselves.
+After a pause of the log, two requests got deadlines 1.4 s early, probably from the old log times of its first commits. A client now believes a fall of log time only after 2 s.
 
 ## What remains
 

@@ -23,6 +23,9 @@ public final class LogTimeEstimator {
   /** Keeps the arithmetic on a hostile report from overflowing. */
   private static final long MAX_AGE_MS = 1L << 50;
 
+  /** The first commits after a stall have old log times, which must not shorten deadlines. */
+  private static final long MIN_FALL_DURATION_MS = 2_000;
+
   /** Bounds on log time minus monotonic time; they differ by the query's round trip. */
   private record Report(long minOffsetMs, long maxOffsetMs) {
     long findNearestMs(long offsetMs) {
@@ -33,6 +36,7 @@ public final class LogTimeEstimator {
   private final LongSupplier wallClock;
   private final LongSupplier monotonicClock;
   private final Map<Integer, Report> reportsByDomain = new HashMap<>();
+  private final Map<Integer, Long> fallTimesMsByDomain = new HashMap<>();
   private volatile long offsetMs;
   private volatile boolean confirmed;
 
@@ -74,7 +78,16 @@ public final class LogTimeEstimator {
     long nowMs = monotonicClock.getAsLong();
     long minOffsetMs = state.getLogTimeMs() + Math.clamp(ageMs, 0, MAX_AGE_MS) - nowMs;
     Report report = new Report(minOffsetMs, minOffsetMs + roundTripMs);
-    reportsByDomain.put(roster.getDomainOf(host), report);
+    int domain = roster.getDomainOf(host);
+    boolean fell =
+        reportsByDomain.get(domain) instanceof Report previous
+            && report.maxOffsetMs() < previous.minOffsetMs() - TOLERANCE_MS;
+    if (!fell
+        || nowMs - fallTimesMsByDomain.computeIfAbsent(domain, _ -> nowMs)
+            >= MIN_FALL_DURATION_MS) {
+      reportsByDomain.put(domain, report);
+      fallTimesMsByDomain.remove(domain);
+    }
     long wallOffsetMs = wallClock.getAsLong() - nowMs;
     long[] offsetsMs =
         roster.getActiveDomains().stream()

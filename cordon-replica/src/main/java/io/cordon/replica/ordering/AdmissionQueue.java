@@ -153,7 +153,7 @@ public final class AdmissionQueue {
 
   /** This is first-hand evidence, which no peer can cause by withholding. */
   private boolean isSaturated() {
-    return context.load.isSaturated() || context.getNowMs() - lastBacklogMs < BACKLOG_HOLD_MS;
+    return context.load.isSaturated() || context.getNowMs() - lastBacklogMs < BUSY_HOLD_MS;
   }
 
   private int countAdmissibleCredits(WaitingCalls queue) {

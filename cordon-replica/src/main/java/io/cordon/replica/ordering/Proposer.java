@@ -12,7 +12,6 @@ import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.Receipt;
 import io.cordon.protocol.proto.RefusalReason;
 import io.cordon.replica.execution.ExecutionPipeline;
-import io.cordon.replica.host.FeedMonitor;
 import io.cordon.replica.host.ReplicaContext;
 import io.cordon.replica.host.RoundBucket;
 import io.cordon.replica.host.RoundSchedule;
@@ -404,7 +403,7 @@ public final class Proposer {
     for (PendingBatch earlier : List.copyOf(unorderedBatches.values())) {
       if (earlier.stalled
           && !pending.stalled
-          && pending.proposedAtMs - earlier.proposedAtMs >= FeedMonitor.MIN_STALL_DELAY_MS) {
+          && pending.proposedAtMs - earlier.proposedAtMs >= CreditWindow.STALL_MS) {
         abandonBatch(earlier, /* retry= */ true);
       }
     }
