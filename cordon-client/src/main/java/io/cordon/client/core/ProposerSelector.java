@@ -25,7 +25,7 @@ final class ProposerSelector {
   private static final long SPREAD_CHANGE_INTERVAL_MS = 500;
 
   /** An object spreads only until each part is a third of a member's average load. */
-  private static final int PARTS_PER_HOST = Integer.getInteger("pph", 3);
+  private static final int PARTS_PER_HOST = 3;
 
   private static final long RECEIPT_HALF_LIFE_MS = 1_000;
   private static final long LEARNER_MEMORY_MS = 4_000;
