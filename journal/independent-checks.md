@@ -74,3 +74,54 @@ required the removal that find 1 forbids. Its assertions are unchanged.
 - A hostile quorum that comes first in the proposer order can reject requests as in find 3, although the group has correct members.
 
 Wrong guesses: storage votes from before the activation are discarded, an old id's headers after an abandonment are no evidence, and backups ask learners.
+
+## The page store, the change feed and partial copies
+
+Another model, which had written none of this code either, repeated the check. It then fixed finds 6 to 9 itself.
+
+| further promise | source | checked by |
+|---|---|---|
+| The feed has each change once and in order, and nothing else | `change-feed.md` | Replaying a follower's lines, and a new consumer's, on the model, merged with all receipts. A dropped, a repeated and an altered line were detected each time. |
+| The index applies each change once, wherever it stops | `IndexWriter` | SIGKILL every 41 s; comparing SQLite with the model. PostgreSQL was not checked. |
+| A restore from an archive has exactly the writes up to `--until` | `ArchiveReplay` | The export of one restored cluster: 83 prescriptions and 1,156 claims were equal, and differed from the model 1 ms earlier |
+| A crash keeps every version of the pages, and damage never becomes a result | `page-store.md` | Power loss and damaged files; five threads on real files, with 276,635 updates compared with a state in memory |
+| Data of 0.3.0 opens whole | Changelog | The real old build, a power loss, and another on five hosts as their first page files appeared. 0.1.0 and 0.2.0 were not checked. |
+| Only operators can waive the f + 2 copies | `learners.md` | Review: **agreed**, after find 7. No report, fault or exclusion enters `RequiredHolders`. |
+| No correct domain is excluded for a jar's result | `request-isolation.md` | [Review](request-isolation.md#review): **not agreed**; find 6 |
+
+The runs had five shared cores, and states of under 1 MB, so no page was evicted. A power loss reverts unsynced writes, but no directory changes.
+
+| build | domains × hosts | particular faults and changes | receipts | 503 or 504 | changes in the feed | reported violations |
+|---|---|---|---|---|---|---|
+| c17c2c51 | 16 × 1 | f erased, damaged pages, 2 power losses | 3,536 | 286 | 914 | 0 |
+| 0.3.0, then 3078b30f | 10 × 1 | The upgrade, f erased | 1,975 | 190 | Not read | 0, with the model of service revision 1 |
+| 3078b30f | 7 × 3 | f erased, damaged pages, 4 drains, new keys | 6,560 | 14 | 1,501 | 0 |
+| 52cf65c5 | 10 × 1 | 3 hostile domains, excluded and readmitted; a power loss | 2,902 | 208 | 741 | 2 (finds 10 and 11) |
+| 29be5782 | 16 × 1 | f erased, damaged pages, a power loss, full disks | 3,749 | 188 | 984 | 0 |
+
+The aimed simulations now started from a stored state, and ended by reading the whole feed.
+
+| schedule | seeds | failed |
+|---|---|---|
+| Read errors and flipped bits, on the correct holders or on all hosts | 30 | 6 (five of find 8; find 12) |
+| Full, slow or small page disks, and restarts; then f domains lose their disks | 40, and 30 under attack | 0 |
+| With partial copies (d8c02236): the correct holders are starved or cut off; then f domains lose their disks | 40, and 30 under attack | 0 |
+| The simulator's own scenarios from seed 700,000, at d8c02236 | 150 | 0 |
+
+| | find | state |
+|---|---|---|
+| 6 | A jar's steps depend on identity hashes, so correct hosts differed at the step limit, and one's header was evidence | The exclusion is fixed. The difference is **open**. |
+| 7 | Removing one host took away the capacity for f + 2 copies, which waived them for every object without a message | Fixed: such a change is refused |
+| 8 | A read error of 300 ms at the start of all holders stopped the object until another restart | Fixed: the snapshot is opened again |
+| 9 | A jar of 0.2.0 did not load if an unused class threw an `Error` in its initializer | Fixed |
+| 10 | Exclusions lowered f, and readmission raised it again. Then 1,108 of 1,244 sampled receipts verified only with `--allow-unendorsed`. | As `gateway.md` says, so the check was wrong. With that option for just those epochs, all verified. A record keeps only f + 1 of its f + 2 signatures; the last would have sufficed. |
+| 11 | `index --follow` exited at once when it started while every host was down | **Open** |
+| 12 | Five hosts whose reads failed kept so many batches that one exceeded the simulator's bound | The seed passes at dc9a5d59. The cause was not confirmed. |
+
+`ReplayFilter` charged the second proposer of a request, which a fast hostile relay could make the correct one. That was found by reading, and dd727338 addresses it.
+Also only read: a busy host's one background chunk a second goes to whoever asks first.
+
+`SettlingChecker` once reported copies in three domains where it expected four. That commit had settled under f = 1 and then added a domain, so the checker now uses the membership before a commit.
+It still fails three seeds of three if `RequiredHolders` is lowered by two. The changed `ProofMemoryTest` is as strict as before; its second case now also fails if it sees no proof.
+
+Wrong guesses: the upgrade leaves 0.3.0's default capacity below f + 2 copies, and an eviction during an execution changes a result.
