@@ -98,6 +98,7 @@ The runs had five shared cores, and states of under 1 MB, so no page was evicted
 | 3078b30f | 7 × 3 | f erased, damaged pages, 4 drains, new keys | 6,560 | 14 | 1,501 | 0 |
 | 52cf65c5 | 10 × 1 | 3 hostile domains, excluded and readmitted; a power loss | 2,902 | 208 | 741 | 2 (finds 10 and 11) |
 | 29be5782 | 16 × 1 | f erased, damaged pages, a power loss, full disks | 3,749 | 188 | 984 | 0 |
+| 90c05d9c | 16 × 1 | The new overload policy; f erased, partitions, a power loss | 8,131 | 111 | 1,827 | 0 |
 
 The aimed simulations now started from a stored state, and ended by reading the whole feed.
 
