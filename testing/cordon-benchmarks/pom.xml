@@ -42,6 +42,10 @@
     </dependency>
     <dependency>
       <groupId>io.cordon</groupId>
+      <artifactId>cordon-index</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.cordon</groupId>
       <artifactId>cordon-storage</artifactId>
     </dependency>
     <dependency>
