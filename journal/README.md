@@ -87,6 +87,8 @@ Each entry records one decision or check, with its options and measurements as t
 - [Enrolling and rotating clients while the cluster serves](client-enrolment.md)
 - [Draining a host](drain.md)
 - [Backup and restore](backup-and-restore.md)
+- [The SQL index](sql-index.md)
+- [Archives, encryption and large objects](archive.md)
 - [Exporting and importing records](export-and-import.md)
 - [Starting `request` and `status` quickly](command-start-up.md)
 - [Documented limits, decided again](documented-limits.md)

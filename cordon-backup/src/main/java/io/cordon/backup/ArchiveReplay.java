@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
 /**
@@ -39,7 +40,7 @@ public final class ArchiveReplay implements RestoreSource {
   private final ServiceCatalog catalog;
   private final Consumer<String> progress;
   private final Map<Integer, Partition> partitions = new HashMap<>();
-  private final Map<ServiceVersion, Service> services = new HashMap<>();
+  private final Map<ServiceVersion, Service> services = new ConcurrentHashMap<>();
   private ChangeBlock latestBlock = ChangeBlock.getDefaultInstance();
 
   /** Without {@code untilMs}, each of {@code objects} gets all of its proven changes. */

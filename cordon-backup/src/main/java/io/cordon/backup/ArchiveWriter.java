@@ -100,7 +100,10 @@ public final class ArchiveWriter {
         refreshStateProof(options.timeoutMs());
       } catch (FeedException e) {
         commitWhileReading(cursor);
-        throw e;
+        throw e.isCursorUnusable() && files.isPresent()
+            ? new IOException(
+                e.getMessage() + ". The archive ends here; continue in a new --output directory", e)
+            : e;
       }
       commitPending(cursor);
       return new FeedSummary(changeCount, cursor.getWatermarkMs());
@@ -145,6 +148,10 @@ public final class ArchiveWriter {
 
   private void commitPending(FeedCursor cursor) throws IOException {
     if (!pendingBlocks.isEmpty()) {
+      if (manifest.getSegmentCount() == 0) {
+        // A segment without any manifest would look like a damaged archive.
+        files.writeManifest(manifest.build());
+      }
       manifest.setSegmentCount(manifest.getSegmentCount() + 1);
       files.writeSegment(
           manifest.getSegmentCount(),

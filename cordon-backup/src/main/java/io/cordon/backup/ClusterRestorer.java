@@ -15,7 +15,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * Writes a new cluster that starts with existing data.
@@ -26,7 +32,7 @@ public record ClusterRestorer(
     ClusterSpec spec, boolean hasNewOperators, Path outputDirectory, Consumer<String> progress) {
   /**
    * Takes the data, clients and service from {@code data}. {@code objectListener} receives each
-   * verified object.
+   * verified object, on any thread.
    */
   public void restoreBackup(
       RestoreSource data, ServiceCatalog catalog, Consumer<ObjectBackup> objectListener)
@@ -38,33 +44,25 @@ public record ClusterRestorer(
               .formatted(spec.getObjectCount(), source.getObjectCount()));
     }
 
-    List<Integer> objects = data.getBackups().listObjects();
-    List<ByteString> roots = new ArrayList<>();
     try (StagingDirectory staging = new StagingDirectory(outputDirectory)) {
       data.prepareObjects(staging.getPath());
       RestoreSource.Configuration saved = data.readConfiguration();
       ServiceSpec service = CertifiedSnapshot.loadService(saved.config().getService(), catalog);
       adoptConfiguration(source.getGenesis(), saved, service);
-      for (int object = 0; object < source.getObjectCount(); object++) {
-        Path file = StateFile.getPath(staging.getPath(), object);
-        RestoreSource.ObjectFunction<ByteString> writer =
-            restored -> {
-              objectListener.accept(restored.backup());
-              return writeState(
-                  file,
-                  StateMigration.migrateState(
-                      ExpiryHorizon.storeMinHorizon(restored.state(), saved.config()),
-                      service,
-                      saved.logTimeMs()));
-            };
-        roots.add(
-            objects.contains(object)
-                ? data.readObject(object, staging.getPath(), writer)
-                : writeState(file, ObjectState.EMPTY));
-        progress.accept(
-            "[%d/%d] object %d: written".formatted(object + 1, source.getObjectCount(), object));
-      }
-      spec.setInitialStateRoots(roots);
+      RestoreSource.ObjectFunction<ObjectState> migration =
+          restored -> {
+            objectListener.accept(restored.backup());
+            return StateMigration.migrateState(
+                ExpiryHorizon.storeMinHorizon(restored.state(), saved.config()),
+                service,
+                saved.logTimeMs());
+          };
+      spec.setInitialStateRoots(
+          runInParallel(
+              IntStream.range(0, source.getObjectCount())
+                  .<Callable<ByteString>>mapToObj(
+                      object -> () -> restoreObject(data, object, migration, staging.getPath()))
+                  .toList()));
       writeCluster(staging);
     }
   }
@@ -85,6 +83,47 @@ public record ClusterRestorer(
                   progress)
               .importFile(decryption));
       writeCluster(staging);
+    }
+  }
+
+  private ByteString restoreObject(
+      RestoreSource data,
+      int object,
+      RestoreSource.ObjectFunction<ObjectState> migration,
+      Path directory)
+      throws IOException {
+    Path file = StateFile.getPath(directory, object);
+    ByteString root =
+        data.getBackups().lostObjects().contains(object)
+            ? writeState(file, ObjectState.EMPTY)
+            : data.readObject(
+                object, directory, restored -> writeState(file, migration.applyToObject(restored)));
+    progress.accept(
+        "[%d/%d] object %d: written".formatted(object + 1, spec.getObjectCount(), object));
+    return root;
+  }
+
+  /** Stops at the first failure, in the order of the tasks. */
+  private static List<ByteString> runInParallel(List<Callable<ByteString>> tasks)
+      throws IOException {
+    ExecutorService executor = Executors.newFixedThreadPool(ScratchStore.getMaxParallelism());
+    try {
+      List<ByteString> results = new ArrayList<>();
+      for (Future<ByteString> future : tasks.stream().map(executor::submit).toList()) {
+        results.add(future.get());
+      }
+      return results;
+    } catch (InterruptedException e) {
+      throw new IOException("the restore was interrupted", e);
+    } catch (ExecutionException e) {
+      switch (e.getCause()) {
+        case IOException cause -> throw cause;
+        case RuntimeException cause -> throw cause;
+        case null, default -> throw new IllegalStateException(e.getCause());
+      }
+    } finally {
+      executor.shutdownNow();
+      executor.close();
     }
   }
 

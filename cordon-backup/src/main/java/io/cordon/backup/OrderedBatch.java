@@ -3,6 +3,7 @@ package io.cordon.backup;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /** Runs tasks in parallel, and then their continuations in order on the calling thread. */
@@ -15,8 +16,15 @@ final class OrderedBatch {
   private static final int MAX_TASK_COUNT = 1_024;
   private static final int MAX_INPUT_BYTES = 1 << 20;
 
+  private final LongConsumer batchListener;
   private final List<Supplier<Continuation>> tasks = new ArrayList<>();
   private int inputByteCount;
+  private long finishedTaskCount;
+
+  /** {@code batchListener} gets the number of finished tasks after each batch. */
+  OrderedBatch(LongConsumer batchListener) {
+    this.batchListener = batchListener;
+  }
 
   /** Runs the batch if it is then full. */
   void addTask(int inputBytes, Supplier<Continuation> task) throws IOException {
@@ -34,5 +42,7 @@ final class OrderedBatch {
     for (Continuation continuation : continuations) {
       continuation.run();
     }
+    finishedTaskCount += continuations.size();
+    batchListener.accept(finishedTaskCount);
   }
 }

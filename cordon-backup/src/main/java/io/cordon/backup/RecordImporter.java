@@ -27,7 +27,6 @@ import org.jspecify.annotations.Nullable;
  * disk, so that it builds one object at a time, whatever their order.
  */
 public final class RecordImporter {
-  private static final int PROGRESS_LINE_COUNT = 500_000;
 
   private final Path file;
   private final ClusterSpec spec;
@@ -36,7 +35,7 @@ public final class RecordImporter {
   private final long nowMs;
   private final Consumer<String> progress;
   private final Map<Integer, Integer> lineCountsByObject = new HashMap<>();
-  private final OrderedBatch batch = new OrderedBatch();
+
   private @Nullable LineImporter importer;
 
   /** {@code stagingDirectory} needs space for a copy of {@code file}, and receives the states. */
@@ -77,6 +76,7 @@ public final class RecordImporter {
 
   private LineImporter partitionLines(Decryption decryption) throws IOException {
     Map<Integer, DataOutputStream> partitions = new HashMap<>();
+    OrderedBatch batch = createBatch("Read %d lines.");
     try {
       JsonLines.splitLines(
           file,
@@ -133,14 +133,13 @@ public final class RecordImporter {
       partition.write(line);
       lineCountsByObject.merge(object, 1, Integer::sum);
     }
-    if (lineNumber % PROGRESS_LINE_COUNT == 0) {
-      progress.accept("Read " + lineNumber + " lines.");
-    }
   }
 
   private ByteString importObject(LineImporter selected, int object, OfflineObject target)
       throws IOException {
     if (lineCountsByObject.get(object) instanceof Integer lineCount) {
+      OrderedBatch batch =
+          createBatch("object " + object + ": imported %d of " + lineCount + " lines");
       try (DataInputStream input =
           new DataInputStream(
               new BufferedInputStream(Files.newInputStream(getPartitionFile(object))))) {
@@ -169,6 +168,11 @@ public final class RecordImporter {
                 state.getByteCount(),
                 Digests.formatHex(state.getRoot())));
     return state.getRoot();
+  }
+
+  private OrderedBatch createBatch(String progressFormat) {
+    ProgressTimer timer = new ProgressTimer(progress);
+    return new OrderedBatch(count -> timer.reportIfDue(() -> progressFormat.formatted(count)));
   }
 
   private Path getPartitionFile(int object) {

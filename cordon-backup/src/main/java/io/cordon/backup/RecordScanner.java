@@ -65,7 +65,14 @@ public final class RecordScanner {
               snapshot.getStatement().getLogTimeMs(),
               service.withCurrentRevision().findRetentionMs());
       BitSet visitedIndexes = new BitSet();
-      OrderedBatch batch = new OrderedBatch();
+      ProgressTimer timer = new ProgressTimer(progress);
+      OrderedBatch batch =
+          new OrderedBatch(
+              count ->
+                  timer.reportIfDue(
+                      () ->
+                          "object %d: read %d of at most %d entries"
+                              .formatted(object, count, state.getEntryCount())));
       entries.visitEntries(
           entry ->
               runUnchecked(

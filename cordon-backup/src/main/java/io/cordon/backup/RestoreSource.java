@@ -40,6 +40,7 @@ public interface RestoreSource extends Closeable {
     return new Configuration(getBackups().readNewestSnapshot());
   }
 
+  /** Several threads may read different objects. */
   default <T> T readObject(int object, Path scratchDirectory, ObjectFunction<T> function)
       throws IOException {
     try (ScratchStore scratch = new ScratchStore(scratchDirectory)) {

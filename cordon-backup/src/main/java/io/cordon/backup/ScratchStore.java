@@ -43,6 +43,13 @@ final class ScratchStore implements StateFile.ChunkConsumer, Closeable {
     this.limitBytes = limitBytes;
   }
 
+  /** Returns how many stores the heap and the processors allow at once. */
+  static int getMaxParallelism() {
+    Runtime runtime = Runtime.getRuntime();
+    return Math.clamp(
+        runtime.maxMemory() / (4 * DEFAULT_LIMIT_BYTES), 1, runtime.availableProcessors());
+  }
+
   @Override
   public void addChunk(StateChunk chunk) throws IOException {
     ObjectState state = chunk.getPartialState();

@@ -23,7 +23,7 @@ final class BackupReport {
     objectCount = objects.size();
   }
 
-  void addObject(ObjectBackup backup) {
+  synchronized void addObject(ObjectBackup backup) {
     long logTimeMs = backup.snapshot().getStatement().getLogTimeMs();
     byteCount += backup.byteCount();
     entries

@@ -22,6 +22,9 @@ import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.Result;
 import io.cordon.setup.ClusterDirectory;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -34,6 +37,8 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Stream;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.InflaterInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -81,6 +86,10 @@ class IndexAndArchiveIT {
                   .error())
           .contains("does not have the backup role");
       runCommand(0, "archive GENESIS --backup @final --output @late");
+      runCommand(
+          0,
+          "archive GENESIS --output @plain --since "
+              + Instant.ofEpochMilli(receipts.get(receipts.size() / 2).getResult().getLogTimeMs()));
     }
     assertIndexEqualsExport();
     assertNoPlaintext();
@@ -99,6 +108,7 @@ class IndexAndArchiveIT {
     }
     assertWrongArchivesAreRefused(middleMs);
     assertDamageIsRefused();
+    assertForgeryIsRefused();
   }
 
   private List<Outcome.Certified> runConsumersUnderLoad() throws Exception {
@@ -283,6 +293,27 @@ class IndexAndArchiveIT {
       Files.write(file, intact);
     }
     runCommand(0, "verify GENESIS KEY @archive");
+  }
+
+  /** The altered segment has a valid checksum. */
+  private void assertForgeryIsRefused() throws IOException {
+    runCommand(0, "verify GENESIS @plain");
+    assertThat(restoreCluster(2, "@backup --archive @plain")).contains("starts after the backup");
+    Path file = directory.resolve("plain/0000000/0000000001.changes");
+    byte[] content;
+    try (InputStream input = new InflaterInputStream(Files.newInputStream(file))) {
+      content = input.readAllBytes();
+    }
+    String text = new String(content, StandardCharsets.ISO_8859_1);
+    for (int offset : List.of(text.indexOf("\0;--"), text.lastIndexOf("\0;--"))) {
+      byte[] altered = content.clone();
+      altered[offset] = 'x';
+      try (OutputStream output = new DeflaterOutputStream(Files.newOutputStream(file))) {
+        output.write(altered);
+      }
+      assertThat(runCommand(1, "verify GENESIS @plain").output())
+          .contains(file + "; the archive has been altered");
+    }
   }
 
   private static ObjectState readInitialState(Path root, int object) throws IOException {

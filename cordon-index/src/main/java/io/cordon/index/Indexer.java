@@ -47,10 +47,7 @@ public final class Indexer {
     try {
       applyFeed(writer);
     } catch (FeedException e) {
-      if (backups == null
-          || (e.getReason() != FeedException.Reason.DIVERGED
-              && e.getReason() != FeedException.Reason.HISTORY_UNAVAILABLE)
-          || !writer.replaceOlderObjects(backups)) {
+      if (backups == null || !e.isCursorUnusable() || !writer.replaceOlderObjects(backups)) {
         throw e;
       }
       applyFeed(writer);

@@ -44,6 +44,11 @@ public final class FeedException extends IOException {
             .formatted(object, cause));
   }
 
+  /** Returns whether no retry can continue from the cursor, so that a newer backup is needed. */
+  public boolean isCursorUnusable() {
+    return reason == Reason.DIVERGED || reason == Reason.HISTORY_UNAVAILABLE;
+  }
+
   public Reason getReason() {
     return reason;
   }
