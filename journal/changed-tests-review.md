@@ -53,7 +53,7 @@ The change is right: a memory report no longer lowers `countRequiredHolders`, an
 
 The cost of the change is that no batch is deleted while memory is short, so disk use grows meanwhile.
 
-## From a06185d5 to 80e8224c
+## From a06185d5 to 7fb09738
 
 A third model that wrote none of them read these changes and the new tests, and ran the suspect ones. Every new test has an assertion.
 Most of the loss was in lines that had **not** changed: states moved to the page store, while faults and limits stayed on the snapshot store and the memory.
@@ -79,4 +79,6 @@ Most of the loss was in lines that had **not** changed: states moved to the page
 | `BlockFiller`, `BlockLimitsTest` | Justified: under the lower limit the old filler would add nothing. No attack uses the larger limit of an upgraded cluster. |
 | The six tests of [request isolation](request-isolation.md#tests) | As strict on agreement. A request that succeeded only with a filled cache now always fails. |
 | `ProofMemoryTest`, `SlowDiskSanctionTest`, `ManagerJvmTest`, the other removed `@ExpectedFailure`s | Stricter, or as strict |
+| `DroppedVersionTest`, 13 domains instead of 10 | As strict: that restores its asserted premise, and it still fails without its fix |
+| `OverloadTest`, the censors of `WhollyHostileGroupTest`, `bin/feed-trial` | Stricter |
 | All others | As strict: new signatures, or a disk limit in place of a memory limit |
