@@ -2,6 +2,7 @@ package io.cordon.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.Latency;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.runtime.Table;
@@ -11,6 +12,18 @@ import org.junit.jupiter.api.Test;
 class CompactionTest {
   @Test
   void everyObjectGetsASnapshotWhileMoreAreDueThanTheDiskCanWrite() {
+    assertEveryObjectGetsASnapshot(/* slowsPageSyncs= */ false);
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "Each new page store takes six syncs, and a host's stores share one queue",
+      messagePattern = "Expected size: 8")
+  void everyObjectGetsASnapshotWhilePageSyncsAreSlow() {
+    assertEveryObjectGetsASnapshot(/* slowsPageSyncs= */ true);
+  }
+
+  private static void assertEveryObjectGetsASnapshot(boolean slowsPageSyncs) {
     int objectCount = 8;
     ReplicaHarness harness =
         new ReplicaHarness(
@@ -18,6 +31,9 @@ class CompactionTest {
             _ -> InitialStateSource.NONE,
             1);
     harness.getHost(1).getSnapshotStorage().setSyncLatency(Latency.ofMs(400, 400));
+    if (slowsPageSyncs) {
+      harness.getHost(1).getStateDisk().setSyncLatency(Latency.ofMs(400, 400));
+    }
     String payload = "x".repeat(Limits.MAX_REQUEST_PAYLOAD_BYTES);
     for (int round = 0; round < 100; round++) {
       for (int object = 0; object < objectCount; object++) {

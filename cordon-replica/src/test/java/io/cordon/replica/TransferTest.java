@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.cordon.execution.ObjectState;
 import io.cordon.execution.StateBuilder;
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.Latency;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.crypto.Digests;
@@ -174,6 +175,24 @@ class TransferTest {
     harness.waitForJoin(CANDIDATE, 1_000);
     assertThat(harness.getMetric(CANDIDATE, "replica_transferred_bytes")).isZero();
     assertThat(harness.log.resignedIds).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "A new page store takes six syncs in sequence",
+      messagePattern = "condition in 3000 ms")
+  void candidateAsksToJoinInTimeWhilePageSyncsAreSlow() {
+    harness.runLoad(0, 1_500);
+    harness.getHost(CANDIDATE).getSnapshotStorage().setSyncLatency(Latency.ofMs(700, 700));
+    harness.getHost(CANDIDATE).getStateDisk().setSyncLatency(Latency.ofMs(700, 700));
+    harness.group.addCandidate(CANDIDATE);
+    // A join without copy_id only reports progress.
+    harness.waitUntil(
+        () ->
+            harness.listPayloads(CANDIDATE).stream()
+                .flatMap(payload -> payload.getJoinsList().stream())
+                .anyMatch(join -> join.getCopyId() != 0),
+        3_000);
   }
 
   @Test
