@@ -111,3 +111,45 @@ many of them, and a cell is one trial's failed requests. The trials at 36b9fddf 
 - **Early spares** start and are cancelled within a second, 330 to 470 times at a flood's onset and about 370 times in one trial of ten pauses. They add load when it is least affordable.
 - **Flooders become late members,** and each flood ended with about 500 of their replicas displaced or resigned. A hostile spare that lags costs a whole attempt.
 - **Rounds under a flood** last 165 ms, although the median validator is only 60% busy.
+
+## All trials of 92e2b5cb
+
+`92e2b5cb` had neither learners nor endorsements. These figures are from its twelve trials, with 100 million prescriptions.
+Every history was checked and fully read back, with no violation of P1 to P3.
+
+| measure | target | result |
+|---|---|---|
+| Recovery from a provable lie | 3 s | **Met:** 0.5, 0.5 and 0.6 s |
+| Recovery from the loss of a domain | 6 s | **Met:** 4.5, 4.3 and 4.3 s |
+| The affected objects in the 10 s after that loss: p99; failed requests | 300 ms; none | 855, 637 and 757 ms; **none** |
+| Recovery of 332 replicas at once | 10 s | 13.6, 12.9 and 14.9 s, with 2,298 to 3,977 failed requests |
+| Signature verifications for one exclusion (two trials) | 2,000 | **Met:** 1,170 |
+| Steady latency, median / p99 | 100 / 200 ms | 203 to 237 / 299 to 457 ms |
+| Ten pauses of 20 hosts for 2 s (one trial): sanctions; failed requests | None | Three members of one group; **none** of 1.26 million |
+| Resident memory of a host with replicas, median / largest | 1.5 GiB | 1.38 / 1.43 GiB before a fault. The peak was 2.31 GiB under `mixed`, and 1.51 to 1.99 in the other trials. |
+
+The third figure of each recovery is at 27,000 requests/s.
+
+![Latency and live replicas through the loss of a domain](domain-loss.svg)
+
+### Under attack
+
+Each attack covers 900,000 requests in 45 s, and each row is one trial. Under a flood from 12 domains, a thirteenth lies after 20 s.
+
+| flood | failed requests | median, against the 10 s before | the liar's recovery | correct hosts sanctioned |
+|---|---|---|---|---|
+| Target | None | 1.5x | 3 s | None |
+| `false-accuse` | **None** | 385 ms, 1.8x | **0.6 s** | **None** |
+| `valid-flood` | **None** | 516 ms, 2.2x | **0.9 s** | **None** |
+| `flood` | 19,790 | 889 ms, 3.9x | 13.5 s | **None** |
+| `flood` | 11,612 | 840 ms, 3.8x | 12.9 s | Three. Another stalled for 5.5 s after the load, and missed the audit. |
+| `flood` | 9,131 | 811 ms, 4.0x | 15.5 s | **None** |
+
+| 13 domains | failed in objects with at most 2 hostile members | in those with 3 or 4 | their last failure | in captured objects |
+|---|---|---|---|---|
+| Target | None | | 15 s | |
+| `silent` | **None** | 31,838 | **11.3 s** | 3,460 |
+| `withhold-replies` | **None** | 15,092 | **9.5 s** | 1,778 |
+| `mixed` | 29,982 | 87,957 | 42.8 s | 10,359 |
+
+These three sanctioned no correct host. **Under `mixed`, 11 of 554 replacements took over 30 s.**

@@ -62,7 +62,7 @@ Hosts of one trial had different options. Each row includes those above it. Page
 | | `flood`, 28 copies | 491,291 of 901,477 | 12,571 failed before the attack. One host missed the audit. |
 | | `silent`, 28 copies | 183,906 of 799,918 | Median 562 ms before the attack; last replacement after 38.6 s. One host missed the audit. |
 | dd727338 before a rebase | `loss-and-lie`, 100 million | 2,935 of 1,200,302 | Loss 3.99 s, lie 0.43 s, no sanction, median 396 ms, p99 929 ms. Copies were not back after 50 s. |
-| | `silent`, 10 million | 233,248 of 899,946 | No sanction, and slowly recovering. Convicted after 6.6 s; **last replacement after 45.9 s, which breaks P4.** |
+| | `silent`, 10 million | 233,248 of 899,946 | No sanction, and slowly recovering. First conviction after 6.6 s, last replacement after 45.9 s. No single vacancy broke P4. |
 
 The second build has three changes, not measured apart: the collector options; a busy source serves one background chunk a second; and a busy host proposes every second round, a saturated one every third.
 Its 2,935 failures were all refusals in the hottest object, whose promoted learner became the proposer and saturated.
@@ -77,3 +77,16 @@ It now plans a group without a vacancy only in every fourth slow commit. [One pr
 ## Fourth run
 
 **Question.** With [requests shed by priority and spread over members](admission.md), does the main job fail no request with 100 million prescriptions, and does every write read back?
+
+**No.** The build was 21a1be34, and every write of both trials read back.
+
+| trial | failed requests | other figures |
+|---|---|---|
+| `loss-and-lie`, 100 million | 14,831 of 1,098,783; 1,537 before any fault | Loss 3.97 s, lie 0.39 s; 13 members of one correct host displaced; steady median 420 ms, p99 1,957 ms |
+| `flood`, 10 million | 104,280 of 1,100,250; half in its first 10 s | 33 sanctions, of two correct hosts; median 405 to 1,186 ms; 15.2 to 5.7 rounds a second |
+
+The main job failed five times as many requests as in the third run. The machines differed too, so this does not isolate the new policy. Four objects had 94% of the failures, and 95% were refusals by a quorum.
+Around the loss, the five busiest refusing hosts of one copyset were 0 to 13% idle, while the median replica host was 40% idle. So the load is unbalanced, and a host that must execute a hot object in full cannot shed it to another proposer.
+On an average learner, reading pages takes 8.4 of execution's 13.7% of the core, and `pread` alone 6.4.
+
+From reading the code, not from a test: a member refuses every if-idle repeat for 2 s after 60 ms of backlog, and the client counts those refusals toward its quorum. One refusal of a normal attempt then ends a request that has seconds left.
