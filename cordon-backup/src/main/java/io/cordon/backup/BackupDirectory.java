@@ -16,7 +16,6 @@ import io.cordon.protocol.runtime.Channel;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +41,7 @@ public record BackupDirectory(
     boolean allowsOldCertificates,
     List<Integer> lostObjects,
     Decryption decryption,
-    ProofDecoder decoder) {
+    ProofFiles proofs) {
   /** The cluster state and the epochs each arrived in one message. */
   private static final long MAX_PROOF_BYTES = 2L * Channel.CLIENT.getMaxMessageBytes();
 
@@ -68,7 +67,7 @@ public record BackupDirectory(
         allowsOldCertificates,
         List.of(),
         decryption,
-        new ProofDecoder(cluster));
+        new ProofFiles(cluster, directory, allowsOldCertificates));
   }
 
   /** Returns this backup without {@code objects}, none of which may have a proof file. */
@@ -79,10 +78,10 @@ public record BackupDirectory(
             "--lost-object is %d, expected 0 to %d"
                 .formatted(object, cluster.getObjectCount() - 1));
       }
-      if (Files.exists(getProofFile(object))) {
+      if (Files.exists(proofs.getObjectFile(object))) {
         throw new IllegalArgumentException(
             "%s exists, so object %d is not lost; if its files are damaged, move them out of the backup"
-                .formatted(getProofFile(object), object));
+                .formatted(proofs.getObjectFile(object), object));
       }
     }
     if (objects.stream().distinct().count() == cluster.getObjectCount()) {
@@ -95,7 +94,7 @@ public record BackupDirectory(
         allowsOldCertificates,
         List.copyOf(objects),
         decryption,
-        decoder);
+        proofs);
   }
 
   /** Lists the objects that are not in {@code lostObjects}. */
@@ -112,12 +111,7 @@ public record BackupDirectory(
       DurableFiles.writePrivateFile(
           getUncertifiedFile(backup.object()), uncertified.encodeJson(backup.object()));
     }
-    Files.write(
-        getProofFile(backup.object()),
-        backup.snapshot().proof().toByteArray(),
-        StandardOpenOption.CREATE_NEW,
-        StandardOpenOption.SYNC);
-    DurableFiles.syncPath(directory);
+    proofs.writeProof(backup.object(), backup.snapshot());
   }
 
   /**
@@ -223,9 +217,7 @@ public record BackupDirectory(
 
   /** Returns the cluster state with which {@code object} was saved. */
   public CertifiedSnapshot readSnapshot(int object) throws IOException {
-    Path proofFile = getProofFile(object);
-    return decoder.decodeFile(
-        proofFile, ByteString.copyFrom(readBoundedFile(proofFile, object)), allowsOldCertificates);
+    return proofs.readProof(object);
   }
 
   private static Path requireFile(Path file, int object) throws InvalidFileException {
@@ -235,7 +227,7 @@ public record BackupDirectory(
     return file;
   }
 
-  private static byte[] readBoundedFile(Path file, int object) throws IOException {
+  static byte[] readBoundedFile(Path file, int object) throws IOException {
     if (Files.size(requireFile(file, object)) > MAX_PROOF_BYTES) {
       throw new InvalidFileException(file, "is larger than " + MAX_PROOF_BYTES + " bytes");
     }
@@ -244,9 +236,5 @@ public record BackupDirectory(
 
   private Path getUncertifiedFile(int object) {
     return directory.resolve("object-" + object + ".uncertified");
-  }
-
-  private Path getProofFile(int object) {
-    return directory.resolve("object-" + object + ".proof");
   }
 }

@@ -83,6 +83,9 @@ public final class BackupDownloader {
    * other hosts are asked after the timeout. In a stall, that timeout elapses once for all objects.
    */
   public ObjectBackup downloadObject(int object) throws IOException, InterruptedException {
+    if (tryPreviousSnapshot(object) instanceof ObjectBackup backup) {
+      return backup;
+    }
     long startNs = System.nanoTime();
     while (true) {
       boolean isLastAttempt = hasElapsed(startNs, options.timeoutMs());
@@ -92,12 +95,7 @@ public final class BackupDownloader {
           return downloadBestOffer(snapshot, object, "only the hosts of --source were asked");
         }
         try {
-          List<Integer> sources = new ArrayList<>(snapshot.reader().listGroupHosts(object));
-          Collections.shuffle(
-              sources.subList(0, snapshot.reader().getView(object).getMembersCount()));
-          ObjectState state =
-              downloadFromAnyHost(sources, object, getSettledState(snapshot, object));
-          return new ObjectBackup(object, snapshot, state.getRoot(), state.getByteCount(), null);
+          return downloadSettledState(snapshot, object);
         } catch (IOException e) {
           if (isLastAttempt || hasElapsed(newestSnapshotNs, options.timeoutMs())) {
             return downloadBestOffer(
@@ -119,6 +117,32 @@ public final class BackupDownloader {
   /** Returns the downloaded objects of which a named source stores later, unexecuted heights. */
   public List<Integer> listIncompleteObjects() {
     return List.copyOf(incompleteObjects);
+  }
+
+  /**
+   * A cluster state can have megabytes, so objects share one for as long as their hosts keep the
+   * checkpoints that it lists. Returns null if {@code object} needs a newer one.
+   */
+  private @Nullable ObjectBackup tryPreviousSnapshot(int object) throws InterruptedException {
+    if (newestSnapshot == null
+        || !options.sourceNames().isEmpty()
+        || newestSnapshot.reader().getSettledCheckpoint(object).getHeight()
+            < hosts.getOrderedHeight(object)) {
+      return null;
+    }
+    try {
+      return downloadSettledState(newestSnapshot, object);
+    } catch (IOException _) {
+      return null;
+    }
+  }
+
+  private ObjectBackup downloadSettledState(CertifiedSnapshot snapshot, int object)
+      throws IOException, InterruptedException {
+    List<Integer> sources = new ArrayList<>(snapshot.reader().listGroupHosts(object));
+    Collections.shuffle(sources.subList(0, snapshot.reader().getView(object).getMembersCount()));
+    ObjectState state = downloadFromAnyHost(sources, object, getSettledState(snapshot, object));
+    return new ObjectBackup(object, snapshot, state.getRoot(), state.getByteCount(), null);
   }
 
   private CertifiedSnapshot fetchSnapshot(int object) throws IOException, InterruptedException {

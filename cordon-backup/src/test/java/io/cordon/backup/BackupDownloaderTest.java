@@ -39,7 +39,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class BackupDownloaderTest {
   private static final int SETTLED_HEIGHT = 10;
   private static final List<Integer> HOSTS = List.of(0, 1, 2, 3, 4, 5, 6);
-  private static final CertifiedSnapshot SNAPSHOT = createSnapshot();
 
   private final Map<Integer, Map<Long, ObjectState>> statesByHost = new HashMap<>();
   private final Set<Integer> downHosts = new HashSet<>();
@@ -49,6 +48,7 @@ class BackupDownloaderTest {
   /** The number of further answers in which host 6 is loading its copy. */
   private volatile int loadingAnswerCount;
 
+  private volatile CertifiedSnapshot snapshot = createSnapshot(SETTLED_HEIGHT);
   private long timeoutMs;
   private volatile long blockedCopyHeight;
 
@@ -197,6 +197,26 @@ class BackupDownloaderTest {
   }
 
   @Test
+  void downloadsShareAClusterStateUntilTheHostsDropItsCheckpoint() throws Exception {
+    storeStates(0, SETTLED_HEIGHT);
+    BackupDownloader downloader =
+        new BackupDownloader(
+            new ScriptedHosts(),
+            new BackupDownloader.Options(0, false, List.of()),
+            this::writeState,
+            _ -> {});
+    CertifiedSnapshot first = downloader.downloadObject(0).snapshot();
+
+    snapshot = createSnapshot(SETTLED_HEIGHT + 1);
+    storeStates(0, SETTLED_HEIGHT + 1);
+    assertThat(downloader.downloadObject(0).snapshot()).isSameAs(first);
+
+    statesByHost.get(0).remove((long) SETTLED_HEIGHT);
+    assertThat(readSavedRoot(downloader.downloadObject(0)))
+        .isEqualTo(createState(SETTLED_HEIGHT + 1).getRoot());
+  }
+
+  @Test
   void anObjectWithoutACopyFails() {
     assertThatThrownBy(() -> downloadObject(true))
         .hasMessageContaining("object 0 cannot be backed up: no host that answered has a copy");
@@ -231,7 +251,7 @@ class BackupDownloaderTest {
     return builder.buildState();
   }
 
-  private static CertifiedSnapshot createSnapshot() {
+  private static CertifiedSnapshot createSnapshot(long height) {
     StateRecord.Builder state =
         StateRecord.newBuilder()
             .setMembership(
@@ -248,10 +268,11 @@ class BackupDownloaderTest {
     group
         .addCheckpointsBuilder()
         .getCheckpointBuilder()
-        .setHeight(SETTLED_HEIGHT)
-        .setStateRoot(createState(SETTLED_HEIGHT).getRoot());
-    return new CertifiedSnapshot(
-        StateProof.getDefaultInstance(), new SnapshotReader(state.build().toByteString()));
+        .setHeight(height)
+        .setStateRoot(createState(height).getRoot());
+    StateProof.Builder proof = StateProof.newBuilder();
+    proof.getCertificateBuilder().getStatementBuilder().setCommitIndex(height);
+    return new CertifiedSnapshot(proof.build(), new SnapshotReader(state.build().toByteString()));
   }
 
   private final class ScriptedHosts implements BackupHosts {
@@ -273,7 +294,7 @@ class BackupDownloaderTest {
     @Override
     public CertifiedSnapshot fetchSnapshot(int host) throws IOException {
       fetchStates(host);
-      return SNAPSHOT;
+      return snapshot;
     }
 
     @Override

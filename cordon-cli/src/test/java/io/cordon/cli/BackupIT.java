@@ -240,7 +240,11 @@ class BackupIT {
 
   private void checkDamageIsRefused(OperatedCluster cluster, Path outputDirectory)
       throws IOException {
-    for (String name : List.of("object-0.state", "object-1.proof")) {
+    for (String name :
+        List.of(
+            "object-0.state",
+            "object-1.proof",
+            Files.readString(backup.resolve("object-1.proof")))) {
       Path file = backup.resolve(name);
       byte[] intact = Files.readAllBytes(file);
       for (int offset = 0; offset < intact.length; offset += intact.length / 20) {
