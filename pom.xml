@@ -30,6 +30,7 @@
     <module>cordon-setup</module>
     <module>cordon-backup</module>
     <module>cordon-index</module>
+    <module>cordon-operations</module>
     <module>cordon-cli</module>
     <module>testing/cordon-adversary</module>
     <module>testing/cordon-testkit</module>
@@ -153,6 +154,11 @@
       <dependency>
         <groupId>io.cordon</groupId>
         <artifactId>cordon-index</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.cordon</groupId>
+        <artifactId>cordon-operations</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -19,13 +19,12 @@
       <artifactId>cordon-index</artifactId>
     </dependency>
     <dependency>
-      <groupId>info.picocli</groupId>
-      <artifactId>picocli</artifactId>
+      <groupId>io.cordon</groupId>
+      <artifactId>cordon-operations</artifactId>
     </dependency>
     <dependency>
-      <groupId>org.xipki</groupId>
-      <artifactId>ipkcs11wrapper</artifactId>
-      <version>1.0.9</version>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
     </dependency>
     <dependency>
       <groupId>io.cordon</groupId>

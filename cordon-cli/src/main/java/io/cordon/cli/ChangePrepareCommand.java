@@ -1,18 +1,15 @@
 package io.cordon.cli;
 
 import io.cordon.client.CordonClient;
-import io.cordon.client.History;
-import io.cordon.protocol.ClusterIdentity;
-import io.cordon.protocol.proto.OperatorChange;
-import io.cordon.setup.ChangeParts;
-import io.cordon.setup.ChangeReader;
+import io.cordon.operations.change.ChangeChecks;
+import io.cordon.operations.change.ChangeFiles;
+import io.cordon.operations.change.ChangePreparer;
 import io.cordon.setup.ClientKeyDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -24,8 +21,6 @@ import picocli.CommandLine.Option;
     description =
         "Check a change in YAML or CSV against the running cluster, and write the file to sign.")
 final class ChangePrepareCommand implements Callable<Integer> {
-  private static final long TIMEOUT_MS = 60_000;
-
   @Mixin GenesisOptions genesis;
 
   @Option(
@@ -60,7 +55,7 @@ final class ChangePrepareCommand implements Callable<Integer> {
       description = "Remove hosts although they may have the last copies of these objects.")
   List<Integer> allowedLossObjects = new ArrayList<>();
 
-  @Mixin ChangeChecks checks;
+  @Mixin ForceOptions checks;
   @Mixin ServiceOptions services;
 
   @CommandLine.Parameters(
@@ -80,31 +75,19 @@ final class ChangePrepareCommand implements Callable<Integer> {
     ChangeFiles.checkAbsent(changeFile);
     ClientKeyDirectory keys = keyDirectory == null ? null : new ClientKeyDirectory(keyDirectory);
     try (CordonClient client = genesis.connectClient()) {
-      History history = client.fetchHistory(TIMEOUT_MS);
-      ClusterIdentity cluster = client.getCluster();
-      ChangeReader.CurrentState current =
-          new ChangeReader.CurrentState(
-              cluster.getObjectCount(),
-              history.state().getRoster(),
-              history.state().getStanding(),
-              history.listClients(cluster.getGenesis()));
-      // After a downtime, log time is behind until operators confirm the clocks.
-      long nowMs = Math.max(history.state().getLogTimeMs(), System.currentTimeMillis());
-      OperatorChange change =
-          ChangeReader.readChange(actionsFile, current, keys).toBuilder()
-              .setExpiryMs(nowMs + TimeUnit.HOURS.toMillis(validHours))
-              .setAllowStall(allowsStall)
-              .addAllAllowLossOfObjects(allowedLossObjects)
-              .build();
-      change =
-          PreviousRetention.addToChange(
-              change, current.standing(), services.createCatalog(genesis.file), checks.force);
-      checks.checkChanges(client, history, ChangeParts.splitChange(change));
-      if (keys != null) {
-        output.printProgress("New keys in " + keyDirectory + ": " + keys.writeNewKeys() + ".");
-      }
-      ChangeFiles.writeUnsignedChange(changeFile, change, output);
-      return CordonCommand.EXIT_SUCCESS;
+      ChangePreparer preparer =
+          new ChangePreparer(
+              client,
+              services.createCatalog(genesis.file),
+              new ChangeChecks(checks.force),
+              output::printProgress);
+      return output.printReport(
+          ChangeFiles.writeUnsignedChange(
+              changeFile,
+              preparer.prepareChange(
+                  actionsFile,
+                  keys,
+                  new ChangePreparer.Options(validHours, allowsStall, allowedLossObjects))));
     }
   }
 }

@@ -2,11 +2,11 @@ package io.cordon.cli;
 
 import com.google.protobuf.ByteString;
 import io.cordon.gateway.Json;
+import io.cordon.operations.change.ChangeFiles;
+import io.cordon.operations.change.ChangeSignatures;
+import io.cordon.operations.keys.SigningKey;
 import io.cordon.protocol.ClusterIdentity;
-import io.cordon.protocol.MessageDigests;
-import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.crypto.Signer;
-import io.cordon.protocol.proto.OperatorSignature;
 import io.cordon.protocol.proto.SignedOperatorChange;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -46,7 +46,10 @@ final class ChangeSignCommand implements Callable<Integer> {
     try (SigningKey key = SigningKey.openKey(keyLocation)) {
       publicKey = key.getPublicKey();
       Signer signer = key.createSigner(cluster);
-      signedParts = parts.stream().map(part -> addSignature(part, publicKey, signer)).toList();
+      signedParts =
+          parts.stream()
+              .map(part -> ChangeSignatures.addSignature(part, publicKey, signer))
+              .toList();
     }
     ChangeFiles.writeParts(changeFile, signedParts);
     int signatureCount = signedParts.getFirst().getSignaturesCount();
@@ -61,21 +64,5 @@ final class ChangeSignCommand implements Callable<Integer> {
     lines.add("Signed; signatures in the file: " + signatureCount + ".");
     output.printReport(Json.createObject().put("signature_count", signatureCount), lines);
     return CordonCommand.EXIT_SUCCESS;
-  }
-
-  private static SignedOperatorChange addSignature(
-      SignedOperatorChange change, ByteString publicKey, Signer signer) {
-    ByteString signature =
-        signer.signDigest(
-            Purpose.OPERATOR_CHANGE, MessageDigests.hashOperatorChange(change.getChange()));
-    return change.toBuilder()
-        .clearSignatures()
-        .addAllSignatures(
-            change.getSignaturesList().stream()
-                .filter(other -> !other.getPublicKey().equals(publicKey))
-                .toList())
-        .addSignatures(
-            OperatorSignature.newBuilder().setPublicKey(publicKey).setSignature(signature))
-        .build();
   }
 }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cordon.backup.ExportFormat;
 import io.cordon.gateway.Json;
+import io.cordon.operations.TextTable;
 import io.cordon.protocol.proto.Client;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.cordon.client.ClientKey;
 import io.cordon.client.CordonClient;
 import io.cordon.gateway.Json;
+import io.cordon.operations.audit.RecordChecker;
 import io.cordon.protocol.files.DurableFiles;
 import io.cordon.protocol.files.InvalidFileException;
 import io.cordon.setup.ClusterDirectory;

@@ -11,6 +11,8 @@ import io.cordon.gateway.Gateway;
 import io.cordon.gateway.GatewayBackend;
 import io.cordon.gateway.ServerCertificate;
 import io.cordon.gateway.TraceExporter;
+import io.cordon.operations.request.ActiveCodec;
+import io.cordon.operations.request.GatewayRefresher;
 import io.cordon.protocol.files.InvalidFileException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -154,38 +156,9 @@ final class GatewayCommand implements Callable<Integer> {
               address.getHostString(),
               gateway.getAddress().getPort(),
               hasKeyDirectory ? keyPath.resolve("NAME.token") : getTokenFile());
-      refreshForever(client, codec, reloader);
+      new GatewayRefresher(client, genesis.file, command.commandLine().getErr()::println)
+          .refreshForever(codec, reloader);
       return CordonCommand.EXIT_SUCCESS;
-    }
-  }
-
-  private void refreshForever(CordonClient client, ActiveCodec codec, CredentialReloader reloader)
-      throws InterruptedException {
-    BackgroundTask reloads =
-        new BackgroundTask(() -> reloader.reloadCredentials(/* forced= */ false));
-    EpochFileUpdater epochFile =
-        new EpochFileUpdater(client, genesis.file, command.commandLine().getErr()::println);
-    // A download of the history can outlast the codec's expiry.
-    BackgroundTask revocations = new BackgroundTask(() -> refreshRevocations(client));
-    BackgroundTask epochUpdates =
-        new BackgroundTask(() -> client.findTrackedState().ifPresent(epochFile::updateFile));
-    while (true) {
-      reloads.startIfIdle();
-      Thread.sleep(ActiveCodec.REFRESH_INTERVAL_MS);
-      revocations.startIfIdle();
-      epochUpdates.startIfIdle();
-      codec.refreshTrackedCodec();
-    }
-  }
-
-  private void refreshRevocations(CordonClient client) {
-    try {
-      client.refreshRevocations();
-    } catch (IOException e) {
-      command
-          .commandLine()
-          .getErr()
-          .println("warning: cannot download the revoked keys: " + e.getMessage());
     }
   }
 

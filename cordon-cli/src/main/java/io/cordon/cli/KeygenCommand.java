@@ -2,6 +2,9 @@ package io.cordon.cli;
 
 import com.google.protobuf.ByteString;
 import io.cordon.gateway.Json;
+import io.cordon.operations.keys.Pkcs11Key;
+import io.cordon.operations.keys.Pkcs11Uri;
+import io.cordon.operations.keys.SigningKey;
 import io.cordon.protocol.crypto.Ed25519;
 import io.cordon.protocol.files.KeyFile;
 import io.cordon.setup.UnusedKeyMarker;

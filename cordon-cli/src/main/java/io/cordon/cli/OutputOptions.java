@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cordon.backup.FeedSummary;
 import io.cordon.gateway.Json;
+import io.cordon.operations.Report;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
@@ -48,6 +49,12 @@ final class OutputOptions {
                     action,
                     summary.changeCount(),
                     Instant.ofEpochMilli(summary.completeUntilMs()))));
+  }
+
+  /** Returns the exit code. */
+  int printReport(Report report) {
+    printReport(report.json(), report.textLines());
+    return report.successful() ? CordonCommand.EXIT_SUCCESS : CordonCommand.EXIT_FAILURE;
   }
 
   void printReport(ObjectNode report, List<String> textLines) {

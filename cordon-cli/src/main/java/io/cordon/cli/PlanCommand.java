@@ -3,6 +3,7 @@ package io.cordon.cli;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cordon.cluster.state.Placement;
 import io.cordon.manager.ClusterFiles;
+import io.cordon.operations.plan.PlanReport;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.Genesis;

@@ -5,6 +5,7 @@ import io.cordon.backup.ObjectRestorer;
 import io.cordon.backup.RestoreSource;
 import io.cordon.client.CordonClient;
 import io.cordon.client.VerifiedState;
+import io.cordon.operations.change.ChangeFiles;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.crypto.Ed25519;
@@ -83,9 +84,8 @@ final class RestoreObjectsCommand implements Callable<Integer> {
                     discardsMembers,
                     output::printProgress)
                 .buildChange(objects, report::addObject);
-        ChangeFiles.writeUnsignedChange(changeFile, change, output);
+        return output.printReport(ChangeFiles.writeUnsignedChange(changeFile, change));
       }
-      return CordonCommand.EXIT_SUCCESS;
     }
   }
 

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cordon.gateway.Json;
 import io.cordon.index.Database;
 import io.cordon.index.SearchQuery;
+import io.cordon.operations.TextTable;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;

@@ -2,6 +2,7 @@ package io.cordon.cli;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cordon.gateway.Json;
+import io.cordon.operations.service.DeterminismCheck;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

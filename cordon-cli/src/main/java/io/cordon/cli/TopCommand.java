@@ -5,6 +5,8 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import io.cordon.client.CordonClient;
 import io.cordon.manager.status.ActivityTables;
 import io.cordon.manager.status.ClusterActivity;
+import io.cordon.operations.TextTable;
+import io.cordon.operations.status.ActivityFetcher;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayList;

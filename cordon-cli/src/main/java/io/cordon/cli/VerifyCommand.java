@@ -6,6 +6,7 @@ import io.cordon.backup.ArchiveFiles;
 import io.cordon.backup.ArchiveVerifier;
 import io.cordon.backup.BackupDirectory;
 import io.cordon.gateway.Json;
+import io.cordon.operations.audit.RecordChecker;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.files.EpochFile;

@@ -11,6 +11,7 @@ import io.cordon.fixtures.TestCluster;
 import io.cordon.gateway.VersionedCodec;
 import io.cordon.manager.ServiceCatalog;
 import io.cordon.manager.ServiceJar;
+import io.cordon.operations.request.ActiveCodec;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.proto.CertifiedState;
 import io.cordon.protocol.proto.Genesis;

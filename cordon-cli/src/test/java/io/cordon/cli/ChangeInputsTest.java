@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cordon.fixtures.TestCluster;
+import io.cordon.operations.change.ChangeChecks;
+import io.cordon.operations.change.ChangeFiles;
+import io.cordon.operations.change.GroupTransitions;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.files.JsonFiles;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.contentOf;
 
 import io.cordon.fixtures.ReservedPorts;
+import io.cordon.operations.change.ChangeFiles;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;

@@ -11,6 +11,7 @@ import io.cordon.client.CordonClient;
 import io.cordon.fixtures.ReservedPorts;
 import io.cordon.manager.ServiceCatalog;
 import io.cordon.manager.ServiceJar;
+import io.cordon.operations.request.ActiveCodec;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.VerifiableRecord;
 import java.io.IOException;

@@ -16,6 +16,7 @@ import io.cordon.fixtures.ScriptedAuthority;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.gateway.Json;
 import io.cordon.gateway.ReceiptJson;
+import io.cordon.operations.audit.RecordChecker;
 import io.cordon.prescriptions.PrescriptionRequest;
 import io.cordon.prescriptions.PrescriptionService;
 import io.cordon.prescriptions.Status;

@@ -4,10 +4,11 @@ import static io.cordon.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.cordon.cli.RequestSender.Response;
 import io.cordon.client.Outcome;
 import io.cordon.gateway.Json;
 import io.cordon.gateway.Problem;
+import io.cordon.operations.request.RequestBatch;
+import io.cordon.operations.request.RequestSender.Response;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

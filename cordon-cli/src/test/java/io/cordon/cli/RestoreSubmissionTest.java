@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.cordon.cluster.operator.ChangeContext;
 import io.cordon.cluster.operator.ChangeContext.ObjectStatus;
 import io.cordon.fixtures.TestCluster;
+import io.cordon.operations.change.RunningCopyChecks;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.proto.HostStatus;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.manager.ServiceCatalog;
 import io.cordon.manager.ServiceJar;
+import io.cordon.operations.service.DeterminismCheck;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;

@@ -14,6 +14,7 @@ import io.cordon.execution.OfflineObject;
 import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.manager.ServiceCatalog;
 import io.cordon.manager.ServiceJar;
+import io.cordon.operations.service.DeterminismCheck;
 import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.Result;
 import io.cordon.protocol.proto.ResultStatus;

@@ -21,6 +21,10 @@ public final class ClientKeyDirectory {
     this.directory = directory;
   }
 
+  public Path getDirectory() {
+    return directory;
+  }
+
   /** Writes the generated keys durably, and returns their number. */
   public int writeNewKeys() throws IOException {
     for (Map.Entry<Path, KeyFile> entry : newKeys.entrySet()) {

@@ -49,7 +49,8 @@ class ArchitectureTest {
           entry("setup", List.of("manager", "client", "prescriptions")),
           entry("backup", List.of("setup", "gateway", "pages")),
           entry("index", List.of("backup")),
-          entry("cli", List.of("index")));
+          entry("operations", List.of("backup")),
+          entry("cli", List.of("index", "operations")));
 
   private static final List<String> DETERMINISTIC_MODULES =
       List.of(

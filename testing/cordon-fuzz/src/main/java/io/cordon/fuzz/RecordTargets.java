@@ -4,11 +4,11 @@ import static io.cordon.protocol.Invariants.checkInvariant;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
-import io.cordon.cli.RecordChecker;
 import io.cordon.evidence.EvidenceVerifier;
 import io.cordon.evidence.RecordVerifier;
 import io.cordon.evidence.UndecidedException;
 import io.cordon.evidence.Verdict;
+import io.cordon.operations.audit.RecordChecker;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.EpochChain;
 import io.cordon.protocol.InvalidMessageException;

@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
-import io.cordon.cli.RecordChecker;
 import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.gateway.Json;
+import io.cordon.operations.audit.RecordChecker;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.crypto.Ed25519;

@@ -1,7 +1,6 @@
 package io.cordon.testkit.report;
 
 import com.google.protobuf.TextFormat;
-import io.cordon.cli.RecordChecker;
 import io.cordon.client.ClientKey;
 import io.cordon.client.CordonClient;
 import io.cordon.client.DomainExclusion;
@@ -9,6 +8,7 @@ import io.cordon.client.History;
 import io.cordon.client.audit.Finding;
 import io.cordon.client.audit.HistoryAuditor;
 import io.cordon.manager.ServiceCatalog;
+import io.cordon.operations.audit.RecordChecker;
 import io.cordon.protocol.files.EpochFile;
 import io.cordon.protocol.files.GenesisFile;
 import io.cordon.protocol.proto.Genesis;

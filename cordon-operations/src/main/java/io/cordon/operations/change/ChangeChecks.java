@@ -1,0 +1,170 @@
+package io.cordon.operations.change;
+
+import com.google.protobuf.ByteString;
+import io.cordon.client.CordonClient;
+import io.cordon.client.History;
+import io.cordon.client.VerifiedState;
+import io.cordon.cluster.operator.ChangeContext;
+import io.cordon.cluster.operator.ChangeContext.ObjectStatus;
+import io.cordon.cluster.operator.RetiredKeys;
+import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.Roster;
+import io.cordon.protocol.crypto.Digests;
+import io.cordon.protocol.proto.Genesis;
+import io.cordon.protocol.proto.HostStatus;
+import io.cordon.protocol.proto.OperatorAction;
+import io.cordon.protocol.proto.OperatorChange;
+import io.cordon.protocol.proto.View;
+import io.cordon.setup.ChangeReader;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/**
+ * The checks of a change against the running cluster, which both prepare and submit make.
+ *
+ * @param force whether to accept a service version that some hosts do not report
+ */
+public record ChangeChecks(boolean force) {
+  private static final long HOST_TIMEOUT_MS = 10_000;
+
+  void checkChanges(CordonClient client, History history, List<OperatorChange> changes)
+      throws IOException {
+    Map<Integer, HostStatus> statuses = client.queryHosts(HOST_TIMEOUT_MS);
+    for (OperatorChange change : changes) {
+      checkChange(client.getCluster().getGenesis(), history, statuses, change);
+    }
+  }
+
+  private void checkChange(
+      Genesis genesis, History history, Map<Integer, HostStatus> statuses, OperatorChange change)
+      throws IOException {
+
+    try {
+      RetiredKeys.checkChange(genesis, change);
+      ChangeContext context = createContext(genesis, history, statuses);
+      RunningCopyChecks.validateChange(context, change, statuses);
+    } catch (InvalidMessageException e) {
+      throw new IOException("the change would be rejected: " + e.getMessage(), e);
+    }
+    Roster roster = history.state().getRoster();
+    for (OperatorAction action : change.getActionsList()) {
+      ByteString digest = action.getSetService().getJarDigest();
+      if (!digest.isEmpty()) {
+        checkHosts(
+            roster,
+            statuses,
+            status -> status.getServiceJarDigestsList().contains(digest),
+            "jar " + Digests.formatHex(digest) + " in their services directory");
+      }
+      if (action.hasConfirmTimeMs()) {
+        checkConfirmedTime(action.getConfirmTimeMs(), roster, statuses);
+      }
+    }
+  }
+
+  /** Compares the time with the median of the domains' clocks, as this machine's may be wrong. */
+  public static void checkConfirmedTime(
+      long timeMs, Roster roster, Map<Integer, HostStatus> statuses) throws IOException {
+    Map<Integer, Long> clocksByDomain = new HashMap<>();
+    statuses.forEach(
+        (host, status) -> {
+          if (status.getLogTimeMs() > 0) {
+            clocksByDomain.merge(
+                roster.getDomainOf(host),
+                status.getLogTimeMs() + status.getClockOffsetMs(),
+                Math::max);
+          }
+        });
+    if (clocksByDomain.isEmpty()) {
+      throw new IOException("confirm_time cannot be checked: no host reported its clock");
+    }
+    long medianMs =
+        clocksByDomain.values().stream().sorted().toList().get(clocksByDomain.size() / 2);
+    if (timeMs - ChangeReader.MAX_CONFIRMATION_LEAD.toMillis() > medianMs) {
+      throw new IOException(
+          "confirm_time is %s, expected at most %d hours after the hosts' clocks, %s; correct this machine's clock or theirs"
+              .formatted(
+                  Instant.ofEpochMilli(timeMs),
+                  ChangeReader.MAX_CONFIRMATION_LEAD.toHours(),
+                  Instant.ofEpochMilli(medianMs)));
+    }
+  }
+
+  private void checkHosts(
+      Roster roster,
+      Map<Integer, HostStatus> statuses,
+      Predicate<HostStatus> isPrepared,
+      String requirement)
+      throws IOException {
+    List<String> names =
+        IntStream.range(0, roster.getHostCount())
+            .filter(roster::isActiveHost)
+            .filter(
+                host ->
+                    !(statuses.get(host) instanceof HostStatus status && isPrepared.test(status)))
+            .mapToObj(host -> roster.getHost(host).getName())
+            .toList();
+    if (!force && !names.isEmpty()) {
+      throw new IOException(
+          "these hosts are unreachable or lack %s: %s; install it there, or use --force"
+              .formatted(requirement, String.join(" ", names)));
+    }
+  }
+
+  private static ChangeContext createContext(
+      Genesis genesis, History history, Map<Integer, HostStatus> statuses) {
+    VerifiedState state = history.state();
+    Roster roster = state.getRoster();
+
+    // The operator may reach only some domains, and a hostile validator can report anything.
+    List<HostStatus> validators =
+        roster.getActiveDomains().stream()
+            .flatMap(
+                domain ->
+                    roster.getStandbys(domain).stream()
+                        .map(host -> statuses.getOrDefault(host, HostStatus.getDefaultInstance()))
+                        .filter(HostStatus::getValidator)
+                        .limit(1))
+            .toList();
+    List<Integer> runningDomains =
+        roster.getActiveDomains().stream()
+            .filter(
+                domain ->
+                    validators.stream()
+                            .filter(status -> status.getSilentDomainsList().contains(domain))
+                            .count()
+                        <= roster.getMaxFaulty())
+            .toList();
+
+    GroupTransitions transitions = new GroupTransitions(roster, validators);
+    List<ObjectStatus> objects = new ArrayList<>();
+    for (int object = 0; object < state.getObjectCount(); object++) {
+      View view = state.getView(object);
+      long height = state.getHead(object).getHeight();
+      // Only the log knows which entries are markers.
+      objects.add(
+          new ObjectStatus(
+              view,
+              height,
+              /* minRestoreHeight= */ 0,
+              /* certifiedHeight= */ 0,
+              transitions.getTargetCount(view),
+              transitions.listFormerHosts(object)));
+    }
+    return new ChangeContext(
+        roster,
+        state.getStanding(),
+        new ChangeContext.ClientStatus(
+            genesis.getClientsList(),
+            List.copyOf(history.listClients(Genesis.getDefaultInstance()).values()),
+            state.getLogTimeMs()),
+        objects,
+        runningDomains);
+  }
+}

@@ -1,0 +1,52 @@
+package io.cordon.operations.change;
+
+import io.cordon.client.CordonClient;
+import io.cordon.client.History;
+import io.cordon.manager.ServiceCatalog;
+import io.cordon.protocol.ClusterIdentity;
+import io.cordon.protocol.proto.OperatorChange;
+import io.cordon.setup.ChangeParts;
+import io.cordon.setup.ChangeReader;
+import io.cordon.setup.ClientKeyDirectory;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Builds an operator change from a file of actions, and checks it against the running cluster. */
+public record ChangePreparer(
+    CordonClient client, ServiceCatalog catalog, ChangeChecks checks, Consumer<String> progress) {
+  private static final long TIMEOUT_MS = 60_000;
+
+  /** The signed fields besides the actions. */
+  public record Options(int validHours, boolean allowsStall, List<Integer> allowedLossObjects) {}
+
+  /** Writes the new keys of {@code keys} only after the checks have passed. */
+  public OperatorChange prepareChange(
+      Path actionsFile, @Nullable ClientKeyDirectory keys, Options options) throws IOException {
+    History history = client.fetchHistory(TIMEOUT_MS);
+    ClusterIdentity cluster = client.getCluster();
+    ChangeReader.CurrentState current =
+        new ChangeReader.CurrentState(
+            cluster.getObjectCount(),
+            history.state().getRoster(),
+            history.state().getStanding(),
+            history.listClients(cluster.getGenesis()));
+    // After a downtime, log time is behind until operators confirm the clocks.
+    long nowMs = Math.max(history.state().getLogTimeMs(), System.currentTimeMillis());
+    OperatorChange change =
+        ChangeReader.readChange(actionsFile, current, keys).toBuilder()
+            .setExpiryMs(nowMs + TimeUnit.HOURS.toMillis(options.validHours()))
+            .setAllowStall(options.allowsStall())
+            .addAllAllowLossOfObjects(options.allowedLossObjects())
+            .build();
+    change = PreviousRetention.addToChange(change, current.standing(), catalog, checks.force());
+    checks.checkChanges(client, history, ChangeParts.splitChange(change));
+    if (keys != null) {
+      progress.accept("New keys in " + keys.getDirectory() + ": " + keys.writeNewKeys() + ".");
+    }
+    return change;
+  }
+}

@@ -1,0 +1,119 @@
+package io.cordon.operations.change;
+
+import io.cordon.backup.NewerCopies;
+import io.cordon.cluster.operator.ChangeContext;
+import io.cordon.cluster.operator.ChangeContext.ObjectStatus;
+import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.Roster;
+import io.cordon.protocol.Views;
+import io.cordon.protocol.proto.HostStatus;
+import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.OperatorAction;
+import io.cordon.protocol.proto.OperatorChange;
+import io.cordon.protocol.proto.ReplicaStatus;
+import io.cordon.protocol.proto.RestoreObject;
+import io.cordon.protocol.proto.View;
+import java.io.IOException;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Refuses the removal of a running copy while too few other members answer. The log counts a dead
+ * member until its conviction, which after a restart or a stall waits for the grace period.
+ */
+public final class RunningCopyChecks {
+  private RunningCopyChecks() {}
+
+  /** Makes the log's checks first. {@code statuses} has the hosts that answered. */
+  public static void validateChange(
+      ChangeContext context, OperatorChange change, Map<Integer, HostStatus> statuses)
+      throws InvalidMessageException {
+    context.validateChange(change);
+
+    validateRestores(context, change, statuses);
+    Roster roster = context.planRoster(change);
+    validateHistoryHolders(context.roster(), roster, statuses);
+    Set<Integer> affectedObjects =
+        statuses.entrySet().stream()
+            .filter(entry -> !roster.isActiveHost(entry.getKey()))
+            .flatMap(entry -> entry.getValue().getReplicasList().stream())
+            .map(ReplicaStatus::getObject)
+            .filter(object -> !change.getAllowLossOfObjectsList().contains(object))
+            .collect(Collectors.toSet());
+    for (ObjectStatus object : context.objects()) {
+      // Without a quorum, the log's checks pass only if the change restores the object.
+      if (affectedObjects.contains(object.view().getObject()) && Views.hasQuorum(object.view())) {
+        validateRemainingMembers(object.view(), roster, statuses);
+      }
+    }
+  }
+
+  /** A holder can return while operators sign a restore. */
+  private static void validateRestores(
+      ChangeContext context, OperatorChange change, Map<Integer, HostStatus> statuses)
+      throws InvalidMessageException {
+    for (OperatorAction action : change.getActionsList()) {
+      RestoreObject restore = action.getRestoreObject();
+      if (restore.hasBackupHeight()) {
+        try {
+          NewerCopies.checkNoMember(context.objects().get(restore.getObject()).view());
+          NewerCopies.checkNoNewerCopy(
+              context.roster(), statuses, restore.getObject(), restore.getBackupHeight());
+        } catch (IOException e) {
+          throw new InvalidMessageException(
+              "a host has returned since 'cordon restore objects': %s",
+              String.valueOf(e.getMessage()));
+        }
+      }
+    }
+  }
+
+  /** New standbys copy the history from current and former ones, which may be any removed host. */
+  private static void validateHistoryHolders(
+      Roster current, Roster planned, Map<Integer, HostStatus> statuses)
+      throws InvalidMessageException {
+    if (IntStream.range(0, current.getHostCount())
+        .filter(current::isActiveHost)
+        .allMatch(planned::isActiveHost)) {
+      return;
+    }
+    long holderCount =
+        current.getActiveDomains().stream()
+            .filter(
+                domain ->
+                    current.getStandbys(domain).stream()
+                        .filter(planned::isActiveHost)
+                        .map(host -> statuses.getOrDefault(host, HostStatus.getDefaultInstance()))
+                        .anyMatch(status -> status.getMissingRecordCount() == 0))
+            .count();
+    int requiredCount = Math.min(current.getMaxFaulty(), planned.getMaxFaulty()) + 1;
+    if (holderCount < requiredCount) {
+      throw new InvalidMessageException(
+          "the remaining standbys of at most %d domains have the whole management history and the evidence of all exclusions, expected at least %d; try again when they have copied them",
+          holderCount, requiredCount);
+    }
+  }
+
+  /** Any n - q + 1 members include one that stores a given write. */
+  private static void validateRemainingMembers(
+      View view, Roster roster, Map<Integer, HostStatus> statuses) throws InvalidMessageException {
+    long runningCount =
+        view.getMembersList().stream()
+            .filter(member -> roster.isActiveHost(member.getHost()) && isRunning(member, statuses))
+            .count();
+    int requiredCount = view.getReplicaCount() - Views.getQuorum(view) + 1;
+    if (runningCount < requiredCount) {
+      throw new InvalidMessageException(
+          "%d remaining members of object %d answer, expected at least %d, so a removed host may have its last copy; start the other members, wait for their replacement, or accept its loss with change prepare --allow-loss %d",
+          runningCount, view.getObject(), requiredCount, view.getObject());
+    }
+  }
+
+  private static boolean isRunning(Member member, Map<Integer, HostStatus> statuses) {
+    return statuses.get(member.getHost()) instanceof HostStatus status
+        && status.getReplicasList().stream()
+            .anyMatch(replica -> replica.getReplicaId() == member.getReplicaId());
+  }
+}

@@ -1,0 +1,2 @@
+/** Prepares, signs, submits and lists operator changes. */
+package io.cordon.operations.change;

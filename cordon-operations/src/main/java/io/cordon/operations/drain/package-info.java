@@ -1,0 +1,2 @@
+/** Empties hosts, and decides when they are safe to stop. */
+package io.cordon.operations.drain;

@@ -1,0 +1,2 @@
+/** A placement's capacity, and its exposure to compromised domains. */
+package io.cordon.operations.plan;

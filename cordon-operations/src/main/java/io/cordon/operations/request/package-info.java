@@ -1,0 +1,2 @@
+/** Sends JSON requests with the active service version's codec. */
+package io.cordon.operations.request;

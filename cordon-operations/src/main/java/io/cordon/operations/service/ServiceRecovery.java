@@ -1,0 +1,168 @@
+package io.cordon.operations.service;
+
+import io.cordon.client.ClientKey;
+import io.cordon.client.CordonClient;
+import io.cordon.client.History;
+import io.cordon.client.ReceiptHeights;
+import io.cordon.client.ReceiptHeights.Assumption;
+import io.cordon.client.UncertifiedOrder;
+import io.cordon.client.VerifiedState;
+import io.cordon.protocol.Roster;
+import io.cordon.protocol.proto.AbandonHeights;
+import io.cordon.protocol.proto.HostStatus;
+import io.cordon.protocol.proto.OperatorChange;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * Builds the change that discards the heights, without a receipt, at which a service has failed.
+ */
+public final class ServiceRecovery {
+  private static final long TIMEOUT_MS = 10_000;
+  private static final long HISTORY_TIMEOUT_MS = 60_000;
+  private static final long POLL_INTERVAL_MS = 500;
+
+  private final CordonClient client;
+  private final ClientKey key;
+  private final Assumption acceptedAssumption;
+  private final Consumer<String> progress;
+  private final Set<Integer> unreachableHosts = new HashSet<>();
+
+  public ServiceRecovery(
+      CordonClient client,
+      ClientKey key,
+      Assumption acceptedAssumption,
+      Consumer<String> progress) {
+    this.client = client;
+    this.key = key;
+    this.acceptedAssumption = acceptedAssumption;
+    this.progress = progress;
+  }
+
+  /** Fences the failed copies of {@code objects}. */
+  public OperatorChange buildChange(List<Integer> objects)
+      throws IOException, InterruptedException {
+    VerifiedState state = client.fetchStatus(TIMEOUT_MS);
+    OperatorChange.Builder change =
+        OperatorChange.newBuilder().setSequence(state.getStanding().getOperatorSequence());
+    for (int object : objects) {
+      change.addActionsBuilder().setAbandonHeights(prepareAbandonment(object));
+    }
+    return change.build();
+  }
+
+  /** The first query fences the copies. A later one shows that their fences are durable. */
+  private AbandonHeights prepareAbandonment(int object) throws IOException, InterruptedException {
+    Map<Integer, HostStatus> reachableHosts = client.queryHosts(TIMEOUT_MS);
+    List<Integer> hosts = listHolders(reachableHosts, object);
+    if (queryCopies(object, hosts).isEmpty()) {
+      throw new IOException("no host with a copy of object " + object + " answered");
+    }
+
+    long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(TIMEOUT_MS);
+    while (true) {
+      Thread.sleep(POLL_INTERVAL_MS);
+      History history = client.fetchHistory(HISTORY_TIMEOUT_MS);
+      Map<Integer, HostStatus> statuses = queryCopies(object, hosts);
+      UncertifiedOrder order =
+          UncertifiedOrder.verifyOrder(
+              history.state().getHead(object), history.records(), statuses);
+
+      List<String> unfencedHosts =
+          order.listPossibleSigners().stream()
+              .filter(
+                  member ->
+                      ReceiptHeights.findFencedCopy(statuses, member, order.headHeight()).isEmpty())
+              .map(member -> history.state().getRoster().getHost(member.getHost()).getName())
+              .distinct()
+              .toList();
+      if (unfencedHosts.isEmpty() || System.nanoTime() - deadlineNanos >= 0) {
+        unfencedHosts.forEach(
+            host ->
+                progress.accept(
+                    "Host %s has not confirmed a fence for object %d.".formatted(host, object)));
+        if (history.state().getStatement().getSummary().getRequiresEndorsements()) {
+          List<Integer> otherHosts = new ArrayList<>(reachableHosts.keySet());
+          otherHosts.removeAll(hosts);
+          statuses.putAll(queryCopies(object, otherHosts));
+        }
+        return planAbandonment(history.state().getRoster(), order, statuses);
+      }
+    }
+  }
+
+  /** Former members can have signed too, so every host that reports a copy is asked. */
+  private static List<Integer> listHolders(Map<Integer, HostStatus> statuses, int object) {
+    return statuses.entrySet().stream()
+        .filter(
+            entry ->
+                entry.getValue().getReplicasList().stream()
+                    .anyMatch(copy -> copy.getObject() == object))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private Map<Integer, HostStatus> queryCopies(int object, List<Integer> hosts) {
+    Map<Integer, HostStatus> statuses = new TreeMap<>();
+    for (int host : hosts) {
+      try {
+        statuses.put(host, client.getMaintenanceCalls().prepareRecovery(host, key, object));
+      } catch (IOException e) {
+        if (unreachableHosts.add(host)) {
+          progress.accept("No answer from " + e.getMessage());
+        }
+      }
+    }
+    return statuses;
+  }
+
+  private AbandonHeights planAbandonment(
+      Roster roster, UncertifiedOrder order, Map<Integer, HostStatus> statuses) throws IOException {
+    Function<Assumption, AbandonHeights> planner =
+        assumption -> ReceiptHeights.planAbandonment(roster, order, statuses, assumption);
+    AbandonHeights action = planner.apply(acceptedAssumption);
+    long firstUncapturedHeight = planner.apply(Assumption.UNCAPTURED).getFirstHeight();
+    long firstTrustedHeight = planner.apply(Assumption.TRUSTED_MEMBERS).getFirstHeight();
+    if (firstTrustedHeight < Math.min(firstUncapturedHeight, action.getFirstHeight())) {
+      progress.accept(
+          "Object %d: too few hosts agree on height %d, which may have a receipt and is kept. If the object stays stopped, --trust-members discards that height."
+              .formatted(action.getObject(), firstTrustedHeight));
+    }
+    if (firstUncapturedHeight < action.getFirstHeight()) {
+      throw new IOException(
+          "object %d has no receipt from height %d on, unless its group is captured, which %d hostile domains suffice for; --assume-uncaptured accepts that risk and discards those heights"
+              .formatted(action.getObject(), firstUncapturedHeight, roster.getMaxFaulty()));
+    }
+    if (action.getFirstHeight() > order.headHeight()) {
+      throw new IOException(
+          "object %d has nothing to discard: its last height, %d, or a later one may have a receipt, because too many replicas signed one result, are not fenced or lack the record of their results"
+              .formatted(action.getObject(), order.headHeight()));
+    }
+
+    progress.accept(
+        describeAbandonment(
+            action, firstUncapturedHeight, planner.apply(Assumption.NONE).getFirstHeight()));
+    return action;
+  }
+
+  private static String describeAbandonment(
+      AbandonHeights action, long firstUncapturedHeight, long firstSafeHeight) {
+    return action.getFirstHeight() < firstSafeHeight
+        ? "Object %d: the requests from height %d on are discarded. Heights up to %d MAY HAVE RECEIPTS%s."
+            .formatted(
+                action.getObject(),
+                action.getFirstHeight(),
+                firstSafeHeight - 1,
+                action.getFirstHeight() < firstUncapturedHeight ? "" : " if the group is captured")
+        : "Object %d: no height from %d on has a receipt. Their requests are discarded."
+            .formatted(action.getObject(), action.getFirstHeight());
+  }
+}

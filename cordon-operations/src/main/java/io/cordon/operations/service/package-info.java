@@ -1,0 +1,2 @@
+/** Tests a service, and restarts an object on which it has failed. */
+package io.cordon.operations.service;

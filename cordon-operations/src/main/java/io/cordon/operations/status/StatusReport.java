@@ -1,0 +1,363 @@
+package io.cordon.operations.status;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cordon.client.DomainExclusion;
+import io.cordon.client.HostStatuses;
+import io.cordon.client.Refusals;
+import io.cordon.client.VerifiedState;
+import io.cordon.gateway.Json;
+import io.cordon.protocol.ClusterIdentity;
+import io.cordon.protocol.Copies;
+import io.cordon.protocol.Limits;
+import io.cordon.protocol.Roster;
+import io.cordon.protocol.Views;
+import io.cordon.protocol.crypto.Digests;
+import io.cordon.protocol.proto.Corroborator;
+import io.cordon.protocol.proto.Domain;
+import io.cordon.protocol.proto.Host;
+import io.cordon.protocol.proto.HostStatus;
+import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.ObjectLearners;
+import io.cordon.protocol.proto.PurgatoryEntry;
+import io.cordon.protocol.proto.ReplicaStatus;
+import io.cordon.protocol.proto.Standing;
+import io.cordon.protocol.proto.View;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds the JSON of {@code cordon status}. Fields under {@code reported}, and {@code reachable},
+ * are uncertified statements of single hosts; the others are certified.
+ */
+final class StatusReport {
+  private final ClusterIdentity cluster;
+  private final @Nullable VerifiedState state;
+  private final Roster roster;
+  private final Standing standing;
+  private final Map<Integer, HostStatus> statuses;
+  private final List<String> problems = new ArrayList<>();
+
+  StatusReport(
+      ClusterIdentity cluster, @Nullable VerifiedState state, Map<Integer, HostStatus> statuses) {
+    this.cluster = cluster;
+    this.state = state;
+    this.statuses = statuses;
+    roster = state == null ? cluster.getGenesisRoster() : state.getRoster();
+    standing = state == null ? Standing.getDefaultInstance() : state.getStanding();
+  }
+
+  /**
+   * Builds the report once.
+   *
+   * @param stateError why there is no certified state, if there is none
+   * @param selectedObject the only object to list, or null for all
+   */
+  ObjectNode buildReport(String stateError, long nowMs, @Nullable Integer selectedObject) {
+    boolean logRunning = state != null && state.isRecent(cluster.getParameters(), nowMs);
+    ObjectNode report =
+        Json.createObject()
+            .put("name", cluster.getGenesis().getName())
+            .put("cluster_id", Digests.formatHex(cluster.getClusterId()))
+            .put("certified", state != null)
+            .put("log_running", logRunning)
+            .put("epoch", roster.getEpoch())
+            .put("max_faulty_domains", roster.getMaxFaulty())
+            .put("domain_quorum", roster.getQuorum());
+    ArrayNode groups = Json.createObject().arrayNode();
+    if (state == null) {
+      problems.add(stateError);
+    } else {
+      report
+          .put("commit_index", state.getStatement().getCommitIndex())
+          .put("log_time_ms", state.getLogTimeMs())
+          .put("state_age_ms", nowMs - state.getLogTimeMs())
+          .put("operator_sequence", standing.getOperatorSequence())
+          .put("exclusion_alarm", standing.getExclusionAlarm());
+      addConfiguration(report);
+      for (int object = 0; object < cluster.getObjectCount(); object++) {
+        if (selectedObject == null || selectedObject == object) {
+          groups.add(describeGroup(state, object));
+          if (logRunning && !standing.getTimeUnconfirmed()) {
+            explainUnavailability(state.getView(object), roster, statuses).ifPresent(problems::add);
+          }
+        }
+      }
+    }
+    if (!logRunning) {
+      problems.addFirst(explainStall());
+    } else if (standing.getTimeUnconfirmed()) {
+      problems.addFirst(Limits.UNCONFIRMED_TIME_REASON);
+    }
+    report.put("serving", problems.isEmpty()).set("problems", Json.convertToTree(problems));
+    addDomains(report.putArray("domains"));
+    addHosts(report.putArray("hosts"));
+    report.put(
+        "copies_complete",
+        state != null
+            && groups.valueStream().allMatch(group -> group.path("copies_complete").asBoolean()));
+    report.set("groups", groups);
+    addPurgatory(report.putArray("purgatory"));
+    addExclusions(report.putArray("exclusions"));
+    return report;
+  }
+
+  private void addConfiguration(ObjectNode report) {
+    report
+        .putObject("service")
+        .put("name", standing.getService().getName())
+        .put("revision", standing.getService().getRevision())
+        .put("jar_sha256", Digests.formatHex(standing.getService().getJarDigest()));
+    ArrayNode keys =
+        report
+            .putObject("operators")
+            .put("threshold", standing.getOperators().getThreshold())
+            .putArray("public_keys");
+    standing.getOperators().getPublicKeysList().forEach(key -> keys.add(key.toByteArray()));
+  }
+
+  private String explainStall() {
+    List<String> missing =
+        roster.getActiveDomains().stream()
+            .filter(domain -> findValidator(domain).isEmpty())
+            .map(domain -> roster.getDomain(domain).getName())
+            .toList();
+    int runningCount = roster.getActiveDomains().size() - missing.size();
+    if (runningCount < roster.getQuorum()) {
+      return "the log is stalled: it needs %d domains, and %d have a reachable validator; missing: %s"
+          .formatted(roster.getQuorum(), runningCount, String.join(" ", missing));
+    }
+    Set<String> silentDomains =
+        statuses.values().stream()
+            .filter(HostStatus::getValidator)
+            .flatMap(status -> status.getSilentDomainsList().stream())
+            .filter(roster::isActiveDomain)
+            .map(domain -> roster.getDomain(domain).getName())
+            .collect(Collectors.toCollection(TreeSet::new));
+    return silentDomains.isEmpty()
+        ? "there is no recent certified state although enough validators answer; the cluster may"
+            + " be starting"
+        : "the log is stalled: enough validators answer, but some receive no blocks from "
+            + String.join(" ", silentDomains);
+  }
+
+  private Optional<String> findValidator(int domain) {
+    return roster.getStandbys(domain).stream()
+        .filter(host -> statuses.getOrDefault(host, HostStatus.getDefaultInstance()).getValidator())
+        .map(this::getHostName)
+        .findFirst();
+  }
+
+  private void addDomains(ArrayNode domains) {
+    for (int index = 0; index < roster.getDomainCount(); index++) {
+      Domain domain = roster.getDomain(index);
+      List<Integer> hosts = roster.getActiveHosts(index);
+      if (domain.getRemoved()) {
+        continue;
+      }
+      String activeState = hosts.stream().allMatch(this::isInPurgatory) ? "purgatory" : "active";
+      ObjectNode entry =
+          domains
+              .addObject()
+              .put("name", domain.getName())
+              .put("state", domain.hasExclusion() ? "excluded" : activeState)
+              .put("host_count", hosts.size())
+              .put("replica_count", hosts.stream().mapToLong(this::countReplicas).sum())
+              .put("reachable", hosts.stream().filter(statuses::containsKey).count());
+      entry.set("standbys", listHostNames(domain.getStandbysList()));
+      entry.putObject("reported").put("validator", findValidator(index).orElse(null));
+    }
+  }
+
+  private void addHosts(ArrayNode hosts) {
+    for (int index = 0; index < roster.getHostCount(); index++) {
+      Host host = roster.getHost(index);
+      if (host.getRemoved()) {
+        continue;
+      }
+      HostStatus status = statuses.get(index);
+      ObjectNode entry =
+          hosts
+              .addObject()
+              .put("name", host.getName())
+              .put("domain", roster.getDomain(host.getDomain()).getName())
+              .put("address", host.getAddress())
+              .put("port", host.getPort())
+              .put("state", getHostState(index))
+              .put("replica_count", countReplicas(index))
+              .put("capacity", host.getCapacity())
+              .put("reachable", status != null);
+      if (status != null) {
+        entry
+            .putObject("reported")
+            .put("not_ready_reason", Refusals.sanitizeText(status.getNotReadyReason()))
+            .put("validator", status.getValidator())
+            .put("epoch", status.getEpoch())
+            .put("round", status.getRound())
+            .put("commit_index", status.getCommitIndex());
+      }
+    }
+  }
+
+  private String getHostState(int host) {
+    if (!roster.isActiveHost(host)) {
+      return "excluded";
+    }
+    if (isInPurgatory(host)) {
+      return "purgatory";
+    }
+    if (standing.getDrainingHostsList().contains(host)) {
+      return "draining";
+    }
+    return standing.getDownHostsList().contains(host) ? "down" : "active";
+  }
+
+  private ObjectNode describeGroup(VerifiedState certified, int object) {
+    View view = certified.getView(object);
+    ObjectNode group =
+        Json.createObject()
+            .put("object", object)
+            .put("view", view.getNumber())
+            .put("height", certified.getHead(object).getHeight())
+            .put("replica_count", view.getReplicaCount())
+            .put("quorum", Views.getQuorum(view))
+            .put("has_quorum", Views.hasQuorum(view));
+    ArrayNode members = group.putArray("members");
+    for (Member member : view.getMembersList()) {
+      ObjectNode entry =
+          members
+              .addObject()
+              .put("host", getHostName(member.getHost()))
+              .put("domain", roster.getDomain(member.getDomain()).getName())
+              .put("replica_id", member.getReplicaId())
+              .put("join_height", member.getJoinHeight());
+      ReplicaStatus replica = HostStatuses.findReplica(statuses, member);
+      if (replica != null) {
+        entry
+            .putObject("reported")
+            .put("phase", Refusals.sanitizeText(replica.getPhase()))
+            .put("serving", replica.getServing())
+            .put("executed_height", replica.getExecutedHeight())
+            .put("state_bytes", replica.getStateBytes());
+      }
+    }
+    addLearners(group, view);
+    if (!Views.hasQuorum(view)) {
+      problems.add(
+          "object %d refuses requests: it has %d members, and its quorum is %d"
+              .formatted(object, view.getMembersCount(), Views.getQuorum(view)));
+    }
+    return group;
+  }
+
+  private void addLearners(ObjectNode group, View view) {
+    ObjectLearners learners = Views.getLearners(standing, view.getObject());
+    int copyCount = view.getMembersCount() + learners.getCompleteHostsCount();
+    int expectedCount =
+        Copies.getCopyCount(cluster.getParameters(), roster, view.getReplicaCount());
+    ArrayNode entries =
+        group
+            .put("copy_count", expectedCount)
+            .put("complete_copy_count", copyCount)
+            .put("copies_complete", copyCount >= expectedCount)
+            .putArray("learners");
+    learners
+        .getCompleteHostsList()
+        .forEach(host -> entries.addObject().put("host", getHostName(host)).put("complete", true));
+    learners
+        .getIncompleteHostsList()
+        .forEach(host -> entries.addObject().put("host", getHostName(host)).put("complete", false));
+  }
+
+  /** A view keeps members that cannot serve until they are convicted, or if it has no others. */
+  static Optional<String> explainUnavailability(
+      View view, Roster roster, Map<Integer, HostStatus> statuses) {
+    List<String> reasons = new ArrayList<>();
+    for (Member member : view.getMembersList()) {
+      String host = roster.getHost(member.getHost()).getName();
+      HostStatus status = statuses.get(member.getHost());
+      ReplicaStatus replica = HostStatuses.findReplica(statuses, member);
+      if (status == null) {
+        reasons.add(host + ": unreachable");
+      } else if (replica == null || !replica.getServing()) {
+        String phase = replica == null ? "missing" : replica.getPhase();
+        reasons.add(
+            Refusals.sanitizeText(
+                "%s: replica %s%s"
+                    .formatted(
+                        host,
+                        phase,
+                        status.getNotReadyReason().isEmpty()
+                            ? ""
+                            : " (" + status.getNotReadyReason() + ")")));
+      }
+    }
+    int servingCount = view.getMembersCount() - reasons.size();
+    return !Views.hasQuorum(view) || servingCount >= Views.getQuorum(view)
+        ? Optional.empty()
+        : Optional.of(
+            "object %d cannot certify requests: %d members serve, and its quorum is %d; %s"
+                .formatted(
+                    view.getObject(),
+                    servingCount,
+                    Views.getQuorum(view),
+                    String.join("; ", reasons)));
+  }
+
+  private void addPurgatory(ArrayNode purgatory) {
+    for (PurgatoryEntry entry : standing.getPurgatoryList()) {
+      purgatory
+          .addObject()
+          .put("host", getHostName(entry.getHost()))
+          .put("start_time_ms", entry.getStartTimeMs());
+    }
+  }
+
+  private void addExclusions(ArrayNode exclusions) {
+    if (state == null) {
+      return;
+    }
+    for (DomainExclusion exclusion : DomainExclusion.listExclusions(state.getChain())) {
+      ArrayNode corroborators =
+          exclusions
+              .addObject()
+              .put("domain", exclusion.domainName())
+              .put("epoch", exclusion.epoch())
+              .put("log_time_ms", exclusion.details().getLogTimeMs())
+              .put("readmitted", roster.isActiveDomain(exclusion.domain()))
+              .putArray("corroborators");
+      for (Corroborator corroborator : exclusion.details().getCorroboratorsList()) {
+        corroborators.add(roster.getDomain(corroborator.getDomain()).getName());
+      }
+    }
+  }
+
+  private boolean isInPurgatory(int host) {
+    return standing.getPurgatoryList().stream().anyMatch(entry -> entry.getHost() == host);
+  }
+
+  private long countReplicas(int host) {
+    VerifiedState certified = state;
+    return certified == null
+        ? 0
+        : IntStream.range(0, cluster.getObjectCount())
+            .filter(o -> Views.findByHost(certified.getView(o).getMembersList(), host) != null)
+            .count();
+  }
+
+  private JsonNode listHostNames(List<Integer> hosts) {
+    return Json.convertToTree(hosts.stream().map(this::getHostName).toList());
+  }
+
+  private String getHostName(int host) {
+    return roster.getHost(host).getName();
+  }
+}

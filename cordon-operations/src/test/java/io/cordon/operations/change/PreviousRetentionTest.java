@@ -1,0 +1,52 @@
+package io.cordon.operations.change;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.cordon.manager.ServiceCatalog;
+import io.cordon.prescriptions.PrescriptionService;
+import io.cordon.protocol.crypto.Digests;
+import io.cordon.protocol.proto.OperatorAction;
+import io.cordon.protocol.proto.OperatorChange;
+import io.cordon.protocol.proto.ServiceVersion;
+import io.cordon.protocol.proto.Standing;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class PreviousRetentionTest {
+  private static final OperatorChange CHANGE =
+      OperatorChange.newBuilder()
+          .addActions(
+              OperatorAction.newBuilder()
+                  .setSetService(ServiceVersion.newBuilder().setName(PrescriptionService.NAME)))
+          .build();
+
+  private final Standing.Builder standing =
+      Standing.newBuilder()
+          .setService(ServiceVersion.newBuilder().setName(PrescriptionService.NAME));
+
+  @Test
+  void aVersionWithoutARetentionCountsAsARetentionOfZero() {
+    assertThat(prepareChange(false))
+        .isEqualTo(CHANGE.toBuilder().setPreviousRetentionMs(0).build());
+  }
+
+  @Test
+  void theActiveRetentionIsAdded() {
+    standing.getServiceBuilder().setRevision(1);
+    assertThat(prepareChange(false).getPreviousRetentionMs())
+        .isEqualTo(Duration.ofDays(365).toMillis());
+  }
+
+  @Test
+  void aMissingJarNeedsForce() {
+    standing.getServiceBuilder().setJarDigest(ByteString.copyFrom(new byte[Digests.DIGEST_BYTES]));
+    assertThatThrownBy(() -> prepareChange(false)).hasMessageContaining("--service-jar");
+    assertThat(prepareChange(true)).isEqualTo(CHANGE);
+  }
+
+  private OperatorChange prepareChange(boolean force) {
+    return PreviousRetention.addToChange(CHANGE, standing.build(), new ServiceCatalog(null), force);
+  }
+}

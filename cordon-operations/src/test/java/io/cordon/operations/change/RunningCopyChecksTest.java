@@ -1,0 +1,96 @@
+package io.cordon.operations.change;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cordon.cluster.operator.ChangeContext;
+import io.cordon.cluster.operator.ChangeContext.ObjectStatus;
+import io.cordon.fixtures.ScriptedAuthority;
+import io.cordon.fixtures.TestCluster;
+import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.Roster;
+import io.cordon.protocol.proto.HostStatus;
+import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.OperatorChange;
+import io.cordon.protocol.proto.ReplicaStatus;
+import io.cordon.protocol.proto.Standing;
+import io.cordon.protocol.proto.View;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The view lists four members, and the change removes the host of the first. */
+class RunningCopyChecksTest {
+  private final TestCluster cluster =
+      TestCluster.newBuilder().setDomains(4, 2).setObjects(1, 4).build();
+  private final Roster roster = cluster.getIdentity().getGenesisRoster();
+  private final View view = createView();
+  private final Map<Integer, HostStatus> statuses = new HashMap<>();
+  private final OperatorChange.Builder change = OperatorChange.newBuilder();
+
+  @BeforeEach
+  void prepareRemoval() {
+    change
+        .addActionsBuilder()
+        .setRemoveHost(roster.getHost(view.getMembers(0).getHost()).getName());
+    for (Member member : view.getMembersList()) {
+      ReplicaStatus.Builder replica =
+          ReplicaStatus.newBuilder().setReplicaId(member.getReplicaId());
+      statuses.put(member.getHost(), HostStatus.newBuilder().addReplicas(replica).build());
+    }
+  }
+
+  @Test
+  void theLastRunningCopyIsRemovedOnlyIfOperatorsAcceptItsLoss() {
+    view.getMembersList().subList(1, 4).forEach(member -> statuses.remove(member.getHost()));
+
+    assertThatThrownBy(this::validateChange)
+        .hasMessageStartingWith("0 remaining members of object 0");
+    change.addAllowLossOfObjects(0);
+    assertThatCode(this::validateChange).doesNotThrowAnyException();
+  }
+
+  @Test
+  void aHostThatAnswersWithoutItsCopyDoesNotCount() {
+    statuses.remove(view.getMembers(1).getHost());
+    assertThatCode(this::validateChange).doesNotThrowAnyException();
+
+    statuses.put(view.getMembers(2).getHost(), HostStatus.getDefaultInstance());
+    assertThatThrownBy(this::validateChange)
+        .hasMessageStartingWith("1 remaining members of object 0");
+  }
+
+  @Test
+  void noHostIsRemovedWhileTooFewStandbysHaveTheHistory() {
+    HostStatus incomplete = HostStatus.newBuilder().setMissingRecordCount(9).build();
+    List.of(0, 1)
+        .forEach(domain -> statuses.put(roster.getStandbys(domain).getFirst(), incomplete));
+    assertThatCode(this::validateChange).doesNotThrowAnyException();
+    statuses.put(roster.getStandbys(2).getFirst(), incomplete);
+    assertThatThrownBy(this::validateChange).hasMessageContaining("management history");
+  }
+
+  private void validateChange() throws InvalidMessageException {
+    ObjectStatus object = new ObjectStatus(view, 0, 0, 0, view.getReplicaCount(), List.of());
+    ChangeContext context =
+        new ChangeContext(
+            roster,
+            Standing.getDefaultInstance(),
+            new ChangeContext.ClientStatus(List.of(), List.of(), 0),
+            List.of(object),
+            roster.getActiveDomains());
+    RunningCopyChecks.validateChange(context, change.build(), statuses);
+  }
+
+  private View createView() {
+    ScriptedAuthority authority = new ScriptedAuthority(cluster);
+    List<Integer> hosts =
+        roster.getActiveDomains().stream()
+            .map(domain -> roster.getActiveHosts(domain).getLast())
+            .toList();
+    authority.changeView(0, hosts, 1);
+    return authority.getView(0);
+  }
+}

@@ -1,0 +1,47 @@
+package io.cordon.operations.drain;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cordon.fixtures.TestCluster;
+import io.cordon.protocol.Limits;
+import io.cordon.protocol.Roster;
+import io.cordon.protocol.proto.ObjectLearners;
+import io.cordon.protocol.proto.Standing;
+import io.cordon.protocol.proto.View;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Five domains of two hosts. Four have a member, and host 8, which had the learner, drains. */
+class MissingCopiesTest {
+  private final Standing.Builder standing = Standing.newBuilder().addDrainingHosts(8);
+  private final ObjectLearners.Builder learners = standing.addLearnersBuilder();
+
+  @Test
+  void aDrainWaitsUntilTheNewLearnerIsPlacedAndComplete() {
+    assertThat(listBlockers(/* capacity= */ 2)).singleElement().asString().contains("1 objects");
+    learners.addIncompleteHosts(9);
+    assertThat(listBlockers(/* capacity= */ 2)).hasSize(1);
+    learners.clear().addCompleteHosts(9);
+    assertThat(listBlockers(/* capacity= */ 2)).isEmpty();
+  }
+
+  @Test
+  void aDrainDoesNotWaitForALearnerThatNoHostCanTake() {
+    assertThat(listBlockers(/* capacity= */ 1)).isEmpty();
+    standing.addDownHosts(9);
+    assertThat(listBlockers(/* capacity= */ 2)).isEmpty();
+  }
+
+  private List<String> listBlockers(int capacity) {
+    TestCluster cluster =
+        TestCluster.newBuilder().setDomains(5, 2).setObjects(1, 4).setCapacity(capacity).build();
+    View.Builder view = View.newBuilder().setReplicaCount(4);
+    List.of(0, 2, 4, 6).forEach(host -> view.addMembersBuilder().setHost(host));
+    return new MissingCopies(
+            Limits.DEFAULT_PARAMETERS,
+            new Roster(cluster.getGenesis().getMembership()),
+            standing.build(),
+            List.of(view.build()))
+        .listBlockers();
+  }
+}

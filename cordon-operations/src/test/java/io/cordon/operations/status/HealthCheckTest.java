@@ -1,0 +1,55 @@
+package io.cordon.operations.status;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cordon.gateway.Json;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class HealthCheckTest {
+  private final ObjectNode report =
+      Json.parseObject(
+          """
+          {"problems": [],
+           "hosts": [{"name": "a1", "domain": "a", "state": "active", "reported": {"not_ready_reason": ""}},
+                     {"name": "b1", "domain": "b", "state": "excluded"}],
+           "groups": [{"object": 0, "members": [{}], "replica_count": 1, "learners": [],
+                       "complete_copy_count": 3, "copy_count": 3}]}
+          """
+              .getBytes(UTF_8));
+
+  @Test
+  void aHostMustBeReachableAndActiveUnlessItIsIgnoredOrExcluded() {
+    assertThat(listProblems()).isEmpty();
+    report.withObject("/hosts/0").put("state", "draining");
+    assertThat(listProblems()).containsExactly("host a1 has the state draining");
+    report.withObject("/hosts/0").remove("reported");
+    assertThat(listProblems()).containsExactly("host a1 is not ready: unreachable");
+    assertThat(listProblems("A1")).isEmpty();
+    assertThatThrownBy(() -> listProblems("a2")).hasMessage("host a2 does not exist");
+  }
+
+  @Test
+  void anIgnoredDomainExcusesOneMissingCopy() {
+    report.withObject("/groups/0").put("complete_copy_count", 2);
+    assertThat(listProblems()).singleElement().asString().contains("2 of 3 complete copies");
+    assertThat(listProblems("a1")).isEmpty();
+    report.withObject("/groups/0").put("complete_copy_count", 1);
+    assertThat(listProblems("a1")).hasSize(1);
+  }
+
+  @Test
+  void anIgnoredHostExcusesNeitherAStallNorAnotherHostsTransfer() {
+    report.withArray("/problems").add("the log is stalled");
+    report.withArray("/groups/0/learners").addObject().put("host", "c1").put("complete", false);
+
+    assertThat(listProblems("a1")).hasSize(2);
+  }
+
+  private List<String> listProblems(String... ignoredHosts) {
+    return new HealthCheck(report, List.of(ignoredHosts)).listProblems();
+  }
+}
