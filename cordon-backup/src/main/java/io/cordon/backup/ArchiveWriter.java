@@ -82,9 +82,10 @@ public final class ArchiveWriter {
       }
       FeedCursor cursor = findStart(backups, sinceMs);
       manifest.setFormatVersion(ArchiveFiles.FORMAT_VERSION).setCursor(cursor.toRecord());
+      RetriedCalls calls = new RetriedCalls(options.timeoutMs(), progress);
       ProgressTimer timer = new ProgressTimer(progress);
       try (ChangeFeed feed = ChangeFeed.open(client, key, cursor, options)) {
-        refreshStateProof(options.timeoutMs());
+        provenState = calls.callUntilSuccess(() -> refreshStateProof(options.timeoutMs()));
         long lastCommitNs = System.nanoTime();
         while (!feed.isFinished()) {
           FeedPage page = feed.pollPage(PAGE_WAIT_MS);
@@ -97,7 +98,7 @@ public final class ArchiveWriter {
           }
           timer.reportFeed(feed, options.follow(), changeCount, cursor.getWatermarkMs());
         }
-        refreshStateProof(options.timeoutMs());
+        provenState = calls.callUntilSuccess(() -> refreshStateProof(options.timeoutMs()));
       } catch (FeedException e) {
         commitWhileReading(cursor);
         throw e.isCursorUnusable() && files.isPresent()
@@ -139,7 +140,7 @@ public final class ArchiveWriter {
       return;
     }
     try {
-      refreshStateProof(STATUS_TIMEOUT_MS);
+      provenState = refreshStateProof(STATUS_TIMEOUT_MS);
     } catch (IOException e) {
       progress.accept("warning: cannot fetch the current clients: " + e.getMessage());
     }
@@ -174,14 +175,15 @@ public final class ArchiveWriter {
         manifest.setCursor(cursor.toRecord()).clearHeads().addAllHeads(heads.values()).build());
   }
 
-  private void refreshStateProof(long timeoutMs) throws IOException, InterruptedException {
+  /** Returns a state that is no newer than the manifest's proof. */
+  private VerifiedState refreshStateProof(long timeoutMs) throws IOException, InterruptedException {
     VerifiedState state = client.fetchStatus(timeoutMs);
     if (provenState != null
         && state.getRoster().getEpoch() <= provenState.getRoster().getEpoch()
         && state.getStanding().getOperatorSequence()
             <= provenState.getStanding().getOperatorSequence()
         && !state.getStanding().getExclusionAlarm()) {
-      return;
+      return provenState;
     }
     BackupHosts hosts = new ConnectedHosts(client, key, state);
     CertifiedSnapshot snapshot =
@@ -189,6 +191,6 @@ public final class ArchiveWriter {
             .callUntilSuccess(hosts.shuffleStandbys(), hosts::fetchSnapshot)
             .getValue();
     manifest.setStateProof(snapshot.proof().toByteString());
-    provenState = state;
+    return state;
   }
 }

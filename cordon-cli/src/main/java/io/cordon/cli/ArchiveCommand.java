@@ -51,7 +51,8 @@ final class ArchiveCommand implements Callable<Integer> {
       FeedSummary summary =
           new ArchiveWriter(
                   client,
-                  keyOptions.loadKey(client, genesis),
+                  keyOptions.loadKey(
+                      client, genesis, followOptions.createCalls(output::printProgress)),
                   outputDirectory,
                   encryption.readKeys(),
                   output::printProgress)

@@ -1,5 +1,6 @@
 package io.cordon.cli;
 
+import io.cordon.backup.RetriedCalls;
 import io.cordon.client.ClientKey;
 import io.cordon.client.CordonClient;
 import io.cordon.client.changefeed.ChangeFeed;
@@ -77,14 +78,15 @@ final class ChangefeedCommand implements Callable<Integer> {
     ChangeDecoder decoder = new ChangeDecoder(services.createCatalog(genesis.file));
 
     try (CordonClient client = genesis.connectClient()) {
-      ClientKey key = keyOptions.loadKey(client, genesis);
+      RetriedCalls calls = followOptions.createCalls(this::printProgress);
+      ClientKey key = keyOptions.loadKey(client, genesis, calls);
       FeedPrinter printer =
           new FeedPrinter(
               decoder,
               new FeedPrinter.Filter(clientNames, sinceMs, untilMs),
               backupDirectory == null ? FeedCursor.createAtEmptyState(client.getCluster()) : null,
               this::printProgress);
-      printer.checkClientNames(client);
+      printer.checkClientNames(client, calls);
       FeedCursor start = findStart(client.getCluster());
       try (ChangeFeed feed =
               ChangeFeed.open(client, key, start, followOptions.createFeedOptions());

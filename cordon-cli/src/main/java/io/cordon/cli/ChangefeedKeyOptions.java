@@ -1,5 +1,6 @@
 package io.cordon.cli;
 
+import io.cordon.backup.RetriedCalls;
 import io.cordon.client.ClientKey;
 import io.cordon.client.CordonClient;
 import io.cordon.setup.ClusterDirectory;
@@ -17,10 +18,13 @@ final class ChangefeedKeyOptions {
           "A client key with the changefeed role. Default: changefeed.key next to the genesis file.")
   private @Nullable Path keyFile;
 
-  ClientKey loadKey(CordonClient client, GenesisOptions genesis) throws IOException {
-    return client.loadKey(
+  /** Only the cluster knows a key that was enrolled after the genesis. */
+  ClientKey loadKey(CordonClient client, GenesisOptions genesis, RetriedCalls calls)
+      throws IOException, InterruptedException {
+    Path file =
         keyFile != null
             ? keyFile
-            : genesis.file.resolveSibling(ClusterDirectory.CHANGEFEED_KEY_FILE_NAME));
+            : genesis.file.resolveSibling(ClusterDirectory.CHANGEFEED_KEY_FILE_NAME);
+    return calls.callUntilSuccess(() -> client.loadKey(file));
   }
 }

@@ -1,6 +1,8 @@
 package io.cordon.cli;
 
+import io.cordon.backup.RetriedCalls;
 import io.cordon.client.changefeed.FeedOptions;
+import java.util.function.Consumer;
 import picocli.CommandLine.Option;
 
 /** How a command reads the change feed. */
@@ -16,6 +18,10 @@ final class FollowOptions {
       converter = TimeoutConverter.class,
       description = "How long an object may make no progress. Default: 60, or 600 with --follow.")
   private long timeoutMs;
+
+  RetriedCalls createCalls(Consumer<String> progress) {
+    return new RetriedCalls(createFeedOptions().timeoutMs(), progress);
+  }
 
   FeedOptions createFeedOptions() {
     FeedOptions defaults = follow ? FeedOptions.FOLLOW : FeedOptions.CATCH_UP;

@@ -37,7 +37,7 @@ final class IndexCommand implements Callable<Integer> {
       Indexer indexer =
           new Indexer(
               client,
-              keyOptions.loadKey(client, genesis),
+              keyOptions.loadKey(client, genesis, followOptions.createCalls(output::printProgress)),
               followOptions.createFeedOptions(),
               output::printProgress);
       BackupDirectory backups =

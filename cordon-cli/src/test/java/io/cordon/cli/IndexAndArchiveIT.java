@@ -90,6 +90,8 @@ class IndexAndArchiveIT {
           0,
           "archive GENESIS --output @plain --since "
               + Instant.ofEpochMilli(receipts.get(receipts.size() / 2).getResult().getLogTimeMs()));
+      cluster.close();
+      assertConsumersWaitForTheirTimeout();
     }
     assertIndexEqualsExport();
     assertNoPlaintext();
@@ -149,6 +151,21 @@ class IndexAndArchiveIT {
                 Outcome.Certified::getResult,
                 Comparator.comparing(Result::getHeight).thenComparing(Result::getIndex)))
         .toList();
+  }
+
+  /** Each command starts with another call to the cluster. */
+  private void assertConsumersWaitForTheirTimeout() {
+    for (String command :
+        List.of(
+            "index --database @outage.db",
+            "archive --output @outage",
+            "changefeed --client shop",
+            "changefeed --key @cluster/shop.key")) {
+      long startNs = System.nanoTime();
+      assertThat(runCommand(1, command + " GENESIS --follow --timeout 1").error())
+          .contains("no standby returned a certified state");
+      assertThat(System.nanoTime() - startNs).as(command).isGreaterThan(1_000_000_000L);
+    }
   }
 
   private long readIndexTimeMs() {

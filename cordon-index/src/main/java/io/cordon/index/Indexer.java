@@ -3,6 +3,7 @@ package io.cordon.index;
 import io.cordon.backup.BackupDirectory;
 import io.cordon.backup.FeedSummary;
 import io.cordon.backup.ProgressTimer;
+import io.cordon.backup.RetriedCalls;
 import io.cordon.client.ClientKey;
 import io.cordon.client.CordonClient;
 import io.cordon.client.VerifiedState;
@@ -56,7 +57,10 @@ public final class Indexer {
   }
 
   private void applyFeed(IndexWriter writer) throws IOException, InterruptedException {
-    addCurrentHorizon(writer, options.timeoutMs());
+    addHorizon(
+        writer,
+        new RetriedCalls(options.timeoutMs(), progress)
+            .callUntilSuccess(() -> client.fetchStatus(options.timeoutMs())));
     long horizonTimeMs = client.getLogTimeMs();
     ProgressTimer timer = new ProgressTimer(progress);
     try (ChangeFeed feed = ChangeFeed.open(client, key, writer.getCursor(), options)) {
@@ -71,7 +75,7 @@ public final class Indexer {
         if (watermarkMs - horizonTimeMs > HORIZON_INTERVAL_MS) {
           horizonTimeMs = watermarkMs;
           try {
-            addCurrentHorizon(writer, STATUS_TIMEOUT_MS);
+            addHorizon(writer, client.fetchStatus(STATUS_TIMEOUT_MS));
           } catch (IOException _) {
             // Expired rows stay until the next attempt, and the feed reports an outage.
           }
@@ -81,8 +85,7 @@ public final class Indexer {
   }
 
   /** Expiry is not a change, so the blocks of an idle cluster do not report it. */
-  private void addCurrentHorizon(IndexWriter writer, long timeoutMs) throws IOException {
-    VerifiedState state = client.fetchStatus(timeoutMs);
+  private static void addHorizon(IndexWriter writer, VerifiedState state) {
     ServiceVersion version = state.getStanding().getService();
     ChangeApplier.checkService(version);
     new ServiceSpec(version, null)

@@ -30,6 +30,7 @@ public final class ChangeFeed implements AutoCloseable {
 
   private final CordonClient client;
   private final ClientKey key;
+  private final long timeoutMs;
   private final BlockingQueue<Runnable> callbacks = new LinkedBlockingQueue<>();
   private final ExecutorService fetchThreads = Executors.newVirtualThreadPerTaskExecutor();
   private final FeedReader reader;
@@ -37,6 +38,7 @@ public final class ChangeFeed implements AutoCloseable {
   private ChangeFeed(CordonClient client, ClientKey key, FeedCursor cursor, FeedOptions options) {
     this.client = client;
     this.key = key;
+    timeoutMs = options.timeoutMs();
     reader = new FeedReader(cursor, options, new ClientCalls());
   }
 
@@ -100,7 +102,7 @@ public final class ChangeFeed implements AutoCloseable {
 
   /** Returns the name of a change's client. It asks the cluster about a newly enrolled one. */
   public String getClientName(int clientId) throws IOException {
-    long endMs = getTimeMs() + FeedOptions.CATCH_UP.timeoutMs();
+    long endMs = getTimeMs() + timeoutMs;
     // A receipt can precede the certificate of its client's enrolment.
     while (client.findClient(clientId).isEmpty()) {
       if (getTimeMs() >= endMs || Thread.currentThread().isInterrupted()) {

@@ -3,11 +3,11 @@ package io.cordon.operations.feed;
 import com.google.protobuf.ByteString;
 import io.cordon.api.ServiceCodec;
 import io.cordon.backup.ProgressTimer;
+import io.cordon.backup.RetriedCalls;
 import io.cordon.client.CordonClient;
 import io.cordon.client.changefeed.ChangeFeed;
 import io.cordon.client.changefeed.ChangeRange;
 import io.cordon.client.changefeed.FeedCursor;
-import io.cordon.client.changefeed.FeedOptions;
 import io.cordon.client.changefeed.FeedPage;
 import io.cordon.client.changefeed.ObjectCursor;
 import io.cordon.gateway.Json;
@@ -52,13 +52,14 @@ public final class FeedPrinter {
   }
 
   /** A misspelt name would look like a client without changes. */
-  public void checkClientNames(CordonClient client) throws IOException {
+  public void checkClientNames(CordonClient client, RetriedCalls calls)
+      throws IOException, InterruptedException {
     Set<String> unknownNames = new TreeSet<>(filter.clientNames());
     Genesis content = client.getCluster().getGenesis();
     content.getClientsList().forEach(entry -> unknownNames.remove(entry.getName()));
     if (!unknownNames.isEmpty()) {
-      client
-          .fetchHistory(FeedOptions.CATCH_UP.timeoutMs())
+      calls
+          .callUntilSuccess(() -> client.fetchHistory(calls.timeoutMs()))
           .listClients(content)
           .values()
           .forEach(entry -> unknownNames.remove(entry.getName()));
