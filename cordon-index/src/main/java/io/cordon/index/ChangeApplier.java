@@ -8,6 +8,8 @@ import io.cordon.protocol.proto.ServiceVersion;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -15,25 +17,29 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies the blocks of one transaction, with one batch for each kind of statement. */
 final class ChangeApplier {
-  private static final String CLAIM_CONFLICT =
+  /**
+   * It matches only a claim that holds a fill, and leaves that unchanged unless it is a reversal.
+   */
+  private static final String UPDATE_CLAIM =
       """
-      ON CONFLICT (prescription_id, pharmacy, claim_id) DO UPDATE
-      SET reversed = TRUE, reversed_at_ms = excluded.reversed_at_ms, fill_number = NULL
-      WHERE excluded.reversed AND NOT claims.reversed
+      UPDATE claims SET reversed = ?, reversed_at_ms = ?, fill_number = CASE WHEN NOT ? THEN fill_number END
+      WHERE prescription_id = ? AND pharmacy = ? AND claim_id = ? AND NOT reversed
       """;
-  private static final String COUNT_FILLS =
-      """
-      UPDATE prescriptions SET fills_remaining = fills - unlisted_fill_count - (SELECT COUNT(*)
-        FROM claims WHERE claims.prescription_id = prescriptions.prescription_id AND NOT reversed)
-      WHERE prescription_id = ?
-      """;
+
+  private static final List<String> UPDATE_CLAIM_PARAMETERS =
+      List.of("reversed", "reversed_at_ms", "reversed", "prescription_id", "pharmacy", "claim_id");
 
   private final Database database;
   private final RowBatch prescriptions = RowBatch.createForPrescriptions();
-  private final RowBatch claims = RowBatch.createForClaims(CLAIM_CONFLICT);
+  private final RowBatch claims = RowBatch.createForClaims("ON CONFLICT DO NOTHING");
   private final List<@Nullable Object[]> registeredIds = new ArrayList<>();
-  private final List<@Nullable Object[]> claimedIds = new ArrayList<>();
   private final List<@Nullable Object[]> cancellations = new ArrayList<>();
+
+  /** Those of reversals and rebills. */
+  private final List<Map<String, Object>> possiblyStoredClaims = new ArrayList<>();
+
+  /** Counting a prescription's claims again would read up to 100,000 rows. */
+  private final Map<String, Integer> fillDeltasById = new LinkedHashMap<>();
 
   ChangeApplier(Database database) {
     this.database = database;
@@ -64,18 +70,19 @@ final class ChangeApplier {
       Map<String, Object> registration = update.buildRegistration();
       boolean hasUnlistedClaims =
           hasHashedRows && hashedRows.identifyPrescription(id) && registration == null;
-      for (Map<String, Object> claim : update.listClaims()) {
-        if (!hasUnlistedClaims || !hashedRows.applyClaim(id, claim)) {
-          claims.addRow(claim);
-        }
-      }
       if (registration != null) {
         registeredIds.add(new Object[] {id});
         prescriptions.addRow(registration);
+        update.listClaims().forEach(claims::addRow);
         continue;
       }
-      if (!update.listClaims().isEmpty()) {
-        claimedIds.add(new Object[] {id});
+      for (Map<String, Object> claim : update.listClaims()) {
+        fillDeltasById.putIfAbsent(id, 0);
+        if (PrescriptionUpdate.isNewClaim(claim)) {
+          addClaim(claim);
+        } else if (!hasUnlistedClaims || !hashedRows.applyClaim(id, claim)) {
+          possiblyStoredClaims.add(claim);
+        }
       }
       if (update.getCancelled() instanceof Boolean cancelled) {
         cancellations.add(new Object[] {cancelled, id});
@@ -84,18 +91,54 @@ final class ChangeApplier {
     executeBatches();
   }
 
+  private void addClaim(Map<String, Object> claim) {
+    claims.addRow(claim);
+    addFills(claim, isReversed(claim) ? 0 : -1);
+  }
+
+  private void addFills(Map<String, Object> claim, int fillCount) {
+    fillDeltasById.merge(String.valueOf(claim.get("prescription_id")), fillCount, Integer::sum);
+  }
+
+  private static boolean isReversed(Map<String, Object> claim) {
+    return Boolean.TRUE.equals(claim.get("reversed"));
+  }
+
+  private void updateStoredClaims() throws SQLException {
+    List<@Nullable Object[]> rows = new ArrayList<>();
+    possiblyStoredClaims.forEach(
+        claim -> rows.add(RowBatch.selectValues(claim, UPDATE_CLAIM_PARAMETERS)));
+    int[] rowCounts = database.executeBatch(UPDATE_CLAIM, rows);
+    for (int index = 0; index < rowCounts.length; index++) {
+      Map<String, Object> claim = possiblyStoredClaims.get(index);
+      if (rowCounts[index] == 0) {
+        addClaim(claim);
+      } else if (isReversed(claim)) {
+        addFills(claim, 1);
+      }
+    }
+  }
+
+  private int updateRows(String sql, List<@Nullable Object[]> rows) throws SQLException {
+    return Arrays.stream(database.executeBatch(sql, rows)).sum();
+  }
+
   private void executeBatches() throws SQLException, IOException {
-    if (database.executeBatch("DELETE FROM prescriptions WHERE prescription_id = ?", registeredIds)
-        > 0) {
-      database.executeBatch("DELETE FROM claims WHERE prescription_id = ?", registeredIds);
+    if (updateRows("DELETE FROM prescriptions WHERE prescription_id = ?", registeredIds) > 0) {
+      updateRows("DELETE FROM claims WHERE prescription_id = ?", registeredIds);
     }
     prescriptions.insertRows(database);
+    updateStoredClaims();
     claims.insertRows(database);
+    List<@Nullable Object[]> fillDeltas = new ArrayList<>();
+    fillDeltasById.forEach((id, delta) -> fillDeltas.add(new Object[] {delta, id}));
     int rowCount =
-        database.executeBatch(COUNT_FILLS, claimedIds)
-            + database.executeBatch(
+        updateRows(
+                "UPDATE prescriptions SET fills_remaining = fills_remaining + ? WHERE prescription_id = ?",
+                fillDeltas)
+            + updateRows(
                 "UPDATE prescriptions SET cancelled = ? WHERE prescription_id = ?", cancellations);
-    if (rowCount != claimedIds.size() + cancellations.size()) {
+    if (rowCount != fillDeltas.size() + cancellations.size()) {
       throw new IOException(
           database.getName()
               + " lacks a prescription that the cluster has changed; index a new backup into an empty database");

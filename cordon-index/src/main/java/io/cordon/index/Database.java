@@ -11,7 +11,6 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Types;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -111,12 +110,15 @@ public final class Database implements Closeable {
     return bindValues(sql, values).executeUpdate();
   }
 
-  /** Returns the number of changed rows, unless the statement is an insertion. */
-  int executeBatch(String sql, List<@Nullable Object[]> rows) throws SQLException {
+  /**
+   * Returns the number of changed rows for each of {@code rows}, unless the statement is an
+   * insertion.
+   */
+  int[] executeBatch(String sql, List<@Nullable Object[]> rows) throws SQLException {
     for (@Nullable Object[] values : rows) {
       bindValues(sql, values).addBatch();
     }
-    return rows.isEmpty() ? 0 : Arrays.stream(prepareStatement(sql).executeBatch()).sum();
+    return rows.isEmpty() ? new int[0] : prepareStatement(sql).executeBatch();
   }
 
   /** Returns each row's columns that are not null, as strings, longs, booleans and byte arrays. */

@@ -48,12 +48,12 @@ record DatabaseAddress(String jdbcUrl, Properties properties, String name, boole
     // The details of an error quote rows, which are patient data.
     properties.setProperty("logServerErrorDetail", "false");
     // A search reads one snapshot. The writer's cached plans must not assume that tables stay
-    // small.
+    // small, and the feed repeats any transaction that a crash undoes.
     properties.setProperty(
         "options",
         readOnly
             ? "-c default_transaction_isolation=repeatable\\ read"
-            : "-c enable_seqscan=off -c jit=off");
+            : "-c enable_seqscan=off -c jit=off -c synchronous_commit=off");
     if (System.getenv("PGPASSWORD") instanceof String password) {
       properties.setProperty("password", password);
     }

@@ -57,7 +57,7 @@ record HashedRows(Database database) {
                 keyHash)
             > 0) {
       database.executeUpdate(
-          "UPDATE prescriptions SET unlisted_fill_count = unlisted_fill_count - 1 WHERE prescription_id = ?",
+          "UPDATE prescriptions SET fills_remaining = fills_remaining + 1 WHERE prescription_id = ?",
           id);
     }
     return !database

@@ -25,7 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -33,7 +33,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the tables. Each transaction also stores the feed's cursor, so every change applies
- * exactly once, wherever a writer stops.
+ * exactly once, wherever a writer stops. Only {@link #getCursor} and {@link #addHorizon} are
+ * thread-safe.
  */
 public final class IndexWriter {
 
@@ -48,9 +49,9 @@ public final class IndexWriter {
   private final Set<Integer> storedClientIds = new HashSet<>();
 
   /** By log time, the time up to which entries have then expired in every object. */
-  private final NavigableMap<Long, Long> horizonsMs = new TreeMap<>();
+  private final NavigableMap<Long, Long> horizonsMs = new ConcurrentSkipListMap<>();
 
-  private IndexState state;
+  private volatile IndexState state;
 
   /** Creates the tables if the database has none. */
   public IndexWriter(Database database, ClusterIdentity cluster, Consumer<String> progress)

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps a database up to date from the change feed. {@code key} needs the changefeed role. */
 public final class Indexer {
-  private static final long PAGE_WAIT_MS = 250;
+  private static final long PAGE_WAIT_MS = 100;
   private static final long HORIZON_INTERVAL_MS = 60_000;
   private static final long STATUS_TIMEOUT_MS = 2_000;
 
@@ -48,7 +48,11 @@ public final class Indexer {
     try {
       applyFeed(writer);
     } catch (FeedException e) {
-      if (backups == null || !e.isCursorUnusable() || !writer.replaceOlderObjects(backups)) {
+      // A suppressed exception is that of a transaction, after which the writer is unusable.
+      if (backups == null
+          || !e.isCursorUnusable()
+          || e.getSuppressed().length > 0
+          || !writer.replaceOlderObjects(backups)) {
         throw e;
       }
       applyFeed(writer);
@@ -63,14 +67,14 @@ public final class Indexer {
             .callUntilSuccess(() -> client.fetchStatus(options.timeoutMs())));
     long horizonTimeMs = client.getLogTimeMs();
     ProgressTimer timer = new ProgressTimer(progress);
-    try (ChangeFeed feed = ChangeFeed.open(client, key, writer.getCursor(), options)) {
+    try (ChangeFeed feed = ChangeFeed.open(client, key, writer.getCursor(), options);
+        GroupCommitter committer =
+            new GroupCommitter(page -> writer.applyPage(page, feed::getClientName))) {
       while (!feed.isFinished()) {
         FeedPage page = feed.pollPage(PAGE_WAIT_MS);
-        if (!page.ranges().isEmpty()) {
-          writer.applyPage(page, feed::getClientName);
-          changeCount += page.listBlocks().stream().mapToLong(ChangeBlock::getChangesCount).sum();
-        }
-        long watermarkMs = page.cursor().getWatermarkMs();
+        committer.addPage(page);
+        changeCount += page.listBlocks().stream().mapToLong(ChangeBlock::getChangesCount).sum();
+        long watermarkMs = writer.getCursor().getWatermarkMs();
         timer.reportFeed(feed, options.follow(), changeCount, watermarkMs);
         if (watermarkMs - horizonTimeMs > HORIZON_INTERVAL_MS) {
           horizonTimeMs = watermarkMs;

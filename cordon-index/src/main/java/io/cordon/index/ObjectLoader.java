@@ -31,13 +31,6 @@ final class ObjectLoader implements RecordScanner.Visitor<Map<String, Object>> {
   @Override
   public Map<String, Object> convertRecord(Map<String, Object> fields) {
     Map<String, Object> row = new HashMap<>(fields);
-    long listedFillCount =
-        listClaims(row).stream().filter(claim -> claim.containsKey("fill_number")).count();
-    row.put(
-        "unlisted_fill_count",
-        Database.getLong(row, "fills")
-            - Database.getLong(row, "fills_remaining")
-            - listedFillCount);
     row.put("object", object);
     long expiresAtMs = Database.getLong(row, "expires_at_ms");
     if (expiresAtMs != Long.MAX_VALUE) {

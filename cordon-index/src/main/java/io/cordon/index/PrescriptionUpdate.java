@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 final class PrescriptionUpdate {
   private record ClaimKey(long pharmacy, String claimId) {}
 
+  private static final String IS_NEW = "is_new";
+
   private final String id;
   private final Map<ClaimKey, Map<String, Object>> claimsByKey = new LinkedHashMap<>();
   private @Nullable Map<String, Object> registration;
@@ -29,7 +31,7 @@ final class PrescriptionUpdate {
     ClaimKey key = new ClaimKey(pharmacy, String.valueOf(request.get("claim_id")));
     switch (String.valueOf(request.get("op"))) {
       case "register" -> registerPrescription(block, client, request);
-      case "authorize" -> approveClaim(key, timeMs, request, result);
+      case "authorize" -> approveClaim(key, timeMs, request, result).put(IS_NEW, true);
       case "reverse" -> reverseClaim(key, timeMs);
       case "rebill" -> {
         reverseClaim(key, timeMs);
@@ -69,6 +71,11 @@ final class PrescriptionUpdate {
     return claimsByKey.values();
   }
 
+  /** Returns whether no row can be stored for one of {@link #listClaims}. */
+  static boolean isNewClaim(Map<String, Object> claim) {
+    return claim.containsKey(IS_NEW);
+  }
+
   private void registerPrescription(ChangeBlock block, long client, Map<String, Object> request) {
     long timeMs = block.getLogTimeMs();
     claimsByKey.clear();
@@ -80,17 +87,17 @@ final class PrescriptionUpdate {
         timeMs + Math.min(Database.getLong(request, "valid_for_ms"), Long.MAX_VALUE - timeMs));
     registration.put("registrant", client);
     registration.put("unlisted_claim_count", 0);
-    registration.put("unlisted_fill_count", 0);
     registration.put("object", block.getObject());
   }
 
-  private void approveClaim(
+  private Map<String, Object> approveClaim(
       ClaimKey key, long timeMs, Map<String, Object> request, Map<String, Object> result) {
     Map<String, Object> claim = createClaim(key);
     claim.put("quantity", Database.getLong(request, "quantity"));
     claim.put("fill_number", Database.getLong(result, "fill_number"));
     claim.put("approved_at_ms", timeMs);
     claimsByKey.putIfAbsent(key, claim);
+    return claim;
   }
 
   private void reverseClaim(ClaimKey key, long timeMs) {

@@ -23,7 +23,6 @@ final class RowBatch {
           "cancelled",
           "registrant",
           "unlisted_claim_count",
-          "unlisted_fill_count",
           "object");
   private static final List<String> CLAIM_COLUMNS =
       List.of(
@@ -72,11 +71,15 @@ final class RowBatch {
   }
 
   void addRow(Map<String, ?> fields) {
+    rows.add(selectValues(fields, columns));
+  }
+
+  static @Nullable Object[] selectValues(Map<String, ?> fields, List<String> columns) {
     @Nullable Object[] values = new Object[columns.size()];
     for (int index = 0; index < values.length; index++) {
       values[index] = fields.get(columns.get(index));
     }
-    rows.add(values);
+    return values;
   }
 
   void insertRows(Database database) throws SQLException {

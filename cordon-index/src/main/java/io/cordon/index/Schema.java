@@ -16,8 +16,7 @@ final class Schema {
             min_refill_interval_ms BIGINT NOT NULL, valid_for_ms BIGINT NOT NULL,
             registered_at_ms BIGINT, expires_at_ms BIGINT NOT NULL, fills_remaining INTEGER NOT NULL,
             cancelled BOOLEAN NOT NULL, registrant BIGINT NOT NULL,
-            unlisted_claim_count INTEGER NOT NULL, unlisted_fill_count INTEGER NOT NULL,
-            object INTEGER NOT NULL)\
+            unlisted_claim_count INTEGER NOT NULL, object INTEGER NOT NULL)\
           """,
           """
           claims (prescription_id TEXT NOT NULL, pharmacy BIGINT NOT NULL, claim_id TEXT NOT NULL,
@@ -58,6 +57,11 @@ final class Schema {
               + (database.isPostgres()
                   ? table.replace("TEXT", "TEXT COLLATE \"C\"").replace("BLOB", "BYTEA")
                   : table));
+    }
+    if (database.isPostgres()) {
+      // An update that fits in its row's page writes no SQL index.
+      database.executeUpdate("ALTER TABLE prescriptions SET (fillfactor = 90)");
+      database.executeUpdate("ALTER TABLE claims SET (fillfactor = 90)");
     }
   }
 

@@ -27,13 +27,13 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.openjdk.jmh.annotations.AuxCounters;
 import org.openjdk.jmh.annotations.Benchmark;
 import org.openjdk.jmh.annotations.BenchmarkMode;
 import org.openjdk.jmh.annotations.Fork;
 import org.openjdk.jmh.annotations.Level;
 import org.openjdk.jmh.annotations.Measurement;
 import org.openjdk.jmh.annotations.Mode;
-import org.openjdk.jmh.annotations.OperationsPerInvocation;
 import org.openjdk.jmh.annotations.OutputTimeUnit;
 import org.openjdk.jmh.annotations.Param;
 import org.openjdk.jmh.annotations.Scope;
@@ -51,9 +51,6 @@ import org.openjdk.jmh.annotations.Warmup;
 @Warmup(iterations = 1, time = 10)
 @Measurement(iterations = 3, time = 10)
 public class IndexBenchmark {
-  /** About what the feed returns at once while it has a backlog. */
-  private static final int CHANGES_PER_PAGE = 8_000;
-
   private static final int PHARMACY_COUNT = 9_000;
   private static final int PRESCRIPTIONS_PER_PATIENT = 5;
   private static final long YEAR_MS = 365L * 86_400_000;
@@ -64,6 +61,21 @@ public class IndexBenchmark {
 
   @Param("1000000")
   public int prescriptionCount;
+
+  /** A transaction has what arrived during the previous one, up to about 128,000 changes. */
+  @Param({"4000", "128000"})
+  public int changesPerTransaction;
+
+  /** Whether claims draw their prescriptions with Zipf's law, and not uniformly. */
+  @Param({"true", "false"})
+  public boolean skewed;
+
+  /** JMH reports its field as a rate. */
+  @State(Scope.Thread)
+  @AuxCounters
+  public static class ChangeCounter {
+    public long changeCount;
+  }
 
   private final SplittableRandom random = new SplittableRandom();
   private final ClusterIdentity cluster =
@@ -92,7 +104,7 @@ public class IndexBenchmark {
       opened.runTransaction(() -> insertRows(new ObjectLoader(opened, 0)));
       writer.loadMissingObjects(null);
       System.out.printf("Loaded in %.0f s.%n", (System.nanoTime() - startNs) / 1e9);
-      applyChanges();
+      applyChanges(new ChangeCounter());
     }
   }
 
@@ -103,17 +115,21 @@ public class IndexBenchmark {
 
   /** A quarter of the changes are registrations, and the rest are claims. */
   @Benchmark
-  @OperationsPerInvocation(CHANGES_PER_PAGE)
-  public void applyChanges() throws IOException {
+  public void applyChanges(ChangeCounter counter) throws IOException {
+    counter.changeCount += changesPerTransaction;
     long timeMs = System.currentTimeMillis();
     ChangeBlock.Builder block = ChangeBlock.newBuilder().setLogTimeMs(timeMs).setService(service);
-    for (int index = 0; index < CHANGES_PER_PAGE; index++) {
+    for (int index = 0; index < changesPerTransaction; index++) {
       int number = random.nextInt(prescriptionCount);
       String newId = formatId(random.nextLong());
       PrescriptionRequest request =
           index % 4 == 0
               ? createRegistration(newId, number)
-              : new PrescriptionRequest.Authorize(formatId(number), newId, 30);
+              : new PrescriptionRequest.Authorize(
+                  formatId(
+                      skewed ? (long) Math.pow(prescriptionCount, random.nextDouble()) : number),
+                  newId,
+                  30);
       block
           .addChangesBuilder()
           .setResult(index % 4 == 0 ? registration : approval)
