@@ -27,9 +27,7 @@ public final class ClientKeyDirectory {
 
   /** Writes the generated keys durably, and returns their number. */
   public int writeNewKeys() throws IOException {
-    for (Map.Entry<Path, KeyFile> entry : newKeys.entrySet()) {
-      entry.getValue().writeKey(entry.getKey());
-    }
+    KeyFileWriter.writeKeys(newKeys);
     return newKeys.size();
   }
 

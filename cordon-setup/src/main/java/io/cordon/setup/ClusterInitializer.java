@@ -12,6 +12,7 @@ import io.cordon.protocol.proto.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.stream.Stream;
@@ -47,29 +48,31 @@ public final class ClusterInitializer {
       }
       spec.service.installJar(hostDirectory);
     }
+    Map<Path, KeyFile> keysByFile = new HashMap<>();
     for (Client client : genesis.getClientsList()) {
       ByteString key = privateKeys.get(client.getPublicKey());
       if (key != null) {
-        new KeyFile(key, OptionalInt.of(client.getId()))
-            .writeKey(
-                switch (client.getName()) {
-                  case GenesisBuilder.AUDITOR_NAME -> directory.getAuditorKeyFile();
-                  case GenesisBuilder.BACKUP_NAME ->
-                      directory.getRoot().resolve(ClusterDirectory.BACKUP_KEY_FILE_NAME);
-                  case String name
-                      when name.equals(GenesisBuilder.CHANGEFEED_NAME)
-                          && client.getRolesList().contains(Role.ROLE_CHANGEFEED) ->
-                      directory.getRoot().resolve(ClusterDirectory.CHANGEFEED_KEY_FILE_NAME);
-                  default -> directory.getClientKeyFile(client.getId());
-                });
+        keysByFile.put(
+            switch (client.getName()) {
+              case GenesisBuilder.AUDITOR_NAME -> directory.getAuditorKeyFile();
+              case GenesisBuilder.BACKUP_NAME ->
+                  directory.getRoot().resolve(ClusterDirectory.BACKUP_KEY_FILE_NAME);
+              case String name
+                  when name.equals(GenesisBuilder.CHANGEFEED_NAME)
+                      && client.getRolesList().contains(Role.ROLE_CHANGEFEED) ->
+                  directory.getRoot().resolve(ClusterDirectory.CHANGEFEED_KEY_FILE_NAME);
+              default -> directory.getClientKeyFile(client.getId());
+            },
+            new KeyFile(key, OptionalInt.of(client.getId())));
       }
     }
     for (int i = 0; i < genesis.getOperators().getPublicKeysCount(); i++) {
       ByteString key = privateKeys.get(genesis.getOperators().getPublicKeys(i));
       if (key != null) {
-        new KeyFile(key).writeKey(directory.getOperatorKeyFile(i));
+        keysByFile.put(directory.getOperatorKeyFile(i), new KeyFile(key));
       }
     }
+    KeyFileWriter.writeKeys(keysByFile);
     return directory;
   }
 
