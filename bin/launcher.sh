@@ -8,10 +8,8 @@ readonly AOT_OPTIONS=(--add-modules=jdk.jfr -XX:+UnlockDiagnosticVMOptions -XX:-
 
 # Succeeds if directory $1 is a supported Java installation that has the program $2.
 is_supported_java() {
-  local version
-  [[ -x $1/bin/$2 && -r $1/release ]] || return 1
-  version=$(sed -n 's/^JAVA_VERSION="\([0-9]*\).*/\1/p' "$1/release")
-  ((${version:-0} >= REQUIRED_JAVA_VERSION))
+  [[ -x $1/bin/$2 && -r $1/release && $(<"$1/release") =~ (^|$'\n')JAVA_VERSION=\"([0-9]+) ]] &&
+    ((BASH_REMATCH[2] >= REQUIRED_JAVA_VERSION))
 }
 
 # Exports JAVA_HOME, or returns 1 if no supported installation has the program $1 (default: javac).

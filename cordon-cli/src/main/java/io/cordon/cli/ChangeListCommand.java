@@ -17,6 +17,7 @@ final class ChangeListCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     return output.printReport(
-        ChangeListReport.buildReport(genesis.readIdentity(), history.fetchHistory(genesis)));
+        ChangeListReport.buildReport(
+            genesis.readIdentityWithEpochs(), history.fetchHistory(genesis)));
   }
 }

@@ -74,7 +74,7 @@ final class ChangePrepareCommand implements Callable<Integer> {
     }
     ChangeFiles.checkAbsent(changeFile);
     ClientKeyDirectory keys = keyDirectory == null ? null : new ClientKeyDirectory(keyDirectory);
-    try (CordonClient client = genesis.connectClient()) {
+    try (CordonClient client = genesis.connectToAllHosts()) {
       ChangePreparer preparer =
           new ChangePreparer(
               client,

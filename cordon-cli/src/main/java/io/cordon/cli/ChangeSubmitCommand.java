@@ -38,7 +38,7 @@ final class ChangeSubmitCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     List<SignedOperatorChange> parts = ChangeFiles.readParts(changeFile);
-    try (CordonClient client = genesis.connectClient()) {
+    try (CordonClient client = genesis.connectToAllHosts()) {
       return output.printReport(
           new ChangeSubmitter(client, genesis.file, timeoutMs, output::printProgress)
               .submitParts(parts, new ChangeChecks(checks.force)));

@@ -27,7 +27,10 @@ final class ClientsCommand implements Callable<Integer> {
     ArrayNode entries = report.putArray("clients");
     TextTable table = new TextTable("ID", "NAME", "ROLES", "STATE", "RATE LIMIT", "PUBLIC KEY");
     for (Client client :
-        history.fetchHistory(genesis).listClients(genesis.readIdentity().getGenesis()).values()) {
+        history
+            .fetchHistory(genesis)
+            .listClients(genesis.readIdentityWithEpochs().getGenesis())
+            .values()) {
       ObjectNode entry = ExportFormat.formatClient(client);
       entries.add(entry);
       table.addRow(

@@ -34,6 +34,9 @@ public final class CordonCommand {
   static final int EXIT_FAILURE = 1;
   static final int EXIT_USAGE = 2;
 
+  private static final List<String> SHORT_ONLINE_COMMANDS =
+      List.of("request", "status", "top", "wait", "drain", "change", "clients", "epochs");
+
   private static final List<Class<?>> SUBCOMMANDS =
       List.of(
           InitCommand.class,
@@ -81,7 +84,7 @@ public final class CordonCommand {
     boolean isManager = name.equals("manager");
     if (isManager) {
       BackgroundPriority.lowerPriority();
-    } else if (name.equals("request") || name.equals("status")) {
+    } else if (SHORT_ONLINE_COMMANDS.contains(name)) {
       GenesisPreloader.startReading(List.of(arguments));
       LibraryPreloader.startLoading();
     }

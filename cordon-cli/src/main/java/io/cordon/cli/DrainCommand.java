@@ -58,7 +58,7 @@ final class DrainCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (SigningKey key = SigningKey.openKey(keyLocation);
-        CordonClient client = genesis.connectClient()) {
+        CordonClient client = genesis.connectToAllHosts()) {
       return output.printReport(
           new HostDrainer(client, cancel, timeoutMs, output::printProgress)
               .drainHosts(hostNames, otherHostNames, key.createSigner(client.getCluster())));

@@ -2,7 +2,6 @@ package io.cordon.cli;
 
 import io.cordon.manager.ClusterFiles;
 import io.cordon.protocol.ClusterIdentity;
-import io.cordon.protocol.files.EpochFile;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -51,8 +50,8 @@ final class GenesisPreloader {
   }
 
   private static ClusterIdentity readIdentity(Path file) throws IOException {
-    return System.getProperty("cordon.cache.directory") instanceof String directory
-        ? EpochFile.loadEpochs(new GenesisCache(Path.of(directory)).readIdentity(file), file)
+    return StartupCache.findCache() instanceof StartupCache cache
+        ? cache.readIdentityWithEpochs(file)
         : ClusterFiles.readIdentityWithEpochs(file);
   }
 }

@@ -1,9 +1,13 @@
 package io.cordon.cli;
 
 import com.amazon.corretto.crypto.provider.AmazonCorrettoCryptoProvider;
+import io.cordon.gateway.Json;
 import io.netty.channel.epoll.Epoll;
 import io.netty.handler.ssl.OpenSsl;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import javax.net.ssl.SSLContext;
 
 /**
  * Extracts and loads a client's native libraries while the command parses its options and files.
@@ -17,6 +21,9 @@ final class LibraryPreloader {
   /** Each library stores a failure, and reports it on its first use. */
   static void startLoading() {
     startThread(() -> AmazonCorrettoCryptoProvider.INSTANCE.getLoadingError());
+    startThread(() -> Json.convertToTree(List.of("")));
+    // Netty's initialization would do this, after loading its own library.
+    startThread(new FutureTask<>(() -> SSLContext.getInstance("TLS")));
     networkLoading =
         CompletableFuture.runAsync(
             () -> {

@@ -150,10 +150,13 @@ final class RequestCommand implements Callable<Integer> {
   }
 
   private RequestSender createSender(CordonClient client) throws IOException {
+    ActiveCodec codec = new ActiveCodec(client, services.createCatalog(genesis.file));
     return new RequestSender(
         client,
-        new ActiveCodec(client, services.createCatalog(genesis.file)),
-        client.loadKey(keyFile));
+        codec,
+        StartupCache.findCache() instanceof StartupCache cache
+            ? cache.loadKey(client, keyFile)
+            : client.loadKey(keyFile));
   }
 
   private RequestOptions createOptions(String keySuffix) {

@@ -34,7 +34,7 @@ final class StatusCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    try (CordonClient client = genesis.connectClient()) {
+    try (CordonClient client = genesis.connectToAllHosts()) {
       ClusterIdentity cluster = client.getCluster();
       if (object != null) {
         ObjectOptions.checkObject(cluster, object);

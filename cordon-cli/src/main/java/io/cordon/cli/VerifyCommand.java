@@ -79,7 +79,7 @@ final class VerifyCommand implements Callable<Integer> {
     }
   }
 
-  private ClusterIdentity readTrustAnchor() throws InvalidFileException {
+  private ClusterIdentity readTrustAnchor() throws IOException {
     return epochFile == null
         ? genesis.readIdentityWithEpochs()
         : EpochFile.readEpochs(genesis.readIdentity(), epochFile);

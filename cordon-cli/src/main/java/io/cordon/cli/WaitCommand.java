@@ -38,7 +38,7 @@ final class WaitCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    try (CordonClient client = genesis.connectClient()) {
+    try (CordonClient client = genesis.connectToAllHosts()) {
       return output.printReport(
           new StatusQueries(client).waitUntilHealthy(ignoredHosts, timeoutMs));
     }

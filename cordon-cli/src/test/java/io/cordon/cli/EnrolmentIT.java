@@ -5,8 +5,13 @@ import static io.cordon.cli.OperatedCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.contentOf;
 
+import com.google.protobuf.ByteString;
+import io.cordon.client.ClientOptions;
+import io.cordon.client.CordonClient;
 import io.cordon.fixtures.ReservedPorts;
 import io.cordon.operations.change.ChangeFiles;
+import io.cordon.protocol.crypto.Ed25519;
+import io.cordon.protocol.files.KeyFile;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -15,6 +20,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Base64;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -98,6 +104,7 @@ class EnrolmentIT {
     submitChange(revocation).assertExitCode(0);
     assertThat(sendRequest("client-0001")).contains("key-revoked");
     rotateKey("client-0000");
+    moveCachedKey();
 
     loadStopped = true;
     load.get();
@@ -145,6 +152,30 @@ class EnrolmentIT {
     assertThat(cluster.sendRequest(oldKey, REQUEST).assertExitCode(1).output())
         .contains("key-revoked");
     assertThat(sendRequest(name)).contains(CERTIFIED);
+  }
+
+  /** The cached client id of a key must not survive that key's move to another client. */
+  private void moveCachedKey() throws IOException {
+    StartupCache cache = new StartupCache(Files.createDirectory(directory.resolve("cache")));
+    Path keyFile = directory.resolve("clients/shop-1.key");
+    try (CordonClient client = CordonClient.connect(cluster.genesis, ClientOptions.DEFAULTS)) {
+      client.fetchStatus(10_000);
+      assertThat(cache.loadKey(client, keyFile).clientId())
+          .isGreaterThan(1)
+          .isEqualTo(cache.loadKey(client, keyFile).clientId());
+      assertThat(cache.directory()).isNotEmptyDirectory();
+
+      cluster.applyChange(
+          "update_client: {name: shop-1, public_key: '%s'}"
+              .formatted(cluster.generateKey("other")));
+      ByteString publicKey =
+          Ed25519.INSTANCE.derivePublicKey(KeyFile.readKey(keyFile).privateKey());
+      cluster.applyChange(
+          "update_client: {name: client-0001, public_key: '%s'}"
+              .formatted(Base64.getEncoder().encodeToString(publicKey.toByteArray())));
+      client.refreshClients();
+      assertThat(cache.loadKey(client, keyFile).clientId()).isOne();
+    }
   }
 
   /** It signals twice, because an earlier automatic reload can print the first confirmation. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cordon.fixtures.TestCluster;
+import io.cordon.manager.ClusterFiles;
 import io.cordon.protocol.files.GenesisFile;
 import io.cordon.protocol.files.InvalidFileException;
 import io.cordon.protocol.proto.Genesis;
@@ -16,7 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class GenesisCacheTest {
+class StartupCacheTest {
   private final Genesis genesis =
       TestCluster.newBuilder().build().getGenesis().toBuilder().setName("first").build();
   private Path genesisFile;
@@ -48,13 +49,28 @@ class GenesisCacheTest {
   @Test
   void aDamagedEntryIsIgnored() throws IOException {
     byte[] entry = Files.readAllBytes(entryFile);
-    entry[entry.length - 1] ^= 1;
+    entry[entry.length - Long.BYTES - 1] ^= 1;
     Files.write(entryFile, entry);
 
     assertThat(readGenesis()).isEqualTo(genesis);
   }
 
+  @Test
+  void aCachedIdentityHasTheIdOfItsGenesis() throws IOException {
+    assertThat(new StartupCache(cacheDirectory).readIdentity(genesisFile).getClusterId())
+        .isEqualTo(ClusterFiles.readIdentity(genesisFile).getClusterId());
+  }
+
+  @Test
+  void anUnwritableCacheFailsNoRead() throws IOException {
+    assertThat(
+            new StartupCache(cacheDirectory.resolve("absent"))
+                .readIdentity(genesisFile)
+                .getGenesis())
+        .isEqualTo(genesis);
+  }
+
   private Genesis readGenesis() throws IOException {
-    return new GenesisCache(cacheDirectory).readIdentity(genesisFile).getGenesis();
+    return new StartupCache(cacheDirectory).readIdentity(genesisFile).getGenesis();
   }
 }

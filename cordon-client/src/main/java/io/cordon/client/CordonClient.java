@@ -46,15 +46,17 @@ import org.slf4j.LoggerFactory;
 /**
  * An asynchronous, thread-safe client for any number of client keys over shared connections.
  *
- * <p>Worker threads sign requests and verify receipts. Objects are divided among event loops, one
- * for every four workers. Futures complete on an event loop, so dependent actions must not block.
+ * <p>Worker threads sign requests and verify receipts. Objects, and queried hosts, are divided
+ * among event loops, one for every four workers. Futures complete on an event loop, so dependent
+ * actions must not block.
  */
 public final class CordonClient implements AutoCloseable {
+  public static final int WORKERS_PER_LOOP = 4;
+
   static final Outcome CLOSED =
       new Outcome.Refused(Outcome.RefusalCause.CLIENT_UNAVAILABLE, "the client is closed");
 
   private static final Logger LOGGER = LoggerFactory.getLogger(CordonClient.class);
-  private static final int WORKERS_PER_LOOP = 4;
   private static final long KEY_LOOKUP_TIMEOUT_MS = 10_000;
   private static final int RANDOM_ID_PREFIX_BYTES = 12;
 
@@ -93,8 +95,8 @@ public final class CordonClient implements AutoCloseable {
             cluster,
             logTime,
             (host, endpoint, message, timeoutMs) ->
-                loops.getFirst().callHost(host, endpoint, message, timeoutMs),
-            host -> loops.getFirst().getReceivedBytes(host));
+                selectLoop(host).callHost(host, endpoint, message, timeoutMs),
+            host -> selectLoop(host).getReceivedBytes(host));
     ReceiptVerifier verifier = new ReceiptVerifier(cluster);
     for (int i = 0; i < Math.max(1, options.threadCount() / WORKERS_PER_LOOP); i++) {
       loops.add(
@@ -112,10 +114,7 @@ public final class CordonClient implements AutoCloseable {
     keyFilter =
         new RevokedKeyFilter(
             revocations,
-            submission ->
-                loops
-                    .get(Math.floorMod(submission.request().getObject(), loops.size()))
-                    .submitRequest(submission));
+            submission -> selectLoop(submission.request().getObject()).submitRequest(submission));
     epochChains = new EpochChainCache(cluster, queries);
   }
 
@@ -455,6 +454,10 @@ public final class CordonClient implements AutoCloseable {
    */
   public void awaitAudits() {
     loops.forEach(ClientLoop::awaitAudits);
+  }
+
+  private ClientLoop selectLoop(int index) {
+    return loops.get(Math.floorMod(index, loops.size()));
   }
 
   private ByteString createId(long sequence) {

@@ -80,8 +80,9 @@ public final class VerifiedState {
   }
 
   /**
-   * Takes the reply's epochs from {@code previous}, a state that was verified after the query was
-   * sent. Concurrent replies repeat the same epochs, whose verification can take seconds.
+   * Takes the reply's epochs, certificate and views from {@code previous}, a state that was
+   * verified after the query was sent. Concurrent replies repeat the same epochs, whose
+   * verification can take seconds.
    */
   public static VerifiedState verifyState(
       ClusterIdentity cluster,
@@ -100,9 +101,11 @@ public final class VerifiedState {
         prefix.extendChain(reply.getEpochsList()).applyDeltas(reply.getEpochDeltasList());
     CommitStatement statement = reply.getCertificate().getStatement();
     checkLatestEpoch(chain, statement);
+    VerifiedState reusable =
+        previous != null && previous.getStatement().equals(statement) ? previous : known;
     CommitCertificate certificate =
-        known != null && known.getStatement().equals(statement)
-            ? known.certificate
+        reusable != null && reusable.getStatement().equals(statement)
+            ? reusable.certificate
             : chain.minimizeCertificate(reply.getCertificate());
     StateSummary summary = statement.getSummary();
     if (detailed) {
@@ -112,8 +115,8 @@ public final class VerifiedState {
       checkDigest("standing", standingDigest, summary.getStandingDigest());
     }
     CertifiedState details = detailed ? reply : null;
-    if (known != null && known.views.getRoot().equals(summary.getViewsRoot())) {
-      return new VerifiedState(chain, certificate, known.views, details);
+    if (reusable != null && reusable.views.getRoot().equals(summary.getViewsRoot())) {
+      return new VerifiedState(chain, certificate, reusable.views, details);
     }
     ViewsTree views = new ViewsTree(reply.getViewsList());
     checkDigest("views", views.getRoot(), summary.getViewsRoot());

@@ -26,9 +26,14 @@ public final class ClusterIdentity {
   private final boolean countsAsSanction;
 
   public ClusterIdentity(Genesis genesis, SignatureScheme scheme) {
+    this(genesis, scheme, Digests.computeDigest(Purpose.GENESIS, genesis));
+  }
+
+  /** {@code clusterId} is that of an earlier identity with the same {@code genesis}. */
+  public ClusterIdentity(Genesis genesis, SignatureScheme scheme, ByteString clusterId) {
     this.genesis = genesis;
     this.scheme = scheme;
-    this.clusterId = Digests.computeDigest(Purpose.GENESIS, genesis);
+    this.clusterId = clusterId;
     this.genesisRoster = new Roster(genesis.getMembership());
     this.payloadLimits = new PayloadLimits(genesis, Limits.MAX_PROTOCOL_VERSION);
     this.verificationCount = new LongAdder();

@@ -37,8 +37,16 @@ public final class EpochFile {
   /** Returns {@code cluster} with the verified epochs of {@code file}. */
   public static ClusterIdentity readEpochs(ClusterIdentity cluster, Path file)
       throws InvalidFileException {
-    StoredEpochs stored =
-        JsonFiles.readMessage(file, MAX_FILE_BYTES, StoredEpochs.newBuilder()).build();
+    return verifyEpochs(cluster, file, parseFile(file));
+  }
+
+  public static StoredEpochs parseFile(Path file) throws InvalidFileException {
+    return JsonFiles.readMessage(file, MAX_FILE_BYTES, StoredEpochs.newBuilder()).build();
+  }
+
+  /** As {@link #readEpochs}, where {@code stored} is the result of {@link #parseFile}. */
+  public static ClusterIdentity verifyEpochs(
+      ClusterIdentity cluster, Path file, StoredEpochs stored) throws InvalidFileException {
     try {
       ClusterIdentity extended =
           cluster.withKnownEpochs(
@@ -72,7 +80,7 @@ public final class EpochFile {
     Path file = genesisFile.resolveSibling(FILE_NAME);
     StoredEpochs stored;
     try {
-      stored = JsonFiles.readMessage(file, MAX_FILE_BYTES, StoredEpochs.newBuilder()).build();
+      stored = parseFile(file);
     } catch (InvalidFileException e) {
       if (e.isIoError()) {
         throw e;
