@@ -1,35 +1,33 @@
 package io.cordon.execution;
 
-import java.util.ArrayDeque;
-import org.jspecify.annotations.Nullable;
-
 /**
  * Bounds the heap that the stored nodes of a host's states take. It is thread-safe.
  *
  * <p>There is no lookup: a parent points to its loaded children, as in a state without a store, so
- * a hit costs nothing. The cache lists the top node of each loaded {@link NodeRecord}, and unloads
- * them in CLOCK order. Nodes that are not written yet, and each state's root record, are not
- * listed.
+ * a hit costs nothing. The cache lists the top node of each loaded {@link NodeRecord}. Nodes that
+ * are not written yet, and each state's root record, are not listed.
+ *
+ * <p>Only the groups near the root stay for long. Loading another record again costs less than the
+ * collector takes to promote, mark and compact its nodes, so those stay for about one batch. See
+ * journal/copy-cost.md.
  */
 public final class NodeCache {
-  /** A node object and a reference to it. */
-  private static final int NODE_BYTES = 84;
+  private static final int MAX_UPPER_GROUP_DEPTH = 2 * NodeRecord.GROUP_LEVELS;
 
-  private static final int ARRAY_HEADER_BYTES = 16;
+  /** Holds the records of about 400 keys between their lookup and their update. */
+  private static final long MAX_RECENT_BYTES = 2 << 20;
 
-  private final long capacityBytes;
-  private final ArrayDeque<TrieNode> queue = new ArrayDeque<>();
-  private long usedBytes;
-
-  /** The nodes in {@link #queue} that are already unloaded. */
-  private int unloadedCount;
+  private final ClockQueue upperGroups;
+  private final ClockQueue recentRecords;
 
   public NodeCache(long capacityBytes) {
-    this.capacityBytes = capacityBytes;
+    long recentBytes = Math.min(MAX_RECENT_BYTES, capacityBytes - capacityBytes / 7);
+    recentRecords = new ClockQueue(recentBytes);
+    upperGroups = new ClockQueue(capacityBytes - recentBytes);
   }
 
   public synchronized long getUsedBytes() {
-    return usedBytes;
+    return upperGroups.getUsedBytes() + recentRecords.getUsedBytes();
   }
 
   /** Gives {@code node} the content of {@code loadedCopy}, unless another thread has loaded it. */
@@ -42,65 +40,15 @@ public final class NodeCache {
 
   /** Makes {@code node}, which starts a record that its store has, evictable. */
   synchronized void addNode(TrieNode node, int depth) {
-    if (node.isStored()) {
-      return;
-    }
-    node.cachedBytes = (char) (NODE_BYTES + countContentBytes(node, depth));
-    usedBytes += node.cachedBytes;
-    // Only a second access protects a node, so that one-time reads do not displace the busy nodes.
-    node.referenced = false;
-    if (node.queued) {
-      unloadedCount--;
-    } else {
-      node.queued = true;
-      queue.addLast(node);
-    }
-    evictNodes();
+    selectQueue(node, depth).addNode(node, depth);
   }
 
   /** Unloads {@code node} now if it is evictable. */
-  synchronized void removeNode(TrieNode node) {
-    if (node.cachedBytes == 0) {
-      return;
-    }
-    unloadNode(node);
-    if (++unloadedCount > queue.size() / 4) {
-      queue.forEach(queuedNode -> queuedNode.queued = queuedNode.cachedBytes != 0);
-      queue.removeIf(queuedNode -> !queuedNode.queued);
-      unloadedCount = 0;
-    }
+  synchronized void removeNode(TrieNode node, int depth) {
+    selectQueue(node, depth).removeNode(node);
   }
 
-  private void evictNodes() {
-    while (usedBytes > capacityBytes && queue.pollFirst() instanceof TrieNode node) {
-      if (node.cachedBytes == 0) {
-        node.queued = false;
-        unloadedCount--;
-      } else if (node.referenced) {
-        node.referenced = false;
-        queue.addLast(node);
-      } else {
-        node.queued = false;
-        unloadNode(node);
-      }
-    }
-  }
-
-  private void unloadNode(TrieNode node) {
-    node.dropContent();
-    usedBytes -= node.cachedBytes;
-    node.cachedBytes = 0;
-  }
-
-  private static int countContentBytes(TrieNode node, int depth) {
-    return node instanceof Branch branch
-        ? countChildBytes(branch.left, depth + 1) + countChildBytes(branch.right, depth + 1)
-        : ARRAY_HEADER_BYTES + (int) node.byteCount;
-  }
-
-  private static int countChildBytes(@Nullable TrieNode child, int depth) {
-    return child == null || NodeRecord.startsRecord(child, depth)
-        ? NODE_BYTES
-        : NODE_BYTES + countContentBytes(child, depth);
+  private ClockQueue selectQueue(TrieNode node, int depth) {
+    return node instanceof Branch && depth <= MAX_UPPER_GROUP_DEPTH ? upperGroups : recentRecords;
   }
 }

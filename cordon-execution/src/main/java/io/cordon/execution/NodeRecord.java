@@ -17,7 +17,7 @@ import java.util.List;
  */
 public final class NodeRecord {
   /** See journal/page-store.md for the other values that were measured. */
-  static final int GROUP_LEVELS = 4;
+  public static final int GROUP_LEVELS = 4;
 
   public static final int MAX_CHILD_COUNT = 1 << GROUP_LEVELS;
   public static final int CHILD_BYTES = 1 + TrieNode.SUMMARY_BYTES;

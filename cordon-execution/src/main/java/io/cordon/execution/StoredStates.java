@@ -46,7 +46,7 @@ public final class StoredStates {
     if (state.reader.store != this) {
       return openState(state.getRoot());
     }
-    removeReplacedNodes(lastWrittenRoot, state.rootNode);
+    removeReplacedNodes(lastWrittenRoot, state.rootNode, 0);
     addWrittenNodes(state.rootNode, 0);
     lastWrittenRoot = state.rootNode;
     return state;
@@ -102,14 +102,16 @@ public final class StoredStates {
   }
 
   /** Otherwise old versions would fill the cache, and displace parts of a state that fits it. */
-  private void removeReplacedNodes(@Nullable TrieNode older, @Nullable TrieNode newer) {
+  private void removeReplacedNodes(@Nullable TrieNode older, @Nullable TrieNode newer, int depth) {
     if (older == null || newer == null || older.equals(newer)) {
       return;
     }
     if (older instanceof Branch branch) {
-      removeReplacedNodes(branch.left, newer instanceof Branch other ? other.left : Page.EMPTY);
-      removeReplacedNodes(branch.right, newer instanceof Branch other ? other.right : Page.EMPTY);
+      removeReplacedNodes(
+          branch.left, newer instanceof Branch other ? other.left : Page.EMPTY, depth + 1);
+      removeReplacedNodes(
+          branch.right, newer instanceof Branch other ? other.right : Page.EMPTY, depth + 1);
     }
-    cache.removeNode(older);
+    cache.removeNode(older, depth);
   }
 }

@@ -4,7 +4,6 @@ import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.time.Duration;
-import java.util.function.LongSupplier;
 
 /**
  * Starts G1's concurrent collection of the old generation, so that resident memory follows the live
@@ -19,7 +18,7 @@ final class CollectionTrigger {
   static final long MAX_GROWTH_BYTES = 256L << 20;
 
   /** The least distance from the peak at the start of a cycle. Released pages fault again later. */
-  static final long MIN_RELEASE_BYTES = 64L << 20;
+  static final long MIN_RELEASE_BYTES = MAX_GROWTH_BYTES + (64L << 20);
 
   /** Young collections reclaim what a cycle has found, a part each, and need time for that. */
   static final int MIN_INTERVAL_SECONDS = 10;
@@ -33,9 +32,6 @@ final class CollectionTrigger {
   /** In a small heap, the smallest old generation that is collected is this fraction of it. */
   private static final int MIN_OLD_HEAP_DIVISOR = 3;
 
-  /** Downloads are live data, unless they are cancelled. So only this much of them is no growth. */
-  static final long MAX_TRANSFERRED_BYTES = 256L << 20;
-
   private static final String OLD_POOL_NAME = "G1 Old Gen";
 
   enum Action {
@@ -46,23 +42,20 @@ final class CollectionTrigger {
   }
 
   private final long minOldBytes;
-  private final HeapReserve reserve;
-  private long transferredBytes;
+
   private long lowestOldBytes = Long.MAX_VALUE;
   private long peakOldBytes;
   private int elapsedSeconds;
 
-  CollectionTrigger(long heapBytes, int processorCount) {
+  CollectionTrigger(long heapBytes) {
     minOldBytes = Math.min(MIN_OLD_BYTES, heapBytes / MIN_OLD_HEAP_DIVISOR);
-    reserve = new HeapReserve(heapBytes, minOldBytes, processorCount);
   }
 
   /** Has no effect with another collector, or if an explicit collection would stop all threads. */
-  static void startThread(LongSupplier transferCounter) {
+  static void startThread() {
     if (Boolean.parseBoolean(getVm().getVMOption("ExplicitGCInvokesConcurrent").getValue())) {
       Runtime runtime = Runtime.getRuntime();
-      CollectionTrigger trigger =
-          new CollectionTrigger(runtime.maxMemory(), runtime.availableProcessors());
+      CollectionTrigger trigger = new CollectionTrigger(runtime.maxMemory());
       ManagementFactory.getMemoryPoolMXBeans().stream()
           .filter(pool -> pool.getName().equals(OLD_POOL_NAME))
           .findFirst()
@@ -71,67 +64,44 @@ final class CollectionTrigger {
                   Thread.ofPlatform()
                       .name(THREAD_NAME)
                       .daemon()
-                      .start(() -> trigger.watchPool(pool, transferCounter)));
+                      .start(() -> trigger.watchPool(pool)));
     }
-  }
-
-  /** Records downloaded chunks. In the heap, a state is an eighth larger than its chunks. */
-  void recordTransfer(long byteCount) {
-    transferredBytes = Math.min(MAX_TRANSFERRED_BYTES, transferredBytes + byteCount * 9 / 8);
   }
 
   /** Returns what is due. Call it once a second. */
   Action recordUsage(long oldBytes) {
     lowestOldBytes = Math.min(lowestOldBytes, oldBytes);
     peakOldBytes = Math.max(peakOldBytes, oldBytes);
-    boolean grown = oldBytes >= lowestOldBytes + transferredBytes + MAX_GROWTH_BYTES;
+    boolean grown = oldBytes >= lowestOldBytes + MAX_GROWTH_BYTES;
     if (++elapsedSeconds < (grown ? MIN_INTERVAL_SECONDS : MAX_INTERVAL_SECONDS)
         || oldBytes < minOldBytes) {
       return Action.NONE;
     }
     elapsedSeconds = 0;
-    transferredBytes = 0;
+
     lowestOldBytes = oldBytes;
-    if (peakOldBytes - reserve.getTargetBytes(oldBytes) < MIN_RELEASE_BYTES) {
+    if (peakOldBytes - oldBytes < MIN_RELEASE_BYTES) {
       return Action.COLLECT;
     }
     peakOldBytes = oldBytes;
     return Action.RELEASE;
   }
 
-  private void watchPool(MemoryPoolMXBean pool, LongSupplier transferCounter) {
+  private void watchPool(MemoryPoolMXBean pool) {
     BackgroundPriority.lowerPriority();
-    long lastTransferredBytes = 0;
+
     try {
       while (true) {
         Thread.sleep(Duration.ofSeconds(1));
-        long totalTransferredBytes = transferCounter.getAsLong();
-        recordTransfer(totalTransferredBytes - lastTransferredBytes);
-        lastTransferredBytes = totalTransferredBytes;
+
         switch (recordUsage(pool.getUsage().getUsed())) {
-          case NONE -> maintainReserve(pool);
+          case NONE -> {}
           case COLLECT -> System.gc();
-          case RELEASE -> {
-            releaseMemory();
-            reserve.recordRelease();
-          }
+          case RELEASE -> releaseMemory();
         }
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-    }
-  }
-
-  private void maintainReserve(MemoryPoolMXBean pool) throws InterruptedException {
-    long targetBytes = reserve.recordUsage(pool.getUsage().getUsed());
-    if (targetBytes == 0) {
-      return;
-    }
-    HeapReserve.touchPages(pool, targetBytes);
-    // Until a young collection frees the arrays, they would count as growth.
-    long usedBytes = pool.getUsage().getUsed();
-    while (pool.getUsage().getUsed() >= usedBytes && ++elapsedSeconds < MAX_INTERVAL_SECONDS) {
-      Thread.sleep(Duration.ofSeconds(1));
     }
   }
 

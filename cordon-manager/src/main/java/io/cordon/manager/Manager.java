@@ -81,7 +81,7 @@ public final class Manager implements AutoCloseable {
     LogConfigurator.enableManagerLogging();
     BackgroundPriority.lowerPriority();
     try (Manager manager = new Manager(directory)) {
-      CollectionTrigger.startThread(() -> manager.metrics.getCount("replica_transferred_bytes"));
+      CollectionTrigger.startThread();
       HeapMonitor.startThread(manager.loop);
       Thread.setDefaultUncaughtExceptionHandler((_, cause) -> manager.loop.reportCrash(cause));
       // Unlike a shutdown hook, a handler lets the process exit with status 0.

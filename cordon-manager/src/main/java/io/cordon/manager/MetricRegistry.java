@@ -34,11 +34,6 @@ final class MetricRegistry implements Metrics {
     return counter::add;
   }
 
-  /** Returns the value of a counter that this registry keeps, or 0 until it is registered. */
-  long getCount(String name) {
-    return counters.get(name) instanceof LongAdder counter ? counter.sum() : 0;
-  }
-
   /** Registers a counter that is kept elsewhere. */
   void registerCounter(String name, String description, LongSupplier value) {
     metrics.put(name, new Metric(description, true, value));

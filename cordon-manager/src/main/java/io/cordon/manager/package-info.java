@@ -5,8 +5,8 @@
  * <ul>
  *   <li>Start: {@code ManagerMain}, {@code HandlerFactory}, {@code HostDirectory}, {@code
  *       ManagerConfig}, {@code ClusterFiles}, {@code JvmOptions}, {@code SystemdNotifier}, {@code
- *       CollectionTrigger}, {@code HeapReserve}, {@code TrainedClasses}, {@code WarmUpThread},
- *       {@code BackgroundPriority}
+ *       CollectionTrigger}, {@code TrainedClasses}, {@code WarmUpThread}, {@code
+ *       BackgroundPriority}
  *   <li>The environment of the cores: {@code SystemEnvironment}, {@code EventLoop}, {@code
  *       WorkerPool}, {@code LoopMonitor}, {@code ThreadBusyTime}, {@code DiskSpaceMonitor}, {@code
  *       HeapMonitor}

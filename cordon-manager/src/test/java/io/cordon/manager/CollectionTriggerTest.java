@@ -13,7 +13,7 @@ class CollectionTriggerTest {
   private static final long MIB = 1 << 20;
   private static final long LIVE_BYTES = 1_000 * MIB;
 
-  private CollectionTrigger trigger = new CollectionTrigger(2_000 * MIB, /* processorCount= */ 1);
+  private CollectionTrigger trigger = new CollectionTrigger(2_000 * MIB);
 
   @Test
   void growthCountsFromTheLowestUsageSinceTheLastCollection() {
@@ -40,7 +40,7 @@ class CollectionTriggerTest {
   @ParameterizedTest
   @CsvSource({"3000, 512", "600, 200"})
   void aSmallOldGenerationIsNotCollected(long heapMib, long minOldMib) {
-    trigger = new CollectionTrigger(heapMib * MIB, /* processorCount= */ 1);
+    trigger = new CollectionTrigger(heapMib * MIB);
     holdUsage(MIB, 1);
     holdUsage(minOldMib * MIB - 1, 60);
     assertThat(trigger.recordUsage(minOldMib * MIB)).isEqualTo(Action.COLLECT);
@@ -55,44 +55,6 @@ class CollectionTriggerTest {
     assertThat(trigger.recordUsage(dueBytes)).isEqualTo(action);
     holdUsage(LIVE_BYTES, 30);
     assertThat(trigger.recordUsage(dueBytes)).isEqualTo(Action.COLLECT);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"96, 108", "1000, 256"})
-  void aBoundedAmountOfDownloadedStateIsNoGrowth(long transferredMib, long expectedMib) {
-    holdUsage(LIVE_BYTES, 20);
-    trigger.recordTransfer(transferredMib * MIB);
-    long dueBytes = LIVE_BYTES + expectedMib * MIB + MAX_GROWTH_BYTES;
-    holdUsage(dueBytes - 1, 1);
-    assertThat(trigger.recordUsage(dueBytes)).isEqualTo(Action.COLLECT);
-  }
-
-  @Test
-  void aPeakWithinTheReserveIsNotReleased() {
-    trigger = new CollectionTrigger(3_000 * MIB, /* processorCount= */ 1);
-    holdUsage(LIVE_BYTES + 200 * MIB, 1);
-    holdUsage(LIVE_BYTES, 30);
-    assertThat(trigger.recordUsage(LIVE_BYTES + MAX_GROWTH_BYTES)).isEqualTo(Action.COLLECT);
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "2000, 1, 1000, 0",
-    "3000, 1, 1000, 1230",
-    "30000, 2, 1000, 1256",
-    "3000, 1, 50, 512",
-    "3000, 3, 50, 0"
-  })
-  void theReserveIsTouchedOnceUsageIsStableAndAgainAfterARelease(
-      long heapMib, int processorCount, long oldMib, long expectedMib) {
-    HeapReserve reserve = new HeapReserve(heapMib * MIB, 512 * MIB, processorCount);
-    for (int i = 0; i < HeapReserve.STABLE_SECONDS; i++) {
-      assertThat(reserve.recordUsage(oldMib * MIB)).isZero();
-    }
-    assertThat(reserve.recordUsage(oldMib * MIB)).isEqualTo(expectedMib * MIB);
-    assertThat(reserve.recordUsage(oldMib * MIB)).isZero();
-    reserve.recordRelease();
-    assertThat(reserve.recordUsage(oldMib * MIB)).isEqualTo(expectedMib * MIB);
   }
 
   private void holdUsage(long oldBytes, int seconds) {

@@ -248,7 +248,7 @@ public final class FilePageStore implements PageStore, Closeable {
         for (StoredRoot version : manifest.versions().reversed()) {
           if (trees.findSubtree(version, position) instanceof StoredRoot found
               && found.hash().equals(hash)) {
-            return trees.readRecord(found.address(), bypassesCache);
+            return trees.readRecord(found, bypassesCache);
           }
         }
         throw new MissingRecordException(hash);

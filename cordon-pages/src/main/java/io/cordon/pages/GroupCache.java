@@ -1,40 +1,46 @@
 package io.cordon.pages;
 
-import io.cordon.execution.NodeRecord;
-import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The busy groups of a host's stores, which lead from a root to a record's address. Each address
- * has one slot, so a hit takes no lock and changes no reference. It is thread-safe.
+ * The recently used groups of a host's stores, which lead from a root to a record's address. They
+ * are packed into a ring of large arrays, which the collector neither copies nor scans. A hit in
+ * the ring's oldest quarter appends the group again. It is thread-safe.
  */
 public final class GroupCache {
-  /** The largest group with its objects. */
-  private static final int SLOT_BYTES =
-      (NodeRecord.CHILD_BYTES + RecordAddress.BYTES) * NodeRecord.MAX_CHILD_COUNT + 128;
+  /** Fills one of G1's regions. */
+  private static final int MAX_SLAB_BYTES = (2 << 20) - 64;
 
+  private static final int MIN_SLAB_BYTES = 4 << 10;
+
+  /** The mean group has about 200 bytes, so the index is at most two thirds full. */
+  private static final int RING_BYTES_PER_SLOT = 128;
+
+  /** A slot is the store number and segment id, the offset, and the position in the ring. */
+  private static final int SLOT_LONGS = 3;
+
+  private static final int BUCKET_SLOTS = 8;
+  private static final int BUCKET_LONGS = BUCKET_SLOTS * SLOT_LONGS;
   private static final long FIBONACCI_MULTIPLIER = 0x9e3779b97f4a7c15L;
 
-  private static final class Slot {
-    final int storeNumber;
-    final RecordAddress address;
-    final StoredGroup group;
+  private final byte[] @Nullable [] slabs;
+  private final int slabBytes;
+  private final long ringBytes;
+  private final int bucketCount;
+  private long[] index = new long[0];
 
-    /** Whether it was read since another group last competed for the slot. Races are harmless. */
-    boolean referenced;
+  /** Counts all appended bytes. A group is intact while it is within {@link #ringBytes} of this. */
+  private long endPosition;
 
-    Slot(int storeNumber, RecordAddress address, StoredGroup group) {
-      this.storeNumber = storeNumber;
-      this.address = address;
-      this.group = group;
-    }
-  }
-
-  private final AtomicReferenceArray<@Nullable Slot> slots;
   private int storeCount;
 
   public GroupCache(long capacityBytes) {
-    slots = new AtomicReferenceArray<>(Math.clamp(capacityBytes / SLOT_BYTES, 1, 1 << 30));
+    long slotCount = capacityBytes / (RING_BYTES_PER_SLOT + SLOT_LONGS * Long.BYTES);
+    slabBytes = Math.clamp(slotCount * RING_BYTES_PER_SLOT, MIN_SLAB_BYTES, MAX_SLAB_BYTES);
+    slabs = new byte[Math.clamp(slotCount * RING_BYTES_PER_SLOT / slabBytes, 1, 1 << 14)][];
+    ringBytes = (long) slabs.length * slabBytes;
+    bucketCount = (int) (ringBytes / RING_BYTES_PER_SLOT / BUCKET_SLOTS);
   }
 
   /** Returns the number that distinguishes a store's addresses from those of the others. */
@@ -42,26 +48,78 @@ public final class GroupCache {
     return storeCount++;
   }
 
-  @Nullable StoredGroup findGroup(int storeNumber, RecordAddress address) {
-    Slot slot = slots.get(computeIndex(storeNumber, address));
-    if (slot == null || slot.storeNumber != storeNumber || !slot.address.equals(address)) {
+  synchronized @Nullable StoredGroup findGroup(int storeNumber, RecordAddress address) {
+    if (index.length == 0) {
       return null;
     }
-    slot.referenced = true;
-    return slot.group;
-  }
-
-  void offerGroup(int storeNumber, RecordAddress address, StoredGroup group) {
-    int index = computeIndex(storeNumber, address);
-    if (slots.get(index) instanceof Slot occupant && occupant.referenced) {
-      occupant.referenced = false;
-    } else {
-      slots.setRelease(index, new Slot(storeNumber, address, group));
+    int slot = findSlot(storeNumber, address);
+    long position = index[slot + 2];
+    if (!hasKey(slot, storeNumber, address)
+        || endPosition - position > ringBytes
+        || !(slabs[getSlabIndex(position)] instanceof byte[] slab)) {
+      return null;
     }
+    int offset = (int) (position % slabBytes);
+    byte[] bytes = Arrays.copyOfRange(slab, offset, offset + address.length());
+    if (endPosition - position > ringBytes - ringBytes / 4) {
+      index[slot + 2] = appendBytes(bytes);
+    }
+    return new StoredGroup(bytes);
   }
 
-  private int computeIndex(int storeNumber, RecordAddress address) {
-    long key = ((long) storeNumber << 48) + ((long) address.segmentId() << 28) + address.offset();
-    return (int) Math.unsignedMultiplyHigh(key * FIBONACCI_MULTIPLIER, slots.length());
+  synchronized void addGroup(int storeNumber, RecordAddress address, StoredGroup group) {
+    if (index.length == 0) {
+      index = new long[bucketCount * BUCKET_LONGS];
+    }
+    int slot = findSlot(storeNumber, address);
+    long ids = combineIds(storeNumber, address);
+    int offset = address.offset();
+    // No call separates the three writes, because a service can overflow the stack in any call.
+    index[slot + 2] = appendBytes(group.nodeRecord.getBytes());
+    index[slot] = ids;
+    index[slot + 1] = offset;
+  }
+
+  private long appendBytes(byte[] bytes) {
+    int freeBytes = slabBytes - (int) (endPosition % slabBytes);
+    long position = endPosition + (bytes.length > freeBytes ? freeBytes : 0);
+    int slabIndex = getSlabIndex(position);
+    byte[] slab = slabs[slabIndex] instanceof byte[] existing ? existing : new byte[slabBytes];
+    slabs[slabIndex] = slab;
+    endPosition = position + bytes.length;
+    System.arraycopy(bytes, 0, slab, (int) (position % slabBytes), bytes.length);
+    return position;
+  }
+
+  private int getSlabIndex(long position) {
+    return (int) (position / slabBytes % slabs.length);
+  }
+
+  /** Returns the slot that has the key, or else the one of its bucket with the oldest group. */
+  private int findSlot(int storeNumber, RecordAddress address) {
+    long hash =
+        (Long.rotateLeft(combineIds(storeNumber, address) * FIBONACCI_MULTIPLIER, 31)
+                + address.offset())
+            * FIBONACCI_MULTIPLIER;
+    int firstSlot = (int) Math.unsignedMultiplyHigh(hash, bucketCount) * BUCKET_LONGS;
+    int oldestSlot = firstSlot;
+    for (int slot = firstSlot; slot < firstSlot + BUCKET_LONGS; slot += SLOT_LONGS) {
+      if (hasKey(slot, storeNumber, address)) {
+        return slot;
+      }
+      if (index[slot + 2] < index[oldestSlot + 2]) {
+        oldestSlot = slot;
+      }
+    }
+    return oldestSlot;
+  }
+
+  /** An unused slot matches no key, because segment ids start at 1. */
+  private boolean hasKey(int slot, int storeNumber, RecordAddress address) {
+    return index[slot] == combineIds(storeNumber, address) && index[slot + 1] == address.offset();
+  }
+
+  private static long combineIds(int storeNumber, RecordAddress address) {
+    return ((long) storeNumber << Integer.SIZE) | address.segmentId();
   }
 }

@@ -14,6 +14,13 @@ import org.jspecify.annotations.Nullable;
  * position, so comparing addresses at one position tells whether another tree reaches it.
  */
 final class RecordTrees {
+  private static final int PATH_LENGTH = 8;
+
+  private record PathGroup(RecordAddress address, StoredGroup group) {}
+
+  /** The last group that was read at each depth. The records of one key are read in succession. */
+  private final @Nullable PathGroup[] lastPath = new PathGroup[PATH_LENGTH];
+
   private final SegmentLog log;
   private final GroupCache cache;
   private final int storeNumber;
@@ -34,7 +41,7 @@ final class RecordTrees {
       return root;
     }
     for (RecordAddress address = root.address(); address.isGroup(); ) {
-      StoredGroup group = readGroup(address);
+      StoredGroup group = readGroup(address, depth);
       int index = group.nodeRecord.findChildAbove(depth, target);
       if (index < 0) {
         break;
@@ -48,11 +55,15 @@ final class RecordTrees {
     return null;
   }
 
-  NodeRecord readRecord(RecordAddress address, boolean bypassesCache) throws IOException {
+  NodeRecord readRecord(StoredRoot root, boolean bypassesCache) throws IOException {
+    RecordAddress address = root.address();
     if (!address.isGroup()) {
       return new NodeRecord(log.readRecord(address));
     }
-    return (bypassesCache ? readGroupFromDisk(address) : readGroup(address)).nodeRecord;
+    return (bypassesCache
+            ? readGroupFromDisk(address)
+            : readGroup(address, root.position().getDepth()))
+        .nodeRecord;
   }
 
   /** Reads a group without adding it to the cache. */
@@ -117,7 +128,7 @@ final class RecordTrees {
     }
     RecordAddress address =
         log.appendRecord(SegmentLog.Generation.NEW, group.encodeGroup(), /* isGroup= */ true);
-    cache.offerGroup(storeNumber, address, group);
+    cache.addGroup(storeNumber, address, group);
     return address;
   }
 
@@ -202,12 +213,17 @@ final class RecordTrees {
     }
   }
 
-  private StoredGroup readGroup(RecordAddress address) throws IOException {
+  private StoredGroup readGroup(RecordAddress address, int depth) throws IOException {
+    int pathIndex = depth / NodeRecord.GROUP_LEVELS % PATH_LENGTH;
+    if (lastPath[pathIndex] instanceof PathGroup last && last.address.equals(address)) {
+      return last.group;
+    }
     StoredGroup group = cache.findGroup(storeNumber, address);
     if (group == null) {
       group = readGroupFromDisk(address);
-      cache.offerGroup(storeNumber, address, group);
+      cache.addGroup(storeNumber, address, group);
     }
+    lastPath[pathIndex] = new PathGroup(address, group);
     return group;
   }
 

@@ -11,7 +11,7 @@ final class StoredGroup {
 
   private final byte[] bytes;
 
-  private StoredGroup(byte[] bytes) {
+  StoredGroup(byte[] bytes) {
     this.bytes = bytes;
     nodeRecord = new NodeRecord(bytes);
   }

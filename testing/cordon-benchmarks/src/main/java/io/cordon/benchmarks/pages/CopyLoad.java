@@ -25,9 +25,9 @@ import org.apache.commons.math3.distribution.UniformIntegerDistribution;
 import org.apache.commons.math3.distribution.ZipfDistribution;
 
 /**
- * One copy whose records are counters. A read returns one and a write increments two, each in a
- * batch of its own. Every answer is compared with a model. It is for one thread, apart from {@link
- * #getState}.
+ * One copy whose records are counters. A read returns one. A write increments it and a uniformly
+ * drawn one, as a claim does. Every answer is compared with a model. It is for one thread, apart
+ * from {@link #getState}.
  */
 final class CopyLoad implements Service {
   /** With its key hash, expiry and length. */
@@ -36,6 +36,8 @@ final class CopyLoad implements Service {
   private static final int VALUE_BYTES = 158;
   private static final int COUNTER_OFFSET = Integer.BYTES;
   private static final int REQUEST_TIMEOUT_MS = 5_000;
+  private static final double WRITE_SHARE = 0.7;
+  private static final long CHECKPOINT_INTERVAL_MS = 1_000;
   private static final ClusterIdentity IDENTITY = TestCluster.newBuilder().build().getIdentity();
 
   private final ClientDirectory clients =
@@ -47,6 +49,9 @@ final class CopyLoad implements Service {
 
   /** The last counter that each record returned, or 0 before the first. */
   private final byte[] expectedCounters;
+
+  /** A replica keeps the states of its listed checkpoints, and the collector has to copy them. */
+  private final ObjectState[] checkpoints = new ObjectState[4];
 
   private volatile ObjectState state;
   private long height;
@@ -73,14 +78,43 @@ final class CopyLoad implements Service {
     return state;
   }
 
-  void executeRequest(boolean isWrite) {
-    int[] indexes = ranks.sample(isWrite ? 2 : 1);
-    ByteBuffer payload = ByteBuffer.allocate(indexes.length * Integer.BYTES);
-    for (int i = 0; i < indexes.length; i++) {
-      payload.putInt(--indexes[i]);
+  void executeBatch(int requestCount) {
+    long logTimeMs = System.currentTimeMillis();
+    Batch.Builder batch = Batch.newBuilder();
+    for (int index = 0; index < requestCount; index++) {
+      ByteBuffer payload = ByteBuffer.allocate(2 * Integer.BYTES).putInt(ranks.sample() - 1);
+      if (random.nextDouble() < WRITE_SHARE) {
+        payload.putInt(random.nextInt(expectedCounters.length));
+      }
+      batch
+          .addRequestsBuilder()
+          .setRequest(
+              Request.newBuilder()
+                  .setRequestId(Digests.encodeLong(random.nextLong()))
+                  .setDeadlineMs(logTimeMs + REQUEST_TIMEOUT_MS)
+                  .setPayload(ByteString.copyFrom(payload.flip())));
     }
-    ByteBuffer answers = executePayload(payload.array()).asReadOnlyByteBuffer();
-    for (int index : indexes) {
+    OrderEntry entry =
+        OrderEntry.newBuilder()
+            .setHeight(++height)
+            .setLogTimeMs(logTimeMs)
+            .setRecordsChanges(true)
+            .setConfigDigest(clients.getConfigDigest())
+            .build();
+    ExecutedBatch executed = executor.executeBatch(state, entry, batch.build(), clients, this);
+    state = executed.state();
+    checkpoints[(int) (logTimeMs / CHECKPOINT_INTERVAL_MS % checkpoints.length)] = state;
+    for (int index = 0; index < requestCount; index++) {
+      checkAnswers(
+          batch.getRequests(index).getRequest().getPayload().asReadOnlyByteBuffer(),
+          executed.results().get(index).getPayload().asReadOnlyByteBuffer());
+    }
+  }
+
+  private void checkAnswers(ByteBuffer indexes, ByteBuffer answers) {
+    boolean isWrite = indexes.remaining() > Integer.BYTES;
+    while (indexes.hasRemaining()) {
+      int index = indexes.getInt();
       checkInvariant(answers.getInt() == index, "record %d has another record's value", index);
       byte counter = answers.get();
       byte expected = expectedCounters[index];
@@ -111,26 +145,5 @@ final class CopyLoad implements Service {
 
   private static byte incrementCounter(byte counter) {
     return (byte) (counter % Byte.MAX_VALUE + 1);
-  }
-
-  private ByteString executePayload(byte[] payload) {
-    long logTimeMs = System.currentTimeMillis();
-    Batch.Builder batch = Batch.newBuilder();
-    batch
-        .addRequestsBuilder()
-        .setRequest(
-            Request.newBuilder()
-                .setRequestId(Digests.encodeLong(random.nextLong()))
-                .setDeadlineMs(logTimeMs + REQUEST_TIMEOUT_MS)
-                .setPayload(ByteString.copyFrom(payload)));
-    OrderEntry entry =
-        OrderEntry.newBuilder()
-            .setHeight(++height)
-            .setLogTimeMs(logTimeMs)
-            .setConfigDigest(clients.getConfigDigest())
-            .build();
-    ExecutedBatch executed = executor.executeBatch(state, entry, batch.build(), clients, this);
-    state = executed.state();
-    return executed.results().getFirst().getPayload();
   }
 }

@@ -24,18 +24,18 @@ import java.util.concurrent.locks.LockSupport;
 public final class PageStoreTrial {
   private static final int COPY_COUNT = Integer.getInteger("copies", 21);
   private static final int RECORD_COUNT =
-      Integer.getInteger("copy.mb", 200) * (1_000_000 / CopyLoad.RECORD_BYTES);
+      Integer.getInteger("copy.mb", 100) * (1_000_000 / CopyLoad.RECORD_BYTES);
   private static final long NODE_CACHE_BYTES = Long.getLong("node.cache.mib", 64) << 20;
-  private static final long GROUP_CACHE_BYTES = Long.getLong("group.cache.mib", 32) << 20;
-  private static final int REQUESTS_PER_S = Integer.getInteger("rate", 1_500);
+  private static final long GROUP_CACHE_BYTES = Long.getLong("group.cache.mib", 128) << 20;
+  private static final int REQUESTS_PER_S = Integer.getInteger("rate", 1_430);
   private static final int THREAD_COUNT = Integer.getInteger("threads", 1);
   private static final int INTERVAL_S = Integer.getInteger("interval.s", 60);
   private static final int INTERVAL_COUNT = Integer.getInteger("intervals", 5);
   private static final boolean IS_UNIFORM = Boolean.getBoolean("uniform");
 
-  private static final double WRITE_SHARE = 0.7;
+  private static final int BATCH_SIZE = Integer.getInteger("batch", 5);
   private static final long SECOND_NS = 1_000_000_000;
-  private static final long CHECKPOINT_INTERVAL_NS = Long.getLong("checkpoint.s", 3) * SECOND_NS;
+  private static final long CHECKPOINT_INTERVAL_NS = Long.getLong("checkpoint.s", 10) * SECOND_NS;
   private static final long ROUND_NS = SECOND_NS / 50;
   private static final int RETAINED_VERSIONS = 3;
 
@@ -119,10 +119,10 @@ public final class PageStoreTrial {
       List<Copy> ownCopies =
           copies.subList(
               thread * COPY_COUNT / THREAD_COUNT, (thread + 1) * COPY_COUNT / THREAD_COUNT);
-      startTask(() -> executeRequests(ownCopies));
-      startTask(() -> writeCheckpoints(ownCopies));
+      startTask("execution", () -> executeRequests(ownCopies));
+      startTask("versions", () -> writeCheckpoints(ownCopies));
     }
-    startTask(() -> compactStores(pages));
+    startTask("compaction", () -> compactStores(pages));
     for (int second = 1; second <= INTERVAL_COUNT * INTERVAL_S; second++) {
       LockSupport.parkNanos(SECOND_NS);
       double stateBytes =
@@ -131,7 +131,7 @@ public final class PageStoreTrial {
       if (second % INTERVAL_S == 0) {
         TrialMeter finished = meter;
         meter = new TrialMeter();
-        System.out.println(finished.formatReport());
+        System.out.println(finished.formatReport(BATCH_SIZE));
       }
     }
     Runtime.getRuntime().halt(0);
@@ -140,15 +140,15 @@ public final class PageStoreTrial {
   /** Requests arrive once a round, as they do from the log. */
   private void executeRequests(List<Copy> ownCopies) {
     SplittableRandom random = new SplittableRandom();
-    long intervalNs = SECOND_NS * COPY_COUNT / ownCopies.size() / REQUESTS_PER_S;
+    long intervalNs = SECOND_NS * BATCH_SIZE * COPY_COUNT / ownCopies.size() / REQUESTS_PER_S;
     for (long dueNs = System.nanoTime(); ; dueNs += intervalNs) {
       if (dueNs > System.nanoTime()) {
         LockSupport.parkNanos(ROUND_NS);
       }
-      boolean isWrite = random.nextDouble() < WRITE_SHARE;
+
       long startNs = System.nanoTime();
-      ownCopies.get(random.nextInt(ownCopies.size())).load.executeRequest(isWrite);
-      (isWrite ? meter.writeUs : meter.readUs).addValue((System.nanoTime() - startNs) / 1e3);
+      ownCopies.get(random.nextInt(ownCopies.size())).load.executeBatch(BATCH_SIZE);
+      meter.batchUs.addValue((System.nanoTime() - startNs) / 1e3);
       dueNs = Math.max(dueNs, startNs - SECOND_NS);
     }
   }
@@ -179,8 +179,9 @@ public final class PageStoreTrial {
     }
   }
 
-  private static void startTask(Task task) {
+  private static void startTask(String name, Task task) {
     Thread.ofPlatform()
+        .name(name)
         .start(
             () -> {
               try {

@@ -1,0 +1,91 @@
+package io.cordon.execution;
+
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/** Unloads the nodes beyond its capacity in CLOCK order. The {@link NodeCache} guards it. */
+final class ClockQueue {
+  /** A node object and a reference to it. */
+  private static final int NODE_BYTES = 84;
+
+  private static final int ARRAY_HEADER_BYTES = 16;
+
+  private final long capacityBytes;
+  private final ArrayDeque<TrieNode> queue = new ArrayDeque<>();
+  private long usedBytes;
+
+  /** The nodes in {@link #queue} that are already unloaded. */
+  private int unloadedCount;
+
+  ClockQueue(long capacityBytes) {
+    this.capacityBytes = capacityBytes;
+  }
+
+  long getUsedBytes() {
+    return usedBytes;
+  }
+
+  /** Makes {@code node}, which starts a record that its store has, evictable. */
+  void addNode(TrieNode node, int depth) {
+    if (node.isStored()) {
+      return;
+    }
+    node.cachedBytes = (char) (NODE_BYTES + countContentBytes(node, depth));
+    usedBytes += node.cachedBytes;
+    // Only a second access protects a node, so that one-time reads do not displace the busy nodes.
+    node.referenced = false;
+    if (node.queued) {
+      unloadedCount--;
+    } else {
+      node.queued = true;
+      queue.addLast(node);
+    }
+    evictNodes();
+  }
+
+  /** Unloads {@code node} now if it is evictable. */
+  void removeNode(TrieNode node) {
+    if (node.cachedBytes == 0) {
+      return;
+    }
+    unloadNode(node);
+    if (++unloadedCount > queue.size() / 4) {
+      queue.forEach(queuedNode -> queuedNode.queued = queuedNode.cachedBytes != 0);
+      queue.removeIf(queuedNode -> !queuedNode.queued);
+      unloadedCount = 0;
+    }
+  }
+
+  private void evictNodes() {
+    while (usedBytes > capacityBytes && queue.pollFirst() instanceof TrieNode node) {
+      if (node.cachedBytes == 0) {
+        node.queued = false;
+        unloadedCount--;
+      } else if (node.referenced) {
+        node.referenced = false;
+        queue.addLast(node);
+      } else {
+        node.queued = false;
+        unloadNode(node);
+      }
+    }
+  }
+
+  private void unloadNode(TrieNode node) {
+    node.dropContent();
+    usedBytes -= node.cachedBytes;
+    node.cachedBytes = 0;
+  }
+
+  private static int countContentBytes(TrieNode node, int depth) {
+    return node instanceof Branch branch
+        ? countChildBytes(branch.left, depth + 1) + countChildBytes(branch.right, depth + 1)
+        : ARRAY_HEADER_BYTES + (int) node.byteCount;
+  }
+
+  private static int countChildBytes(@Nullable TrieNode child, int depth) {
+    return child == null || NodeRecord.startsRecord(child, depth)
+        ? NODE_BYTES
+        : NODE_BYTES + countContentBytes(child, depth);
+  }
+}
