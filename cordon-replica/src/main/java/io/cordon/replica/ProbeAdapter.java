@@ -84,7 +84,7 @@ record ProbeAdapter(ReplicaContext context, Replica copy, Voter voter) implement
   }
 
   @Override
-  public @Nullable MemoryProof findMemoryExcuse(ByteString digest, Batch batch) {
-    return copy.storedResults.findExcuse(copy, digest, batch);
+  public @Nullable MemoryProof findMemoryProof(ByteString digest, Batch batch) {
+    return copy.storedResults.findMemoryProof(copy, digest, batch);
   }
 }

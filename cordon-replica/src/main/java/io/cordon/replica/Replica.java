@@ -35,7 +35,7 @@ import io.cordon.replica.ordering.Proposal;
 import io.cordon.replica.ordering.Proposer;
 import io.cordon.replica.ordering.SignatureCollector;
 import io.cordon.replica.ordering.Voter;
-import io.cordon.replica.probe.Asker;
+import io.cordon.replica.probe.ProbeRequester;
 import io.cordon.replica.probe.Responder;
 import io.cordon.replica.store.BatchStore;
 import io.cordon.replica.store.BatchStore.StoredBatch;
@@ -74,7 +74,7 @@ final class Replica implements ExecutionPipeline.Listener {
   final HeaderDisputes headerDisputes;
   final HistoryFetcher fetcher;
   final Responder responder;
-  final Asker asker;
+  final ProbeRequester requester;
   final StoredResultLimit storedResults;
   final EndorsementRequester endorsements;
   final ClientResultSizes clientResults = new ClientResultSizes();
@@ -127,7 +127,7 @@ final class Replica implements ExecutionPipeline.Listener {
     reporter = new CheckpointReporter(context, role, order, base);
     ProbeAdapter adapter = new ProbeAdapter(context, this, voter);
     responder = new Responder(context.probes, adapter);
-    asker = new Asker(context.probes, adapter, context.metrics.probeRequests);
+    requester = new ProbeRequester(context.probes, adapter, context.metrics.probeRequests);
     overdueReports = new OverdueReports(context.cluster.getParameters());
     joiner = new JoinRequester(context, role, store, execution, checkpoints);
     prover = new ExecutionProver(context, execution, checkpoints, store.versions);
@@ -206,8 +206,8 @@ final class Replica implements ExecutionPipeline.Listener {
     endorsements.requestStalledBatches(fetcher.getStalledMs());
     responder.answerDemands();
     if (role.isMember() || role.isCandidate()) {
-      asker.askWitnesses(
-          new Asker.Overdue(
+      requester.askWitnesses(
+          new ProbeRequester.Overdue(
               proposer.listStalledBatches(),
               mayHaveFencedMembers() ? Map.of() : proposer.listMissingHeaders(),
               overdueReports.findOverdueMembers(role, context.clusterState)));

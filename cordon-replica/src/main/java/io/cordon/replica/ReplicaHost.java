@@ -412,7 +412,7 @@ public final class ReplicaHost {
             message.getRelayedBatchesList().stream().map(Batch::getObject))
         .map(replicas::findHolder)
         .filter(Objects::nonNull)
-        .forEach(member -> member.asker.recordDelivery(host));
+        .forEach(member -> member.requester.recordDelivery(host));
     for (Demand demand : message.getDemandsList()) {
       if (replicas.findMember(demand.getObject()) instanceof Replica member) {
         member.responder.acceptDemand(host, demand);

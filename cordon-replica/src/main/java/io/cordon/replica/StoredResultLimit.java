@@ -1,6 +1,6 @@
 package io.cordon.replica;
 
-import static io.cordon.replica.probe.StoredResultExcuses.RESERVE_DIVISOR;
+import static io.cordon.replica.probe.DiskSpaceProofValidator.RESERVE_DIVISOR;
 
 import com.google.protobuf.ByteString;
 import io.cordon.execution.ObjectState;
@@ -10,7 +10,7 @@ import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.SignedRequest;
 import io.cordon.replica.host.ReplicaContext;
-import io.cordon.replica.probe.StoredResultExcuses;
+import io.cordon.replica.probe.DiskSpaceProofValidator;
 import io.cordon.replica.proto.MemoryProof;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -80,7 +80,7 @@ final class StoredResultLimit {
   /**
    * Returns the proof that witnesses require for a refusal, or null if {@code member} must vote.
    */
-  @Nullable MemoryProof findExcuse(Replica member, ByteString digest, Batch batch) {
+  @Nullable MemoryProof findMemoryProof(Replica member, ByteString digest, Batch batch) {
     if (!refusesBatch(member, digest, batch)) {
       return null;
     }
@@ -99,7 +99,7 @@ final class StoredResultLimit {
         exceedsShare |= copy.equals(member) && exceedsShare(certified);
       }
     }
-    return exceedsShare && StoredResultExcuses.reachesReserve(context.probes, totalBytes)
+    return exceedsShare && DiskSpaceProofValidator.reachesReserve(context.probes, totalBytes)
         ? proof.build()
         : null;
   }
@@ -155,7 +155,7 @@ final class StoredResultLimit {
   }
 
   private boolean exceedsShare(ObjectState state) {
-    return StoredResultExcuses.exceedsShare(
+    return DiskSpaceProofValidator.exceedsShare(
         context.probes, context.localHost, state.getStoredResultBytes());
   }
 

@@ -324,7 +324,7 @@ class ProbeTest {
   }
 
   @Test
-  void aForgedRequestExcusesTheVote() {
+  void aForgedRequestWaivesTheVote() {
     SignedRequest forged =
         harness.createRequest(0, 0, "").toBuilder()
             .setSignature(ByteString.copyFrom(new byte[64]))
@@ -334,12 +334,12 @@ class ProbeTest {
     probeBatch(9, forged);
     harness.cluster.runForMs(2_000);
 
-    assertThat(answers).hasSize(6).allMatch(answer -> answer.getVoteExcuses(0).hasRequestIndex());
+    assertThat(answers).hasSize(6).allMatch(answer -> answer.getVoteExemptions(0).hasRequestIndex());
     assertThat(harness.getMetric(9, "witness_late_polls")).isZero();
   }
 
   @Test
-  void overlappingReservationsGetOneVoteAndExcuseTheOther() {
+  void overlappingReservationsGetOneVoteAndWaiveTheOther() {
     List<Answer> answers = recordAnswers();
 
     probeBatch(8, harness.createRequest(0, 0, "first"));
@@ -348,7 +348,7 @@ class ProbeTest {
     harness.cluster.runForMs(2_000);
 
     assertThat(harness.countVotes(1)).isOne();
-    assertThat(answers).hasSize(6).allMatch(answer -> answer.getVoteExcuses(0).hasOverlapping());
+    assertThat(answers).hasSize(6).allMatch(answer -> answer.getVoteExemptions(0).hasOverlapping());
     assertThat(harness.getMetric(9, "witness_late_polls")).isZero();
   }
 

@@ -10,9 +10,9 @@ import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.SignedHeader;
 import io.cordon.protocol.proto.Standing;
 import io.cordon.replica.proto.ProbedBatch;
-import io.cordon.replica.proto.VoteExcuse;
+import io.cordon.replica.proto.VoteExemption;
 
-/** Checks the headers and excuses with which an accused member answers. */
+/** Checks the headers and exemptions with which an accused member answers. */
 final class AnswerValidator {
   private final ProbeContext context;
   private final ResultHeaders resultHeaders;
@@ -24,7 +24,7 @@ final class AnswerValidator {
     authenticator = new RequestAuthenticator(context.host().cluster());
   }
 
-  /** A witness cannot check the result. A wrong one is evidence once the asker has it. */
+  /** A witness cannot check the result. A wrong one is evidence once the requester has it. */
   boolean isValidHeader(int object, Member accused, SignedHeader header, long renumberedHeight) {
     return header.getHeader().getObject() == object
         && header.getSignature().getReplicaId() == accused.getReplicaId()
@@ -45,14 +45,14 @@ final class AnswerValidator {
         && Views.mayPrecedeRollback(standing, header.getHeader().getView());
   }
 
-  boolean isValidExcuse(ProbedBatch probed, VoteExcuse excuse) {
+  boolean isValidExemption(ProbedBatch probed, VoteExemption exemption) {
     Batch batch = probed.getBatch();
-    if (excuse.hasOverlapping()) {
+    if (exemption.hasOverlapping()) {
       return Reservations.areConflicting(
-              probed.getReservation().getReservation(), excuse.getOverlapping().getReservation())
-          && context.isValidReservation(batch.getObject(), excuse.getOverlapping());
+              probed.getReservation().getReservation(), exemption.getOverlapping().getReservation())
+          && context.isValidReservation(batch.getObject(), exemption.getOverlapping());
     }
-    int index = excuse.getRequestIndex();
+    int index = exemption.getRequestIndex();
     if (index < 0 || index >= batch.getRequestsCount()) {
       return false;
     }

@@ -17,7 +17,7 @@ final class DemandRules {
 
   /** Returns the items of {@code request} that {@code probe} can add for {@code member}. */
   static Demand selectItems(
-      int askerHost,
+      int requesterHost,
       ProbeRequest request,
       ObjectStatus status,
       MemberStatus member,
@@ -26,7 +26,7 @@ final class DemandRules {
     Demand.Builder demand = Demand.newBuilder();
     long replicaId = member.getMember().getReplicaId();
     for (ProbedBatch batch : request.getBatchesList()) {
-      if (probe.canAddVote(batch, askerHost) && isVoteRequired(batch, status, member, round)) {
+      if (probe.canAddVote(batch, requesterHost) && isVoteRequired(batch, status, member, round)) {
         demand.addBatches(batch);
       }
     }
@@ -39,7 +39,7 @@ final class DemandRules {
                 height > member.getMember().getJoinHeight()
                     && height >= status.getOldestListedHeight()
                     && height <= status.getHeadHeight()
-                    && probe.canAddHeader(height, askerHost))
+                    && probe.canAddHeader(height, requesterHost))
         .limit(MAX_NEW_HEADERS)
         .forEach(demand::addHeaderHeights);
     if (probe.canAddReport()

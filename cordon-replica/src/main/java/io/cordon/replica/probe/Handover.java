@@ -60,7 +60,7 @@ final class Handover {
   private long nextDemandMs;
   private long lastGapMs = Long.MIN_VALUE / 2;
   private long withheldSinceMs = Long.MAX_VALUE;
-  private long excusedUntilMs = Long.MIN_VALUE;
+  private long exemptUntilMs = Long.MIN_VALUE;
 
   Handover(ProbeClock clock, Predicate<SignedGap> signatureCheck) {
     this.signatureCheck = signatureCheck;
@@ -144,7 +144,7 @@ final class Handover {
    * long unless the replica is {@code needed}: one that q members have overtaken delays no receipt.
    */
   long getExtensionMs(boolean needed) {
-    if (getNowMs() <= excusedUntilMs) {
+    if (getNowMs() <= exemptUntilMs) {
       return Integer.MAX_VALUE;
     }
     if (getNowMs() - lastGapMs > REPEAT_INTERVAL_MS + clock.getGapAllowanceMs()) {
@@ -200,8 +200,8 @@ final class Handover {
   private void recordWithholding(boolean withheld) {
     withheldSinceMs = withheld ? Math.min(withheldSinceMs, getNowMs()) : Long.MAX_VALUE;
     if (withheld) {
-      excusedUntilMs =
-          Math.max(excusedUntilMs, 2 * getNowMs() - withheldSinceMs + clock.getGapAllowanceMs());
+      exemptUntilMs =
+          Math.max(exemptUntilMs, 2 * getNowMs() - withheldSinceMs + clock.getGapAllowanceMs());
     }
   }
 

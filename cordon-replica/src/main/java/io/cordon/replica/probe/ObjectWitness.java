@@ -16,7 +16,7 @@ import io.cordon.replica.proto.ProbeMessage;
 import io.cordon.replica.proto.ProbeRequest;
 import io.cordon.replica.proto.ProbedBatch;
 import io.cordon.replica.proto.SignedGap;
-import io.cordon.replica.proto.VoteExcuse;
+import io.cordon.replica.proto.VoteExemption;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -34,12 +34,12 @@ final class ObjectWitness {
   private final ProbeClock clock;
   private final WitnessBudget budget;
   private final AnswerValidator validator;
-  private final StoredResultExcuses memoryExcuses;
+  private final DiskSpaceProofValidator diskSpaceProofs;
 
   /** Takes each member that has supplied a demanded item. */
   private final Consumer<Member> deliveryListener;
 
-  /** The latest request of each asker host, until the next query. */
+  /** The latest request of each requester host, until the next query. */
   private final Map<Integer, ProbeRequest> newRequests = new LinkedHashMap<>();
 
   private final Map<Integer, ProbeRequest> queriedRequests = new LinkedHashMap<>();
@@ -60,7 +60,7 @@ final class ObjectWitness {
     this.clock = clock;
     this.budget = budget;
     this.validator = validator;
-    memoryExcuses = new StoredResultExcuses(object, context, clock);
+    diskSpaceProofs = new DiskSpaceProofValidator(object, context, clock);
     this.deliveryListener = deliveryListener;
   }
 
@@ -70,10 +70,10 @@ final class ObjectWitness {
         || handoversByReplica.values().stream().anyMatch(Handover::isActive);
   }
 
-  void acceptRequest(int askerHost, ProbeRequest request) {
-    newRequests.put(askerHost, request);
+  void acceptRequest(int requesterHost, ProbeRequest request) {
+    newRequests.put(requesterHost, request);
     if (request.hasGap()) {
-      acceptGap(askerHost, request.getGap());
+      acceptGap(requesterHost, request.getGap());
     }
   }
 
@@ -83,8 +83,8 @@ final class ObjectWitness {
       return;
     }
     for (SignedHeader header : answer.getHeadersList()) {
-      Set<Integer> askerHosts = probe.getAskerHosts(header.getHeader().getHeight());
-      if (!askerHosts.isEmpty()) {
+      Set<Integer> requesterHosts = probe.getRequesterHosts(header.getHeader().getHeight());
+      if (!requesterHosts.isEmpty()) {
         if (!validator.isValidHeader(object, accused, header, renumberedHeight)) {
           // This host's feed can lag behind the member's.
           if (!Views.isFutureView(
@@ -95,16 +95,16 @@ final class ObjectWitness {
         }
         recordDelivery(accused);
         probe.removeHeader(header.getHeader().getHeight());
-        askerHosts.forEach(
+        requesterHosts.forEach(
             host -> context.sendMessage(host, ProbeMessage.newBuilder().addRelayedHeaders(header)));
       }
     }
-    for (VoteExcuse excuse : answer.getVoteExcusesList()) {
-      if (probe.findBatch(excuse.getBatchDigest()) instanceof ProbedBatch batch) {
+    for (VoteExemption exemption : answer.getVoteExemptionsList()) {
+      if (probe.findBatch(exemption.getBatchDigest()) instanceof ProbedBatch batch) {
         boolean valid =
-            excuse.hasMemoryProof()
-                ? memoryExcuses.acceptExcuse(accused.getHost(), excuse.getMemoryProof())
-                : validator.isValidExcuse(batch, excuse);
+            exemption.hasMemoryProof()
+                ? diskSpaceProofs.acceptProof(accused.getHost(), exemption.getMemoryProof())
+                : validator.isValidExemption(batch, exemption);
         if (!valid) {
           return;
         }
@@ -135,13 +135,13 @@ final class ObjectWitness {
         .flatMap(handover -> handover.prepareQuery().stream())
         .distinct()
         .forEach(query::addHeights);
-    return query.addAllRootObjects(memoryExcuses.prepareQuery()).build();
+    return query.addAllRootObjects(diskSpaceProofs.prepareQuery()).build();
   }
 
   /** Sends the demands that are due, and returns the members that are late. */
   List<MemberStatus> applyStatus(ObjectStatus status) {
     renumberedHeight = status.getRenumberedHeight();
-    memoryExcuses.applyRoots(status.getCertifiedStateRootsList());
+    diskSpaceProofs.applyRoots(status.getCertifiedStateRootsList());
     handoversByReplica.keySet().removeIf(id -> context.findReplica(object, id) == null);
     handoversByReplica.forEach((id, handover) -> advanceHandover(id, handover, status));
     // This precedes the requests, so that none can continue an item whose tally was evicted.
@@ -194,23 +194,23 @@ final class ObjectWitness {
             && probe.delaysRequests(0));
   }
 
-  private void applyRequest(int askerHost, ProbeRequest request, ObjectStatus status) {
+  private void applyRequest(int requesterHost, ProbeRequest request, ObjectStatus status) {
     Map<Probe, Demand> demands = new LinkedHashMap<>();
     for (MemberStatus member : status.getMembersList()) {
       Probe probe =
           probesByReplica.computeIfAbsent(member.getMember().getReplicaId(), _ -> new Probe(clock));
       Demand demand =
           DemandRules.selectItems(
-              askerHost, request, status, member, probe, clock.getNow().round());
-      if (member.getMember().getHost() != askerHost && demand.getSerializedSize() > 0) {
+              requesterHost, request, status, member, probe, clock.getNow().round());
+      if (member.getMember().getHost() != requesterHost && demand.getSerializedSize() > 0) {
         demands.put(probe, demand);
       }
     }
     if (!demands.isEmpty()
-        && budget.tryChargeDemands(askerHost, demands.values())
+        && budget.tryChargeDemands(requesterHost, demands.values())
         && request.getBatchesList().stream()
             .allMatch(batch -> Reservations.isValidBatch(context, object, batch))) {
-      demands.forEach((probe, demand) -> probe.addItems(demand, askerHost));
+      demands.forEach((probe, demand) -> probe.addItems(demand, requesterHost));
     }
   }
 

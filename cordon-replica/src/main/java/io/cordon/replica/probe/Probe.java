@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class Probe {
   /**
    * One unanswered item runs the clock, so further ones would only add work. The limits are for
-   * each asker, so that none can use up those of another.
+   * each requester, so that none can use up those of another.
    */
   static final int MAX_HEADERS = 64;
 
@@ -31,9 +31,9 @@ final class Probe {
 
   private static final long REPEAT_INTERVAL_MS = 1_000;
 
-  private record HeaderItem(ProbeClock.Instant start, Set<Integer> askerHosts) {}
+  private record HeaderItem(ProbeClock.Instant start, Set<Integer> requesterHosts) {}
 
-  private record VoteItem(ProbeClock.Instant start, ProbedBatch batch, int askerHost) {}
+  private record VoteItem(ProbeClock.Instant start, ProbedBatch batch, int requesterHost) {}
 
   private final ProbeClock clock;
   private final TreeMap<Long, HeaderItem> headers = new TreeMap<>();
@@ -49,24 +49,24 @@ final class Probe {
     repeatAtMs = clock.getNow().timeMs() + REPEAT_INTERVAL_MS;
   }
 
-  boolean canAddHeader(long height, int askerHost) {
+  boolean canAddHeader(long height, int requesterHost) {
     if (headers.get(height) instanceof HeaderItem item) {
-      return !item.askerHosts().contains(askerHost);
+      return !item.requesterHosts().contains(requesterHost);
     }
     return headers.size() < MAX_HEADERS
-        || headers.values().stream().filter(item -> item.askerHosts().contains(askerHost)).count()
+        || headers.values().stream().filter(item -> item.requesterHosts().contains(requesterHost)).count()
             < MAX_HEADERS;
   }
 
   /** A later reservation continues a late item, whose own would lapse. */
-  boolean canAddVote(ProbedBatch batch, int askerHost) {
+  boolean canAddVote(ProbedBatch batch, int requesterHost) {
     if (votes.get(getDigest(batch)) instanceof VoteItem item) {
       return clock.isRecordLate(item.start())
           && batch.getReservation().getReservation().getFirstRound()
               > item.batch().getReservation().getReservation().getFirstRound();
     }
     List<VoteItem> items =
-        votes.values().stream().filter(item -> item.askerHost() == askerHost).toList();
+        votes.values().stream().filter(item -> item.requesterHost() == requesterHost).toList();
     return items.size() < MAX_VOTES
         && items.stream().filter(item -> !clock.isRecordLate(item.start())).count() < MAX_NEW_VOTES;
   }
@@ -76,22 +76,22 @@ final class Probe {
   }
 
   /** Starts the clock of each item of {@code demand} that is new and within the limits. */
-  void addItems(Demand demand, int askerHost) {
+  void addItems(Demand demand, int requesterHost) {
     for (long height : demand.getHeaderHeightsList()) {
-      if (canAddHeader(height, askerHost)) {
+      if (canAddHeader(height, requesterHost)) {
         headers
             .computeIfAbsent(height, _ -> new HeaderItem(clock.getNow(), new TreeSet<>()))
-            .askerHosts()
-            .add(askerHost);
+            .requesterHosts()
+            .add(requesterHost);
         unsent.addHeaderHeights(height);
       }
     }
     for (ProbedBatch batch : demand.getBatchesList()) {
-      if (canAddVote(batch, askerHost)) {
+      if (canAddVote(batch, requesterHost)) {
         votes.compute(
             getDigest(batch),
             (_, item) ->
-                new VoteItem(item == null ? clock.getNow() : item.start(), batch, askerHost));
+                new VoteItem(item == null ? clock.getNow() : item.start(), batch, requesterHost));
         unsent.addBatches(batch);
       }
     }
@@ -115,8 +115,8 @@ final class Probe {
   }
 
   /** Returns the hosts that have asked for the header of {@code height}. */
-  Set<Integer> getAskerHosts(long height) {
-    return headers.get(height) instanceof HeaderItem item ? item.askerHosts() : Set.of();
+  Set<Integer> getRequesterHosts(long height) {
+    return headers.get(height) instanceof HeaderItem item ? item.requesterHosts() : Set.of();
   }
 
   void removeHeader(long height) {

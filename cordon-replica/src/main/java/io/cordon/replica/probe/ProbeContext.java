@@ -31,13 +31,13 @@ public record ProbeContext(
     LocalClusterState clusterState,
     BiConsumer<Integer, ProbeMessage.Builder> sender,
     DoubleSupplier saturation,
-    AskerBudget askerBudget) {
+    RequesterBudget requesterBudget) {
   public ProbeContext(
       HostContext host,
       LocalClusterState clusterState,
       BiConsumer<Integer, ProbeMessage.Builder> sender,
       DoubleSupplier saturation) {
-    this(host, clusterState, sender, saturation, new AskerBudget());
+    this(host, clusterState, sender, saturation, new RequesterBudget());
   }
 
   /** Returns whether this host is short of processor time. */

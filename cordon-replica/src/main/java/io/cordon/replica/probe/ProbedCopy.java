@@ -46,6 +46,6 @@ public interface ProbedCopy {
   /** Returns whether {@link #voteForBatch} may be called. */
   boolean canVote();
 
-  /** Returns the proof that excuses the copy if it lacks memory for {@code batch}, or else null. */
-  @Nullable MemoryProof findMemoryExcuse(ByteString digest, Batch batch);
+  /** Returns the proof that exempts the copy if it lacks memory for {@code batch}, or else null. */
+  @Nullable MemoryProof findMemoryProof(ByteString digest, Batch batch);
 }

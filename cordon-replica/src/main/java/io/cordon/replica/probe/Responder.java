@@ -10,7 +10,7 @@ import io.cordon.replica.proto.ProbeMessage;
 import io.cordon.replica.proto.ProbedBatch;
 import io.cordon.replica.proto.Reservation;
 import io.cordon.replica.proto.SignedReservation;
-import io.cordon.replica.proto.VoteExcuse;
+import io.cordon.replica.proto.VoteExemption;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -46,7 +46,7 @@ public final class Responder {
   private static final class Accepted {
     final SignedReservation reservation;
 
-    /** By domain, the witnesses that get the excuse if the batch is not authentic. */
+    /** By domain, the witnesses that get the exemption if the batch is not authentic. */
     final Map<Integer, Integer> witnessHosts = new TreeMap<>();
 
     /** The batch, until the vote starts. */
@@ -76,9 +76,9 @@ public final class Responder {
   /** Takes an untrusted demand of the known {@code host}. */
   public void acceptDemand(int host, Demand demand) {
     Group group = context.clusterState().getGroup(copy.getObject());
-    int askerCount = group.getView().getMembersCount() + group.getCandidatesCount();
+    int requesterCount = group.getView().getMembersCount() + group.getCandidatesCount();
     demand.getBatchesList().stream()
-        .limit(Math.max(Probe.MAX_VOTES, askerCount * Probe.MAX_NEW_VOTES))
+        .limit(Math.max(Probe.MAX_VOTES, requesterCount * Probe.MAX_NEW_VOTES))
         .forEach(batch -> acceptBatch(host, batch));
     if (demand.hasGap() && context.isValidGap(copy.getObject(), demand.getGap())) {
       serveBatches(host, demand);
@@ -91,9 +91,9 @@ public final class Responder {
     open.reportHeight = Math.max(open.reportHeight, demand.getReportHeight());
     open.gapNamed = false;
     demand.getHeaderHeightsList().stream()
-        .limit((long) askerCount * Probe.MAX_HEADERS)
+        .limit((long) requesterCount * Probe.MAX_HEADERS)
         .forEach(open.headerHeights::add);
-    while (open.headerHeights.size() > askerCount * Probe.MAX_HEADERS) {
+    while (open.headerHeights.size() > requesterCount * Probe.MAX_HEADERS) {
       open.headerHeights.pollFirst();
     }
     answerDemands();
@@ -150,14 +150,14 @@ public final class Responder {
           || !Reservations.isValidBatch(context, copy.getObject(), probed)) {
         return;
       }
-      if (copy.findMemoryExcuse(reservation.getBatchDigest(), probed.getBatch())
+      if (copy.findMemoryProof(reservation.getBatchDigest(), probed.getBatch())
           instanceof MemoryProof proof) {
-        sendExcuse(host, reservation, VoteExcuse.newBuilder().setMemoryProof(proof));
+        sendExemption(host, reservation, VoteExemption.newBuilder().setMemoryProof(proof));
         return;
       }
       for (Accepted other : reservations.values()) {
         if (Reservations.areConflicting(reservation, other.reservation.getReservation())) {
-          sendExcuse(host, reservation, VoteExcuse.newBuilder().setOverlapping(other.reservation));
+          sendExemption(host, reservation, VoteExemption.newBuilder().setOverlapping(other.reservation));
           return;
         }
       }
@@ -186,10 +186,10 @@ public final class Responder {
   private void sendRejections(Accepted accepted) {
     if (accepted.rejectedIndex >= 0) {
       for (int host : accepted.witnessHosts.values()) {
-        sendExcuse(
+        sendExemption(
             host,
             accepted.reservation.getReservation(),
-            VoteExcuse.newBuilder().setRequestIndex(accepted.rejectedIndex));
+            VoteExemption.newBuilder().setRequestIndex(accepted.rejectedIndex));
       }
       accepted.witnessHosts.clear();
     }
@@ -214,10 +214,10 @@ public final class Responder {
     }
   }
 
-  private void sendExcuse(int host, Reservation reservation, VoteExcuse.Builder excuse) {
+  private void sendExemption(int host, Reservation reservation, VoteExemption.Builder exemption) {
     sendAnswer(
         host,
-        Answer.newBuilder().addVoteExcuses(excuse.setBatchDigest(reservation.getBatchDigest())));
+        Answer.newBuilder().addVoteExemptions(exemption.setBatchDigest(reservation.getBatchDigest())));
   }
 
   private void sendAnswer(int host, Answer.Builder answer) {

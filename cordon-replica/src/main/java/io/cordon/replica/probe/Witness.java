@@ -161,7 +161,7 @@ public final class Witness {
   private void chargeLateness(int object, MemberStatus status, long lateMs, long activeTimeMs) {
     Member member = status.getMember();
     latenessCounter.accept(1);
-    context.askerBudget().setLate(object, true);
+    context.requesterBudget().setLate(object, true);
     boolean full = chargeBuckets(object, member.getDomain(), lateMs, activeTimeMs);
     if (status.getDomainLagging()) {
       withholdingBuckets.emptyBucket(object, member.getDomain());
@@ -200,7 +200,7 @@ public final class Witness {
     if (active.isEmpty() || context.getNowMs() < nextQueryMs) {
       return;
     }
-    // The first objects of a status get the askers' budgets.
+    // The first objects of a status get the requesters' budgets.
     Collections.shuffle(active, context.host().environment().getRandom());
     OrderQuery.Builder query = OrderQuery.newBuilder().setSequence(++querySequence);
     active.forEach(witness -> query.addObjects(witness.createQuery()));

@@ -37,19 +37,19 @@ final class WitnessBudget {
     this.context = context;
   }
 
-  /** Returns false while the domain of {@code askerHost} is in debt for its demands. */
-  boolean hasCredit(int askerHost) {
-    return askerHost == context.host().host()
-        || demands.tryAcquire(context.getRoster(), askerHost, 0, getBudgetTimeMs());
+  /** Returns false while the domain of {@code requesterHost} is in debt for its demands. */
+  boolean hasCredit(int requesterHost) {
+    return requesterHost == context.host().host()
+        || demands.tryAcquire(context.getRoster(), requesterHost, 0, getBudgetTimeMs());
   }
 
-  boolean tryChargeDemands(int askerHost, Collection<Demand> newDemands) {
+  boolean tryChargeDemands(int requesterHost, Collection<Demand> newDemands) {
     int demandCount =
         newDemands.stream()
             .mapToInt(demand -> Math.ceilDiv(demand.getSerializedSize(), BYTES_PER_DEMAND))
             .sum();
-    return askerHost == context.host().host()
-        || tryCharge(demands, askerHost, Math.min(demandCount, MAX_DEMANDS_PER_CHARGE));
+    return requesterHost == context.host().host()
+        || tryCharge(demands, requesterHost, Math.min(demandCount, MAX_DEMANDS_PER_CHARGE));
   }
 
   boolean tryChargeHandover(int recipientHost, int sizeKib) {

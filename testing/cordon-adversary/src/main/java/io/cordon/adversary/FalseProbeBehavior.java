@@ -26,7 +26,7 @@ import java.util.stream.LongStream;
  * Asks every correct witness to probe every correct member for all that a probe can demand: the
  * oldest and the newest headers, reports, votes for batches that only witnesses get, and the newest
  * batches. Some reservations overlap and some batches are forged, so that the accused need their
- * excuses.
+ * exemptions.
  */
 final class FalseProbeBehavior implements Behavior {
   /** Twice the rate at which a witness's budget admits the requests of a domain. */

@@ -8,7 +8,7 @@ import io.cordon.replica.proto.ProbeMessage;
 import java.util.List;
 
 /**
- * Sends correct members demands that no asker has made: the most headers, and batches in a
+ * Sends correct members demands that no requester has made: the most headers, and batches in a
  * colluder's name. It relays only invalid headers and batches.
  */
 final class FalseWitnessBehavior implements Behavior {

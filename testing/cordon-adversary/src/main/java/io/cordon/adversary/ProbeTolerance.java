@@ -20,7 +20,7 @@ record ProbeTolerance(AttackContext attack) {
 
   /**
    * Returns whether {@code host} is one of the fewest correct witnesses that make a majority with f
-   * hostile ones. An asker rotates through the domains in order, so adjacent ones relay least
+   * hostile ones. A requester rotates through the domains in order, so adjacent ones relay least
    * often.
    */
   boolean isSelectedWitness(int host, int object) {

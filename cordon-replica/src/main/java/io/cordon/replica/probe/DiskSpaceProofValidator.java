@@ -12,7 +12,7 @@ import java.util.TreeMap;
  * Judges the members of one object that refuse votes for a lack of disk space. A witness cannot see
  * their disk space, so it requires proof of states that would exhaust its own.
  */
-public final class StoredResultExcuses {
+public final class DiskSpaceProofValidator {
   /**
    * This part of the state capacity is divided among the copies, and is closed to requests with a
    * retention.
@@ -29,7 +29,7 @@ public final class StoredResultExcuses {
   private List<Integer> queriedObjects = List.of();
   private final Map<Integer, ByteString> rootsByObject = new TreeMap<>();
 
-  StoredResultExcuses(int object, ProbeContext context, ProbeClock clock) {
+  DiskSpaceProofValidator(int object, ProbeContext context, ProbeClock clock) {
     this.object = object;
     this.context = context;
     this.clock = clock;
@@ -66,10 +66,10 @@ public final class StoredResultExcuses {
   }
 
   /**
-   * The first excuse only starts the query, and its repeat is accepted. Recent proofs still count,
+   * The first exemption only starts the query, and its repeat is accepted. Recent proofs still count,
    * because hosts learn of a new checkpoint at different times.
    */
-  boolean acceptExcuse(int host, MemoryProof proof) {
+  boolean acceptProof(int host, MemoryProof proof) {
     BitSet uncountedObjects = context.clusterState().getPlacedObjects(host);
     long totalBytes = 0;
     for (MemoryProof.State state : proof.getStatesList()) {

@@ -8,7 +8,7 @@ import java.util.List;
  * host's own witness obtains the answers in time, others only repeat its work. Doing that for many
  * objects would use up the processor time and the budgets that blocked objects need.
  */
-public final class AskerBudget {
+public final class RequesterBudget {
   /** The objects in which the local witness has found a member late since its last delivery. */
   private final BitSet lateObjects = new BitSet();
 

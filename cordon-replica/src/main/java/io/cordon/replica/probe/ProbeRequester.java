@@ -21,7 +21,7 @@ import java.util.function.LongConsumer;
  * Asks the witnesses, in rotation, for what one replica waits for. Every witness is thus a relay in
  * turn, and an accused member cannot tell one that carries requests from one that only checks it.
  */
-public final class Asker {
+public final class ProbeRequester {
   /**
    * What a replica waits for.
    *
@@ -40,7 +40,7 @@ public final class Asker {
   /** A reservation may start this early, and still follows the vote for a stalled batch. */
   private static final int BACKDATED_ROUNDS = 1;
 
-  /** A batch is reserved again after this, in case the asker's own vote was late. */
+  /** A batch is reserved again after this, in case the requester's own vote was late. */
   private static final int RENEWAL_ROUNDS = 8;
 
   /** A request takes no further batch above this size. */
@@ -79,7 +79,7 @@ public final class Asker {
 
   private double requestCredit;
 
-  public Asker(ProbeContext context, ProbedCopy copy, LongConsumer requestCounter) {
+  public ProbeRequester(ProbeContext context, ProbedCopy copy, LongConsumer requestCounter) {
     this.context = context;
     this.copy = copy;
     this.requestCounter = requestCounter;
@@ -90,7 +90,7 @@ public final class Asker {
     if (host != context.host().host()) {
       deliveringDomains.add(context.getRoster().getDomainOf(host));
     } else {
-      context.askerBudget().setLate(copy.getObject(), false);
+      context.requesterBudget().setLate(copy.getObject(), false);
     }
   }
 
@@ -126,7 +126,7 @@ public final class Asker {
 
   private boolean isWithinBudget() {
     return context
-        .askerBudget()
+        .requesterBudget()
         .admitsObject(
             copy.getObject(),
             context.clusterState().getCommitIndex(),
@@ -163,7 +163,7 @@ public final class Asker {
         Collections.rotate(unaskedDomains, -context.host().domain() - 1);
       }
       Integer domain =
-          context.askerBudget().selectDomain(unaskedDomains, context.getNowMs() / TICK_MS);
+          context.requesterBudget().selectDomain(unaskedDomains, context.getNowMs() / TICK_MS);
       unaskedDomains.remove(domain);
       selected.add(domain);
     }
