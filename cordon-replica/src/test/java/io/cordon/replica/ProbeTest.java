@@ -334,7 +334,9 @@ class ProbeTest {
     probeBatch(9, forged);
     harness.cluster.runForMs(2_000);
 
-    assertThat(answers).hasSize(6).allMatch(answer -> answer.getVoteExemptions(0).hasRequestIndex());
+    assertThat(answers)
+        .hasSize(6)
+        .allMatch(answer -> answer.getVoteExemptions(0).hasRequestIndex());
     assertThat(harness.getMetric(9, "witness_late_polls")).isZero();
   }
 

@@ -66,8 +66,8 @@ public final class DiskSpaceProofValidator {
   }
 
   /**
-   * The first exemption only starts the query, and its repeat is accepted. Recent proofs still count,
-   * because hosts learn of a new checkpoint at different times.
+   * The first exemption only starts the query, and its repeat is accepted. Recent proofs still
+   * count, because hosts learn of a new checkpoint at different times.
    */
   boolean acceptProof(int host, MemoryProof proof) {
     BitSet uncountedObjects = context.clusterState().getPlacedObjects(host);

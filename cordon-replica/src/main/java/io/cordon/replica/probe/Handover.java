@@ -153,11 +153,13 @@ final class Handover {
     return needed ? clock.getGapAllowanceMs() : clock.getBacklogAllowanceMs();
   }
 
-  boolean isVoterLate(MemberStatus voter, long extensionMs) {
+  /** Returns by how much the batches that {@code voter} must serve are late, or 0. */
+  long getVoterOverdueMs(MemberStatus voter, long extensionMs) {
     return demandTimesByVoter.get(voter.getMember().getReplicaId())
-            instanceof ProbeClock.Instant start
-        && clock.isMessageLate(start.addTime(extensionMs))
-        && !listVotedHeights(voter).isEmpty();
+                instanceof ProbeClock.Instant start
+            && !listVotedHeights(voter).isEmpty()
+        ? clock.getMessageOverdueMs(start.addTime(extensionMs))
+        : 0;
   }
 
   /** Sends the demands that are due, as far as {@code budget} accepts their sizes in KiB. */
@@ -210,7 +212,7 @@ final class Handover {
         .allMatch(
             member ->
                 (item.getVoterMask() & member.getVoterMask()) == 0
-                    || isVoterLate(member, /* extensionMs= */ 0));
+                    || getVoterOverdueMs(member, /* extensionMs= */ 0) > 0);
   }
 
   private List<Long> listVotedHeights(MemberStatus voter) {

@@ -47,10 +47,9 @@ final class LatenessBuckets {
     levels.remove(new Key(object, domain));
   }
 
-  /** Returns the lateness that fitted into the bucket when it was last added to. */
-  long getRemainingMs(int object, int domain) {
-    return capacityMs
-        - (levels.get(new Key(object, domain)) instanceof Level level ? level.latenessMs() : 0);
+  /** Returns the bucket's level when it was last added to. */
+  long getLatenessMs(int object, int domain) {
+    return levels.get(new Key(object, domain)) instanceof Level level ? level.latenessMs() : 0;
   }
 
   /** Fills the bucket of {@code member}, which then leaks only while its domain is in the group. */

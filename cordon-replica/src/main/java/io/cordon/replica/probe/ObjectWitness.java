@@ -29,6 +29,9 @@ import java.util.stream.Stream;
 
 /** A witness's probes and handovers for one object. */
 final class ObjectWitness {
+  /** A member whose oldest demanded item exceeds its allowance by {@code overdueMs}. */
+  record LateMember(MemberStatus status, long overdueMs) {}
+
   private final int object;
   private final ProbeContext context;
   private final ProbeClock clock;
@@ -139,7 +142,7 @@ final class ObjectWitness {
   }
 
   /** Sends the demands that are due, and returns the members that are late. */
-  List<MemberStatus> applyStatus(ObjectStatus status) {
+  List<LateMember> applyStatus(ObjectStatus status) {
     renumberedHeight = status.getRenumberedHeight();
     diskSpaceProofs.applyRoots(status.getCertifiedStateRootsList());
     handoversByReplica.keySet().removeIf(id -> context.findReplica(object, id) == null);
@@ -159,28 +162,31 @@ final class ObjectWitness {
     // Late votes and headers harm nobody while q others answer, and a replacement only adds load.
     long delayingCount = status.getMembersList().stream().filter(this::delaysRequests).count();
     boolean blocked = status.getMembersCount() - delayingCount < status.getQuorum();
-    List<MemberStatus> lateMembers = new ArrayList<>();
+    List<LateMember> lateMembers = new ArrayList<>();
     Map<Long, Probe> probes = new TreeMap<>(probesByReplica);
     probesByReplica.clear();
     for (MemberStatus member : status.getMembersList()) {
       long replicaId = member.getMember().getReplicaId();
-      boolean late =
+      long overdueMs =
           handoversByReplica.values().stream()
-              .anyMatch(item -> item.isVoterLate(member, clock.getCrashAllowanceMs()));
+              .mapToLong(item -> item.getVoterOverdueMs(member, clock.getCrashAllowanceMs()))
+              .max()
+              .orElse(0);
       if (probes.get(replicaId) instanceof Probe probe) {
         sendDemand(member.getMember(), probe.takeDemand());
         long extensionMs = getExtensionMs(member, status);
-        late |= probe.isReportLate(extensionMs) || (blocked && probe.delaysRequests(extensionMs));
+        overdueMs = Math.max(overdueMs, probe.getReportOverdueMs(member, extensionMs));
+        overdueMs = Math.max(overdueMs, blocked ? probe.getReplyOverdueMs(extensionMs) : 0);
         // A complaint about a late domain's member has no effect, so the probe only relays.
         boolean redundant =
             context.clusterState().isInLateDomain(member.getMember().getHost())
-                && (probe.isReportLate(0) || probe.delaysRequests(0));
+                && (probe.getReportOverdueMs(member, 0) > 0 || probe.getReplyOverdueMs(0) > 0);
         if (!probe.isEmpty() && !redundant) {
           probesByReplica.put(replicaId, probe);
         }
       }
-      if (late && !member.getInGracePeriod()) {
-        lateMembers.add(member);
+      if (overdueMs > 0 && !member.getInGracePeriod()) {
+        lateMembers.add(new LateMember(member, overdueMs));
       }
     }
     return lateMembers;
@@ -191,27 +197,31 @@ final class ObjectWitness {
     Member member = status.getMember();
     return context.clusterState().isInLateDomain(member.getHost())
         || (probesByReplica.get(member.getReplicaId()) instanceof Probe probe
-            && probe.delaysRequests(0));
+            && probe.getReplyOverdueMs(0) > 0);
   }
 
   private void applyRequest(int requesterHost, ProbeRequest request, ObjectStatus status) {
-    Map<Probe, Demand> demands = new LinkedHashMap<>();
+    Map<MemberStatus, Demand> demands = new LinkedHashMap<>();
     for (MemberStatus member : status.getMembersList()) {
-      Probe probe =
-          probesByReplica.computeIfAbsent(member.getMember().getReplicaId(), _ -> new Probe(clock));
+      Probe probe = getProbe(member);
       Demand demand =
           DemandRules.selectItems(
               requesterHost, request, status, member, probe, clock.getNow().round());
       if (member.getMember().getHost() != requesterHost && demand.getSerializedSize() > 0) {
-        demands.put(probe, demand);
+        demands.put(member, demand);
       }
     }
     if (!demands.isEmpty()
         && budget.tryChargeDemands(requesterHost, demands.values())
         && request.getBatchesList().stream()
             .allMatch(batch -> Reservations.isValidBatch(context, object, batch))) {
-      demands.forEach((probe, demand) -> probe.addItems(demand, requesterHost));
+      demands.forEach((member, demand) -> getProbe(member).addItems(demand, requesterHost, member));
     }
+  }
+
+  private Probe getProbe(MemberStatus member) {
+    return probesByReplica.computeIfAbsent(
+        member.getMember().getReplicaId(), _ -> new Probe(clock));
   }
 
   private void acceptGap(int host, SignedGap signed) {

@@ -31,6 +31,12 @@ final class Probe {
 
   private static final long REPEAT_INTERVAL_MS = 1_000;
 
+  /**
+   * A late member may be short of processor time. Its further demands leave at multiples of this,
+   * so that those of all objects share a frame.
+   */
+  private static final long LATE_DEMAND_INTERVAL_MS = 500;
+
   private record HeaderItem(ProbeClock.Instant start, Set<Integer> requesterHosts) {}
 
   private record VoteItem(ProbeClock.Instant start, ProbedBatch batch, int requesterHost) {}
@@ -41,7 +47,9 @@ final class Probe {
   private final Demand.Builder unsent = Demand.newBuilder();
   private ProbeClock.@Nullable Instant reportStart;
   private long reportHeight;
+  private long reportedHeightAtDemand;
   private long repeatAtMs;
+  private long sendAtMs;
   private boolean invalidAnswerSeen;
 
   Probe(ProbeClock clock) {
@@ -54,7 +62,9 @@ final class Probe {
       return !item.requesterHosts().contains(requesterHost);
     }
     return headers.size() < MAX_HEADERS
-        || headers.values().stream().filter(item -> item.requesterHosts().contains(requesterHost)).count()
+        || headers.values().stream()
+                .filter(item -> item.requesterHosts().contains(requesterHost))
+                .count()
             < MAX_HEADERS;
   }
 
@@ -76,11 +86,13 @@ final class Probe {
   }
 
   /** Starts the clock of each item of {@code demand} that is new and within the limits. */
-  void addItems(Demand demand, int requesterHost) {
+  void addItems(Demand demand, int requesterHost, MemberStatus member) {
+    sendAtMs = getSendTimeMs();
+    ProbeClock.Instant start = new ProbeClock.Instant(sendAtMs, clock.getNow().round());
     for (long height : demand.getHeaderHeightsList()) {
       if (canAddHeader(height, requesterHost)) {
         headers
-            .computeIfAbsent(height, _ -> new HeaderItem(clock.getNow(), new TreeSet<>()))
+            .computeIfAbsent(height, _ -> new HeaderItem(start, new TreeSet<>()))
             .requesterHosts()
             .add(requesterHost);
         unsent.addHeaderHeights(height);
@@ -90,16 +102,26 @@ final class Probe {
       if (canAddVote(batch, requesterHost)) {
         votes.compute(
             getDigest(batch),
-            (_, item) ->
-                new VoteItem(item == null ? clock.getNow() : item.start(), batch, requesterHost));
+            (_, item) -> new VoteItem(item == null ? start : item.start(), batch, requesterHost));
         unsent.addBatches(batch);
       }
     }
     if (demand.getReportHeight() != 0 && canAddReport()) {
-      reportStart = clock.getNow();
+      reportStart = start;
       reportHeight = demand.getReportHeight();
+      reportedHeightAtDemand = member.getReportedHeight();
       unsent.setReportHeight(reportHeight);
     }
+  }
+
+  private long getSendTimeMs() {
+    long nowMs = clock.getNow().timeMs();
+    if (unsent.build().getSerializedSize() > 0) {
+      return Math.max(nowMs, sendAtMs);
+    }
+    return getReplyOverdueMs(/* extensionMs= */ 0) == 0
+        ? nowMs
+        : Math.ceilDiv(nowMs, LATE_DEMAND_INTERVAL_MS) * LATE_DEMAND_INTERVAL_MS;
   }
 
   List<ProbedBatch> listBatches() {
@@ -151,22 +173,36 @@ final class Probe {
   }
 
   /**
-   * Returns whether a vote or a header is late. An ordinary gap extends neither allowance, because
-   * two correct hosts store each ordered batch, and the member can fetch it from them.
+   * Returns by how much the oldest vote or header exceeds its allowance, or 0. An ordinary gap
+   * extends neither allowance, because two correct hosts store each ordered batch, and the member
+   * can fetch it from them.
    */
-  boolean delaysRequests(long extensionMs) {
+  long getReplyOverdueMs(long extensionMs) {
     long excessMs = Math.max(0, extensionMs - clock.getGapAllowanceMs());
-    return votes.values().stream()
-            .anyMatch(item -> clock.isRecordLate(item.start().addTime(excessMs)))
-        || headers.values().stream()
-            .anyMatch(item -> clock.isMessageLate(item.start().addTime(excessMs)));
+    long overdueMs = 0;
+    for (VoteItem item : votes.values()) {
+      overdueMs = Math.max(overdueMs, clock.getRecordOverdueMs(item.start().addTime(excessMs)));
+    }
+    for (HeaderItem item : headers.values()) {
+      overdueMs = Math.max(overdueMs, clock.getMessageOverdueMs(item.start().addTime(excessMs)));
+    }
+    return overdueMs;
   }
 
-  /** {@code extensionMs} counts twice, because a report also passes the log. */
-  boolean isReportLate(long extensionMs) {
-    return reportStart != null
-        && clock.isRecordLate(
-            reportStart.addTime(Math.max(2 * extensionMs, clock.getCrashAllowanceMs())));
+  /**
+   * Returns by how much the report exceeds its allowance, or 0. {@code extensionMs} counts twice,
+   * because a report also passes the log. A report delays no receipt, so a {@code member} that has
+   * reported an earlier checkpoint since the demand gets the time for a backlog.
+   */
+  long getReportOverdueMs(MemberStatus member, long extensionMs) {
+    if (reportStart == null) {
+      return 0;
+    }
+    long allowanceMs =
+        member.getReportedHeight() > reportedHeightAtDemand
+            ? 2 * clock.getBacklogAllowanceMs()
+            : Math.max(2 * extensionMs, clock.getReportAllowanceMs());
+    return clock.getRecordOverdueMs(reportStart.addTime(allowanceMs));
   }
 
   void recordInvalidAnswer() {
@@ -183,6 +219,9 @@ final class Probe {
 
   /** Returns the new items, and once a second all of them, because a message can be lost. */
   Demand takeDemand() {
+    if (clock.getNow().timeMs() < sendAtMs) {
+      return Demand.getDefaultInstance();
+    }
     if (clock.getNow().timeMs() >= repeatAtMs) {
       repeatAtMs = clock.getNow().timeMs() + REPEAT_INTERVAL_MS;
       unsent

@@ -21,12 +21,14 @@ final class ProbeClock {
 
   private final long allowanceMs;
   private final long maxRoundMs;
+  private final long checkpointIntervalMs;
   private OrderStatus lastStatus = OrderStatus.getDefaultInstance();
   private Instant now = new Instant(0, 0);
   private Instant epochStart = now;
 
   ProbeClock(Parameters parameters) {
     allowanceMs = parameters.getSuspicionTimeoutMs() / 8;
+    checkpointIntervalMs = parameters.getCheckpointIntervalMs();
     maxRoundMs = Limits.getMaxCountedRoundMs(parameters);
   }
 
@@ -66,6 +68,13 @@ final class ProbeClock {
     return 2 * allowanceMs;
   }
 
+  /**
+   * Returns the further allowance for any report, which a lagging member sends once an interval.
+   */
+  long getReportAllowanceMs() {
+    return Math.clamp(checkpointIntervalMs, getCrashAllowanceMs(), getBacklogAllowanceMs());
+  }
+
   /** Returns the time in which witnesses hand over the largest backlog that the log allows. */
   long getBacklogAllowanceMs() {
     return 24 * allowanceMs;
@@ -75,17 +84,23 @@ final class ProbeClock {
     return now;
   }
 
-  /** Returns whether an answer by message that was demanded at {@code start} is late. */
-  boolean isMessageLate(Instant start) {
-    return now.timeMs() - start.timeMs() > allowanceMs;
+  /** Returns by how much a message that was demanded at {@code start} is late, or 0. */
+  long getMessageOverdueMs(Instant start) {
+    return Math.max(0, now.timeMs() - start.timeMs() - allowanceMs);
   }
 
   /**
-   * As {@link #isMessageLate}, for a record in the log. The end of an epoch loses submitted ones.
+   * As {@link #getMessageOverdueMs}, for a record in the log. The end of an epoch loses submitted
+   * ones.
    */
+  long getRecordOverdueMs(Instant start) {
+    return now.round() - Math.max(start.round(), epochStart.round()) > LOG_ALLOWANCE_ROUNDS
+        ? getMessageOverdueMs(start)
+        : 0;
+  }
+
   boolean isRecordLate(Instant start) {
-    return isMessageLate(start)
-        && now.round() - Math.max(start.round(), epochStart.round()) > LOG_ALLOWANCE_ROUNDS;
+    return getRecordOverdueMs(start) > 0;
   }
 
   /** Returns whether the suspicion timeout, which exceeds every tolerated delay, has passed. */

@@ -157,7 +157,8 @@ public final class Responder {
       }
       for (Accepted other : reservations.values()) {
         if (Reservations.areConflicting(reservation, other.reservation.getReservation())) {
-          sendExemption(host, reservation, VoteExemption.newBuilder().setOverlapping(other.reservation));
+          sendExemption(
+              host, reservation, VoteExemption.newBuilder().setOverlapping(other.reservation));
           return;
         }
       }
@@ -217,7 +218,8 @@ public final class Responder {
   private void sendExemption(int host, Reservation reservation, VoteExemption.Builder exemption) {
     sendAnswer(
         host,
-        Answer.newBuilder().addVoteExemptions(exemption.setBatchDigest(reservation.getBatchDigest())));
+        Answer.newBuilder()
+            .addVoteExemptions(exemption.setBatchDigest(reservation.getBatchDigest())));
   }
 
   private void sendAnswer(int host, Answer.Builder answer) {

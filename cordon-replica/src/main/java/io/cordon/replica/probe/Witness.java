@@ -10,6 +10,7 @@ import io.cordon.protocol.proto.ObjectStatus;
 import io.cordon.protocol.proto.OrderQuery;
 import io.cordon.protocol.proto.OrderStatus;
 import io.cordon.protocol.runtime.Metrics;
+import io.cordon.replica.probe.ObjectWitness.LateMember;
 import io.cordon.replica.proto.Answer;
 import io.cordon.replica.proto.ProbeRequest;
 import java.util.ArrayList;
@@ -30,15 +31,18 @@ public final class Witness {
   private static final long POLL_INTERVAL_MS = 100;
   private static final long QUERY_TIMEOUT_MS = 500;
 
+  /** A host that is 80% busy works off a pause in four times its duration. */
+  private static final int CATCH_UP_FACTOR = 4;
+
   private final ProbeContext context;
   private final Consumer<OrderQuery> querySender;
   private final LongConsumer complaintSender;
   private final ProbeClock clock;
 
-  /** Holds one pause of half the suspicion timeout, and not a lasting delay. */
+  /** Its tolerated level depends on the member's oldest item: see {@link #getToleranceMs}. */
   private final LatenessBuckets shortTermBuckets;
 
-  /** Holds about ten such pauses, and not periodic ones. */
+  /** Holds about ten pauses of half the suspicion timeout, and not periodic ones. */
   private final LatenessBuckets longTermBuckets;
 
   /**
@@ -75,7 +79,8 @@ public final class Witness {
     this.complaintSender = complaintSender;
     clock = new ProbeClock(context.host().cluster().getParameters());
     suspicionMs = context.host().cluster().getParameters().getSuspicionTimeoutMs();
-    shortTermBuckets = new LatenessBuckets(suspicionMs * 3 / 4, /* leakDivisor= */ 4);
+    shortTermBuckets =
+        new LatenessBuckets(getToleranceMs(/* overdueMs= */ 0), /* leakDivisor= */ 4);
     longTermBuckets = new LatenessBuckets(suspicionMs * 4, /* leakDivisor= */ 64);
     withholdingBuckets = new LatenessBuckets(suspicionMs * 3 / 4, /* leakDivisor= */ 4);
     budget = new WitnessBudget(context);
@@ -158,17 +163,19 @@ public final class Witness {
         member -> withholdingBuckets.emptyBucket(object, member.getDomain()));
   }
 
-  private void chargeLateness(int object, MemberStatus status, long lateMs, long activeTimeMs) {
+  private void chargeLateness(int object, LateMember late, long lateMs, long activeTimeMs) {
+    MemberStatus status = late.status();
     Member member = status.getMember();
     latenessCounter.accept(1);
     context.requesterBudget().setLate(object, true);
-    boolean full = chargeBuckets(object, member.getDomain(), lateMs, activeTimeMs);
+    boolean full =
+        chargeBuckets(object, member.getDomain(), late.overdueMs(), lateMs, activeTimeMs);
     if (status.getDomainLagging()) {
       withholdingBuckets.emptyBucket(object, member.getDomain());
     }
     boolean slow =
         !withholdingBuckets.addLateness(object, member.getDomain(), lateMs, activeTimeMs);
-    if (full
+    if ((full || !slow)
         && (!status.getComplained() || (status.getComplainedAsSlow() && !slow))
         && submittedComplaints.putIfAbsent(member.getReplicaId(), clock.getNow()) == null) {
       // The domain gets no free pause when it returns to the group.
@@ -179,13 +186,26 @@ public final class Witness {
     }
   }
 
-  /** Returns whether the member's short-term or long-term bucket is full. */
-  private boolean chargeBuckets(int object, int domain, long lateMs, long activeTimeMs) {
-    boolean full = shortTermBuckets.addLateness(object, domain, lateMs, activeTimeMs);
-    full |= longTermBuckets.addLateness(object, domain, lateMs, activeTimeMs);
-    return full
-        || (activeTimeMs < outageEndMsByObject.getOrDefault(object, 0L)
-            && shortTermBuckets.getRemainingMs(object, domain) <= suspicionMs / 2);
+  /** Returns whether the member's short-term or long-term lateness exceeds the tolerance. */
+  private boolean chargeBuckets(
+      int object, int domain, long overdueMs, long lateMs, long activeTimeMs) {
+    shortTermBuckets.addLateness(object, domain, lateMs, activeTimeMs);
+    long toleranceMs =
+        activeTimeMs < outageEndMsByObject.getOrDefault(object, 0L)
+            ? suspicionMs / 4
+            : getToleranceMs(overdueMs);
+    return longTermBuckets.addLateness(object, domain, lateMs, activeTimeMs)
+        || shortTermBuckets.getLatenessMs(object, domain) >= toleranceMs;
+  }
+
+  /**
+   * Returns for how long a member may be late whose oldest item is {@code overdueMs} overdue. One
+   * that answers nothing gets one pause. One that works off a backlog keeps its oldest item recent,
+   * so that requests still get receipts, and gets longer.
+   */
+  private long getToleranceMs(long overdueMs) {
+    long pauseMs = suspicionMs * 3 / 4;
+    return pauseMs + CATCH_UP_FACTOR * Math.max(0, pauseMs - overdueMs);
   }
 
   /** Only a new commit advances the clock or shows a vote. */

@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.stream.LongStream;
 
 /**
- * Asks every correct witness for the newest headers of a colluder before correct requesters do, so that
- * the witness's probe of that colluder is always full and relays only to the coalition.
+ * Asks every correct witness for the newest headers of a colluder before correct requesters do, so
+ * that the witness's probe of that colluder is always full and relays only to the coalition.
  */
 record FillProbesBehavior(AttackContext attack) implements Behavior {
   /** At each poll, a witness takes the requesters in the order of their first requests. */

@@ -137,9 +137,6 @@ class CorrectHostSanctionTest {
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "A busy host blocks its groups for longer than witnesses allow while it catches up",
-      messagePattern = DISPLACEMENT_PATTERN)
   void pausesOfTwoSecondsDisplaceNoMember() {
     AttackScript script = createScript(Attack.NO_BEHAVIOR, 16);
 
