@@ -5,10 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Group;
-import io.cordon.protocol.proto.Member;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,28 +34,11 @@ class CopysetRepairTest {
     driver.runUntil(() -> hasCopies(16), 25_000);
     driver.runUntil(() -> hasCopies(20), 150_000);
 
-    assertThat(countVotesPerRound()).isLessThan(maxVoteCount);
+    assertThat(RepairModel.countVotesPerRound(streamGroups())).isLessThan(maxVoteCount);
   }
 
   private boolean hasCopies(int copyCount) {
     return streamGroups().allMatch(group -> Views.listHolders(group).size() >= copyCount);
-  }
-
-  /** Each holder votes once for the bundle of each preferred proposer. */
-  private long countVotesPerRound() {
-    return streamGroups()
-        .flatMap(
-            group -> {
-              Comparator<Integer> order = Views.createProposerOrder(group.getView().getObject());
-              Member proposer =
-                  Collections.min(
-                      group.getView().getMembersList(),
-                      Comparator.comparing(Member::getDomain, order));
-              return Views.listHolders(group).stream()
-                  .map(holder -> List.of(proposer.getHost(), holder.getHost()));
-            })
-        .distinct()
-        .count();
   }
 
   private Stream<Group> streamGroups() {

@@ -81,6 +81,20 @@ class LearnerTest {
   }
 
   @Test
+  void aSilentLearnerOfABlockedGroupIsPassedOver() {
+    driver.orderBatch(0);
+    driver.runFor(300);
+    driver.orderBatch(0);
+    driver.stallingDomains.addAll(domains.subList(4, 8));
+    driver.runFor(5_000);
+
+    holders.subList(4, 7).forEach(member -> driver.addComplaints(member, 27));
+    driver.applyCommit();
+
+    assertThat(driver.getMemberDomains(0)).containsAll(domains.subList(8, 11));
+  }
+
+  @Test
   void aFalseClaimOfACompleteCopyOvertakesNoBetterRankedTransfer() throws InvalidMessageException {
     int hostileDomain = driver.getRanking(0).get(COPY_COUNT + 5);
     driver.joinFilter =

@@ -48,6 +48,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 
 /**
  * Feeds a state machine one block per domain and commit. Members report their checkpoints and
@@ -89,6 +90,9 @@ public final class LogDriver {
 
   /** Returns true for a candidate that sends no join, but reports progress. */
   Predicate<Member> progressFilter = _ -> false;
+
+  /** Returns how far a replica is behind the order. One that is behind sends no join. */
+  ToLongFunction<Member> replicaLagMs = _ -> 0;
 
   long commitIntervalMs = 100;
   long logTimeMs = 1_000_000;
@@ -315,7 +319,7 @@ public final class LogDriver {
     commitIndex++;
     logTimeMs += commitIntervalMs;
     for (int object = 0; object < cluster.getIdentity().getObjectCount(); object++) {
-      reportCheckpoints(clusterState.getGroup(object));
+      reportCheckpoints(object, clusterState.getGroup(object));
       requestJoins(object);
     }
     for (int object = 0;
@@ -376,17 +380,19 @@ public final class LogDriver {
     }
   }
 
-  private void reportCheckpoints(Group group) {
+  private void reportCheckpoints(int object, Group group) {
     for (Member member : Views.listHolders(group)) {
       if (!stallingDomains.contains(member.getDomain())
           && (group.getView().getMembersList().contains(member) || joinFilter.test(member))) {
         ByteString root = lyingDomains.contains(member.getDomain()) ? WRONG_ROOT : CORRECT_ROOT;
         Payload.Builder payload = getPayload(member.getDomain());
+        long executedMs = logTimeMs - replicaLagMs.applyAsLong(member);
         for (long height :
-            getCheckpointHeights(group.getView().getObject())
+            getCheckpointHeights(object)
                 .tailSet(Views.getReportedHeight(group, member.getReplicaId()), false)) {
           if (payload.getCheckpointReportsCount()
-              < machine.getQuota(PayloadSection.CHECKPOINT_REPORTS)) {
+                  < machine.getQuota(PayloadSection.CHECKPOINT_REPORTS)
+              && findEntry(object, height).getLogTimeMs() <= executedMs) {
             payload.addCheckpointReports(createReport(member, height, root));
           }
         }
@@ -462,7 +468,7 @@ public final class LogDriver {
           || payload.getJoinsCount() >= machine.getQuota(PayloadSection.JOINS)) {
         continue;
       }
-      boolean sendsJoin = joinFilter.test(candidate);
+      boolean sendsJoin = joinFilter.test(candidate) && replicaLagMs.applyAsLong(candidate) == 0;
       if (sendsJoin && logTimeMs >= placedMs + transferMs) {
         payload.addJoins(createJoin(object, candidate));
       } else if ((sendsJoin || progressFilter.test(candidate))

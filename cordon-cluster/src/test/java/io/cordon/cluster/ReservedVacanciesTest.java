@@ -41,12 +41,24 @@ class ReservedVacanciesTest {
     assertThat(measureMaxHostileCount(14_000)).isEqualTo(3);
   }
 
+  /** After three losses, the first seven domains have the ranks 0 to 3 and 7 to 9. */
+  @Test
+  void aHostileDomainWithinItsRankRestoresAQuorumAndTheNextOneWaits()
+      throws InvalidMessageException {
+    startWithSlowCorrectTransfers();
+    loseCorrectMembers(3);
+
+    assertThat(measureMaxHostileCount(19_000)).isEqualTo(4);
+    assertThat(driver.getMemberDomains(0)).contains(ranking.get(9)).doesNotContain(ranking.get(10));
+  }
+
   @Test
   @ExpectedFailure(
       reason = "A group without a quorum admits ready candidates after one attempt",
       messagePattern = "most hostile members in a view.*4.*3")
   void aGroupWithoutAQuorumGainsNoHostileMemberBeyondItsRank() throws InvalidMessageException {
     startWithSlowCorrectTransfers();
+    hostileDomains = Stream.of(0, 1, 2, 10, 11).map(ranking::get).toList();
     loseCorrectMembers(3);
 
     assertThat(measureMaxHostileCount(12_000))

@@ -73,7 +73,11 @@ public final class Checkpoints {
             instanceof CandidateRecord.Builder learner
         && Candidates.isComplete(learner)
         && applyHolderReport(
-            group, domain, report, learner.getReportedHeight(), learner::setReportedHeight);
+            group,
+            domain,
+            report,
+            learner.getReportedHeight(),
+            height -> Candidates.recordProgress(state, learner.setReportedHeight(height)));
   }
 
   private boolean applyHolderReport(

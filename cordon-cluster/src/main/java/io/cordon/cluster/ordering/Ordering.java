@@ -334,11 +334,15 @@ public final class Ordering {
   public void checkpointIdleObject(GroupState group) {
     OrderChain chain = group.chain;
     boolean uncovered = chain.checkpointRequired || chain.getHeight() > chain.lastCheckpointHeight;
+    // Votes that lead to no entry can show a blocked group. Reports then tell which learners run.
+    boolean blocked =
+        group.tallies.getTallyCount() > 0 && state.isEnabled(ProtocolFeature.LEARNERS);
+    long intervalMs = getCheckpointIntervalMs(group);
+    long delayMs = blocked ? Math.min(intervalMs, state.timeouts.maxLagMs) : intervalMs;
     if (uncovered
         && group.hasQuorum()
         && hasRoomForCheckpoint(group)
-        && state.getLogTimeMs() - chain.lastCheckpointLogTimeMs
-            >= 2 * getCheckpointIntervalMs(group)) {
+        && state.getLogTimeMs() - chain.lastCheckpointLogTimeMs >= intervalMs + delayMs) {
       orderEmptyBatch(group, OrderEntry.newBuilder().setCheckpoint(true));
     }
   }

@@ -52,6 +52,11 @@ record Demand(
     return member.complaintLevel.isAtLeast(ComplaintLevel.DISPLACE);
   }
 
+  /** Returns whether a majority has found that the member, or its domain, is not only slow. */
+  static boolean isWithholding(ClusterState state, MemberState member) {
+    return isDisplaceable(member) && state.hosts.get(member.host).hasPurgatory();
+  }
+
   /** Returns whether the member stays only until a candidate is ready. */
   static boolean isLeaving(ClusterState state, MemberState member) {
     return isDisplaceable(member)
@@ -108,10 +113,12 @@ record Demand(
     return state.isEnabled(ProtocolFeature.CANDIDATE_PROGRESS)
         && Candidates.pinsCheckpoint(candidate)
         && !isUnresponsive(state, candidate.getMember().getDomain())
-        && (Candidates.isWithinAttempt(candidate)
-            || state.getActiveMs()
-                < Math.max(candidate.getPlacedMs(), candidate.getLastReportMs())
-                    + state.timeouts.attemptMs);
+        && (Candidates.isWithinAttempt(candidate) || hasRecentProgress(state, candidate));
+  }
+
+  static boolean hasRecentProgress(ClusterState state, CandidateRecord.Builder candidate) {
+    return state.getActiveMs()
+        < Math.max(candidate.getPlacedMs(), candidate.getLastReportMs()) + state.timeouts.attemptMs;
   }
 
   boolean lacksQuorum() {

@@ -8,9 +8,11 @@ import io.cordon.cluster.state.GroupState;
 import io.cordon.cluster.state.MemberState;
 import io.cordon.cluster.state.Placement;
 import io.cordon.protocol.Limits;
+import io.cordon.protocol.ProtocolFeature;
 import io.cordon.protocol.proto.MemoryReport;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -23,6 +25,8 @@ public final class HostSelector {
 
   /** The budget of transfers for spares and moves is one for this many hosts. */
   private static final int HOSTS_PER_BACKGROUND_TRANSFER = 6;
+
+  private static final int MAX_EXTRA_SLOTS = 15;
 
   private static final int MIN_BACKGROUND_TRANSFERS = 16;
   private static final int URGENT_TRANSFER_WEIGHT = 8;
@@ -42,12 +46,34 @@ public final class HostSelector {
 
   // Recomputed for each plan.
   private int[] transferCounts = new int[Limits.MAX_HOSTS];
-  private int[] evictableCounts = new int[Limits.MAX_HOSTS];
   private int urgentCount;
   private int backgroundCount;
 
+  /**
+   * Read only without {@link ProtocolFeature#LEARNERS}: it can be of an earlier commit, which no
+   * snapshot has.
+   */
+  private int[] evictableCounts = new int[Limits.MAX_HOSTS];
+
   public HostSelector(ClusterState state) {
     this.state = state;
+  }
+
+  /**
+   * The round trips of the log limit a transfer that ends within maxLagMs, so each such one lets
+   * its host run one more at a time.
+   */
+  static void recordTransferEnd(ClusterState state, CandidateRecord.Builder candidate) {
+    long nowMs = state.getActiveMs();
+    if (nowMs < candidate.getPlacedMs() + state.timeouts.maxLagMs) {
+      HostRecord.Builder host = state.hosts.get(candidate.getMember().getHost());
+      host.setExtraSlotCount(Math.min(MAX_EXTRA_SLOTS, countExtraSlots(state, host) + 1))
+          .setExtraSlotEndMs(nowMs + state.timeouts.maxLagMs);
+    }
+  }
+
+  private static int countExtraSlots(ClusterState state, HostRecord.Builder host) {
+    return state.getActiveMs() < host.getExtraSlotEndMs() ? host.getExtraSlotCount() : 0;
   }
 
   /** A domain can only refuse its own replicas with this, as it can by reporting a host down. */
@@ -70,9 +96,12 @@ public final class HostSelector {
     Arrays.fill(evictableCounts, 0, state.hosts.size(), 0);
     urgentCount = 0;
     backgroundCount = 0;
+    boolean countsLoaded = !state.isEnabled(ProtocolFeature.LEARNERS);
     for (GroupState group : state.groups) {
       for (CandidateRecord.Builder candidate : group.candidates) {
-        recordCandidate(candidate, group.placement.getUrgent());
+        if (countsLoaded || !candidate.getLoaded()) {
+          recordCandidate(candidate, group.placement.getUrgent());
+        }
       }
     }
   }
@@ -90,7 +119,9 @@ public final class HostSelector {
     if (isTransferring(candidate, urgent)) {
       transferCounts[host]++;
       urgentCount += urgent ? 1 : 0;
-      backgroundCount += urgent ? 0 : 1;
+      // A host downloads in turn, so further transfers add no load.
+      boolean queued = transferCounts[host] > 1 && state.isEnabled(ProtocolFeature.LEARNERS);
+      backgroundCount += urgent || queued ? 0 : 1;
     } else if (urgent && !candidate.getLoaded() && Demand.isAdvancing(state, candidate)) {
       // A false report occupies only its own host, and none of the budget.
       transferCounts[host]++;
@@ -113,7 +144,10 @@ public final class HostSelector {
 
   /** Returns whether the host can take a member, if need be by evictions. */
   boolean hasMemberCapacity(int host, boolean lastResort) {
-    return state.hostLoads[host] - evictableCounts[host] < getCopyLimit(host, lastResort);
+    int excessCount = state.hostLoads[host] - getCopyLimit(host, lastResort);
+    return state.isEnabled(ProtocolFeature.LEARNERS)
+        ? excessCount < 0 || streamEvictableOwners(host).skip(excessCount).findAny().isPresent()
+        : excessCount < evictableCounts[host];
   }
 
   /** Returns whether the host can take a spare, and then still a member. */
@@ -176,12 +210,15 @@ public final class HostSelector {
       if (!hosts.stream().allMatch(this::isDedicatedStandby)) {
         hosts.removeIf(this::isDedicatedStandby);
       }
+      if (!hosts.stream().allMatch(host -> FailingHosts.isFailing(state, host))) {
+        hosts.removeIf(host -> FailingHosts.isFailing(state, host));
+      }
     }
     return hosts;
   }
 
   /** Returns the hosts on which the group's votes would join a bundle, or else all of them. */
-  List<Integer> preferBundledHosts(GroupState group, List<Integer> hosts) {
+  private List<Integer> preferBundledHosts(GroupState group, List<Integer> hosts) {
     int minLoad = hosts.stream().mapToInt(host -> state.hostLoads[host]).min().orElse(0);
     List<Integer> bundledHosts =
         hosts.stream()
@@ -216,28 +253,58 @@ public final class HostSelector {
    * that finishes takes the next vacancy.
    */
   int selectVacancyHost(List<Integer> hosts) {
-    return selectUrgentHost(
-        hosts, hosts.size() < MAX_TRANSFERS_PER_HOST ? MAX_TRANSFERS_PER_HOST : 2);
+    return selectUrgentHost(hosts, getUrgentSlotCount(hosts));
   }
 
   /**
-   * A spare or move waits for a least loaded host, which builds one at a time. The host of a former
-   * member still has the copy, so it needs no transfer slot.
+   * A learner that is not {@code required} for f + 3 copies waits for the host of its bundle, and
+   * until that is idle.
    */
-  int selectBackgroundHost(GroupState group, List<Integer> hosts) {
+  int selectCopyHost(GroupState group, List<Integer> hosts, boolean required) {
+    int host = findFormerHost(group, hosts);
+    if (host == NO_HOST) {
+      host =
+          selectUrgentHost(
+              preferBundledHosts(group, hosts), required ? getUrgentSlotCount(hosts) : 1);
+    }
+    return host == NO_HOST && required ? selectVacancyHost(hosts) : host;
+  }
+
+  boolean hasCopySlot(List<Integer> hosts) {
     for (int host : hosts) {
-      if (isFormerHost(group, host)) {
-        return host;
+      if (transferCounts[host] < getUrgentSlotCount(hosts)) {
+        return true;
       }
     }
-    if (!hasBackgroundSlot()) {
-      return NO_HOST;
+    return false;
+  }
+
+  private static int getUrgentSlotCount(List<Integer> hosts) {
+    return hosts.size() < MAX_TRANSFERS_PER_HOST ? MAX_TRANSFERS_PER_HOST : 2;
+  }
+
+  /** A spare or move waits for an idle host with at most the median number of copies. */
+  int selectBackgroundHost(GroupState group, List<Integer> hosts) {
+    int formerHost = findFormerHost(group, hosts);
+    if (formerHost != NO_HOST || !hasBackgroundSlot()) {
+      return formerHost;
     }
-    int minLoad = hosts.stream().mapToInt(host -> state.hostLoads[host]).min().orElse(0);
-    return hosts.stream()
-        .filter(host -> state.hostLoads[host] == minLoad && transferCounts[host] == 0)
+    List<Integer> preferredHosts = preferBundledHosts(group, hosts);
+    int[] loads =
+        preferredHosts.stream().mapToInt(host -> state.hostLoads[host]).sorted().toArray();
+    int maxIndex = state.isEnabled(ProtocolFeature.LEARNERS) ? (loads.length - 1) / 2 : 0;
+    return preferredHosts.stream()
+        .filter(host -> state.hostLoads[host] <= loads[maxIndex])
+        .filter(host -> transferCounts[host] <= countExtraSlots(state, state.hosts.get(host)))
         .findFirst()
         .orElse(NO_HOST);
+  }
+
+  /** The host of a former holder still has the copy, so it needs no transfer slot. */
+  static int findFormerHost(GroupState group, List<Integer> hosts) {
+    BitSet formerHosts = new BitSet();
+    group.streamFormerHolders().forEach(former -> formerHosts.set(former.getHost()));
+    return hosts.stream().filter(formerHosts::get).findFirst().orElse(NO_HOST);
   }
 
   static boolean isFormerHost(GroupState group, int host) {
@@ -254,7 +321,9 @@ public final class HostSelector {
         Math.max(
             MIN_BACKGROUND_TRANSFERS, state.roster.getHostCount() / HOSTS_PER_BACKGROUND_TRANSFER);
     boolean logSlow = state.progress.getMeanRoundMs() > state.timeouts.maxRoundMs;
-    int unusedBudget = logSlow ? 0 : budget - URGENT_TRANSFER_WEIGHT * urgentCount;
+    // With learners, a transfer has more sources, and busy ones refuse it.
+    int maxCount = state.isEnabled(ProtocolFeature.LEARNERS) ? 2 * budget : budget;
+    int unusedBudget = logSlow ? 0 : maxCount - URGENT_TRANSFER_WEIGHT * urgentCount;
     return backgroundCount < Math.max(budget / URGENT_TRANSFER_WEIGHT, unusedBudget);
   }
 

@@ -45,6 +45,9 @@ public final class Joins {
     if (join.getCopyId() != candidate.getCopyId() || !isCaughtUp(group, join)) {
       return false;
     }
+    if (!candidate.getLoaded() && state.isEnabled(ProtocolFeature.LEARNERS)) {
+      HostSelector.recordTransferEnd(state, candidate);
+    }
     Candidates.recordJoin(state, group, candidate);
     state.changes.placementRequired |=
         Candidates.pinsCheckpoint(candidate) && !isReady(group, candidate);

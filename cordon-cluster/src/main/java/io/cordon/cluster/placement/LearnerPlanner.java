@@ -11,8 +11,10 @@ import io.cordon.protocol.Endorsements;
 import io.cordon.protocol.ProtocolFeature;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
-import java.util.function.BiFunction;
+import java.util.Map;
+import java.util.function.BiPredicate;
 
 /**
  * Gives a full group its learners, in the eligible domains that rank next after its members.
@@ -25,25 +27,38 @@ final class LearnerPlanner {
   private final ClusterState state;
   private final HostSelector hostSelector;
   private final TransferQueue queue;
-  private final BiFunction<GroupState, Integer, List<Integer>> hostFinder;
+  private final BiPredicate<GroupState, Integer> domainFilter;
 
-  /** {@code hostFinder} gives the hosts of a domain that can take a candidate of a group. */
+  // The eligible hosts by domain, computed once in each plan. The queue checks their capacity
+  // again.
+  private final Map<Integer, List<Integer>> spareHosts = new HashMap<>();
+  private final Map<Integer, List<Integer>> requiredCopyHosts = new HashMap<>();
+
+  /** {@code domainFilter} tells whether a domain can take a candidate of a group. */
   LearnerPlanner(
       ClusterState state,
       HostSelector hostSelector,
       TransferQueue queue,
-      BiFunction<GroupState, Integer, List<Integer>> hostFinder) {
+      BiPredicate<GroupState, Integer> domainFilter) {
     this.state = state;
     this.hostSelector = hostSelector;
     this.queue = queue;
-    this.hostFinder = hostFinder;
+    this.domainFilter = domainFilter;
+  }
+
+  void startPlan() {
+    spareHosts.clear();
+    requiredCopyHosts.clear();
   }
 
   /** Learners that keep a checkpoint from settling expire after the suspicion timeout. */
   void checkDeadlines(GroupState group) {
     long nowMs = state.getActiveMs();
+    // A group that its members block certifies nothing, so its silent learners would look current.
+    long expectedHeight = group.checkpoints.getLatestReportedHeight(group.getQuorum());
     for (CandidateRecord.Builder candidate : group.candidates) {
-      Candidates.checkReports(state, group, candidate);
+      Candidates.checkReports(state, group, candidate, expectedHeight);
+      FailingHosts.checkTransfer(state, candidate);
       Candidates.checkDeadline(state, group, candidate);
       if (candidate.getState() == State.SPARE
           && Candidates.isComplete(candidate)
@@ -73,14 +88,15 @@ final class LearnerPlanner {
                 .anyMatch(learner -> hostSelector.isTransferring(learner, /* urgent= */ true)));
   }
 
-  /** Returns whether every learner of the group has a complete copy, and only follows. */
-  boolean areComplete(GroupState group) {
-    for (CandidateRecord.Builder candidate : group.candidates) {
-      if (candidate.getState() != State.SPARE || !Candidates.isComplete(candidate)) {
-        return false;
-      }
+  /** The copies that end proofs do not wait until a group with a vacancy is whole. */
+  void requestUrgentCopies(GroupState group, Demand demand) {
+    if (countMissingCopies(group) > Math.max(0, demand.urgentCount())) {
+      List<Integer> freeDomains =
+          Penalties.rankDomains(state, group).stream()
+              .filter(domain -> group.findMemberInDomain(domain) == null)
+              .toList();
+      planLearners(group, demand, freeDomains, /* transferring= */ true);
     }
-    return true;
   }
 
   /** Returns how many more complete copies the group needs before a checkpoint can settle. */
@@ -95,12 +111,10 @@ final class LearnerPlanner {
       GroupState group, Demand demand, List<Integer> lowerDomains, boolean transferring) {
     int configuredCount = state.getCopyCount(group) - group.placement.getTargetCount();
     int earlyCount = configuredCount == 0 ? 0 : demand.unresponsiveCount();
-    int learnerCount = Math.max(configuredCount, earlyCount + demand.suspectedCount());
-    if (isFillOverdue(group)) {
-      // Of 2f + 2 domains, f + 2 finish their transfers.
-      learnerCount =
-          Math.max(learnerCount, countDomainsWithoutProofs() - group.placement.getTargetCount());
-    }
+    int learnerCount =
+        Math.max(
+            Math.max(configuredCount, earlyCount + demand.suspectedCount()),
+            countLearnersForOverdueFill(group));
     // Where the responsive learners can replace the unresponsive members, a silence starts no
     // transfer.
     boolean needsResponsive =
@@ -117,6 +131,7 @@ final class LearnerPlanner {
     int requestCount = 0;
     int foundCount = 0;
     int loadedCount = 0;
+    boolean lacksCopies = countMissingCopies(group) > 0;
     for (int domain : lowerDomains) {
       if (foundCount + requestCount >= learnerCount && group.getRank(domain) >= minRankCount) {
         break;
@@ -127,25 +142,21 @@ final class LearnerPlanner {
         loadedCount += usableDomains.get(domain) && hasState(candidate) ? 1 : 0;
         continue;
       }
-      int copyMargin =
-          group.members.size()
-              + usableDomains.cardinality()
-              + requestCount
-              - state.getRequiredHolderCount(group);
+      int placedCount = usableDomains.cardinality() + requestCount;
+      int copyMargin = group.members.size() + placedCount - state.getRequiredHolderCount(group);
       boolean required = copyMargin < 0;
       List<Integer> hosts = findLearnerHosts(group, domain, required);
       if (hosts.isEmpty()) {
         continue;
       }
-      int uncoveredCount = earlyCount - usableDomains.cardinality() - requestCount;
+      int uncoveredCount = earlyCount - placedCount;
       if (required) {
-        requestLearner(
-            Priority.REQUIRED_COPY, usableDomains.cardinality() + requestCount, group, hosts);
+        requestLearner(Priority.REQUIRED_COPY, placedCount, group, hosts);
       } else if (uncoveredCount > 0) {
         requestLearner(Priority.EARLY_SPARE, demand.quorumMargin() - uncoveredCount, group, hosts);
-      } else if (copyMargin == 0 || countMissingCopies(group) > 0) {
-        requestLearner(
-            Priority.MISSING_COPY, usableDomains.cardinality() + requestCount, group, hosts);
+      } else if (copyMargin == 0 || lacksCopies) {
+        Priority priority = copyMargin == 0 ? Priority.MISSING_COPY : Priority.ALTERNATIVE_COPY;
+        requestLearner(priority, placedCount, group, hosts);
       } else if (!transferring && requestCount == 0) {
         requestLearner(
             TransferQueue.getBackgroundPriority(group), demand.quorumMargin(), group, hosts);
@@ -160,6 +171,13 @@ final class LearnerPlanner {
     usableDomains.andNot(keptDomains);
     keepSurplus(group, usableDomains, surplusCount, keptDomains);
     return keptDomains;
+  }
+
+  /** Of 2f + 2 domains, f + 2 finish their transfers. */
+  private int countLearnersForOverdueFill(GroupState group) {
+    return isFillOverdue(group)
+        ? countDomainsWithoutProofs() - group.placement.getTargetCount()
+        : 0;
   }
 
   /** Returns whether members have complained for fillMs that too few learners sign. */
@@ -234,11 +252,20 @@ final class LearnerPlanner {
   }
 
   private List<Integer> findLearnerHosts(GroupState group, int domain, boolean required) {
-    return Demand.isUnresponsive(state, domain) || Penalties.isIneligible(state, group, domain)
-        ? List.of()
-        : hostFinder.apply(group, domain).stream()
-            .filter(
-                required ? hostSelector::hasRequiredCopyCapacity : hostSelector::hasSpareCapacity)
-            .toList();
+    if (Demand.isUnresponsive(state, domain)
+        || !domainFilter.test(group, domain)
+        || Penalties.isIneligible(state, group, domain)) {
+      return List.of();
+    }
+    return (required ? requiredCopyHosts : spareHosts)
+        .computeIfAbsent(
+            domain,
+            _ ->
+                hostSelector.findEligibleHosts(group, domain, /* lastResort= */ false).stream()
+                    .filter(
+                        required
+                            ? hostSelector::hasRequiredCopyCapacity
+                            : hostSelector::hasSpareCapacity)
+                    .toList());
   }
 }

@@ -31,7 +31,7 @@ public final class PlacementReconciler {
   private static final int MAX_SWEEPS_PER_TURN = 6;
   private static final int MIN_GROUPS_PER_SWEEP = 50;
 
-  private static final int SLOW_COMMITS_PER_PLAN = 4;
+  private static final int SWEEPS_PER_URGENT_PLAN = 3;
 
   private final ClusterState state;
   private final ViewChanges viewChanges;
@@ -41,7 +41,6 @@ public final class PlacementReconciler {
   private final TransferQueue queue;
   private final StalledCandidates stalledCandidates;
   private final LearnerPlanner learners;
-  private boolean countedForPromotions;
 
   public PlacementReconciler(
       ClusterState state,
@@ -53,26 +52,24 @@ public final class PlacementReconciler {
     this.viewChanges = viewChanges;
     this.purgatory = purgatory;
     this.hostSelector = hostSelector;
-    promotions = new Promotions(state, viewChanges, joins, this::hasFreeHost);
+    promotions =
+        new Promotions(
+            state, viewChanges, joins, (group, domain) -> !findFreeHosts(group, domain).isEmpty());
     queue = new TransferQueue(state, viewChanges, hostSelector);
     stalledCandidates = new StalledCandidates(state, viewChanges, hostSelector, queue);
-    learners =
-        new LearnerPlanner(
-            state,
-            hostSelector,
-            queue,
-            (group, domain) -> findHosts(group, domain, /* lastResort= */ false));
+    learners = new LearnerPlanner(state, hostSelector, queue, this::acceptsCandidate);
   }
 
   /** Publishes the commit's views, and then places and cancels candidates. */
   public void reconcileGroups(boolean sweepDue) {
     purgatory.convictOnComplaints();
-    countedForPromotions = false;
+
     List<GroupState> groups = selectGroups(sweepDue);
     groups.forEach(this::updateMembers);
     viewChanges.publishViews();
     hostSelector.countTransfers();
     groups.forEach(stalledCandidates::moveCandidates);
+    learners.startPlan();
     for (GroupState group : groups) {
       Demand demand = Demand.computeDemand(state, group);
       advanceAttempt(group, demand);
@@ -84,12 +81,18 @@ public final class PlacementReconciler {
         planFullGroup(group, demand);
         group.placement.clearTriedDomains();
       }
+      if (demand.vacancyCount() > 0) {
+        learners.requestUrgentCopies(group, demand);
+      }
     }
     queue.placeCandidates(this::streamFreeDomainHosts);
     groups.forEach(this::publishUrgency);
   }
 
-  /** Only timers of many seconds act on a stable group, so with many objects those take turns. */
+  /**
+   * With many objects, the groups without a change or a vacancy take turns. Those that may need an
+   * urgent transfer share theirs, so that the queue compares their requests.
+   */
   private List<GroupState> selectGroups(boolean sweepDue) {
     int turnCount = Math.min(MAX_SWEEPS_PER_TURN, state.groups.size() / MIN_GROUPS_PER_SWEEP);
     if (turnCount <= 1
@@ -99,24 +102,19 @@ public final class PlacementReconciler {
     }
     int turn = state.progress.getPlacementTurn();
     state.progress.setPlacementTurn(sweepDue ? (turn + 1) % turnCount : turn);
-    return state.groups.stream()
-        .filter(group -> (sweepDue && group.object % turnCount == turn) || needsPlan(group))
-        .toList();
-  }
-
-  /** Planning all groups of a broad repair in each commit would keep slow rounds slow. */
-  private boolean needsPlan(GroupState group) {
-    Demand demand = Demand.computeDemand(state, group);
-    if (state.changes.isPlacementChanged(group) || demand.vacancyCount() != 0) {
-      return true;
+    boolean urgentTurn = sweepDue && turn % SWEEPS_PER_URGENT_PLAN == 0;
+    List<GroupState> groups = new ArrayList<>();
+    for (GroupState group : state.groups) {
+      Demand demand = Demand.computeDemand(state, group);
+      if (demand.vacancyCount() != 0
+          || state.changes.isPlacementChanged(group)
+          || (group.placement.getUrgent() || demand.unresponsiveCount() > 0
+              ? urgentTurn
+              : sweepDue && group.object % turnCount == turn)) {
+        groups.add(group);
+      }
     }
-    boolean stable =
-        group.placement.getLearnersStable()
-            && !group.checkpoints.awaitsCopies()
-            && demand.unresponsiveCount() + demand.suspectedCount() == 0;
-    return !stable
-        && (state.progress.getMeanRoundMs() <= state.timeouts.maxRoundMs
-            || (group.object + state.progress.getCommitIndex()) % SLOW_COMMITS_PER_PLAN == 0);
+    return groups;
   }
 
   /** Returns a description of a group that is not on its first n eligible domains, or null. */
@@ -348,8 +346,7 @@ public final class PlacementReconciler {
                 && group.candidates.stream().anyMatch(other -> !other.getLoaded()));
     boolean atRisk = urgent && demand.quorumMargin() < demand.unresponsiveCount();
     urgent |= learners.needsUrgentTransfers(group);
-    group.placement.setLearnersStable(
-        state.isEnabled(ProtocolFeature.LEARNERS) && !urgent && learners.areComplete(group));
+
     if (urgent != group.placement.getUrgent() || atRisk != group.placement.getQuorumAtRisk()) {
       group.placement.setUrgent(urgent).setQuorumAtRisk(atRisk);
       state.changes.markGroupChanged(group);
@@ -367,15 +364,6 @@ public final class PlacementReconciler {
     return acceptsCandidate(group, domain)
         ? hostSelector.findEligibleHosts(group, domain, lastResort)
         : List.of();
-  }
-
-  /** An earlier commit's counts are in no snapshot, so a restored state machine would differ. */
-  private boolean hasFreeHost(GroupState group, int domain) {
-    if (!countedForPromotions && state.isEnabled(ProtocolFeature.LEARNERS)) {
-      countedForPromotions = true;
-      hostSelector.countTransfers();
-    }
-    return !findFreeHosts(group, domain).isEmpty();
   }
 
   private Stream<List<Integer>> streamFreeDomainHosts(GroupState group) {

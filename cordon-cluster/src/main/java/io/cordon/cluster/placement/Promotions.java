@@ -94,29 +94,54 @@ final class Promotions {
   }
 
   /**
-   * A learner that reports the checkpoints in time is already voting, so it joins in the commit
-   * that opens the vacancy.
+   * A complete learner is already voting, so it joins in the commit that opens the vacancy. One
+   * that lags joins only if no other is left, and only in place of a member that is missing or
+   * withholds.
    */
   private void promoteLearners(GroupState group, List<Integer> ranking) {
     List<CandidateRecord.Builder> filling = new ArrayList<>();
+    List<CandidateRecord.Builder> lagging = new ArrayList<>();
     for (CandidateRecord.Builder learner : listByRank(group, ranking)) {
       if (!Candidates.isComplete(learner)) {
         filling.add(learner);
-      } else if (learner.getState() == State.SPARE
-          && isCurrent(group, learner)
-          && filling.stream().noneMatch(better -> mayHaveOvertaken(learner, better))
-          && mayJoin(group, learner, Demand.computeDemand(state, group), /* awaitedCount= */ 0)) {
+      } else if (isPromotable(group, learner)
+          && filling.stream().noneMatch(better -> mayHaveOvertaken(learner, better))) {
+        if (isLagging(learner)) {
+          lagging.add(learner);
+        } else if (mayJoin(
+            group, learner, Demand.computeDemand(state, group), /* awaitedCount= */ 0)) {
+          promoteCandidate(group, learner, ranking);
+        }
+      }
+    }
+    lagging.sort(Comparator.comparingLong(CandidateRecord.Builder::getReportedHeight).reversed());
+    for (CandidateRecord.Builder learner : lagging) {
+      if (group.members.size() < group.placement.getTargetCount()
+          || (selectDisplaced(group, learner, ranking) instanceof MemberState member
+              && Demand.isWithholding(state, member))) {
         promoteCandidate(group, learner, ranking);
       }
     }
   }
 
-  private boolean isCurrent(GroupState group, CandidateRecord.Builder learner) {
+  /**
+   * Returns whether the complete {@code learner} needs no join and is eligible. One that lags must
+   * have reported a checkpoint since it fell behind, or it may have stopped.
+   */
+  private boolean isPromotable(GroupState group, CandidateRecord.Builder learner) {
     int domain = learner.getMember().getDomain();
-    long oldestMs = state.getActiveMs() - joins.getMaxLagMs();
-    return learner.getCaughtUpMs() >= oldestMs
-        && state.domains.get(domain).getLastHeardMs() >= oldestMs
+    long nowMs = state.getActiveMs();
+    return !Candidates.pinsCheckpoint(learner)
+        && (!isLagging(learner)
+            || learner.getLastReportMs()
+                > Math.max(learner.getCaughtUpMs(), nowMs - state.timeouts.progressMs))
+        && state.domains.get(domain).getLastHeardMs() >= nowMs - joins.getMaxLagMs()
         && !Penalties.isIneligible(state, group, domain);
+  }
+
+  private boolean isLagging(CandidateRecord.Builder learner) {
+    return Candidates.isComplete(learner)
+        && learner.getCaughtUpMs() < state.getActiveMs() - joins.getMaxLagMs();
   }
 
   /**
@@ -146,8 +171,12 @@ final class Promotions {
         candidates.stream().filter(other -> other.getState() == State.ACTIVATED).count();
     List<CandidateRecord.Builder> spares =
         candidates.stream()
-            .filter(spare -> spare.getState() == State.SPARE)
-            .filter(spare -> vacancyCount > 0 || selectDisplaced(group, spare, ranking) != null)
+            .filter(spare -> spare.getState() == State.SPARE && !isLagging(spare))
+            .filter(
+                spare ->
+                    vacancyCount > 0
+                        || (!needsEveryCopy(group)
+                            && selectDisplaced(group, spare, ranking) != null))
             .sorted(
                 Comparator.<CandidateRecord.Builder, Boolean>comparing(
                         spare -> Demand.isUnresponsive(state, spare.getMember().getDomain()))
@@ -168,8 +197,16 @@ final class Promotions {
       return awaitedCount < demand.vacancyCount() || candidate.getState() == State.ACTIVATED;
     }
     // Domains that were ineligible return one at a time, or together they could block again.
-    return !Penalties.wasIneligible(group, candidate.getMember().getDomain())
-        || state.getActiveMs() >= group.placement.getNextReturnMs();
+    return !needsEveryCopy(group)
+        && (!Penalties.wasIneligible(group, candidate.getMember().getDomain())
+            || state.getActiveMs() >= group.placement.getNextReturnMs());
+  }
+
+  /** A member that is displaced for its rank is no holder until it has joined as a learner. */
+  private boolean needsEveryCopy(GroupState group) {
+    return Candidates.countCurrentCopies(group) <= state.getRequiredHolderCount(group)
+        && group.candidates.stream()
+            .anyMatch(other -> other.getState() == State.SPARE && !Candidates.isComplete(other));
   }
 
   /**

@@ -74,6 +74,10 @@ final class StalledCandidates {
     if (selected.isEmpty()) {
       return;
     }
+    // A vacancy's short timeout can pass for load alone.
+    if (!stalled.getLoaded() && !hasVacancy(group)) {
+      FailingHosts.recordFailure(state, stalled.getMember().getHost());
+    }
     viewChanges.cancelCandidates(group, other -> other.getMember().getDomain() == domain);
     queue.freeCapacity(selected.get(), /* lastResort= */ false);
     CandidateRecord.Builder successor = viewChanges.addCandidate(group, selected.get());

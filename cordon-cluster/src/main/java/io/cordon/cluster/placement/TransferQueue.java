@@ -8,9 +8,11 @@ import io.cordon.cluster.state.ClusterState;
 import io.cordon.cluster.state.GroupState;
 import io.cordon.protocol.ProtocolFeature;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -43,6 +45,11 @@ final class TransferQueue {
 
     /** A further learner of an object that has no copy to spare. */
     MISSING_COPY,
+    /**
+     * Any other learner of an object that lacks copies. It substitutes for one that got no transfer
+     * slot, and otherwise guards against feigned transfers, on an idle host.
+     */
+    ALTERNATIVE_COPY,
     /** A move or spare of a group that has no candidate. */
     FIRST_CANDIDATE,
     /** Any other move or spare. */
@@ -61,6 +68,7 @@ final class TransferQueue {
       State initialState,
       List<Integer> hosts,
       boolean lastResort) {
+
     Request createOverflow(List<Integer> otherHosts) {
       return new Request(
           Priority.OVERFLOW,
@@ -71,6 +79,9 @@ final class TransferQueue {
           /* lastResort= */ false);
     }
   }
+
+  private static final Set<Priority> COPY_PRIORITIES =
+      EnumSet.range(Priority.REQUIRED_COPY, Priority.ALTERNATIVE_COPY);
 
   private final ClusterState state;
   private final ViewChanges viewChanges;
@@ -144,7 +155,7 @@ final class TransferQueue {
     CandidateRecord.Builder candidate = viewChanges.addCandidate(request.group(), host);
     Candidates.transitionTo(request.initialState(), state, request.group(), candidate);
     hostSelector.recordCandidate(
-        candidate, /* urgent= */ request.priority().compareTo(Priority.MISSING_COPY) <= 0);
+        candidate, /* urgent= */ request.priority().compareTo(Priority.ALTERNATIVE_COPY) <= 0);
     return true;
   }
 
@@ -167,7 +178,25 @@ final class TransferQueue {
             - (group.placement.getMissedAttemptCount() + 1) * state.timeouts.attemptMs;
   }
 
+  /** Returns whether the complete copies and the transfers that advance are fewer than f + 3. */
+  private boolean requiresCopy(GroupState group) {
+    int copyCount = group.members.size();
+    for (CandidateRecord.Builder candidate : group.candidates) {
+      boolean counted =
+          Candidates.isComplete(candidate)
+              ? Candidates.hasCurrentCopy(candidate)
+              : Demand.hasRecentProgress(state, candidate);
+      copyCount += counted ? 1 : 0;
+    }
+    return copyCount <= state.getRequiredHolderCount(group);
+  }
+
   private int selectHost(Request request) {
+    // Most requests of a broad repair get no transfer slot, and this finds that cheaply.
+    if (COPY_PRIORITIES.contains(request.priority())
+        && !hostSelector.hasCopySlot(request.hosts())) {
+      return HostSelector.NO_HOST;
+    }
     boolean spare = request.initialState() == State.SPARE;
     List<Integer> hosts =
         request.hosts().stream()
@@ -185,13 +214,12 @@ final class TransferQueue {
               .filter(host -> hostSelector.hasMemberCapacity(host, request.lastResort()))
               .toList();
     }
-    if (spare) {
-      hosts = hostSelector.preferBundledHosts(request.group(), hosts);
-    }
+
     return switch (request.priority()) {
       case QUORUM -> hostSelector.selectUrgentHost(hosts, Integer.MAX_VALUE);
-      case VACANCY, OVERFLOW, EARLY_SPARE, REQUIRED_COPY, MISSING_COPY ->
-          hostSelector.selectVacancyHost(hosts);
+      case VACANCY, OVERFLOW, EARLY_SPARE -> hostSelector.selectVacancyHost(hosts);
+      case REQUIRED_COPY, MISSING_COPY, ALTERNATIVE_COPY ->
+          hostSelector.selectCopyHost(request.group(), hosts, requiresCopy(request.group()));
       case ALTERNATIVE -> hostSelector.selectAlternativeHost(request.group(), hosts);
       case REDUNDANT -> hostSelector.selectUrgentHost(hosts, /* maxTransferCount= */ 1);
       case FIRST_CANDIDATE, FURTHER_CANDIDATE ->

@@ -49,6 +49,7 @@ public final class ViewChanges {
         && (group.findMember(replicaId, domain) != null
             || group.findCandidate(replicaId, domain) != null)) {
       state.changes.resignedReplicaIds.add(replicaId);
+      FailingHosts.recordResignation(state, group, domain, replicaId);
     }
   }
 

@@ -16,7 +16,8 @@ import io.cordon.protocol.proto.ManagementRecord;
  * AWAITED   -> OVERDUE             at the end of its attempt
  * OVERDUE   -> EXPIRED             after candidateLifetimeMs
  * SPARE     -> EXPIRED             after candidateLifetimeMs without a join or a timely report
- * EXPIRED   -> OVERDUE             at a join or a timely report
+ * EXPIRED   -> OVERDUE             at the join of an incomplete copy
+ * EXPIRED   -> SPARE               at a timely report of a complete copy
  * ACTIVATED, AWAITED, OVERDUE -> member, SPARE
  * </pre>
  */
@@ -40,7 +41,7 @@ public final class Candidates {
     if (candidate.getState() == State.SPARE) {
       candidate.setDeadlineMs(state.getActiveMs() + state.timeouts.candidateLifetimeMs);
     } else if (candidate.getState() == State.EXPIRED) {
-      transitionTo(State.OVERDUE, state, group, candidate);
+      transitionTo(isComplete(candidate) ? State.SPARE : State.OVERDUE, state, group, candidate);
     }
   }
 
@@ -95,11 +96,13 @@ public final class Candidates {
     }
   }
 
-  /** Renews the deadline of a learner that has reported the latest certified checkpoint. */
+  /** Renews the deadline of a learner that has reported {@code expectedHeight}. */
   public static void checkReports(
-      ClusterState state, GroupState group, CandidateRecord.Builder candidate) {
-    if (isComplete(candidate)
-        && candidate.getReportedHeight() >= group.checkpoints.getLatestHeight()) {
+      ClusterState state,
+      GroupState group,
+      CandidateRecord.Builder candidate,
+      long expectedHeight) {
+    if (isComplete(candidate) && candidate.getReportedHeight() >= expectedHeight) {
       candidate.setCaughtUpMs(state.getActiveMs());
       if (!pinsCheckpoint(candidate)) {
         recordJoin(state, group, candidate);

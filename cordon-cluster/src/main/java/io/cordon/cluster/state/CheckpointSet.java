@@ -78,6 +78,16 @@ public final class CheckpointSet {
     return certified.lastKey();
   }
 
+  /** Returns the latest height that is certified or has {@code reportCount} reports. */
+  public long getLatestReportedHeight(int reportCount) {
+    for (var entry : pending.tailMap(getLatestHeight(), false).descendingMap().entrySet()) {
+      if (entry.getValue().getReportsCount() >= reportCount) {
+        return entry.getKey();
+      }
+    }
+    return getLatestHeight();
+  }
+
   /** Returns the certified height before the latest, which timely replicas have reported. */
   public long getPreviousHeight() {
     return Objects.requireNonNullElse(certified.lowerKey(getLatestHeight()), getLatestHeight());
