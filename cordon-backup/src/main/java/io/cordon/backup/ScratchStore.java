@@ -87,7 +87,7 @@ final class ScratchStore implements StateFile.ChunkConsumer, Closeable {
           .filter(root -> !stored.hasRoot(root))
           .forEach(pages::deleteVersion);
       while (pages.getFileBytes() > 3 * pages.getLiveBytes() + limitBytes) {
-        pages.runCompactionStep();
+        pages.runCompactionStep(pages.getLiveBytes());
       }
       return stored;
     } catch (IOException e) {

@@ -77,11 +77,50 @@ public final class StateImporter {
     return positions;
   }
 
+  /**
+   * Writes a version that has the complete subtrees, and elsewhere those of the last version. It
+   * replaces the store's versions, so an import of any root that follows an interruption fetches
+   * only the rest.
+   */
+  public void saveProgress() throws IOException {
+    if (damagedPositions.isEmpty()) {
+      TrieNode saved = combineCompleteNodes(rootNode, NodePosition.ROOT, openLocalRoot());
+      states.store.writeVersion(new Subtree(saved, NodePosition.ROOT, TrieReader.UNRECORDED));
+      states.store.listRoots().reversed().stream().skip(1).forEach(states.store::deleteVersion);
+    }
+  }
+
   /** Makes the complete state durable, and opens it. */
   public ObjectState commitState() throws IOException {
     checkInvariant(isComplete(), "the state is incomplete");
     return states.writeState(
         new ObjectState(Objects.requireNonNull(rootNode), TrieReader.UNRECORDED));
+  }
+
+  private TrieNode combineCompleteNodes(
+      @Nullable TrieNode node, NodePosition position, @Nullable Subtree local) {
+    if (node != null && completePositions.contains(position)) {
+      return node;
+    }
+    if (node instanceof Branch branch && branch.isLoaded()) {
+      Subtree.Children children =
+          local != null && local.node instanceof Branch ? local.readChildren() : null;
+      Branch combined =
+          new Branch(
+              combineCompleteNodes(
+                  branch.left,
+                  position.getChild(/* isRight= */ false),
+                  children == null ? null : children.left()),
+              combineCompleteNodes(
+                  branch.right,
+                  position.getChild(/* isRight= */ true),
+                  children == null ? null : children.right()));
+      // A smaller branch would not be canonical, and has no staged subtree.
+      if (!TrieNode.fitsPage(combined.entryCount, combined.byteCount)) {
+        return combined;
+      }
+    }
+    return local == null ? Page.EMPTY : local.node;
   }
 
   private void collectMissingPositions(

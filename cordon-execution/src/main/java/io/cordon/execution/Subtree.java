@@ -71,6 +71,10 @@ public final class Subtree {
     return node.getHash();
   }
 
+  public long getByteCount() {
+    return node.byteCount;
+  }
+
   /** An empty subtree is never read from a store, so it needs no record. */
   public boolean isEmpty() {
     return node.entryCount == 0;

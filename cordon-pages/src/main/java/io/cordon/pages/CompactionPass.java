@@ -22,11 +22,11 @@ import java.util.TreeMap;
  */
 final class CompactionPass {
   /** Bounds the time for which a step delays the store's next version. */
-  private static final int MAX_READS_PER_STEP = 2048;
+  private static final int MAX_READS_PER_STEP = 8192;
 
   private static final int MIN_READS_PER_STEP = 32;
 
-  /** A victim is deleted only between steps, so a small store needs small steps. */
+  /** A victim is deleted only between steps, so a host with little data needs small steps. */
   private static final int LIVE_BYTES_PER_READ = 32 << 10;
 
   /** Every pass rewrites most groups, so a few large passes write less than many small ones. */
@@ -34,6 +34,7 @@ final class CompactionPass {
 
   private final SegmentLog log;
   private final RecordTrees trees;
+  private final BlockReader victims;
   private final Set<Integer> victimIds = new HashSet<>();
   private NodePosition nextPosition = NodePosition.ROOT;
   private int remainingReads;
@@ -43,6 +44,7 @@ final class CompactionPass {
   CompactionPass(SegmentLog log, RecordTrees trees) {
     this.log = log;
     this.trees = trees;
+    victims = new BlockReader(log);
     double maxUtilization =
         Math.max(
             MAX_VICTIM_UTILIZATION,
@@ -61,12 +63,9 @@ final class CompactionPass {
   }
 
   /** Copies the next records, and returns {@code versions} with their new addresses. */
-  List<StoredRoot> runStep(List<StoredRoot> versions) throws IOException {
+  List<StoredRoot> runStep(List<StoredRoot> versions, long hostLiveBytes) throws IOException {
     remainingReads =
-        Math.clamp(
-            log.getCommittedLiveBytes() / LIVE_BYTES_PER_READ,
-            MIN_READS_PER_STEP,
-            MAX_READS_PER_STEP);
+        Math.clamp(hostLiveBytes / LIVE_BYTES_PER_READ, MIN_READS_PER_STEP, MAX_READS_PER_STEP);
     suspended = false;
     Map<RecordAddress, RecordAddress> roots = new LinkedHashMap<>();
     versions.forEach(version -> roots.put(version.address(), version.address()));
@@ -100,9 +99,13 @@ final class CompactionPass {
     for (Map.Entry<RecordAddress, RecordAddress> entry : records.entrySet()) {
       RecordAddress address = entry.getKey();
       if (address.isGroup()) {
-        groups.put(address, trees.peekGroup(address));
+        groups.put(
+            address,
+            isInVictim(address)
+                ? StoredGroup.decodeGroup(address, victims.readRecord(address))
+                : trees.peekGroup(address));
       } else if (isInVictim(address)) {
-        entry.setValue(replaceRecord(address, log.readRecord(address)));
+        entry.setValue(replaceRecord(address, victims.readRecord(address)));
       }
     }
     Map<RecordAddress, RecordAddress> movedChildren = relocateChildren(position, groups.values());

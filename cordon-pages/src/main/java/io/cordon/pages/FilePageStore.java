@@ -38,6 +38,7 @@ public final class FilePageStore implements PageStore, Closeable {
   private final NavigableMap<NodePosition, StoredRoot> staged = new TreeMap<>();
   private volatile @Nullable CompactionPass compaction;
   private final AtomicLong failedReadCount = new AtomicLong();
+  private volatile long stateBytes = -1;
   private boolean closed;
 
   /** Opens the store, or creates it if there are no files. */
@@ -55,6 +56,11 @@ public final class FilePageStore implements PageStore, Closeable {
   /** Returns the size of the records that a version reaches. */
   public long getLiveBytes() {
     return log.getCommittedLiveBytes();
+  }
+
+  /** Returns the size of the last written state, or an estimate until this process writes one. */
+  long getStateBytes() {
+    return stateBytes < 0 ? getLiveBytes() * 9 / 10 : stateBytes;
   }
 
   @Override
@@ -83,6 +89,7 @@ public final class FilePageStore implements PageStore, Closeable {
           versions.removeIf(version -> version.hash().equals(root.getHash()));
           versions.add(new StoredRoot(NodePosition.ROOT, root.getHash(), address));
           commitVersions(versions);
+          stateBytes = root.getByteCount();
         });
   }
 
@@ -122,14 +129,19 @@ public final class FilePageStore implements PageStore, Closeable {
 
   /**
    * Continues or starts a {@link CompactionPass}, and returns true. While subtrees are staged it
-   * returns false.
+   * returns false. The step grows with {@code hostLiveBytes}, the live records of all stores.
    */
-  public synchronized boolean runCompactionStep() throws IOException {
+  public synchronized boolean runCompactionStep(long hostLiveBytes) throws IOException {
     if (closed || !staged.isEmpty()) {
       return false;
     }
-    runTransaction(this::advanceCompaction);
+    runTransaction(() -> advanceCompaction(hostLiveBytes));
     return true;
+  }
+
+  /** Returns whether {@link #linkLastVersion} is possible. */
+  public boolean isNew() {
+    return !log.hasEverHadSegments();
   }
 
   /** Returns how many writes and compaction steps an unreadable record has ended. */
@@ -142,7 +154,7 @@ public final class FilePageStore implements PageStore, Closeable {
    * share files, and stay independent.
    */
   public synchronized void linkLastVersion(FilePageStore source) throws IOException {
-    if (log.hasEverHadSegments()) {
+    if (!isNew()) {
       throw new IOException("the page store is not new");
     }
     synchronized (source) {
@@ -184,12 +196,12 @@ public final class FilePageStore implements PageStore, Closeable {
     }
   }
 
-  private void advanceCompaction() throws IOException {
+  private void advanceCompaction(long hostLiveBytes) throws IOException {
     if (compaction == null && !deletedRoots.isEmpty()) {
       commitVersions(listVersions());
     }
     CompactionPass pass = compaction == null ? new CompactionPass(log, trees) : compaction;
-    log.commitChanges(pass.runStep(log.getCommittedManifest().versions()));
+    log.commitChanges(pass.runStep(log.getCommittedManifest().versions(), hostLiveBytes));
     compaction = pass.isFinished() ? null : pass;
   }
 

@@ -49,7 +49,7 @@ record Manifest(List<StoredRoot> versions, Map<Integer, Integer> liveBytesBySegm
     return new Manifest(List.copyOf(versions), liveBytesBySegment);
   }
 
-  /** Writes this manifest durably under {@link #DRAFT_FILE_NAME}. */
+  /** Writes this manifest under {@link #DRAFT_FILE_NAME}, without a sync. */
   void writeDraft(StoreFiles files) throws IOException {
     ByteBuffer output =
         ByteBuffer.allocate(
@@ -68,6 +68,5 @@ record Manifest(List<StoredRoot> versions, Map<Integer, Integer> liveBytesBySegm
     files.deleteFile(DRAFT_FILE_NAME);
     files.writeBytes(
         DRAFT_FILE_NAME, 0, ByteBuffer.wrap(TrailingChecksum.writeChecksum(output.array())));
-    files.syncFile(DRAFT_FILE_NAME);
   }
 }

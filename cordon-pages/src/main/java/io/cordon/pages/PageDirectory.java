@@ -17,10 +17,13 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 public final class PageDirectory implements Closeable {
   /**
-   * Compaction keeps the files of all stores together near this multiple of their live records. One
-   * store can then collect more than the mean garbage before its turn, which saves copying.
+   * Compaction keeps the files of all stores together near this multiple of their states. One store
+   * can then collect more than the mean garbage before its turn, which saves copying.
    */
-  private static final double MAX_FILE_BYTES_PER_LIVE_BYTE = 1.3;
+  private static final double MAX_FILE_BYTES_PER_STATE_BYTE = 1.44;
+
+  /** Bounds the copying while old versions take most of that allowance. */
+  private static final double MIN_GARBAGE_PER_LIVE_BYTE = 0.2;
 
   private static final long MIN_GARBAGE_BYTES = 256 << 10;
 
@@ -90,7 +93,7 @@ public final class PageDirectory implements Closeable {
     stores.removeAll(failedStores);
     for (FilePageStore store : listDueStores(stores)) {
       try {
-        if (store.runCompactionStep()) {
+        if (store.runCompactionStep(getLiveBytes())) {
           return true;
         }
       } catch (IOException e) {
@@ -128,6 +131,8 @@ public final class PageDirectory implements Closeable {
     long liveBytes = store.getLiveBytes();
     return store.getFileBytes()
         - Math.max(
-            liveBytes * MAX_FILE_BYTES_PER_LIVE_BYTE, (double) (liveBytes + MIN_GARBAGE_BYTES));
+            store.getStateBytes() * MAX_FILE_BYTES_PER_STATE_BYTE,
+            liveBytes
+                + Math.max(liveBytes * MIN_GARBAGE_PER_LIVE_BYTE, (double) MIN_GARBAGE_BYTES));
   }
 }

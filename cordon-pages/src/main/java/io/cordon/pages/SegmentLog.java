@@ -5,6 +5,7 @@ import static io.cordon.protocol.Invariants.checkInvariant;
 import io.cordon.protocol.runtime.StoreFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -32,18 +33,17 @@ final class SegmentLog {
   private static final String FILE_SUFFIX = ".pages";
   private static final int MIN_SEGMENT_BYTES = 64 << 10;
   private static final int MAX_SEGMENT_BYTES = 256 << 20;
-  private static final int SEGMENTS_PER_STATE = 32;
+  private static final int SEGMENTS_PER_STATE = 16;
   private static final int WRITE_BUFFER_BYTES = 64 << 10;
 
-  /** A sync of the write-ahead log can wait for the writeback of a segment. */
-  private static final int MAX_UNSYNCED_BYTES = 4 << 20;
+  private static final int IMPORT_SEGMENT_BYTES = 4 << 20;
 
   private static final class Segment {
     final int id;
     final String fileName;
     int fileBytes;
     int liveBytes;
-    int unsyncedBytes;
+    boolean unsynced;
 
     Segment(int id) {
       this.id = id;
@@ -56,9 +56,9 @@ final class SegmentLog {
   private final Map<Generation, Segment> heads = new EnumMap<>(Generation.class);
   private final ByteBuffer writeBuffer = ByteBuffer.allocate(WRITE_BUFFER_BYTES);
   private @Nullable Segment bufferedSegment;
-  private int lastSegmentId;
+  private volatile int lastSegmentId;
   private boolean hasNewFiles;
-  private boolean hasManifest;
+
   private int minSegmentBytes = MIN_SEGMENT_BYTES;
 
   /** Whether a commit failed so late that the disk may have its manifest. */
@@ -77,13 +77,12 @@ final class SegmentLog {
       // The previous process can have ended between the rename and its sync.
       files.syncDirectory();
       committed = Manifest.readManifest(files, manifestBytes);
-      hasManifest = true;
+
       committed.liveBytesBySegment().keySet().forEach(this::registerSegment);
       rollBackChanges();
-    } else if (segmentsById.isEmpty()) {
-      committed = Manifest.EMPTY;
     } else {
-      throw new IOException("the page store has segments and no manifest");
+      // A crash preceded the first commit. The next one deletes the segments.
+      committed = Manifest.EMPTY;
     }
   }
 
@@ -111,9 +110,17 @@ final class SegmentLog {
     }
   }
 
+  /** Returns at most {@code maxBytes} of a segment that has no buffered record. */
+  byte[] readBlock(int segmentId, int offset, int maxBytes) throws IOException {
+    int fileBytes = segmentsById.get(segmentId) instanceof Segment segment ? segment.fileBytes : 0;
+    return readRecord(
+        new RecordAddress(
+            segmentId, offset, Math.clamp(fileBytes - offset, 0, maxBytes), /* isGroup= */ false));
+  }
+
   RecordAddress appendRecord(Generation generation, byte[] bytes, boolean isGroup)
       throws IOException {
-    createManifest();
+
     Segment head = heads.get(generation);
     if (head == null || !head.equals(bufferedSegment) || bytes.length > writeBuffer.remaining()) {
       flushRecords();
@@ -128,7 +135,7 @@ final class SegmentLog {
     writeBuffer.put(bytes);
     head.fileBytes += bytes.length;
     head.liveBytes += bytes.length;
-    head.unsyncedBytes += bytes.length;
+    head.unsynced = true;
 
     return address;
   }
@@ -138,7 +145,7 @@ final class SegmentLog {
    * them, and this log never does.
    */
   void linkSegments(SegmentLog source) throws IOException {
-    createManifest();
+
     for (Map.Entry<Integer, Integer> entry : source.committed.liveBytesBySegment().entrySet()) {
       Segment segment = registerSegment(entry.getKey());
       segment.fileBytes = Objects.requireNonNull(source.segmentsById.get(segment.id)).fileBytes;
@@ -153,16 +160,8 @@ final class SegmentLog {
   }
 
   /** Each segment costs a sync, so a transaction that writes a whole state starts no small ones. */
-  void useLargeSegments() throws IOException {
-    createManifest();
-    minSegmentBytes = MAX_UNSYNCED_BYTES;
-  }
-
-  /** Segments without a manifest would be taken for damage. */
-  private void createManifest() throws IOException {
-    if (!hasManifest) {
-      commitChanges(List.of());
-    }
+  void useLargeSegments() {
+    minSegmentBytes = IMPORT_SEGMENT_BYTES;
   }
 
   void flushRecords() throws IOException {
@@ -171,15 +170,7 @@ final class SegmentLog {
           segment.fileName, segment.fileBytes - writeBuffer.position(), writeBuffer.flip());
       writeBuffer.clear();
       bufferedSegment = null;
-      if (segment.unsyncedBytes >= MAX_UNSYNCED_BYTES) {
-        syncSegment(segment);
-      }
     }
-  }
-
-  private void syncSegment(Segment segment) throws IOException {
-    files.syncFile(segment.fileName);
-    segment.unsyncedBytes = 0;
   }
 
   /** The caller has established that nothing reaches the record any more. */
@@ -211,25 +202,26 @@ final class SegmentLog {
   void commitChanges(List<StoredRoot> versions) throws IOException {
     flushRecords();
     Map<Integer, Integer> liveBytesBySegment = new TreeMap<>();
+    List<String> unsyncedNames = new ArrayList<>(List.of(Manifest.DRAFT_FILE_NAME));
     for (Segment segment : segmentsById.values()) {
-      if (segment.unsyncedBytes > 0) {
-        syncSegment(segment);
+      if (segment.unsynced) {
+        unsyncedNames.add(segment.fileName);
       }
       if (segment.liveBytes > 0) {
         liveBytesBySegment.put(segment.id, segment.liveBytes);
       }
     }
-    if (hasNewFiles) {
-      files.syncDirectory();
-      hasNewFiles = false;
-    }
+
     Manifest manifest = new Manifest(List.copyOf(versions), liveBytesBySegment);
     manifest.writeDraft(files);
+    files.syncFiles(unsyncedNames, /* syncsDirectory= */ hasNewFiles);
+    hasNewFiles = false;
+    segmentsById.values().forEach(segment -> segment.unsynced = false);
     manifestUncertain = true;
     files.renameFile(Manifest.DRAFT_FILE_NAME, Manifest.FILE_NAME);
     files.syncDirectory();
     manifestUncertain = false;
-    hasManifest = true;
+
     minSegmentBytes = MIN_SEGMENT_BYTES;
     committed = manifest;
     deleteDeadSegments();
@@ -241,7 +233,7 @@ final class SegmentLog {
     bufferedSegment = null;
     for (Segment segment : segmentsById.values()) {
       segment.liveBytes = committed.liveBytesBySegment().getOrDefault(segment.id, 0);
-      segment.unsyncedBytes = 0;
+      segment.unsynced = false;
     }
     minSegmentBytes = MIN_SEGMENT_BYTES;
     if (!manifestUncertain) {

@@ -6,7 +6,7 @@
  *   <li>One copy's store: {@code FilePageStore}, {@code RecordTrees}, {@code CompactionPass}
  *   <li>Formats: {@code Manifest}, {@code StoredRoot}, {@code StoredGroup}, {@code RecordAddress},
  *       {@code TrailingChecksum}
- *   <li>Files: {@code SegmentLog}, {@code UnreadableRecordException}
+ *   <li>Files: {@code SegmentLog}, {@code BlockReader}, {@code UnreadableRecordException}
  * </ul>
  */
 package io.cordon.pages;

@@ -65,7 +65,7 @@ class FilePageStoreTest {
     void runOperation() throws IOException {
       ByteString anyRoot = confirmedRoots.get(random.nextInt(confirmedRoots.size()));
       switch (random.nextInt(10)) {
-        case 0, 1, 2 -> store.runCompactionStep();
+        case 0, 1, 2 -> store.runCompactionStep(store.getLiveBytes());
         case 3, 4, 5 -> {
           if (confirmedRoots.size() > 1) {
             confirmedRoots.remove(anyRoot);
@@ -178,12 +178,15 @@ class FilePageStoreTest {
   @Test
   void aDamagedOrMissingManifestIsReportedAndNoSegmentIsDeleted() throws IOException {
     MemoryFiles files = new MemoryFiles();
-    new StoredStates(openStore(files), new NodeCache(0)).writeState(buildState(100));
+    ObjectState state =
+        new StoredStates(openStore(files), new NodeCache(0)).writeState(buildState(100));
 
     files.flipBit(Manifest.FILE_NAME, 20);
     assertThatThrownBy(() -> openStore(files)).hasMessageContaining("wrong checksum");
     files.deleteFile(Manifest.FILE_NAME);
-    assertThatThrownBy(() -> openStore(files)).hasMessageContaining("no manifest");
+    StoredStates states = new StoredStates(openStore(files), new NodeCache(0));
+    assertThatThrownBy(() -> states.openState(state.getRoot()))
+        .isInstanceOf(StateReadException.class);
     assertThat(files.listFiles()).containsKey("1.pages");
   }
 }

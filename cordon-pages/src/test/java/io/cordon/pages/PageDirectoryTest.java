@@ -88,7 +88,7 @@ class PageDirectoryTest {
         for (int step = 0; step < 100; step++) {
           expected = applyRandomWrites(expected, new Random(step), KEY_COUNT, 50);
           state = states.writeState(applyRandomWrites(state, new Random(step), KEY_COUNT, 50));
-          store.runCompactionStep();
+          store.runCompactionStep(store.getLiveBytes());
           if (step > 0) {
             store.deleteVersion(store.listRoots().get(1));
           }

@@ -89,6 +89,33 @@ class StateImportTest {
     assertThat(files.writtenBytes).isLessThan(2 * newer.countUnsharedBytes(older));
   }
 
+  @Property(tries = 50)
+  void anImportSurvivesSavesAndPowerLossesWhileItsSourceChanges(@ForAll long seed)
+      throws IOException {
+    Random random = new Random(seed);
+    int keyCount = 1 + random.nextInt(2_000);
+    ObjectState source = buildState(keyCount);
+    MemoryFiles files = new MemoryFiles();
+    for (int attempt = 0; attempt < 4; attempt++) {
+      FilePageStore store = new FilePageStore(files, new GroupCache(0));
+      assertVersionsIntact(store);
+      StateImporter importer =
+          new StateImporter(new StoredStates(store, new NodeCache(0)), source.getRoot(), List.of());
+      while (!importer.isComplete() && (attempt == 3 || random.nextInt(5) > 0)) {
+        fetchParts(importer, source, 1 + random.nextInt(4));
+        if (random.nextBoolean()) {
+          importer.saveProgress();
+          store.runCompactionStep(store.getLiveBytes());
+        }
+      }
+      if (importer.isComplete()) {
+        assertThat(importer.commitState().exportChunk(0)).isEqualTo(source.exportChunk(0));
+      }
+      files = files.copyAfterCrash(random, /* losesPower= */ true);
+      source = applyRandomWrites(source, random, keyCount, random.nextInt(200));
+    }
+  }
+
   @Property(tries = 100)
   void aScrubFindsAnyFlippedBitAndAnImportRepairsIt(@ForAll long seed) throws IOException {
     Random random = new Random(seed);

@@ -2,7 +2,6 @@ package io.cordon.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.Latency;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.runtime.Table;
@@ -16,9 +15,6 @@ class CompactionTest {
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "Each new page store takes six syncs, and a host's stores share one queue",
-      messagePattern = "Expected size: 8")
   void everyObjectGetsASnapshotWhilePageSyncsAreSlow() {
     assertEveryObjectGetsASnapshot(/* slowsPageSyncs= */ true);
   }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.cordon.execution.ObjectState;
 import io.cordon.execution.StateBuilder;
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.Latency;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.crypto.Digests;
@@ -178,9 +177,6 @@ class TransferTest {
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "A new page store takes six syncs in sequence",
-      messagePattern = "condition in 3000 ms")
   void candidateAsksToJoinInTimeWhilePageSyncsAreSlow() {
     harness.runLoad(0, 1_500);
     harness.getHost(CANDIDATE).getSnapshotStorage().setSyncLatency(Latency.ofMs(700, 700));
@@ -205,6 +201,38 @@ class TransferTest {
     harness.waitForJoin(CANDIDATE, 1_000);
     assertThat(harness.getHost(CANDIDATE).getStateDisk().countBytes())
         .isBetween(INITIAL_STATE.getByteCount(), INITIAL_STATE.getByteCount() * 5 / 4);
+  }
+
+  @Test
+  void candidateThatCrashesLateInALargeTransferFetchesOnlyTheRest() {
+    ObjectState state = createState(20_000);
+    harness = createHarness(state, host -> host < 5);
+    harness.runLoad(0, 1_500);
+    harness.group.addCandidate(CANDIDATE);
+    harness.waitUntil(() -> harness.getHost(CANDIDATE).getStateDisk().countBytes() > 13e6, 1_000);
+    harness.getHost(CANDIDATE).pause();
+    harness.cluster.runForMs(100);
+    harness.getHost(CANDIDATE).crash();
+    harness.getHost(CANDIDATE).restart();
+    harness.waitForJoin(CANDIDATE, 2_000);
+    assertThat(harness.getMetric(CANDIDATE, "replica_transferred_bytes"))
+        .isBetween(1L, state.getByteCount() / 2);
+  }
+
+  @Test
+  void candidateWhoseDiskFillsDuringTheLastChunksJoinsOnceItHasSpace() {
+    harness.runLoad(0, 1_500);
+    harness.getHost(CANDIDATE).setComputeLatency(Latency.ofMs(2, 2));
+    harness.group.addCandidate(CANDIDATE);
+    harness.waitUntil(
+        () ->
+            harness.getMetric(CANDIDATE, "replica_transferred_bytes")
+                >= INITIAL_STATE.getByteCount(),
+        1_000);
+    harness.getHost(CANDIDATE).getStateDisk().setFull(true);
+    harness.waitUntil(() -> harness.getMetric(CANDIDATE, "page_errors") > 0, 100);
+    harness.getHost(CANDIDATE).getStateDisk().setFull(false);
+    harness.waitForJoin(CANDIDATE, 3_000);
   }
 
   @Test

@@ -11,19 +11,35 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The files of one directory of the operating system, which it opens on first use. */
 final class DirectoryFiles implements StoreFiles {
+  private static final ExecutorService SYNC_THREADS =
+      Executors.newCachedThreadPool(
+          Thread.ofPlatform().name("cordon-disk-sync").daemon().factory());
+
+  private interface Sync {
+    void runSync() throws IOException;
+  }
+
   private final Path directory;
   private final Map<String, FileChannel> channelsByName = new ConcurrentHashMap<>();
   private boolean created;
+  private volatile boolean parentSynced;
   private boolean closed;
 
   DirectoryFiles(Path directory) {
@@ -73,7 +89,49 @@ final class DirectoryFiles implements StoreFiles {
 
   @Override
   public void syncDirectory() throws IOException {
-    DurableFiles.syncPath(directory);
+    syncFiles(List.of(), /* syncsDirectory= */ true);
+  }
+
+  /** Concurrent syncs share the file system's journal commits and the disk's flushes. */
+  @Override
+  public void syncFiles(List<String> names, boolean syncsDirectory) throws IOException {
+    List<Sync> syncs = new ArrayList<>();
+    names.forEach(name -> syncs.add(() -> syncFile(name)));
+    if (syncsDirectory) {
+      syncs.add(() -> DurableFiles.syncPath(directory));
+      if (!parentSynced) {
+        syncs.add(() -> DurableFiles.syncPath(getParent()));
+      }
+    }
+    runConcurrently(syncs);
+    if (syncsDirectory) {
+      parentSynced = true;
+    }
+  }
+
+  private static void runConcurrently(List<Sync> syncs) throws IOException {
+    List<Callable<Sync>> tasks = new ArrayList<>();
+    syncs.forEach(
+        sync ->
+            tasks.add(
+                () -> {
+                  sync.runSync();
+                  return sync;
+                }));
+    try {
+      for (Future<Sync> result : SYNC_THREADS.invokeAll(tasks)) {
+        result.get();
+      }
+    } catch (ExecutionException e) {
+      throw new IOException(e.getMessage(), e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IOException("the sync was interrupted", e);
+    }
+  }
+
+  private Path getParent() {
+    return Objects.requireNonNull(directory.toAbsolutePath().getParent());
   }
 
   @Override
@@ -141,7 +199,8 @@ final class DirectoryFiles implements StoreFiles {
 
   private synchronized void createDirectory() throws IOException {
     if (!created) {
-      DurableFiles.createDirectories(directory);
+      DurableFiles.createDirectories(getParent());
+      Files.createDirectories(directory);
       created = true;
     }
   }

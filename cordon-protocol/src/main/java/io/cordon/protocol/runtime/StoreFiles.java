@@ -3,6 +3,7 @@ package io.cordon.protocol.runtime;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
 
 /** One directory of a {@link StateDisk}, which its first file creates. It is thread-safe. */
@@ -21,6 +22,16 @@ public interface StoreFiles extends Closeable {
 
   /** Makes creations, renames and deletions durable. */
   void syncDirectory() throws IOException;
+
+  /** Syncs these files, and the directory if {@code syncsDirectory}, in any order or at once. */
+  default void syncFiles(List<String> names, boolean syncsDirectory) throws IOException {
+    for (String name : names) {
+      syncFile(name);
+    }
+    if (syncsDirectory) {
+      syncDirectory();
+    }
+  }
 
   /** Replaces {@code newName} atomically. */
   void renameFile(String name, String newName) throws IOException;

@@ -121,8 +121,7 @@ final class HostPages {
   }
 
   private static boolean canSaveTransfer(CopyPages pages) {
-    return pages.snapshotHeight >= 0
-        && pages.store.getLiveBytes() > 2 * StateChunk.SPAN_BYTES
+    return pages.store.getLiveBytes() > 2 * StateChunk.SPAN_BYTES
         && !pages.scrub.getDamagedPositions().contains(NodePosition.ROOT);
   }
 

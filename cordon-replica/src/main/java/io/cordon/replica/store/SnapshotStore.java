@@ -120,14 +120,17 @@ public final class SnapshotStore {
   }
 
   /**
-   * With {@code mayUseBase}, the import starts from another of the host's stores of the object, if
-   * there is one. After {@code onFailure}, it has to start again.
+   * With {@code mayUseBase}, the import starts from what an interrupted one has saved, or from
+   * another of the host's stores of the object, if there is one. After {@code onFailure}, it has to
+   * start again.
    */
   public StateImport startImport(ByteString root, boolean mayUseBase, Runnable onFailure) {
-    CopyPages base =
-        mayUseBase && getPages().store.getFileBytes() == 0
-            ? hostPages.findTransferBase(object)
-            : null;
+    CopyPages base = null;
+    if (mayUseBase && !getPages().store.listRoots().isEmpty()) {
+      base = getPages();
+    } else if (mayUseBase && getPages().store.isNew()) {
+      base = hostPages.findTransferBase(object);
+    }
     return new StateImport(getPages(), root, base, onFailure);
   }
 

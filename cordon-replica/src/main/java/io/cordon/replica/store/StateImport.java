@@ -26,6 +26,9 @@ public final class StateImport {
 
   private static final int MAX_QUEUED_PARTS = 16;
 
+  /** Bounds what an interruption loses, and the writeback that can delay a sync of the log. */
+  private static final int PARTS_PER_SAVE = 24;
+
   private final CopyPages pages;
   private final ByteString root;
   private final @Nullable CopyPages base;
@@ -35,6 +38,10 @@ public final class StateImport {
   /** Only tasks of the write queue use it. */
   private @Nullable StateImporter importer;
 
+  /** Set by a task that fails. The tasks behind it run before the event loop learns of that. */
+  private volatile boolean failed;
+
+  private int partCount;
   private int queuedPartCount;
   private volatile boolean ended;
 
@@ -125,8 +132,15 @@ public final class StateImport {
 
   private <T> void queuePart(DiskQueue.Task<T> step, Consumer<T> callback) {
     queuedPartCount++;
+    boolean savesProgress = ++partCount % PARTS_PER_SAVE == 0;
     queueStep(
-        step,
+        () -> {
+          T result = step.runTask();
+          if (savesProgress) {
+            getImporter().saveProgress();
+          }
+          return result;
+        },
         result -> {
           queuedPartCount--;
           callback.accept(result);
@@ -135,7 +149,7 @@ public final class StateImport {
 
   private <T> void queueStep(DiskQueue.Task<T> step, Consumer<T> callback) {
     pages.queueWrite(
-        () -> ended ? Optional.<T>empty() : Optional.of(step.runTask()),
+        () -> runStep(step),
         result -> result.filter(_ -> !ended).ifPresent(callback),
         () -> {
           if (!ended) {
@@ -145,11 +159,23 @@ public final class StateImport {
         });
   }
 
+  private <T> Optional<T> runStep(DiskQueue.Task<T> step) throws IOException {
+    try {
+      return ended || failed ? Optional.empty() : Optional.of(step.runTask());
+    } catch (IOException | StateReadException e) {
+      failed = true;
+      throw e;
+    }
+  }
+
   private StateImporter getImporter() throws IOException {
     if (importer == null) {
+      boolean resumes = pages.equals(base);
       // A crash can have left a version that no snapshot names.
-      pages.store.listRoots().forEach(pages.store::deleteVersion);
-      if (base != null) {
+      pages.store.listRoots().reversed().stream()
+          .skip(resumes ? 1 : 0)
+          .forEach(pages.store::deleteVersion);
+      if (base != null && !resumes) {
         pages.store.linkLastVersion(base.store);
       }
       pages.store.commitDeletions();

@@ -21,10 +21,10 @@ public final class TransferQuotas {
   private static final int BACKGROUND_BYTES_PER_SECOND = 2 << 20;
 
   /**
-   * A busy host serves all such transfers together one chunk in this time, so idle holders supply
-   * the rest.
+   * A busy host serves all such transfers together one chunk in this time. Twenty such sources
+   * replace a host's 2 GB in a minute.
    */
-  private static final long BUSY_CHUNK_INTERVAL_MS = 1_000;
+  private static final long BUSY_CHUNK_INTERVAL_MS = 250;
 
   /** A download can start again from a newer checkpoint. */
   private static final int FREE_STATE_COPIES = 2;
@@ -71,8 +71,8 @@ public final class TransferQuotas {
   }
 
   /**
-   * A restart discards the received chunks. A group with a quorum can wait for another candidate;
-   * one that {@code lacksQuorum} gets its repeats at the background rate.
+   * A restart discards the last received chunks. A group with a quorum can wait for another
+   * candidate; one that {@code lacksQuorum} gets its repeats at the background rate.
    */
   public boolean tryAdmitChunk(
       Member requester, boolean urgent, boolean lacksQuorum, ObjectState state) {

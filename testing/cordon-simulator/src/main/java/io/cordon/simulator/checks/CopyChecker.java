@@ -1,23 +1,31 @@
 package io.cordon.simulator.checks;
 
 import com.google.protobuf.ByteString;
+import io.cordon.execution.NodeCache;
+import io.cordon.execution.StateScrubber;
+import io.cordon.execution.StoredStates;
 import io.cordon.fixtures.SimulatedCluster;
 import io.cordon.fixtures.SimulatedHost;
+import io.cordon.pages.FilePageStore;
+import io.cordon.pages.GroupCache;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.runtime.StorageKey;
+import io.cordon.protocol.runtime.StoreFiles;
 import io.cordon.protocol.runtime.Table;
 import io.cordon.replica.proto.SnapshotManifest;
 import io.cordon.replica.proto.StoredEntry;
-import java.nio.charset.StandardCharsets;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +41,8 @@ final class CopyChecker {
   /** A batch or an order entry. */
   private record Item(int object, ByteString digest) {}
 
-  private record Snapshot(int host, long partition, SnapshotManifest manifest) {}
+  private record Snapshot(
+      int host, long partition, SnapshotManifest manifest, Set<String> fileNames) {}
 
   private final SimulatedCluster cluster;
   private final ObjectHistories histories;
@@ -113,7 +122,10 @@ final class CopyChecker {
       if (value != null) {
         snapshots.add(
             new Snapshot(
-                host, key.partition(), Messages.parseTrusted(SnapshotManifest.parser(), value)));
+                host,
+                key.partition(),
+                Messages.parseTrusted(SnapshotManifest.parser(), value),
+                new HashSet<>()));
         removeSnapshotWithoutPages(host, key.partition());
       } else {
         requiredHeights.forEach(this::checkHolders);
@@ -121,24 +133,33 @@ final class CopyChecker {
     }
   }
 
-  /** A snapshot counts only while the durable manifest of its page store has its root. */
+  /** A snapshot counts only while the durable files of its page store have its whole state. */
   private void removeSnapshotWithoutPages(int host, long partition) {
-    String roots =
-        cluster
-            .getHost(host)
-            .getStateDisk()
-            .readDurableFile(partition, "manifest")
-            .toString(StandardCharsets.ISO_8859_1);
     if (snapshots.removeIf(
-        old ->
-            old.host == host
-                && old.partition == partition
-                && !roots.contains(
-                    old.manifest
-                        .getCheckpoint()
-                        .getStateRoot()
-                        .toString(StandardCharsets.ISO_8859_1)))) {
+        old -> old.host == host && old.partition == partition && !hasDurableState(old))) {
       requiredHeights.forEach(this::checkHolders);
+    }
+  }
+
+  /** Files only grow, so the records are verified again only after a deletion. */
+  private boolean hasDurableState(Snapshot snapshot) {
+    StoreFiles files =
+        cluster.getHost(snapshot.host).getStateDisk().copyDurableFiles(snapshot.partition);
+    ByteString root = snapshot.manifest.getCheckpoint().getStateRoot();
+    try (FilePageStore store = new FilePageStore(files, new GroupCache(0))) {
+      Set<String> names = files.listFiles().keySet();
+      boolean isVerified = !snapshot.fileNames.isEmpty() && names.containsAll(snapshot.fileNames);
+      snapshot.fileNames.clear();
+      snapshot.fileNames.addAll(names);
+      return root.isEmpty()
+          || (store.listRoots().contains(root)
+              && (isVerified
+                  || new StateScrubber(new StoredStates(store, new NodeCache(0)))
+                      .verifyNextRecords(root, Long.MAX_VALUE)
+                      .failures()
+                      .isEmpty()));
+    } catch (IOException _) {
+      return false;
     }
   }
 
