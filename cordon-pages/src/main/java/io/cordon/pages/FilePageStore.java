@@ -212,6 +212,10 @@ public final class FilePageStore implements PageStore, Closeable {
     removed.addAll(staged.values());
     staged.clear();
     trees.releaseTrees(removed, versions);
+    if (versions.isEmpty()) {
+      // This includes what an unreadable group hides.
+      log.listUsage().forEach(usage -> log.releaseSegment(usage.segmentId()));
+    }
     log.commitChanges(versions);
     removedRoots.forEach(deletedRoots::remove);
   }

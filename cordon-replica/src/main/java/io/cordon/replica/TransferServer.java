@@ -20,6 +20,7 @@ import io.cordon.replica.store.ReplicaRole;
 import io.cordon.replica.store.StateImport;
 import io.cordon.replica.transfer.HistoryFetcher;
 import io.cordon.replica.transfer.TransferQuotas;
+import io.cordon.replica.transfer.TransferQuotas.Purpose;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -83,7 +84,7 @@ final class TransferServer {
           && !request.getPinOnly()
           && quotas.tryAdmitChunk(
               requester,
-              reported != null || isUrgent(replica.role, requester),
+              reported != null ? Purpose.VACANCY : getPurpose(replica.role, requester),
               reported != null || RetirementPolicy.mayBeOnlySource(replica),
               state)) {
 
@@ -150,10 +151,15 @@ final class TransferServer {
     return member != null && height <= member.getJoinHeight() ? member : null;
   }
 
-  private static boolean isUrgent(ReplicaRole role, Member requester) {
-    return role.getGroup().getCandidatesList().contains(requester)
-        && (role.getGroup().getUrgent()
-            || !role.getGroup().getSpareReplicaIdsList().contains(requester.getReplicaId()));
+  private static Purpose getPurpose(ReplicaRole role, Member requester) {
+    if (!role.getGroup().getCandidatesList().contains(requester)) {
+      return Purpose.BACKGROUND;
+    }
+    if (role.getGroup().getQuorumAtRisk()
+        || !role.getGroup().getSpareReplicaIdsList().contains(requester.getReplicaId())) {
+      return Purpose.VACANCY;
+    }
+    return role.getGroup().getUrgent() ? Purpose.URGENT_LEARNER : Purpose.BACKGROUND;
   }
 
   private void addEntries(

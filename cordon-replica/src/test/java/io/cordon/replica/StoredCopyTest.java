@@ -89,6 +89,20 @@ class StoredCopyTest {
   }
 
   @Test
+  void aCandidateThatCannotReadKeepsNoFailedImport() {
+    int candidate = 5;
+    harness.runLoad(0, 1_500);
+    SimulatedStateDisk disk = harness.getHost(candidate).getStateDisk();
+    disk.setFailsReads(true);
+    harness.group.addCandidate(candidate);
+    for (int step = 0; step < 100; step++) {
+      harness.cluster.runForMs(50);
+      assertThat(disk.countBytes()).isLessThan(STATE_BYTES * 5 / 4);
+    }
+    assertThat(disk.getWrittenBytes()).isGreaterThan(2 * STATE_BYTES);
+  }
+
+  @Test
   void aReleasedSnapshotMigratesDespiteRepeatedCrashes() {
     long count = harness.runLoad(0, 500);
     harness.getHost(HOST).crash();
@@ -97,13 +111,13 @@ class StoredCopyTest {
     SimulatedStorage storage = harness.getHost(HOST).getSnapshotStorage();
     int uptimeMs = 0;
     while (!storage.getDurableEntries(Table.REPLICA_SNAPSHOTS).isEmpty()) {
-      assertThat(uptimeMs += 3).isLessThan(500);
+      assertThat(++uptimeMs).isLessThan(500);
       harness.getHost(HOST).restart();
       harness.cluster.runForMs(uptimeMs);
       harness.getHost(HOST).crash();
     }
 
-    assertThat(uptimeMs).isGreaterThan(30);
+    assertThat(uptimeMs).as("crash count").isGreaterThan(20);
     harness.getHost(HOST).restart();
     harness.waitForJoin(HOST, 1_000);
     harness.getHost(0).crash();

@@ -115,7 +115,7 @@ public final class StateImport {
         });
   }
 
-  /** Frees the space of an unfinished import. No callback runs afterwards. */
+  /** Keeps only the saved progress, or nothing after a failure. No callback runs afterwards. */
   public void cancelImport() {
     if (!ended) {
       ended = true;
@@ -123,6 +123,10 @@ public final class StateImport {
       pages.queueWrite(
           () -> {
             pages.store.discardStagedSubtrees();
+            if (failed) {
+              pages.store.listRoots().forEach(pages.store::deleteVersion);
+              pages.store.commitDeletions();
+            }
             return root;
           },
           _ -> {},

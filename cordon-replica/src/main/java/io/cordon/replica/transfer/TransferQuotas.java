@@ -26,12 +26,26 @@ public final class TransferQuotas {
    */
   private static final long BUSY_CHUNK_INTERVAL_MS = 250;
 
+  // A host serves all learners together 15, 5 or 1 MB/s, so that they leave its processor to
+  // requests.
+  private static final long IDLE_LEARNER_INTERVAL_MS = 33;
+  private static final long BUSY_LEARNER_INTERVAL_MS = 100;
+  private static final long SATURATED_LEARNER_INTERVAL_MS = 500;
+  private static final long LEARNER_BURST_MS = 200;
+
   /** A download can start again from a newer checkpoint. */
   private static final int FREE_STATE_COPIES = 2;
 
   private static final int FREE_EXTRA_CHUNKS = 4;
 
   private static final int MAX_TRACKED_REQUESTERS = 4096;
+
+  /** What waits for a transfer. */
+  public enum Purpose {
+    VACANCY,
+    URGENT_LEARNER,
+    BACKGROUND
+  }
 
   private record Requester(int host, int object) {}
 
@@ -45,6 +59,7 @@ public final class TransferQuotas {
       new LruCache<>(MAX_TRACKED_REQUESTERS);
 
   private long nextBusyChunkMs = Long.MIN_VALUE;
+  private long nextLearnerChunkMs = Long.MIN_VALUE;
 
   public TransferQuotas(ReplicaContext context) {
     this.context = context;
@@ -75,7 +90,7 @@ public final class TransferQuotas {
    * candidate; one that {@code lacksQuorum} gets its repeats at the background rate.
    */
   public boolean tryAdmitChunk(
-      Member requester, boolean urgent, boolean lacksQuorum, ObjectState state) {
+      Member requester, Purpose purpose, boolean lacksQuorum, ObjectState state) {
     Roster roster = context.getNewestRoster();
     int host = requester.getHost();
     long byteCount = Math.min(StateChunk.SPAN_BYTES, state.getByteCount());
@@ -87,11 +102,24 @@ public final class TransferQuotas {
           : tryChargeRepeat(host, byteCount);
     }
 
-    if (!urgent && !tryChargeBackground(roster, host, byteCount)) {
-      return false;
+    if (purpose != Purpose.VACANCY) {
+      if (context.getNowMs() < nextLearnerChunkMs
+          || (purpose == Purpose.BACKGROUND && !tryChargeBackground(roster, host, byteCount))) {
+        return false;
+      }
+      nextLearnerChunkMs =
+          Math.max(nextLearnerChunkMs, context.getNowMs() - LEARNER_BURST_MS)
+              + getLearnerIntervalMs() * byteCount / StateChunk.SPAN_BYTES;
     }
     chunkCountsByReplica.put(requester.getReplicaId(), servedCount + 1);
     return true;
+  }
+
+  private long getLearnerIntervalMs() {
+    if (context.load.isSaturated()) {
+      return SATURATED_LEARNER_INTERVAL_MS;
+    }
+    return context.load.isBusy() ? BUSY_LEARNER_INTERVAL_MS : IDLE_LEARNER_INTERVAL_MS;
   }
 
   private boolean tryChargeBackground(Roster roster, int host, long byteCount) {
