@@ -76,6 +76,7 @@ Each entry records one decision or check, with its options and measurements as t
 - [Containing a failing service](service-failures.md)
 - [Changing the rules under which a jar runs](containment-versions.md)
 - [Every request starts from the same heap](request-isolation.md)
+- [Jars run in a deterministic JVM](service-process.md)
 - [Endorsers keep partial copies](partial-copies.md)
 
 ## Operations

@@ -65,7 +65,7 @@ One step suffices. A service that parses as many records as the client asks for 
 A client finds the last accepted size by bisection, in 24 requests. In a test, one correct host then built valid evidence against another.
 
 `StepLimitObserver` now makes accusers and corroborators reject evidence with a request above half of the step limit. So a liar escapes again in such a batch, which P3 allows. Hosts whose steps differ by a factor of two are not protected.
-The disagreement itself is a [known issue](../README.md#known-issues): every threshold has a boundary, and the JDK's own uses of identity hashes cannot be instrumented.
+The disagreement itself stayed open until [jars got their own JVM](service-process.md): every threshold has a boundary, and the JDK's own uses of identity hashes cannot be instrumented.
 It needs only a hostile client, and may have a fix: with the heap restored, steps differ little, so the gap between two limits of the fourth option could work.
 
 A second request also saw what the first had left in a jar's subclass of `Thread`, in a `MutableCallSite`, and in a `Field`'s accessible flag. 0.3.0 forbade mutable fields, and the rules name the first two now.

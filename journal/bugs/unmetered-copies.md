@@ -19,4 +19,4 @@ and shows that version 1 counts none. Two tests that needed an `OutOfMemoryError
 
 **Cost.** A request can copy about 2 million elements of collections.
 
-**Open.** The list of calls is still partial. `anUnlistedJdkCallStopsAtTheAllocationLimit` now shows that with a width in `String.format`.
+**Resolution.** The list of calls was still partial, as a width in `String.format` showed. The [service process](../service-process.md) now limits buffers inside the JDK.

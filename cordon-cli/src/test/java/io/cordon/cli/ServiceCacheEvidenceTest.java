@@ -12,7 +12,6 @@ import io.cordon.execution.BatchExecutor;
 import io.cordon.execution.ExecutedBatch;
 import io.cordon.execution.ObjectState;
 import io.cordon.execution.RequestAuthenticator;
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.manager.ServiceCatalog;
 import io.cordon.manager.ServiceJar;
@@ -60,6 +59,7 @@ class ServiceCacheEvidenceTest {
       """;
 
   @TempDir Path directory;
+  private int containmentVersion = ServiceJar.CONTAINMENT_VERSION;
   private ServiceVersion version;
   private TestCluster cluster;
   private BatchExecutor executor;
@@ -106,9 +106,6 @@ class ServiceCacheEvidenceTest {
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "steps depend on identity hashes",
-      messagePattern = "(?s).*headers at the step limit.*")
   void correctHostsAgreeOnRequestsAtTheStepLimit() throws IOException {
     installJar(LOOKUPS_AND_LOOP);
     ServiceCatalog host = new ServiceCatalog(directory);
@@ -134,6 +131,18 @@ class ServiceCacheEvidenceTest {
     assertThat(accuseWrongRoot(createInput("1000000")).hasWrongExecution()).isTrue();
   }
 
+  @Test
+  void aLieAtTheStepLimitIsEvidenceUnlessAnEarlierReleaseCanHaveSignedIt() throws Exception {
+    installJar(LOOKUPS_AND_LOOP);
+    assertThat(accuseWrongRoot(createInput("9000000")).hasWrongExecution()).isTrue();
+
+    containmentVersion = 1;
+    installJar(LOOKUPS_AND_LOOP);
+    assertThat(accuseWrongRoot(createInput("1000000")).hasWrongExecution()).isTrue();
+    assertThatThrownBy(() -> accuseWrongRoot(createInput("5000000")))
+        .isInstanceOf(InvalidMessageException.class);
+  }
+
   /** Returns the longest loop that {@code host} executes, and the shortest that it rejects. */
   private List<ExecutionInput> findInputsAtStepLimit(ServiceCatalog host) {
     int count = 0;
@@ -156,7 +165,7 @@ class ServiceCacheEvidenceTest {
     version =
         ServiceVersion.newBuilder()
             .setName("counter")
-            .setContainmentVersion(ServiceJar.CONTAINMENT_VERSION)
+            .setContainmentVersion(containmentVersion)
             .setJarDigest(ServiceJar.openJar(jar).getDigest())
             .build();
     cluster =

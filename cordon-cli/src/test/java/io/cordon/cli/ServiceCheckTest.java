@@ -28,9 +28,33 @@ class ServiceCheckTest {
   }
 
   @Test
-  void anIdentityHashIsDetected() throws IOException {
-    assertThat(checkService("new Object().hashCode()", "").assertExitCode(1).output())
+  void stateOutsideTheJarIsDetected() throws IOException {
+    assertThat(
+            checkService(
+                    "(int) System.getProperties().merge(\"calls\", 1, (a, _) -> (int) a + 1)", "")
+                .assertExitCode(1)
+                .output())
         .contains("line 1 has another result or state when replayed in reverse order");
+  }
+
+  @Test
+  void identityHashesAndIterationOrdersAreTheSameInEveryJvm() throws IOException {
+    checkService(
+            "describeJvm().hashCode()",
+            """
+            enum Kind { SMALL, LARGE }
+            static int comparisonCount;
+            static String describeJvm() {
+              var skipList = new java.util.concurrent.ConcurrentSkipListSet<Integer>((a, b) -> { comparisonCount++; return a - b; });
+              for (int i = 0; i < 500; i++) skipList.add(i);
+              Runnable lambda = () -> {};
+              return java.util.List.of(new Object(), new int[0], Kind.LARGE, Thread.State.NEW, Kind.class, lambda, lambda.getClass()).hashCode()
+                  + " " + java.util.Set.copyOf(skipList) + comparisonCount
+                  + Thread.currentThread().threadId() + Thread.currentThread().getName()
+                  + java.util.List.of(java.util.BitSet.class.getDeclaredMethods());
+            }
+            """)
+        .assertExitCode(0);
   }
 
   @Test
@@ -72,7 +96,8 @@ class ServiceCheckTest {
       ForbiddenCallException | false | java.util.function.LongSupplier clock = System::nanoTime;
       MissingClassException  | false | class Missing {} new Missing();
       InternalError          | true  | if (name != null) throw new InternalError(new String(name));
-      OutOfMemoryError       | true  | var sum = java.math.BigInteger.ONE.shiftLeft(1 << 23); while (name != null) sum = sum.add(sum);
+      OutOfMemoryError       | true  | if (name != null) throw new OutOfMemoryError(new String(name));
+      StepLimitError         | false | var sum = java.math.BigInteger.ONE.shiftLeft(1 << 23); while (name != null) sum = sum.add(sum);
       StepLimitError         | false | int[] values = new int[1 << 18]; while (name != null) values = values.clone();
       StepLimitError         | false | name = new byte[1 << 20]; while (name != null) name = name.clone();
       StepLimitError         | false | while (name != null) name = ByteBuffer.allocate(1 << 20).array();

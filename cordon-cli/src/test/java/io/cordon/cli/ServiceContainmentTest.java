@@ -8,10 +8,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
-import com.sun.management.ThreadMXBean;
+import io.cordon.api.Service;
 import io.cordon.execution.ObjectState;
 import io.cordon.execution.OfflineObject;
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.manager.ServiceCatalog;
 import io.cordon.manager.ServiceJar;
 import io.cordon.operations.service.DeterminismCheck;
@@ -20,13 +19,11 @@ import io.cordon.protocol.proto.Result;
 import io.cordon.protocol.proto.ResultStatus;
 import io.cordon.protocol.proto.ServiceVersion;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -231,9 +228,6 @@ class ServiceContainmentTest {
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "the JDK's classes are not instrumented, so one of its calls can fill the heap",
-      messagePattern = "allocated bytes")
   void anUnlistedJdkCallStopsAtTheAllocationLimit() throws IOException {
     assertAllocationIsLimited(2, "String.format(\"%400000000s\", 1);");
   }
@@ -267,10 +261,9 @@ class ServiceContainmentTest {
   private void assertAllocationIsLimited(int containmentVersion, String statement)
       throws IOException {
     installJar(statement, "");
-    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
-    long startBytes = threads.getTotalThreadAllocatedBytes();
+    long startBytes = ServiceProcessProbe.readAllocatedBytes(directory);
     var _ = catchThrowable(() -> executeRequest(containmentVersion));
-    assertThat(threads.getTotalThreadAllocatedBytes() - startBytes)
+    assertThat(ServiceProcessProbe.readAllocatedBytes(directory) - startBytes)
         .as("allocated bytes")
         .isLessThan(300_000_000);
   }
@@ -419,28 +412,22 @@ class ServiceContainmentTest {
   @Test
   @Timeout(value = 15, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void aBlockedInitializerDelaysOnlyCallersThatMayBlock() throws IOException {
-    Semaphore permit = new Semaphore(0);
+    // Two jars share this semaphore through the service process's system properties.
+    String permit =
+        "((java.util.concurrent.Semaphore) System.getProperties().computeIfAbsent(\"permit\", _ -> new java.util.concurrent.Semaphore(0)))";
+    // A load runs the initializers in two class loaders.
+    installJar(permit + ".release(2);", "");
+    Service releaser = catalog.findService(version).orElseThrow();
+    installJar("", "static { " + permit + ".acquireUninterruptibly(); }");
     AtomicBoolean mayBlock = new AtomicBoolean();
-    System.getProperties().put("initializer.permit", permit);
-    try {
-      installJar(
-          "",
-          """
-          static {
-            ((java.util.concurrent.Semaphore) System.getProperties().get("initializer.permit"))
-                .acquireUninterruptibly();
-          }
-          """);
-      catalog = new ServiceCatalog(directory, mayBlock::get);
-      assertThat(catalog.listJarDigests()).containsExactly(version.getJarDigest());
-      assertThat(catalog.findService(version)).isEmpty();
-      // A load runs the initializers in two class loaders.
-      permit.release(2);
-      mayBlock.set(true);
-      assertThat(catalog.findService(version)).isPresent();
-    } finally {
-      System.getProperties().remove("initializer.permit");
-    }
+    catalog = new ServiceCatalog(directory, mayBlock::get);
+
+    assertThat(catalog.listJarDigests()).containsExactly(version.getJarDigest());
+    assertThat(catalog.findService(version)).isEmpty();
+
+    ServiceProcessProbe.readResult(releaser, "a");
+    mayBlock.set(true);
+    assertThat(catalog.findService(version)).isPresent();
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.cordon.cli;
 
-import static io.cordon.protocol.proto.ResultStatus.RESULT_STATUS_EXECUTED;
 import static io.cordon.protocol.proto.ResultStatus.RESULT_STATUS_SERVICE_FAILED;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,12 +8,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.ByteString;
 import io.cordon.api.Service;
-import io.cordon.execution.ObjectState;
-import io.cordon.execution.OfflineObject;
 import io.cordon.manager.ServiceJar;
-import io.cordon.protocol.proto.Client;
-import io.cordon.protocol.proto.Result;
-import io.cordon.protocol.proto.ServiceVersion;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -26,8 +20,6 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.logging.Level;
-import java.util.logging.Logger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -126,15 +118,12 @@ class ServiceIsolationTest {
   @Test
   void objectsOfTheWholeJvmAreNotRestored() throws IOException {
     buildJar(
-        "return 1;",
-        "static final Object LOG = java.util.logging.Logger.getLogger(\"isolation\");");
+        "if (name.length > 1) LOG.setUseParentHandlers(false); return LOG.getUseParentHandlers() ? 1 : 0;",
+        "static final java.util.logging.Logger LOG = java.util.logging.Logger.getLogger(\"isolation\");");
     loadService(ServiceJar.CONTAINMENT_VERSION);
-    Logger logger = Logger.getLogger("isolation");
-    logger.setLevel(Level.FINE);
 
-    readResult("a");
-
-    assertThat(logger.getLevel()).isEqualTo(Level.FINE);
+    assertThat(List.of(readResult("a"), readResult("change"), readResult("a")))
+        .containsExactly(1L, 0L, 0L);
   }
 
   @ParameterizedTest
@@ -148,11 +137,12 @@ class ServiceIsolationTest {
     buildJar(statement + " return 1;", "");
     loadService(ServiceJar.CONTAINMENT_VERSION);
 
-    assertThat(executeRequest("a").getStatus()).isEqualTo(RESULT_STATUS_SERVICE_FAILED);
+    assertThat(ServiceProcessProbe.executeRequest(service, "a").getStatus())
+        .isEqualTo(RESULT_STATUS_SERVICE_FAILED);
   }
 
   @Test
-  void theStepsOfJacksonAndProtobufDoNotDependOnEarlierRequests() throws Exception {
+  void theStepsOfJacksonAndProtobufDependOnNeitherEarlierRequestsNorTheProcess() throws Exception {
     buildJar(
         """
         String json = "{\\"kind\\":\\"LARGE\\",\\"counts\\":{\\"%s\\":[1]}}".formatted(new String(name));
@@ -175,6 +165,8 @@ class ServiceIsolationTest {
     long firstResult = readResult("a");
     readResult("another");
 
+    assertThat(readResult("a")).isEqualTo(firstResult);
+    ServiceProcessProbe.findProcess().destroyForcibly();
     assertThat(readResult("a")).isEqualTo(firstResult);
   }
 
@@ -207,21 +199,6 @@ class ServiceIsolationTest {
   }
 
   private long readResult(String payload) {
-    Result result = executeRequest(payload);
-    assertThat(result.getStatus()).isEqualTo(RESULT_STATUS_EXECUTED);
-    return result.getPayload().asReadOnlyByteBuffer().getLong();
-  }
-
-  private Result executeRequest(String payload) {
-    return new OfflineObject(ObjectState.EMPTY)
-        .executeCall(
-            service,
-            new OfflineObject.Call(
-                ServiceVersion.getDefaultInstance(),
-                Client.getDefaultInstance(),
-                0,
-                1,
-                1,
-                ByteString.copyFromUtf8(payload)));
+    return ServiceProcessProbe.readResult(service, payload);
   }
 }

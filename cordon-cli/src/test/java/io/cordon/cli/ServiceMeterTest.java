@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.protobuf.ByteString;
-import com.sun.management.ThreadMXBean;
 import io.cordon.api.Service;
 import io.cordon.execution.ObjectState;
 import io.cordon.execution.OfflineObject;
@@ -17,7 +16,6 @@ import io.cordon.protocol.proto.Result;
 import io.cordon.protocol.proto.ResultStatus;
 import io.cordon.protocol.proto.ServiceVersion;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -71,14 +69,14 @@ class ServiceMeterTest {
         """
             .formatted(statement),
         "");
-    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
-    long startBytes = threads.getTotalThreadAllocatedBytes();
+    long startBytes = ServiceProcessProbe.readAllocatedBytes(directory);
 
     // JUnit would end the JVM on the allocation limit's OutOfMemoryError.
     assertThatCode(() -> assertThat(executeRequest().getStatus()).isEqualTo(RESULT_STATUS_EXECUTED))
         .doesNotThrowAnyException();
 
-    assertThat(threads.getTotalThreadAllocatedBytes() - startBytes).isLessThan(16_000_000);
+    assertThat(ServiceProcessProbe.readAllocatedBytes(directory) - startBytes)
+        .isLessThan(16_000_000);
   }
 
   @ParameterizedTest

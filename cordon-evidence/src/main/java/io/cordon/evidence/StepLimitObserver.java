@@ -7,10 +7,10 @@ import io.cordon.protocol.proto.ServiceVersion;
 import java.util.Optional;
 
 /**
- * Notices a replayed request that comes near a jar's step limit. Identity hashes vary the steps, so
- * a correct host can have been on the other side of the limit, and the replay proves nothing.
- * Accusers and corroborators use it. Verifiers of a record do not, because the records of earlier
- * releases must stay valid.
+ * Notices a replayed request that comes near a jar's step limit. Up to 0.3.0, identity hashes
+ * varied the steps, so under its containment versions a correct host can have been on the other
+ * side of the limit, and the replay proves nothing. Accusers and corroborators use it. Verifiers of
+ * a record do not, because the records of earlier releases must stay valid.
  */
 final class StepLimitObserver implements ServiceResolver {
   private final ServiceResolver resolver;

@@ -12,7 +12,8 @@ import java.util.function.Predicate;
 public interface CachingService extends Service {
   /**
    * Executes like {@link #execute}, but the first attempt continues for a margin beyond the limits.
-   * Both attempts use one thread, because a cache can be thread-local.
+   * Both attempts use one thread, because a cache can be thread-local. An attempt is also discarded
+   * if the process that runs it fails.
    *
    * @param prepareRetry receives the first attempt's {@link DiscardedAttemptException} or {@link
    *     LimitExceededException}; it returns true if it has reset {@code context} for a second
@@ -23,7 +24,7 @@ public interface CachingService extends Service {
 
   /**
    * Returns a service with the same results, which runs {@code onNearStepLimit} after each request
-   * that takes over half of the step limit.
+   * that takes over half of the step limit, if a correct host can have counted other steps.
    */
   default Service observeSteps(Runnable onNearStepLimit) {
     return this;

@@ -18,6 +18,9 @@ public final class ExecutionLimits {
   /** Exceeds the cost of any one key: the longest path, the largest page and a merged page. */
   static final int MAX_ACCESS_UNITS = 64 << 10;
 
+  /** Exceeds what one write or deletion adds to the units of a request. */
+  public static final int MAX_WRITE_UNITS = MAX_ACCESS_UNITS + MAX_VALUE_BYTES;
+
   /** Includes the access that crosses the purge limit. */
   public static final int MAX_BATCH_PROOF_BYTES =
       MAX_BATCH_UNITS + MAX_PURGE_UNITS + MAX_ACCESS_UNITS;

@@ -3,7 +3,6 @@ package io.cordon.execution;
 import com.google.protobuf.ByteString;
 import io.cordon.api.BudgetExceededException;
 import io.cordon.api.Service;
-import io.cordon.api.ServiceContext;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.OrderEntry;
@@ -26,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * One call of a service, and the context that it sees. A failure inside a context operation is
  * remembered, so the outcome is the same whether or not the service catches it.
  */
-final class ServiceCall implements ServiceContext {
+final class ServiceCall implements BudgetedContext {
   private static final int OPERATION_UNITS = 64;
 
   private static final Map<Role, String> ROLE_NAMES = new EnumMap<>(Role.class);
@@ -162,12 +161,14 @@ final class ServiceCall implements ServiceContext {
 
   /** Throws what describes this host, and not the request, even if it is wrapped. */
   static void rethrowLocalFailure(@Nullable Throwable thrown) {
-    for (Throwable cause : ServiceFailures.listCauses(thrown)) {
-      if (cause instanceof LinkageError
-          || (cause instanceof VirtualMachineError && !(cause instanceof StackOverflowError))) {
-        throw (Error) cause;
-      }
+    if (ServiceFailures.findLocalFailure(thrown) instanceof Error error) {
+      throw error;
     }
+  }
+
+  @Override
+  public long getRemainingUnits() {
+    return failure == null ? ExecutionLimits.MAX_REQUEST_UNITS - usedUnits : -1;
   }
 
   @Override

@@ -16,9 +16,30 @@ public final class ServiceFailures {
 
   /** Returns the class and the location in the service of {@code thrown} and of each cause. */
   public static String describeFailure(Throwable thrown) {
+    for (Throwable suppressed : thrown.getSuppressed()) {
+      if (suppressed instanceof OriginalFailure) {
+        return String.valueOf(suppressed.getMessage());
+      }
+    }
     return listCauses(thrown).stream()
         .map(cause -> cause.getClass().getName() + " at " + findLocation(cause))
         .collect(Collectors.joining(", caused by "));
+  }
+
+  /** Gives {@code substitute} the description of a throwable of another process. */
+  public static void attachDescription(Throwable substitute, String description) {
+    substitute.addSuppressed(new OriginalFailure(description));
+  }
+
+  /** Returns {@code thrown} or its cause if that describes this host, and not the request. */
+  public static @Nullable Error findLocalFailure(@Nullable Throwable thrown) {
+    for (Throwable cause : listCauses(thrown)) {
+      if (cause instanceof LinkageError
+          || (cause instanceof VirtualMachineError && !(cause instanceof StackOverflowError))) {
+        return (Error) cause;
+      }
+    }
+    return null;
   }
 
   /** Returns {@code thrown} and its causes. */
@@ -41,5 +62,13 @@ public final class ServiceFailures {
         .findFirst()
         .map(StackTraceElement::toString)
         .orElse("an unknown location");
+  }
+
+  private static final class OriginalFailure extends Exception {
+    private static final long serialVersionUID = 1;
+
+    OriginalFailure(String description) {
+      super(description, null, /* enableSuppression= */ false, /* writableStackTrace= */ false);
+    }
   }
 }

@@ -5,17 +5,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.ByteString;
 import io.cordon.api.Service;
 import io.cordon.api.ServiceCodec;
-import io.cordon.manager.containment.CallMeter;
-import io.cordon.manager.containment.ClassInstrumenter;
-import io.cordon.manager.containment.MeteredService;
+import io.cordon.manager.containment.JarClassLoader;
+import io.cordon.manager.serviceprocess.RemoteService;
+import io.cordon.manager.serviceprocess.ServiceCode;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.files.DurableFiles;
 import io.cordon.protocol.files.FileChecks;
 import io.cordon.protocol.files.InvalidFileException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -39,7 +37,6 @@ public final class ServiceJar {
   public static final int CONTAINMENT_VERSION = 2;
 
   private static final int MAX_BYTES = 128 << 20;
-  private static final String API_PREFIX = Service.class.getPackageName() + ".";
 
   private final Path file;
   private final ByteString digest;
@@ -156,21 +153,12 @@ public final class ServiceJar {
       throw new IllegalArgumentException(
           "containment_version is %d, limit %d".formatted(containmentVersion, CONTAINMENT_VERSION));
     }
-    ClassInstrumenter instrumenter = new ClassInstrumenter(entries, containmentVersion);
-    Map<ByteBuffer, byte[]> instrumentedClasses = new ConcurrentHashMap<>();
-    UnaryOperator<byte[]> transformer =
-        bytes ->
-            instrumentedClasses.computeIfAbsent(
-                ByteBuffer.wrap(bytes), _ -> instrumenter.instrumentClass(bytes));
-    return new MeteredService(
-        () -> new Loader(entries, transformer),
-        listProviderNames(Service.class).getFirst(),
-        ClassInstrumenter.listStatefulClasses(entries),
-        containmentVersion);
+    return RemoteService.loadService(
+        new ServiceCode(entries, listProviderNames(Service.class).getFirst(), containmentVersion));
   }
 
   private List<ServiceCodec> createCodecs() throws ReflectiveOperationException {
-    Loader loader = new Loader(entries, UnaryOperator.identity());
+    ClassLoader loader = new JarClassLoader(entries, UnaryOperator.identity());
     List<ServiceCodec> codecs = new ArrayList<>();
     for (String name : listProviderNames(ServiceCodec.class)) {
       codecs.add(
@@ -206,36 +194,5 @@ public final class ServiceJar {
       }
     }
     return entries;
-  }
-
-  private static final class Loader extends ClassLoader {
-    private final Map<String, byte[]> entries;
-
-    private final UnaryOperator<byte[]> transformer;
-
-    Loader(Map<String, byte[]> entries, UnaryOperator<byte[]> transformer) {
-      super(getPlatformClassLoader());
-      this.transformer = transformer;
-      this.entries = entries;
-    }
-
-    @Override
-    protected Class<?> findClass(String name) throws ClassNotFoundException {
-      if (name.startsWith(API_PREFIX) || ClassInstrumenter.RUNTIME_CLASS_NAMES.contains(name)) {
-        return CallMeter.class.getClassLoader().loadClass(name);
-      }
-      byte[] bytes = entries.get(name.replace('.', '/') + ".class");
-      if (bytes == null) {
-        throw new ClassNotFoundException(name);
-      }
-      byte[] code = transformer.apply(bytes);
-      return defineClass(name, code, 0, code.length);
-    }
-
-    @Override
-    public @Nullable InputStream getResourceAsStream(String name) {
-      byte[] bytes = entries.get(name);
-      return bytes == null ? null : new ByteArrayInputStream(bytes);
-    }
   }
 }

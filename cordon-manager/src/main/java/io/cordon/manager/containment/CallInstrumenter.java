@@ -60,7 +60,11 @@ final class CallInstrumenter {
           "java/lang/System.getenv()Ljava/util/Map;",
           "readEnvironment",
           "java/lang/Runtime.availableProcessors()I",
-          "countProcessors");
+          "countProcessors",
+          "java/lang/Thread.getId()J",
+          "getThreadId",
+          "java/lang/Thread.threadId()J",
+          "getThreadId");
 
   private final MethodOwners owners;
   private final int containmentVersion;

@@ -13,10 +13,10 @@ import org.jspecify.annotations.Nullable;
  * Measures one call into a service jar, whose instrumented classes call the static methods.
  *
  * <p>A <em>step</em> is a method entry, a backward jump, a switch, an element of a stream or an
- * array element that is allocated. Every call starts from the same heap ({@link InstancePool}), so
- * steps and call depth differ between hosts only through identity hashes, and exceeding them is a
- * result. Allocated bytes and stack bytes depend on the JVM, so exceeding them is a failure of this
- * host.
+ * array element that is allocated. Every call starts from the same heap ({@link InstancePool}) in a
+ * JVM without random hashes, so steps and call depth are the same on every host, and exceeding them
+ * is a result. Allocated bytes and stack bytes depend on the JVM, so exceeding them is a failure of
+ * this host.
  */
 public final class CallMeter {
   /** Decides results, so it is part of the protocol. */
@@ -28,8 +28,8 @@ public final class CallMeter {
    */
   static final int MAX_DEPTH = 1 << 15;
 
-  private static final long MAX_ALLOCATED_BYTES =
-      Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 4);
+  /** From containment version 2, garbage is not limited, and only the heap limits live objects. */
+  private static final long MAX_ALLOCATED_BYTES = 256 << 20;
 
   /** Under containment version 1, a first attempt may exceed each limit by this part of it. */
   private static final int MARGIN_DIVISOR = 4;
@@ -121,6 +121,13 @@ public final class CallMeter {
   public static void countSteps(int stepCount) {
     if (CURRENT.isBound()) {
       CURRENT.get().addSteps(stepCount);
+    }
+  }
+
+  /** Precedes the allocation of a buffer that exceeds the step limit by itself, inside the JDK. */
+  public static void countOversizedBuffer() {
+    if (getContainmentVersion() > 1) {
+      countSteps(Integer.MAX_VALUE);
     }
   }
 
@@ -235,7 +242,8 @@ public final class CallMeter {
 
   private void addSteps(int stepCount) {
     remainingSteps -= Math.max(0, stepCount);
-    if (++callCount % CALLS_PER_ALLOCATION_CHECK == 0
+    if (containmentVersion < 2
+        && ++callCount % CALLS_PER_ALLOCATION_CHECK == 0
         && THREADS.getCurrentThreadAllocatedBytes() - startAllocatedBytes
             > (usesDepthMargin || usesStepMargin
                 ? addMargin(MAX_ALLOCATED_BYTES)

@@ -11,6 +11,7 @@ import java.lang.classfile.FieldModel;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
+import java.lang.invoke.VarHandle;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads and writes one field of any class, also of the JDK. A static field ignores its owner. */
 final class FieldAccess {
-  private static final MethodHandles.Lookup LOOKUP = readTrustedLookup();
+  static final MethodHandles.Lookup LOOKUP = readTrustedLookup();
 
   record Declaration(Class<?> owner, String name, Class<?> type, int modifiers) {
     boolean isStatic() {
@@ -56,6 +57,14 @@ final class FieldAccess {
     } catch (LinkageError _) {
       // Reflection lists no field if the jar lacks the class of one, such as an optional library's.
       return parseDeclarations(type);
+    }
+  }
+
+  static VarHandle findVarHandle(Class<?> owner, String name, Class<?> type) {
+    try {
+      return LOOKUP.findVarHandle(owner, name, type);
+    } catch (ReflectiveOperationException e) {
+      throw new InternalError(owner + " lacks the field " + name, e);
     }
   }
 
@@ -125,20 +134,14 @@ final class FieldAccess {
     return declarations;
   }
 
-  /** The alternative is {@code --add-opens} for each package of the JDK, in every launcher. */
+  /** The service process opens {@code java.lang.invoke}. */
   private static MethodHandles.Lookup readTrustedLookup() {
     try {
-      Class<?> type = Class.forName("sun.misc.Unsafe");
-      Field instanceField = type.getDeclaredField("theUnsafe");
-      instanceField.setAccessible(true);
-      Object unsafe = instanceField.get(null);
-      Field field = MethodHandles.lookup().getClass().getDeclaredField("IMPL_LOOKUP");
-      Object base = type.getMethod("staticFieldBase", Field.class).invoke(unsafe, field);
-      Object offset = type.getMethod("staticFieldOffset", Field.class).invoke(unsafe, field);
-      return (MethodHandles.Lookup)
-          type.getMethod("getObject", Object.class, long.class).invoke(unsafe, base, offset);
+      Field field = MethodHandles.Lookup.class.getDeclaredField("IMPL_LOOKUP");
+      field.setAccessible(true);
+      return (MethodHandles.Lookup) field.get(null);
     } catch (ReflectiveOperationException e) {
-      throw new InternalError("a service jar needs --sun-misc-unsafe-memory-access=allow", e);
+      throw new InternalError("cannot read the JDK's trusted lookup", e);
     }
   }
 }

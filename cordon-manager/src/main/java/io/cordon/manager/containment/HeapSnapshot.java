@@ -7,13 +7,10 @@ import java.lang.reflect.Modifier;
 import java.lang.reflect.Proxy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -64,10 +61,6 @@ final class HeapSnapshot {
     traversal.recordObjects();
   }
 
-  static Set<Object> createIdentitySet() {
-    return Collections.newSetFromMap(new IdentityHashMap<>());
-  }
-
   /** Removes the calling thread's values. */
   void clearThreadLocals() {
     threadLocals.forEach(ThreadLocal::remove);
@@ -85,7 +78,7 @@ final class HeapSnapshot {
   private final class Traversal {
     private final ClassLoader jarLoader;
     private final Predicate<Object> isShared;
-    private final Set<Object> visited = createIdentitySet();
+    private final IdentitySet visited = new IdentitySet();
     private final Deque<Object> pending = new ArrayDeque<>();
     private final Map<Class<?>, List<FieldAccess>> fieldsByClass = new HashMap<>();
 
@@ -97,7 +90,7 @@ final class HeapSnapshot {
     void addObject(@Nullable Object value) {
       if (value != null
           && !belongsToRuntime(value)
-          && visited.add(value)
+          && visited.addObject(value)
           && !isShared.test(value)) {
         pending.add(value);
       }

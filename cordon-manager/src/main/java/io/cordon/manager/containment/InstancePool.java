@@ -2,7 +2,6 @@ package io.cordon.manager.containment;
 
 import java.util.Deque;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
@@ -26,7 +25,7 @@ final class InstancePool {
    * What two instances both reach belongs to the whole JVM, such as a charset or a logger, and must
    * not be restored.
    */
-  private final Set<Object> sharedObjects = HeapSnapshot.createIdentitySet();
+  private final IdentitySet sharedObjects = new IdentitySet();
 
   /** Containment version 0 has one instance, because only the first sees the host's defaults. */
   private final Semaphore callPermits;
@@ -42,7 +41,7 @@ final class InstancePool {
     this.statefulClassNames = statefulClassNames;
     this.containmentVersion = containmentVersion;
     callPermits = new Semaphore(containmentVersion == 0 ? 1 : Integer.MAX_VALUE);
-    idleInstances.push(runOnServiceThread(this::createFirstInstance));
+    idleInstances.push(runInitializers(this::createFirstInstance));
   }
 
   /** The result of {@code call} must not refer to an object that existed before it. */
@@ -51,7 +50,7 @@ final class InstancePool {
     try {
       ServiceInstance instance = acquireInstance();
       try {
-        return runOnServiceThread(() -> instance.callAndRestore(() -> call.apply(instance)));
+        return instance.callAndRestore(() -> call.apply(instance));
       } finally {
         if (instance.isRestored()) {
           idleInstances.push(instance);
@@ -67,10 +66,10 @@ final class InstancePool {
       return idle;
     }
     try {
-      return runOnServiceThread(
+      return runInitializers(
           () -> {
             ServiceInstance instance = createInstance();
-            instance.takeSnapshot(statefulClassNames, sharedObjects::contains);
+            instance.takeSnapshot(statefulClassNames, sharedObjects::containsObject);
             return instance;
           });
     } catch (ReflectiveOperationException | RuntimeException | Error e) {
@@ -81,13 +80,14 @@ final class InstancePool {
 
   private ServiceInstance createFirstInstance() throws ReflectiveOperationException {
     ServiceInstance instance = containmentVersion == 0 ? createInstance() : null;
-    Set<Object> otherObjects = HeapSnapshot.createIdentitySet();
-    createInstance().takeSnapshot(statefulClassNames, object -> !otherObjects.add(object));
+    IdentitySet otherObjects = new IdentitySet();
+    createInstance().takeSnapshot(statefulClassNames, object -> !otherObjects.addObject(object));
     if (instance == null) {
       instance = createInstance();
     }
     instance.takeSnapshot(
-        statefulClassNames, object -> otherObjects.contains(object) && sharedObjects.add(object));
+        statefulClassNames,
+        object -> otherObjects.containsObject(object) && sharedObjects.addObject(object));
     return instance;
   }
 
@@ -95,9 +95,8 @@ final class InstancePool {
     return new ServiceInstance(loaderFactory.get(), serviceClassName, containmentVersion);
   }
 
-  private <T, X extends Throwable> T runOnServiceThread(ScopedValue.CallableOp<T, X> call)
-      throws X {
-    // Under version 0 a stack overflow is a result, so the stack must keep its default size.
-    return containmentVersion == 0 ? call.call() : ServiceThreads.runCall(call);
+  /** A jar can compare a call's thread with its initializers', so they always differ. */
+  private <T, X extends Throwable> T runInitializers(ScopedValue.CallableOp<T, X> call) throws X {
+    return ServiceThreads.runOnNewThread(containmentVersion, call);
   }
 }

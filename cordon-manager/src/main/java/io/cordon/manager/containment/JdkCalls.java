@@ -1,5 +1,7 @@
 package io.cordon.manager.containment;
 
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.Calendar;
 import java.util.Map;
 import java.util.function.DoubleFunction;
@@ -44,6 +46,11 @@ public final class JdkCalls {
     return 1;
   }
 
+  /** Libraries select a stripe of a cache by this id. */
+  public static long getThreadId(Thread unusedThread) {
+    return 1;
+  }
+
   /** Follows the creation of a calendar with the current time. */
   public static void resetCalendar(Calendar calendar) {
     CallMeter.refuseOutsideInitializer("java.util.Calendar with the current time");
@@ -51,8 +58,8 @@ public final class JdkCalls {
   }
 
   /**
-   * Follows a call that returned a string or an array. Only whole blocks count, because the length
-   * of a short string, such as one with an identity hash, can differ between hosts.
+   * Follows a call that returned a string, an array or a number. Only whole blocks count, because
+   * the length of a short string, such as the name of a proxy class, can differ between hosts.
    */
   public static void countResult(@Nullable Object result) {
     int length =
@@ -60,11 +67,18 @@ public final class JdkCalls {
           case String text -> text.length();
           case byte[] bytes -> bytes.length;
           case char[] characters -> characters.length;
+          case BigInteger number when isCountedNumber(number) -> number.bitLength() / Byte.SIZE;
+          case BigDecimal number when isCountedNumber(number) ->
+              number.unscaledValue().bitLength() / Byte.SIZE;
           case null, default -> 0;
         };
     if (length >= ELEMENTS_PER_BLOCK) {
       CallMeter.countSteps(computeBlockSteps(length));
     }
+  }
+
+  private static boolean isCountedNumber(Number number) {
+    return number.getClass().getClassLoader() == null && CallMeter.getContainmentVersion() > 1;
   }
 
   static int computeBlockSteps(int length) {

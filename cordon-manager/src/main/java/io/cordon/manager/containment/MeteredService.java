@@ -4,73 +4,79 @@ import io.cordon.api.BudgetExceededException;
 import io.cordon.api.Service;
 import io.cordon.api.ServiceContext;
 import io.cordon.execution.CachingService;
-import java.util.List;
+import io.cordon.execution.CachingService.DiscardedAttemptException;
+import io.cordon.execution.CachingService.LimitExceededException;
+import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** Runs the instrumented service of a jar under the rules of one containment version. */
-public final class MeteredService implements CachingService {
+public final class MeteredService {
   private final int containmentVersion;
-  private final String name;
   private final InstancePool pool;
-  private final Runnable onNearStepLimit;
 
-  /**
-   * Instantiates {@code className}. Each loader is new, and instruments for {@code
-   * containmentVersion}.
-   *
-   * @param statefulClassNames the result of {@link ClassInstrumenter#listStatefulClasses}
-   */
-  public MeteredService(
-      Supplier<ClassLoader> loaderFactory,
-      String className,
-      List<String> statefulClassNames,
-      int containmentVersion)
+  /** Instantiates {@code className}. {@code entries} has the jar's entries by name. */
+  public MeteredService(Map<String, byte[]> entries, String className, int containmentVersion)
       throws ReflectiveOperationException {
     this.containmentVersion = containmentVersion;
-    pool = new InstancePool(loaderFactory, className, statefulClassNames, containmentVersion);
-    name = callJar(Service::getName);
-    onNearStepLimit = () -> {};
+    ClassInstrumenter instrumenter = new ClassInstrumenter(entries, containmentVersion);
+    Map<ByteBuffer, byte[]> instrumentedClasses = new ConcurrentHashMap<>();
+    UnaryOperator<byte[]> transformer =
+        bytes ->
+            instrumentedClasses.computeIfAbsent(
+                ByteBuffer.wrap(bytes), _ -> instrumenter.instrumentClass(bytes));
+    pool =
+        new InstancePool(
+            () -> new JarClassLoader(entries, transformer),
+            className,
+            ClassInstrumenter.listStatefulClasses(entries),
+            containmentVersion);
   }
 
-  private MeteredService(MeteredService original, Runnable onNearStepLimit) {
-    containmentVersion = original.containmentVersion;
-    name = original.name;
-    pool = original.pool;
-    this.onNearStepLimit = onNearStepLimit;
+  public int getContainmentVersion() {
+    return containmentVersion;
   }
 
-  @Override
-  public Service observeSteps(Runnable observer) {
-    return new MeteredService(this, observer);
-  }
-
-  @Override
   public String getName() {
-    return name;
+    return callJar(Service::getName);
   }
 
-  @Override
-  public byte[] executeWithRetry(
-      ServiceContext context, byte[] payload, Predicate<RuntimeException> prepareRetry) {
-    if (containmentVersion != 1) {
-      return execute(context, payload);
-    }
-    return runWithLimits(instance -> executeAttempts(instance, context, payload, prepareRetry));
-  }
-
-  @Override
-  public byte[] execute(ServiceContext context, byte[] payload) {
-    if (containmentVersion > 0) {
-      return runWithLimits(
-          instance ->
-              instance.meterCall(() -> executeObserved(instance.getService(), context, payload)));
+  /** Implements {@link CachingService#executeWithRetry} and {@link CachingService#observeSteps}. */
+  public byte[] executeRequest(
+      ServiceContext context,
+      byte[] payload,
+      Predicate<RuntimeException> prepareRetry,
+      Runnable onNearStepLimit) {
+    Function<Service, byte[]> execution =
+        service -> {
+          try {
+            // The result can be a buffer of the jar, which is then restored.
+            return service.execute(context, payload.clone()).clone();
+          } finally {
+            if (CallMeter.isNearStepLimit()) {
+              onNearStepLimit.run();
+            }
+          }
+        };
+    if (containmentVersion == 0) {
+      return executeUnderVersion0(context, execution);
     }
     try {
-      return callJar(service -> executeObserved(service, context, payload));
+      return containmentVersion == 1
+          ? pool.runCall(instance -> executeAttempts(instance, execution, prepareRetry))
+          : callJar(execution);
+    } catch (CallMeter.StepLimitError | CallMeter.DepthLimitError e) {
+      throw new LimitExceededException(e);
+    }
+  }
+
+  private byte[] executeUnderVersion0(ServiceContext context, Function<Service, byte[]> execution) {
+    try {
+      return callJar(execution);
     } catch (CallMeter.StepLimitError e) {
       try {
         // The whole budget is charged, which bounds the number of such requests in a batch.
@@ -82,17 +88,14 @@ public final class MeteredService implements CachingService {
     }
   }
 
-  @Override
   public OptionalLong getRetentionMs(Map<String, String> settings) {
     return callJar(service -> service.getRetentionMs(settings));
   }
 
-  @Override
   public int getRevision() {
     return callJar(Service::getRevision);
   }
 
-  @Override
   public void validateSettings(Map<String, String> settings) {
     callJar(
         service -> {
@@ -102,16 +105,13 @@ public final class MeteredService implements CachingService {
   }
 
   /** Both attempts have one call site, so that the service sees the same stack trace in each. */
-  private byte[] executeAttempts(
+  private static byte[] executeAttempts(
       ServiceInstance instance,
-      ServiceContext context,
-      byte[] payload,
+      Function<Service, byte[]> execution,
       Predicate<RuntimeException> prepareRetry) {
     for (boolean isFirstAttempt = true; ; isFirstAttempt = false) {
-      byte[] copy = payload.clone();
       try {
-        return instance.meterAttempt(
-            isFirstAttempt, () -> executeObserved(instance.getService(), context, copy));
+        return instance.meterAttempt(isFirstAttempt, () -> execution.apply(instance.getService()));
       } catch (CallMeter.StepLimitError | CallMeter.DepthLimitError e) {
         if (!isFirstAttempt || !prepareRetry.test(new LimitExceededException(e))) {
           throw e;
@@ -121,25 +121,6 @@ public final class MeteredService implements CachingService {
           throw e;
         }
       }
-    }
-  }
-
-  private byte[] executeObserved(Service service, ServiceContext context, byte[] payload) {
-    try {
-      return service.execute(context, payload);
-    } finally {
-      if (CallMeter.isNearStepLimit()) {
-        onNearStepLimit.run();
-      }
-    }
-  }
-
-  private byte[] runWithLimits(Function<ServiceInstance, byte[]> execution) {
-    try {
-      // The result can be a buffer of the jar, which is then restored.
-      return pool.runCall(execution.andThen(byte[]::clone));
-    } catch (CallMeter.StepLimitError | CallMeter.DepthLimitError e) {
-      throw new LimitExceededException(e);
     }
   }
 

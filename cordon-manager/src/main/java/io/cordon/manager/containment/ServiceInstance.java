@@ -3,6 +3,7 @@ package io.cordon.manager.containment;
 import static java.util.Objects.requireNonNull;
 
 import io.cordon.api.Service;
+import java.lang.invoke.VarHandle;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,6 +14,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A service in a class loader of its own. Its code runs on the thread that calls a method. */
 final class ServiceInstance {
+  /** Decides the levels of a {@code ConcurrentSkipListMap}, and so its calls of a comparator. */
+  private static final VarHandle SKIP_LIST_SEED =
+      FieldAccess.findVarHandle(Thread.class, "threadLocalRandomSecondarySeed", int.class);
+
   private final ClassFailures classFailures = new ClassFailures();
   private final JdkCaches caches = new JdkCaches();
   private final ClassLoader loader;
@@ -85,6 +90,7 @@ final class ServiceInstance {
 
   <T, X extends Throwable> T meterAttempt(boolean isFirstAttempt, ScopedValue.CallableOp<T, X> call)
       throws X {
+    SKIP_LIST_SEED.set(Thread.currentThread(), 1);
     try {
       return CallMeter.<T, X>meterCall(
           classFailures,

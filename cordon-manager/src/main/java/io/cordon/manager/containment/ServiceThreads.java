@@ -1,34 +1,29 @@
 package io.cordon.manager.containment;
 
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Runs calls on threads whose stacks hold {@link CallMeter#MAX_DEPTH} frames. Each caller blocks
- * until its call ends, so the callers bound the number of busy threads.
- */
-final class ServiceThreads {
+/** Creates the threads that run a jar's code. They all have one name, which the jar can read. */
+public final class ServiceThreads {
   /** With the JDK's interpreted frames above it, a frame of the jar was measured at about 2 KiB. */
   private static final long STACK_BYTES = 4096 * CallMeter.addMargin(CallMeter.MAX_DEPTH);
 
-  private static final Executor EXECUTOR =
-      Executors.newCachedThreadPool(
-          Thread.ofPlatform()
-              .name("cordon-service-", 0)
-              .daemon()
-              .stackSize(STACK_BYTES)
-              // The caller has received the error.
-              .uncaughtExceptionHandler((_, _) -> {})
-              .factory());
-
   private ServiceThreads() {}
 
-  /** An interrupt does not end the wait, because {@code call} uses the caller's state. */
-  static <T, X extends Throwable> T runCall(ScopedValue.CallableOp<T, X> call) throws X {
+  /** Under version 0 a stack overflow is a result, so the stack keeps its default size. */
+  public static void startThread(int containmentVersion, Runnable task) {
+    Thread.ofPlatform()
+        .name("cordon-service")
+        .daemon()
+        .inheritInheritableThreadLocals(false)
+        .stackSize(containmentVersion == 0 ? 0 : STACK_BYTES)
+        .start(task);
+  }
+
+  static <T, X extends Throwable> T runOnNewThread(
+      int containmentVersion, ScopedValue.CallableOp<T, X> call) throws X {
     Task<T, X> task = new Task<>(call);
-    EXECUTOR.execute(task);
+    startThread(containmentVersion, task);
     return task.awaitResult();
   }
 
@@ -51,10 +46,6 @@ final class ServiceThreads {
         failure = thrown;
       }
       completion.release();
-      // A throw ends the thread, which frees the stack pages that a recursion has made resident.
-      if (failure instanceof Error error) {
-        throw error;
-      }
     }
 
     // The call throws no checked exception but X, and result is null only if the call returned

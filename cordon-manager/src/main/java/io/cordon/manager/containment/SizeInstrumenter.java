@@ -16,6 +16,8 @@ final class SizeInstrumenter {
   private static final Set<ClassDesc> COUNTED_RESULT_TYPES =
       Set.of(
           ConstantDescs.CD_String,
+          ClassDesc.of("java.math.BigInteger"),
+          ClassDesc.of("java.math.BigDecimal"),
           ConstantDescs.CD_byte.arrayType(),
           ConstantDescs.CD_char.arrayType());
 

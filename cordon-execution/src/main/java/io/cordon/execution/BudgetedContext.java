@@ -1,0 +1,9 @@
+package io.cordon.execution;
+
+import io.cordon.api.ServiceContext;
+
+/** A context that tells a proxy which operations cannot exceed the request's budget. */
+public interface BudgetedContext extends ServiceContext {
+  /** Returns a negative value after a failed operation. */
+  long getRemainingUnits();
+}

@@ -1,0 +1,77 @@
+package io.cordon.manager.jdkhooks;
+
+import java.lang.reflect.Executable;
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
+import java.util.Arrays;
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The methods that the patched classes of the JDK call. They run before the JVM can link a lambda
+ * or a string concatenation, and only this class file is copied into the patch.
+ */
+public final class JdkHooks implements Comparator<Executable> {
+  /** A returned string of this length exceeds the step limit too. It decides results. */
+  private static final int MAX_BUFFER_LENGTH = 64 << 20;
+
+  private static volatile @Nullable Runnable oversizeHandler;
+
+  private JdkHooks() {}
+
+  /** {@code handler} runs before a buffer exceeds {@link #MAX_BUFFER_LENGTH}, and may throw. */
+  public static void setOversizeHandler(Runnable handler) {
+    oversizeHandler = handler;
+  }
+
+  /** A negative {@code length} has overflowed. */
+  public static void checkLength(int length) {
+    if ((length < 0 || length > MAX_BUFFER_LENGTH) && oversizeHandler instanceof Runnable handler) {
+      handler.run();
+    }
+  }
+
+  /**
+   * Returns the growth to prefer. No spare capacity extends beyond the limit, so only the required
+   * length decides whether a buffer exceeds it, whatever the JDK's growth policy.
+   */
+  public static int limitGrowth(int oldLength, int minGrowth, int preferredGrowth) {
+    checkLength(oldLength + minGrowth);
+    return oldLength < MAX_BUFFER_LENGTH
+        ? Math.min(preferredGrowth, MAX_BUFFER_LENGTH - oldLength)
+        : preferredGrowth;
+  }
+
+  public static int hashEnum(Enum<?> constant) {
+    return constant.name().hashCode();
+  }
+
+  /** The name of a hidden class or a proxy class depends on the JVM's history. */
+  public static int hashClass(Class<?> type) {
+    if (type.isArray()) {
+      return hashClass(type.getComponentType()) + 1;
+    }
+    return type.isHidden() || type.getSuperclass() == Proxy.class ? 1 : type.getName().hashCode();
+  }
+
+  /** The JVM lists methods in the order of their names' addresses. */
+  public static void sortExecutables(Executable[] executables) {
+    Arrays.sort(executables, new JdkHooks());
+  }
+
+  @Override
+  public int compare(Executable first, Executable second) {
+    int nameOrder = first.getName().compareTo(second.getName());
+    return nameOrder != 0 ? nameOrder : formatTypes(first).compareTo(formatTypes(second));
+  }
+
+  private static StringBuilder formatTypes(Executable executable) {
+    StringBuilder types = new StringBuilder();
+    for (Class<?> type : executable.getParameterTypes()) {
+      types.append(type.getName()).append(';');
+    }
+    return executable instanceof Method method
+        ? types.append(method.getReturnType().getName())
+        : types;
+  }
+}

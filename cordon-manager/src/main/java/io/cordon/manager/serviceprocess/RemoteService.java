@@ -1,0 +1,114 @@
+package io.cordon.manager.serviceprocess;
+
+import io.cordon.api.Service;
+import io.cordon.api.ServiceContext;
+import io.cordon.execution.CachingService;
+import java.io.IOException;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The service of a jar, which runs in the {@link ServiceProcess}. It is thread-safe. */
+public final class RemoteService implements CachingService {
+  private record Retention(Map<String, String> settings, OptionalLong retentionMs) {}
+
+  private final ConnectionPool pool;
+  private final String name;
+  private final int containmentVersion;
+  private final Runnable onNearStepLimit;
+
+  /** Every batch needs the retention, which depends on the settings alone. */
+  private volatile @Nullable Retention lastRetention;
+
+  private RemoteService(
+      ConnectionPool pool, String name, int containmentVersion, Runnable onNearStepLimit) {
+    this.pool = pool;
+    this.name = name;
+    this.containmentVersion = containmentVersion;
+    this.onNearStepLimit = onNearStepLimit;
+  }
+
+  /** Blocks until the jar's initializers have returned. */
+  public static RemoteService loadService(ServiceCode code) {
+    ConnectionPool pool = new ConnectionPool(code);
+    String name =
+        pool.callService(
+            connection -> sendQuery(connection, MessageType.GET_NAME, /* settings= */ null),
+            Connection::readString,
+            () -> true);
+    return new RemoteService(pool, name, code.containmentVersion(), () -> {});
+  }
+
+  /** Only releases with random identity hashes can have signed another outcome at the limit. */
+  @Override
+  public Service observeSteps(Runnable observer) {
+    return containmentVersion < 2
+        ? new RemoteService(pool, name, containmentVersion, observer)
+        : this;
+  }
+
+  @Override
+  public String getName() {
+    return name;
+  }
+
+  @Override
+  public byte[] execute(ServiceContext context, byte[] payload) {
+    return executeWithRetry(context, payload, _ -> false);
+  }
+
+  @Override
+  public byte[] executeWithRetry(
+      ServiceContext context, byte[] payload, Predicate<RuntimeException> prepareRetry) {
+    return pool.callService(
+        connection ->
+            new ContextDispatcher(connection, context, prepareRetry, onNearStepLimit)
+                .executeRequest(payload),
+        Connection::readBytes,
+        () -> prepareRetry.test(new DiscardedAttemptException()));
+  }
+
+  @Override
+  public OptionalLong getRetentionMs(Map<String, String> settings) {
+    if (lastRetention instanceof Retention last && last.settings().equals(settings)) {
+      return last.retentionMs();
+    }
+    OptionalLong retentionMs =
+        pool.callService(
+            connection -> sendQuery(connection, MessageType.GET_RETENTION, settings),
+            connection -> {
+              long value = connection.input.readLong();
+              return connection.input.readBoolean() ? OptionalLong.of(value) : OptionalLong.empty();
+            },
+            () -> true);
+    lastRetention = new Retention(Map.copyOf(settings), retentionMs);
+    return retentionMs;
+  }
+
+  @Override
+  public int getRevision() {
+    return pool.callService(
+        connection -> sendQuery(connection, MessageType.GET_REVISION, /* settings= */ null),
+        connection -> connection.input.readInt(),
+        () -> true);
+  }
+
+  @Override
+  public void validateSettings(Map<String, String> settings) {
+    pool.callService(
+        connection -> sendQuery(connection, MessageType.VALIDATE_SETTINGS, settings),
+        _ -> settings,
+        () -> true);
+  }
+
+  private static MessageType sendQuery(
+      Connection connection, MessageType type, @Nullable Map<String, String> settings)
+      throws IOException {
+    connection.writeType(type);
+    if (settings != null) {
+      connection.writeSettings(settings);
+    }
+    return connection.awaitMessage();
+  }
+}

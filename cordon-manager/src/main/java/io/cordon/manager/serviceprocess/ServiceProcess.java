@@ -1,0 +1,128 @@
+package io.cordon.manager.serviceprocess;
+
+import io.cordon.manager.jdkhooks.JdkHooks;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.net.SocketException;
+import java.net.UnixDomainSocketAddress;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The child JVM that runs all service jars of this JVM. It starts with the first connection, and
+ * again whenever it refuses one. It has no state that a result depends on.
+ */
+final class ServiceProcess {
+  static final String SOCKET_NAME = "socket";
+
+  private static final Logger LOG = LoggerFactory.getLogger(ServiceProcess.class);
+  private static final Duration START_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration CONNECT_INTERVAL = Duration.ofMillis(10);
+  private static final long HEAP_MIB = Math.max(512, Runtime.getRuntime().maxMemory() / (4 << 20));
+
+  private static final List<String> JVM_OPTIONS =
+      List.of(
+          // Every identity hash is 1. A class data archive would contain others.
+          "-XX:+UnlockExperimentalVMOptions",
+          "-XX:hashCode=2",
+          "-Xshare:off",
+          // Optimized code would skip the limit on buffers, and omit the messages of exceptions.
+          "-XX:-OptimizeStringConcat",
+          "-XX:-OmitStackTraceInFastThrow",
+          "-XX:+UseSerialGC",
+          "-XX:-UsePerfData",
+          "-Xms32m",
+          "-Xmx" + HEAP_MIB + "m",
+          "--sun-misc-unsafe-memory-access=allow",
+          "--add-opens=java.base/java.lang.invoke=ALL-UNNAMED",
+          "--add-exports=java.base/" + JdkHooks.class.getPackageName() + "=ALL-UNNAMED");
+
+  /** {@code service check} varies these options, and containment version 0 can depend on them. */
+  private static final Pattern INHERITED_OPTIONS =
+      Pattern.compile("-Xint|-Xss.*|-D(user[.]|file[.]encoding=).*");
+
+  private static @Nullable ServiceProcess current;
+
+  /** Only its owner can open this directory, and so the socket. */
+  private final Path directory = Files.createTempDirectory("cordon-service");
+
+  private final Process process;
+
+  private ServiceProcess() throws IOException {
+    try {
+      Path patchDirectory = directory.resolve("java.base");
+      JdkPatch.writePatch(patchDirectory);
+      process = startJvm(patchDirectory);
+    } catch (IOException e) {
+      ServiceProcessMain.deleteDirectory(directory);
+      throw e;
+    }
+  }
+
+  static synchronized Connection openConnection() throws IOException {
+    if (current != null) {
+      try {
+        return current.connectSocket();
+      } catch (SocketException e) {
+        LOG.atWarn().addKeyValue("reason", e.getMessage()).log("restarting the service process");
+        current.destroyProcess();
+        current = null;
+      }
+    }
+    current = new ServiceProcess();
+    return current.awaitConnection();
+  }
+
+  private Process startJvm(Path patchDirectory) throws IOException {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(JVM_OPTIONS);
+    ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+        .filter(INHERITED_OPTIONS.asMatchPredicate())
+        .forEach(command::add);
+    command.add("--patch-module=java.base=" + patchDirectory);
+    command.addAll(List.of("-cp", System.getProperty("java.class.path")));
+    command.addAll(List.of(ServiceProcessMain.class.getName(), directory.toString()));
+    ProcessBuilder builder =
+        new ProcessBuilder(command).inheritIO().redirectInput(ProcessBuilder.Redirect.PIPE);
+    List.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS")
+        .forEach(builder.environment()::remove);
+    return builder.start();
+  }
+
+  private Connection awaitConnection() throws IOException {
+    long deadlineNs = System.nanoTime() + START_TIMEOUT.toNanos();
+    while (process.isAlive() && System.nanoTime() - deadlineNs < 0) {
+      try {
+        return connectSocket();
+      } catch (SocketException _) {
+        LockSupport.parkNanos(CONNECT_INTERVAL.toNanos());
+      }
+    }
+    String reason =
+        process.isAlive()
+            ? "did not start within " + START_TIMEOUT.toSeconds() + " s"
+            : "exited with status " + process.exitValue();
+    destroyProcess();
+    throw new IOException("the service process " + reason);
+  }
+
+  private Connection connectSocket() throws IOException {
+    return new Connection(
+        SocketChannel.open(UnixDomainSocketAddress.of(directory.resolve(SOCKET_NAME))));
+  }
+
+  private void destroyProcess() {
+    process.destroyForcibly();
+    ServiceProcessMain.deleteDirectory(directory);
+  }
+}

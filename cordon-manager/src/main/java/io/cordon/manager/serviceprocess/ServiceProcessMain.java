@@ -1,0 +1,69 @@
+package io.cordon.manager.serviceprocess;
+
+import io.cordon.execution.ServiceFailures;
+import io.cordon.manager.containment.CallMeter;
+import io.cordon.manager.jdkhooks.JdkHooks;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.StandardProtocolFamily;
+import java.net.UnixDomainSocketAddress;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+
+/** The main class of the service process. It exits when its parent's end of stdin is closed. */
+final class ServiceProcessMain {
+  private ServiceProcessMain() {}
+
+  /** The argument is the directory of the socket. */
+  public static void main(String[] arguments) throws IOException {
+    if (System.identityHashCode(new Object()) != 1) {
+      throw new IllegalStateException("this JVM ignores -XX:hashCode=2");
+    }
+    JdkHooks.setOversizeHandler(CallMeter::countOversizedBuffer);
+    Thread.setDefaultUncaughtExceptionHandler((_, thrown) -> haltProcess(thrown));
+    Path directory = Path.of(arguments[0]);
+    try {
+      ServerSocketChannel server = ServerSocketChannel.open(StandardProtocolFamily.UNIX);
+      server.bind(UnixDomainSocketAddress.of(directory.resolve(ServiceProcess.SOCKET_NAME)));
+      Thread.ofPlatform().name("cordon-accept").daemon().start(() -> acceptConnections(server));
+      var _ = System.in.read();
+    } finally {
+      deleteDirectory(directory);
+    }
+    Runtime.getRuntime().halt(0);
+  }
+
+  static void deleteDirectory(Path directory) {
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path path : paths.toList().reversed()) {
+        Files.deleteIfExists(path);
+      }
+    } catch (IOException | UncheckedIOException _) {
+      // The other process has deleted it.
+    }
+  }
+
+  private static void acceptConnections(ServerSocketChannel server) {
+    try {
+      while (true) {
+        Connection connection = new Connection(server.accept());
+        Thread.ofPlatform().daemon().start(() -> CallHandler.acceptConnection(connection));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /**
+   * The parent must not wait for a thread that has ended. It repeats its calls in a new process.
+   */
+  private static void haltProcess(Throwable thrown) {
+    try {
+      System.err.println("the service process failed: " + ServiceFailures.describeFailure(thrown));
+    } finally {
+      Runtime.getRuntime().halt(1);
+    }
+  }
+}

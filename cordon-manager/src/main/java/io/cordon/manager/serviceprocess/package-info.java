@@ -1,0 +1,15 @@
+/**
+ * Runs service jars in a child JVM, in which they execute deterministically.
+ *
+ * <ul>
+ *   <li>In the parent: {@code RemoteService}, {@code ConnectionPool}, {@code ContextDispatcher},
+ *       {@code ServiceProcess}, {@code JdkPatch}.
+ *   <li>In the child: {@code ServiceProcessMain}, {@code CallHandler}, {@code RemoteContext}.
+ *   <li>Between them: {@code Connection}, {@code MessageType}, {@code ServiceCode}, {@code
+ *       FailureCodec}.
+ * </ul>
+ */
+@NullMarked
+package io.cordon.manager.serviceprocess;
+
+import org.jspecify.annotations.NullMarked;
