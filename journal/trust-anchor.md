@@ -45,6 +45,17 @@ A receipt of epoch e needs keys of more than F domains (R15). A backup or a list
 at its largest size since then, although perhaps one domain after another. Removing a domain does not take its keys from the attacker.
 Such a receipt claims a time at most 70 s after the epoch's end (R13), and by claim 1 no client returns it. This is the one case that erased keys could narrow.
 
+## Receipts across a readmission
+
+One exclusion of 40 domains lowers f to 12, and the readmission raises it to 13. Records kept 13 domains, so R15 [rejected 1,108 of 1,244](independent-checks.md) genuine receipts.
+
+| option | outcome |
+|---|---|
+| Keep all f + 2 domains that the client has verified | Chosen, as format version 4. It adds at most 249 bytes, and covers three simultaneous exclusions of 40. |
+| Accept f + 1 or f + 2 in version 3 | Earlier verifiers would report a surplus signature, and not a newer format |
+| Exempt a readmission from R15 | Unsound. The attacker can then hold 13 domains that were all active in the earlier epoch, which suffice to forge its receipts. |
+| Count excluded domains in the f of a receipt | Not built. It covers any number of exclusions, but after 13 of them each receipt would need 14 of the 27 remaining domains, and not 10. |
+
 ## Tests
 
 The vectors in `test-vectors/generated/retired` run in both verifiers. `RecordVectorsTest.aForkByDomainsThatWereRemovedInTurnIsRejected` now passes.

@@ -15,12 +15,14 @@ const FORGEABLE_WARNING =
  * @param {ReceiptRecord} record
  * @param {EpochChain} knownChain The chain of the epoch file.
  * @param {number} commonEpoch The last epoch of both chains.
+ * @param {number} formatVersion
  */
 export function verifyReceipt(
   chain,
   { request: { request, signature }, receipt, certificate, views, views_path },
   knownChain,
   commonEpoch,
+  formatVersion,
 ) {
   const { header, result } = receipt;
   const { statement } = certificate;
@@ -75,7 +77,8 @@ export function verifyReceipt(
     result.status === RESULT_STATUS_EXECUTED,
     `the result has status ${result.status}`,
   );
-  const needsEndorsements = receipt.signatures.length < getWitnessCount(chain.last);
+  const requiredDomainCount = getWitnessCount(chain.last) + (formatVersion === 4 ? 1 : 0);
+  const needsEndorsements = receipt.signatures.length < requiredDomainCount;
   if (needsEndorsements && receipt.endorsements.length === 0) {
     checkRule(
       "R10",
@@ -83,12 +86,12 @@ export function verifyReceipt(
       "the receipt has no endorsements, but its certificate requires them",
     );
   } else if (needsEndorsements) {
-    verifyEndorsements(chain, receipt);
+    verifyEndorsements(chain, receipt, requiredDomainCount);
   } else {
     checkRule(
       "R10",
       receipt.endorsements.length === 0,
-      "the receipt has endorsements, but q exceeds f",
+      "the receipt has endorsements, but its signatures suffice",
     );
   }
   const hosts = [...receipt.signatures, ...receipt.endorsements].map(({ host }) => host);
@@ -162,8 +165,9 @@ function checkResultTime(rule, logTimeMs, maxLogTimeMs) {
 /**
  * @param {EpochChain} chain
  * @param {Receipt} receipt Its signatures are verified.
+ * @param {number} expectedCount
  */
-function verifyEndorsements(chain, { header, signatures, endorsements }) {
+function verifyEndorsements(chain, { header, signatures, endorsements }, expectedCount) {
   const domains = new Set();
   for (const { host } of signatures) {
     const { domain } = chain.last.hosts[host];
@@ -182,7 +186,6 @@ function verifyEndorsements(chain, { header, signatures, endorsements }) {
       signature.replica_id === 0n ? "endorsement" : "result_header",
     );
   }
-  const expectedCount = getWitnessCount(chain.last);
   checkRule(
     "R11",
     domains.size === expectedCount,

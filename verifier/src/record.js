@@ -24,7 +24,8 @@ export function verifyRecord(
   const { format_version, epochs, receipt, exclusion } = decodeRecord(file);
   const hasEndorsements = receipt.receipt.endorsements.length > 0;
   const minVersion = hasEndorsements ? 3 : getMinFormatVersion(exclusion.evidence);
-  const maxVersion = isPresent(receipt) && epochs.length > 0 ? 1 : Math.max(2, minVersion);
+  const latestVersion = hasEndorsements ? 4 : 2;
+  const maxVersion = isPresent(receipt) && epochs.length > 0 ? 1 : latestVersion;
   checkRule(
     "F3",
     format_version >= minVersion && format_version <= maxVersion,
@@ -40,7 +41,7 @@ export function verifyRecord(
   const commonEpoch = knownChain.verifyCommonPrefix(chain);
   const known_epoch = String(knownChain.last.epoch);
   if (!isPresent(receipt)) return { ...verifyExclusion(chain, exclusion), known_epoch };
-  const report = verifyReceipt(chain, receipt, knownChain, commonEpoch);
+  const report = verifyReceipt(chain, receipt, knownChain, commonEpoch, format_version);
   checkRule(
     "R15",
     allowsUnendorsed || !report.forgeable_by_group,

@@ -119,7 +119,7 @@ class ReceiptSizeTest {
     Files.write(
         recordFile,
         new Outcome.Certified(outcome.request(), endorsed, state).toRecord().toByteArray());
-    assertThat(Files.size(recordFile)).isLessThan(6_300);
+    assertThat(Files.size(recordFile)).isLessThan(6_550);
     assertThat(
             runCommand("verify --genesis %s/genesis.json %s", directory, recordFile)
                 .assertExitCode(0)
@@ -296,7 +296,7 @@ class ReceiptSizeTest {
         Collections.nCopies(
             ResultHeaders.MAX_HEADERS_PER_SIGNATURE,
             ResultHeaders.Unsigned.createEndorsement(receipt.getHeader()));
-    while (domains.cardinality() <= roster.getMaxFaulty()) {
+    while (domains.cardinality() < Endorsements.getRequiredDomainCount(roster)) {
       int host = roster.getActiveHosts(domains.previousClearBit(38)).getFirst();
       domains.set(roster.getDomainOf(host));
       endorsed.addEndorsements(

@@ -4,7 +4,6 @@ import io.cordon.protocol.Certificates;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.EpochChain;
 import io.cordon.protocol.InvalidMessageException;
-import io.cordon.protocol.Limits;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.crypto.MerkleTree;
@@ -20,7 +19,8 @@ import java.util.stream.Stream;
 
 /**
  * Builds and verifies receipt records. Version 1 contains its epochs, and version 2 takes them from
- * the epoch file. Version 3 is version 2 with endorsements.
+ * the epoch file. Version 3 is version 2 with endorsements that complete f + 1 domains. Those of
+ * version 4 complete f + 2, so it stays valid if f rises by one.
  */
 public final class ReceiptRecords {
   private ReceiptRecords() {}
@@ -28,7 +28,7 @@ public final class ReceiptRecords {
   static VerifiableRecord createRecord(Outcome.Certified outcome) {
 
     return VerifiableRecord.newBuilder()
-        .setFormatVersion(selectFormatVersion(outcome.receipt()))
+        .setFormatVersion(selectFormatVersion(outcome.receipt(), outcome.state().getRoster()))
         .setReceipt(
             outcome
                 .state()
@@ -106,7 +106,7 @@ public final class ReceiptRecords {
           "receipt has %d signatures, expected exactly %d",
           receipt.getSignaturesCount(), minimal.getSignaturesCount());
     }
-    verifyEndorsements(verifier, chain.getRoster(), content, minimal);
+    verifyEndorsements(verifier, chain.getRoster(), record, minimal);
     if (receipt.getResult().getStatus() != ResultStatus.RESULT_STATUS_EXECUTED) {
       throw new InvalidMessageException(
           "receipt has status %s, expected an execution", receipt.getResult().getStatus());
@@ -182,20 +182,21 @@ public final class ReceiptRecords {
 
   /** The certificate decides whether endorsements may be absent, because no group can alter it. */
   private static void verifyEndorsements(
-      ReceiptVerifier verifier, Roster roster, ReceiptRecord content, Receipt minimal)
+      ReceiptVerifier verifier, Roster roster, VerifiableRecord record, Receipt minimal)
       throws InvalidMessageException {
+    ReceiptRecord content = record.getReceipt();
     Receipt receipt = content.getReceipt();
     if (receipt.getEndorsementsCount() == 0
         && !content.getCertificate().getStatement().getSummary().getRequiresEndorsements()) {
       return;
     }
+    int domainCount = roster.getMaxFaulty() + (record.getFormatVersion() == 4 ? 2 : 1);
     Receipt endorsed =
-        verifier.attachEndorsements(
-            minimal, receipt.getEndorsementsList(), roster, roster.getMaxFaulty() + 1);
+        verifier.attachEndorsements(minimal, receipt.getEndorsementsList(), roster, domainCount);
     if (endorsed == null) {
       throw new InvalidMessageException(
           "receipt has too few valid endorsements, expected %d domains with its signers",
-          roster.getMaxFaulty() + 1);
+          domainCount);
     }
     if (endorsed.getEndorsementsCount() != receipt.getEndorsementsCount()) {
       throw new InvalidMessageException(
@@ -205,14 +206,21 @@ public final class ReceiptRecords {
   }
 
   /** A receipt without endorsements keeps version 2, which verifiers of release 0.2.0 read. */
-  private static int selectFormatVersion(Receipt receipt) {
-    return receipt.getEndorsementsCount() == 0 ? 2 : Limits.RECEIPT_FORMAT_VERSION;
+  private static int selectFormatVersion(Receipt receipt, Roster roster) {
+    if (receipt.getEndorsementsCount() == 0) {
+      return 2;
+    }
+    return countSigningDomains(receipt, roster, roster::isActiveHost) > roster.getMaxFaulty() + 1
+        ? 4
+        : 3;
   }
 
   /** Returns whether {@code record} is verified against {@link ClusterIdentity#getKnownChain}. */
   public static boolean usesEpochFile(VerifiableRecord record) {
+    int version = record.getFormatVersion();
+    boolean hasEndorsements = record.getReceipt().getReceipt().getEndorsementsCount() > 0;
     return record.hasReceipt()
-        && record.getFormatVersion() == selectFormatVersion(record.getReceipt().getReceipt())
+        && (hasEndorsements ? version == 3 || version == 4 : version == 2)
         && record.getEpochsCount() == 0;
   }
 
@@ -225,7 +233,7 @@ public final class ReceiptRecords {
     int endorsementCount = record.getReceipt().getReceipt().getEndorsementsCount();
     if (record.getFormatVersion() != 1 || endorsementCount > 0) {
       throw new InvalidMessageException(
-          "receipt has format_version %d, %d epochs and %d endorsements, expected version 1, or version 2 or 3 without epochs, and endorsements exactly in version 3",
+          "receipt has format_version %d, %d epochs and %d endorsements, expected version 1, or version 2 to 4 without epochs, and endorsements exactly from version 3",
           record.getFormatVersion(), record.getEpochsCount(), endorsementCount);
     }
     EpochChain chain = new EpochChain(cluster).extendChain(record.getEpochsList());

@@ -1,7 +1,6 @@
 package io.cordon.client;
 
 import io.cordon.protocol.ClusterIdentity;
-import io.cordon.protocol.Endorsements;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.LruCache;
@@ -99,26 +98,17 @@ public final class ReceiptVerifier {
 
   /**
    * Returns {@code verified}, a result of {@link #verifyReceipt}, with those of {@code
-   * offeredEndorsements} that a record needs: none, or those that complete exactly f + 1 domains.
-   * Returns null if too few are valid.
-   *
-   * @param domainCount the domains that must vouch if endorsements are required; at least f + 1
+   * offeredEndorsements} that complete exactly {@code domainCount} domains, or null if too few are
+   * valid. A receipt with that many signatures gets none.
    */
   public @Nullable Receipt attachEndorsements(
       Receipt verified, List<HeaderSignature> offeredEndorsements, Roster roster, int domainCount) {
-    if (!Endorsements.isRequired(
-        Limits.MAX_PROTOCOL_VERSION, roster, verified.getSignaturesCount())) {
+    if (verified.getSignaturesCount() >= domainCount) {
       return verified;
     }
     List<HeaderSignature> selected =
         endorsements.selectEndorsements(roster, verified, offeredEndorsements, domainCount);
-    if (selected == null) {
-      return null;
-    }
-    int surplusCount = domainCount - (roster.getMaxFaulty() + 1);
-    return verified.toBuilder()
-        .addAllEndorsements(selected.subList(0, selected.size() - surplusCount))
-        .build();
+    return selected == null ? null : verified.toBuilder().addAllEndorsements(selected).build();
   }
 
   /**

@@ -42,9 +42,10 @@ class EndorsementVerifierTest {
   }
 
   @Test
-  void aFurtherRequiredDomainIsVerifiedAndNotAttached() {
+  void aFurtherRequiredDomainIsVerifiedAndAttached() {
     HeaderSignature third = signEndorsement(otherDomains.get(2), 0, receipt.getHeader());
-    Receipt expected = verifier.attachEndorsements(receipt, List.of(first, second), roster, 5);
+    Receipt expected =
+        receipt.toBuilder().addAllEndorsements(List.of(first, second, third)).build();
 
     assertThat(verifier.attachEndorsements(receipt, List.of(first, second), roster, 6)).isNull();
     assertThat(verifier.attachEndorsements(receipt, List.of(first, second, third), roster, 6))

@@ -8,6 +8,7 @@ import io.cordon.protocol.proto.EpochChange;
 import io.cordon.protocol.proto.HeaderSignature;
 import io.cordon.protocol.proto.Receipt;
 import io.cordon.protocol.proto.ReceiptRecord;
+import io.cordon.protocol.proto.ResultHeader;
 import io.cordon.protocol.proto.StateSummary;
 import io.cordon.protocol.proto.VerifiableRecord;
 import java.util.ArrayList;
@@ -25,6 +26,31 @@ final class EndorsementVectors {
     this.samples = samples;
     addOmissionVectors();
     addEndorserVectors(twoEpochs);
+    addVersion4Vectors();
+  }
+
+  private void addVersion4Vectors() {
+    VerifiableRecord.Builder record = createReceipt(List.of(), 1, 8, 9).setFormatVersion(4);
+    addVector("receipt of version 4", "", "", record);
+    addVector("endorsements in version 5", "F3", "format_version", record.setFormatVersion(5));
+    addVector(
+        "omitted endorsements in version 4",
+        "F3",
+        "format_version",
+        createReceipt(List.of()).setFormatVersion(4));
+    addVector(
+        "f + 1 domains in version 4",
+        "R11",
+        TOO_FEW_ERROR,
+        createReceipt(List.of(), 1, 8).setFormatVersion(4));
+    addVector(
+        "f + 3 domains in version 4",
+        "R11",
+        "exactly 3",
+        createReceipt(List.of(), 1, 5, 8, 9).setFormatVersion(4));
+    record = samples.createReceipt(List.of(), 0, _ -> {}).setFormatVersion(4);
+    record.getReceiptBuilder().getReceiptBuilder().addEndorsements(signEndorsement(8));
+    addVector("endorsement with q above f + 1", "R10", "exactly 0", record);
   }
 
   private void addOmissionVectors() {
@@ -113,7 +139,11 @@ final class EndorsementVectors {
   }
 
   private HeaderSignature signEndorsement(int host) {
-    var unsigned = List.of(ResultHeaders.Unsigned.createEndorsement(samples.getHeader(2).build()));
+    return signEndorsement(samples, host, samples.getHeader(2).build());
+  }
+
+  static HeaderSignature signEndorsement(SampleRecords samples, int host, ResultHeader header) {
+    var unsigned = List.of(ResultHeaders.Unsigned.createEndorsement(header));
     return ResultHeaders.signHeaders(samples.keys.createHostSigner(host), host, unsigned)
         .getFirst()
         .getSignature();

@@ -40,6 +40,7 @@ final class GrowthVectors {
             .getKnownChain()
             .getPrefix(1)
             .withClientNames(EpochFileVectors.certifyNames(samples, epochs));
+    addEndorsedVector(samples, epochs);
     for (int version : List.of(1, 2)) {
       addVector(
           "forgeable receipt of version " + version,
@@ -78,6 +79,14 @@ final class GrowthVectors {
         "ends epoch 1 is not in the known chain",
         samples.createExclusion(
             epochs, samples.proveConflict(SampleRecords.ACCUSED_HOST), List.of(0, 2)));
+  }
+
+  /** Without its endorsement, this receipt is forgeable. */
+  private void addEndorsedVector(SampleRecords samples, List<EpochChange> epochs) {
+    VerifiableRecord.Builder record = createReceipt(samples, 4, epochs, MAX_TIME_MS, 0, 1);
+    Receipt.Builder receipt = record.getReceiptBuilder().getReceiptBuilder();
+    receipt.addEndorsements(EndorsementVectors.signEndorsement(samples, 8, receipt.getHeader()));
+    addVector("receipt of version 4 from before the increase", "", "", record);
   }
 
   /** The view's quorum is the number of {@code signerHosts}, which is 2 or 3. */
