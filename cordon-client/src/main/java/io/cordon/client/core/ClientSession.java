@@ -1,58 +1,73 @@
 package io.cordon.client.core;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import io.cordon.protocol.ClusterIdentity;
-import io.cordon.protocol.Limits;
 import io.cordon.protocol.crypto.MerkleTree;
 import io.cordon.protocol.crypto.SessionKeys;
 import io.cordon.protocol.proto.SessionKey;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.random.RandomGenerator;
 
 /**
  * One secret key for each host, and the id that commits to them. A client key authorizes the
- * session by signing a request that names the id. It is immutable.
+ * session by signing a request that names the id. It is thread-safe.
  */
 public final class ClientSession {
-  /** Hosts that operators add later get keys too, up to this multiple of the known count. */
+  /** Keys for this multiple of the known hosts let most added hosts leave the id unchanged. */
   private static final int HOST_COUNT_FACTOR = 2;
 
-  private final List<ByteString> keys = new ArrayList<>();
-  private final MerkleTree tree;
+  /** The keys of the hosts from index 0, under one id. */
+  record KeySet(List<ByteString> keys, MerkleTree tree) {
+    ByteString getId() {
+      return tree.getRoot();
+    }
+
+    byte[] computeTag(int host, ByteString requestDigest) {
+      return SessionKeys.computeTag(keys.get(host), requestDigest);
+    }
+
+    /** Returns a secret that only {@code host} may receive. */
+    SessionKey createKeyMessage(int host) {
+      return SessionKey.newBuilder().setKey(keys.get(host)).setPath(tree.createPath(host)).build();
+    }
+  }
+
+  private final ByteString secret;
+  private final AtomicReference<KeySet> keySet;
 
   /** Outside a simulation, {@code random} must be a {@link java.security.SecureRandom}. */
   public ClientSession(ClusterIdentity cluster, RandomGenerator random) {
-    byte[] secret = new byte[SessionKeys.KEY_BYTES];
-    random.nextBytes(secret);
-    int hostCount =
-        Math.min(
-            Limits.MAX_HOSTS,
-            HOST_COUNT_FACTOR * cluster.getKnownChain().getRoster().getHostCount());
+    byte[] bytes = new byte[SessionKeys.KEY_BYTES];
+    random.nextBytes(bytes);
+    secret = ByteString.copyFrom(bytes);
+    keySet = new AtomicReference<>(deriveKeys(cluster.getKnownChain().getRoster().getHostCount()));
+  }
+
+  /** Returns the value of {@code Request.session_id} for a new request. */
+  public ByteString getId() {
+    return getKeySet(/* hostCount= */ 0).getId();
+  }
+
+  /** Returns the current keys, after extending them to {@code hostCount} hosts under a new id. */
+  KeySet getKeySet(int hostCount) {
+    KeySet current = requireNonNull(keySet.get());
+    return current.keys().size() >= hostCount
+        ? current
+        : keySet.updateAndGet(
+            latest -> latest.keys().size() >= hostCount ? latest : deriveKeys(hostCount));
+  }
+
+  private KeySet deriveKeys(int knownHostCount) {
+    List<ByteString> keys = new ArrayList<>();
     List<ByteString> leaves = new ArrayList<>();
-    for (int host = 0; host < hostCount; host++) {
-      keys.add(SessionKeys.deriveKey(ByteString.copyFrom(secret), host));
+    for (int host = 0; host < HOST_COUNT_FACTOR * knownHostCount; host++) {
+      keys.add(SessionKeys.deriveKey(secret, host));
       leaves.add(SessionKeys.hashKey(host, keys.getLast()));
     }
-    tree = new MerkleTree(leaves);
-  }
-
-  /** Returns the value of {@code Request.session_id}. */
-  public ByteString getId() {
-    return tree.getRoot();
-  }
-
-  /** Returns the number of hosts, from index 0, that have a key. */
-  int getHostCount() {
-    return keys.size();
-  }
-
-  byte[] computeTag(int host, ByteString requestDigest) {
-    return SessionKeys.computeTag(keys.get(host), requestDigest);
-  }
-
-  /** Returns a secret that only {@code host} may receive. */
-  SessionKey createKeyMessage(int host) {
-    return SessionKey.newBuilder().setKey(keys.get(host)).setPath(tree.createPath(host)).build();
+    return new KeySet(keys, new MerkleTree(leaves));
   }
 }

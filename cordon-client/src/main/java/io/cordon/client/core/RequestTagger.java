@@ -33,19 +33,23 @@ final class RequestTagger {
 
   private final ClientSession session;
   private final ClientEnvironment environment;
-  private final HostState[] hosts;
+  private HostState[] hosts = new HostState[0];
 
   RequestTagger(ClientSession session, ClientEnvironment environment) {
     this.session = session;
     this.environment = environment;
-    hosts = new HostState[session.getHostCount()];
-    Arrays.setAll(hosts, _ -> new HostState());
   }
 
   /** The proposer gets no tag, because it always verifies the signature. */
   RequestTags createTags(
       Request request, int proposer, VerifiedState state, ObjectLearners learners, long nowMs) {
-    if (!SessionKeys.getSessionRoot(request).equals(session.getId())) {
+    ClientSession.KeySet keySet = session.getKeySet(state.getRoster().getHostCount());
+    if (hosts.length != keySet.keys().size()) {
+      // Hosts store their keys by session id, so each needs its key again.
+      hosts = new HostState[keySet.keys().size()];
+      Arrays.setAll(hosts, _ -> new HostState());
+    }
+    if (!SessionKeys.getSessionRoot(request).equals(keySet.getId())) {
       return RequestTags.getDefaultInstance();
     }
     ByteString digest = MessageDigests.hashRequest(request);
@@ -59,9 +63,9 @@ final class RequestTagger {
     RequestTags.Builder message = RequestTags.newBuilder();
     ByteBuffer tags = ByteBuffer.allocate(voterHosts.size() * SessionKeys.TAG_BYTES);
     for (int host : voterHosts) {
-      if (host != proposer && host < hosts.length && ensureKeySent(host, state, nowMs)) {
+      if (host != proposer && host < hosts.length && ensureKeySent(keySet, host, state, nowMs)) {
         message.addHosts(host);
-        tags.put(session.computeTag(host, digest));
+        tags.put(keySet.computeTag(host, digest));
       }
     }
     return message
@@ -70,14 +74,15 @@ final class RequestTagger {
   }
 
   /** Counts one request, and returns whether the host has ever been sent its key. */
-  private boolean ensureKeySent(int host, VerifiedState state, long nowMs) {
+  private boolean ensureKeySent(
+      ClientSession.KeySet keySet, int host, VerifiedState state, long nowMs) {
     HostState hostState = hosts[host];
     if (++hostState.requestCount >= REQUESTS_PER_KEY_MESSAGE && nowMs >= hostState.nextKeyMs) {
       hostState.keySent = true;
       hostState.requestCount = 0;
       hostState.nextKeyMs = nowMs + KEY_REPEAT_INTERVAL_MS;
       ClientMessage message =
-          ClientMessage.newBuilder().setSessionKey(session.createKeyMessage(host)).build();
+          ClientMessage.newBuilder().setSessionKey(keySet.createKeyMessage(host)).build();
       environment.send(host, state.getRoster().getHost(host), message.toByteString());
     }
     return hostState.keySent;

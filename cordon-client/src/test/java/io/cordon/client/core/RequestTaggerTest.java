@@ -2,6 +2,11 @@ package io.cordon.client.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import io.cordon.fixtures.TestCluster;
+import io.cordon.protocol.proto.ObjectLearners;
+import io.cordon.protocol.proto.Request;
+import io.cordon.protocol.proto.RequestTags;
 import org.junit.jupiter.api.Test;
 
 class RequestTaggerTest {
@@ -35,6 +40,28 @@ class RequestTaggerTest {
     hosts.sessionId = hosts.core.getSessionId().concat(ScriptedHosts.PAYLOAD);
     runRequests(RequestTagger.REQUESTS_PER_KEY_MESSAGE);
     assertThat(hosts.lastTags.getHostsList()).hasSize(6);
+  }
+
+  @Test
+  void hostsBeyondTwiceTheInitialCountGetKeysUnderANewSessionId() {
+    TestCluster smallCluster = TestCluster.newBuilder().setDomains(4, 1).setObjects(1, 4).build();
+    ClientSession session = new ClientSession(smallCluster.getIdentity(), hosts.getRandom());
+    RequestTagger tagger = new RequestTagger(session, hosts);
+    ByteString initialId = session.getId();
+    runRequests(1);
+    ObjectLearners learners = ObjectLearners.newBuilder().addCompleteHosts(12).build();
+
+    RequestTags tags = RequestTags.getDefaultInstance();
+    for (int i = 0; i <= RequestTagger.REQUESTS_PER_KEY_MESSAGE; i++) {
+      Request request = Request.newBuilder().setSessionId(session.getId()).build();
+      tags =
+          tagger.createTags(
+              request, /* proposer= */ 0, hosts.verifiedStates.getLast(), learners, /* nowMs= */ 0);
+    }
+
+    assertThat(tags.getHostsList()).contains(12);
+    assertThat(hosts.sessionKeyHosts).contains(12);
+    assertThat(session.getId()).isNotEqualTo(initialId);
   }
 
   private void runRequests(int requestCount) {
