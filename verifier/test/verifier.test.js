@@ -49,6 +49,17 @@ for (const { genesis, vectors } of [generated, ownEpochs, cluster, readVectors("
   }
 }
 
+test("an epoch file with a record's own epochs does not change its verdict", () => {
+  for (const { name, broken_rule, record } of ownEpochs.vectors) {
+    if (/^[CEF]/.test(broken_rule)) continue;
+    const file = Buffer.from(record, "base64");
+    const verifyVector = () =>
+      verifyRecord(ownEpochs.genesis, file, () => ({ epochs: decodeRecord(file).epochs }));
+    if (["", "W4"].includes(broken_rule)) assert.ok(!("warning" in verifyVector()), name);
+    else assert.throws(verifyVector, { rule: broken_rule }, name);
+  }
+});
+
 test("only a receipt of at most f domains is reported as forgeable", () => {
   for (const { name, broken_rule, record } of generated.vectors) {
     if (!["", "R15"].includes(broken_rule) || !name.includes("receipt")) continue;

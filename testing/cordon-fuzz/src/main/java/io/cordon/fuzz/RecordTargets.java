@@ -17,6 +17,7 @@ import io.cordon.protocol.proto.VerifiableRecord;
 import io.cordon.protocol.proto.WrongExecution;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -32,7 +33,7 @@ final class RecordTargets {
     samples = generator.samples;
     identityWithEpochs = generator.epochFile.identity;
     for (RecordVectors.Vector vector : generator.vectors) {
-      if (vector.rule().isEmpty()) {
+      if (vector.rule().isEmpty() || vector.rule().equals("R15")) {
         records.add(RecordVerifier.parseRecord(vector.record()));
         pool.addMessage(records.getLast());
       }
@@ -40,30 +41,36 @@ final class RecordTargets {
   }
 
   /** Without keys, a mutant verifies only if it says what a valid record says. */
-  void verifyRecord(RandomGenerator random, Consumer<String> counters)
-      throws InvalidMessageException {
+  void verifyRecord(RandomGenerator random, Consumer<String> counters) {
     VerifiableRecord original = ByteMutator.drawElement(random, records);
     ByteString mutant = new MessageMutator(random, pool, message -> message).encodeMutant(original);
-    ObjectNode report;
-    try {
-      report = createChecker(original).verifyFile(mutant);
-    } catch (InvalidMessageException e) {
-      counters.accept("rejected");
-      return;
-    }
-    counters.accept("accepted");
-    for (VerifiableRecord record : records) {
-      if (describeReport(report)
-          .equals(describeReport(createChecker(record).verifyFile(record.toByteString())))) {
-        return;
-      }
-    }
-    throw new IllegalStateException("a mutant verified as " + report);
+    // Most records with epochs fork the epoch file's chain, so they are also checked without it.
+    RecordChecker checker =
+        new RecordChecker(
+            original.getEpochsCount() > 0 && random.nextBoolean()
+                ? samples.keys.getIdentity()
+                : identityWithEpochs);
+    boolean allowsUnendorsed = random.nextBoolean();
+    Optional<ObjectNode> report = findReport(checker, mutant, allowsUnendorsed);
+    counters.accept(report.isPresent() ? "accepted" : "rejected");
+    checkInvariant(
+        report.isEmpty()
+            || records.stream()
+                .anyMatch(
+                    record ->
+                        report.equals(
+                            findReport(checker, record.toByteString(), allowsUnendorsed))),
+        "a mutant verified as %s",
+        report);
   }
 
-  private RecordChecker createChecker(VerifiableRecord record) {
-    return new RecordChecker(
-        record.getEpochsCount() > 0 ? samples.keys.getIdentity() : identityWithEpochs);
+  private static Optional<ObjectNode> findReport(
+      RecordChecker checker, ByteString file, boolean allowsUnendorsed) {
+    try {
+      return Optional.of(describeReport(checker.verifyFile(file, allowsUnendorsed)));
+    } catch (InvalidMessageException _) {
+      return Optional.empty();
+    }
   }
 
   /** The accuser has every key but that of the accused host, which signed only correct headers. */

@@ -65,6 +65,21 @@ class RecordVectorsTest {
     assertVerdict(createChecker("generated/" + directory), vector);
   }
 
+  @Test
+  void anEpochFileWithARecordsOwnEpochsDoesNotChangeItsVerdict() throws Exception {
+    RecordVectors generator = new RecordVectors();
+    List<RecordVectors.Vector> vectors =
+        generator.vectors.stream()
+            .filter(vector -> vector.containsEpochs() && !vector.rule().matches("[CEF].*"))
+            .toList();
+    assertThat(vectors).anyMatch(vector -> vector.rule().isEmpty());
+    for (RecordVectors.Vector vector : vectors) {
+      List<EpochChange> epochs = VerifiableRecord.parseFrom(vector.record()).getEpochsList();
+      assertVerdict(
+          new RecordChecker(generator.samples.keys.getIdentity().withKnownEpochs(epochs)), vector);
+    }
+  }
+
   /** {@code allowsUnendorsed} waives rule R15 and no other. */
   private static void assertVerdict(RecordChecker checker, RecordVectors.Vector vector)
       throws InvalidMessageException {

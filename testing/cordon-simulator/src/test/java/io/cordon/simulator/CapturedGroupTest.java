@@ -63,15 +63,18 @@ class CapturedGroupTest {
   @ParameterizedTest
   @EnumSource(names = {"RESULT_ONLY", "PREVIOUS_ROOT", "ORDER_HASH"})
   void theSpareProvesAReceiptWhoseCorrectMemberNeverAnswers(Forgery forgery) {
-    runForgery(
-        forgery,
-        /* isExclusionLate= */ true,
-        (simulation, correctHost) -> {
-          correctHost.crash();
-          correctHost.eraseDisk();
-          simulation.runForMs(20_000);
-          correctHost.restart();
-        });
+    List<RevokedReceipt> revoked =
+        runForgery(
+            forgery,
+            /* isExclusionLate= */ true,
+            (simulation, correctHost) -> {
+              correctHost.crash();
+              correctHost.eraseDisk();
+              simulation.runForMs(20_000);
+              correctHost.restart();
+            });
+    // The liars' right receipts that the member never confirmed are revoked.
+    assertThat(revoked).isNotEmpty();
   }
 
   /** No certified head covers the height until the log resumes, and the audit has ended by then. */
