@@ -22,7 +22,7 @@ Separately, one JDK call could [fill the manager's heap](bugs/unmetered-copies.m
 
 | varies between JVMs | in the service process |
 |---|---|
-| Identity hashes | 1, with `-XX:hashCode=2` and no class data archive. The process refuses to start otherwise. Enums and classes hash their names. |
+| Identity hashes | 1, with `-XX:hashCode=2` and no class data archive. The process refuses to start otherwise. Enums and classes hash their names, and the jar's objects the order of their construction. |
 | The iteration order of `Set.of` and `Map.of` | A constant salt |
 | The order of `getDeclaredMethods` and `getDeclaredConstructors` | Sorted |
 | The levels of a `ConcurrentSkipListMap` | Its seed is reset for each call |
@@ -76,4 +76,5 @@ The gains of rows 3 to 5 may be the serial collector's, where the manager has G1
 | The tests of allocated bytes, `objectsOfTheWholeJvmAreNotRestored`, `aBlockedInitializerDelaysOnlyCallersThatMayBlock` | They observe the service process, with the same limits |
 | `ServiceCheckTest.anIdentityHashIsDetected` | Such a hash is now deterministic. A counter in the system properties takes its place, with the same assertion. |
 | The loop over `BigInteger.add` in `ServiceCheckTest` | A rejection, where it stopped the object. A thrown `OutOfMemoryError` covers that outcome. |
+| The failed service of `OperationsIT` | Its huge `Collectors.joining` is now a rejection. An array beyond the heap takes its place, with the same assertions. |
 | The steps of Jackson and protobuf | Also compared across a restart of the process |

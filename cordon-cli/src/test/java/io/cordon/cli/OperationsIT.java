@@ -416,7 +416,7 @@ class OperationsIT {
 
   private void startClusterAndFailService(int replicaCount, int... hostCounts) throws IOException {
     firstStep =
-        "(name.length == 1 ? 1 : java.util.Arrays.stream(new String[50_000]).collect(java.util.stream.Collectors.joining(\"y\".repeat(50_000))).length())";
+        "(name.length == 1 ? 1 : new java.util.concurrent.atomic.AtomicLongArray(Integer.MAX_VALUE).length())";
     startClusterWithReplicas(/* objectCount= */ 1, replicaCount, hostCounts);
     Path key = cluster.root.resolve("clients/client-0000.key");
     assertThat(cluster.sendRequest(key, REQUEST).parseJson().at("/result/value").asInt())

@@ -48,7 +48,7 @@ class ServiceCheckTest {
               var skipList = new java.util.concurrent.ConcurrentSkipListSet<Integer>((a, b) -> { comparisonCount++; return a - b; });
               for (int i = 0; i < 500; i++) skipList.add(i);
               Runnable lambda = () -> {};
-              return java.util.List.of(new Object(), new int[0], Kind.LARGE, Thread.State.NEW, Kind.class, lambda, lambda.getClass()).hashCode()
+              return java.util.List.of(new Object(), new CounterService(), new int[0], Kind.LARGE, Thread.State.NEW, Kind.class, lambda, lambda.getClass()).hashCode()
                   + " " + java.util.Set.copyOf(skipList) + comparisonCount
                   + Thread.currentThread().threadId() + Thread.currentThread().getName()
                   + java.util.List.of(java.util.BitSet.class.getDeclaredMethods());

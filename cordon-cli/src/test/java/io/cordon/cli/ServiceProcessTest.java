@@ -88,6 +88,24 @@ class ServiceProcessTest {
   }
 
   @Test
+  void objectsOfTheJarHaveDistinctHashesThatRepeatInEveryRequest() throws IOException {
+    Service service =
+        loadService(
+            """
+            class Node {}
+            var hashes = new java.util.HashSet<Integer>();
+            for (int i = 0; i < 1_000; i++) hashes.add(new Node().hashCode());
+            if (name[0] == 'c') return hashes.size();
+            if (name[0] == 's') return hashes.hashCode();
+            if (name[0] == 'm') return Node.class.getDeclaredFields().length + Node.class.getDeclaredMethods().length;
+            """);
+
+    assertThat(readResult(service, "count")).isEqualTo(1_000);
+    assertThat(readResult(service, "sum")).isEqualTo(readResult(service, "sum"));
+    assertThat(readResult(service, "members")).isZero();
+  }
+
+  @Test
   void garbageBeyond256MibDoesNotStopARequest() throws IOException {
     Service service =
         loadService(

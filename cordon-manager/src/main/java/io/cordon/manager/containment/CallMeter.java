@@ -40,6 +40,7 @@ public final class CallMeter {
    */
   private static final int MAX_STACK_TRACES = 64;
 
+  private static final int HASH_MULTIPLIER = 0x9e3779b9;
   private static final int CALLS_PER_ALLOCATION_CHECK = 16;
   private static final ThreadMXBean THREADS =
       ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
@@ -61,6 +62,7 @@ public final class CallMeter {
   private int depth;
   private boolean depthExceeded;
   private int callCount;
+  private int hashedObjectCount;
   private long limitErrorCount;
   private @Nullable Error hostFailure;
 
@@ -129,6 +131,11 @@ public final class CallMeter {
     if (getContainmentVersion() > 1) {
       countSteps(Integer.MAX_VALUE);
     }
+  }
+
+  /** Returns the hash of a new object of the jar. Like an identity hash, it is not negative. */
+  public static int createObjectHash() {
+    return CURRENT.isBound() ? (++CURRENT.get().hashedObjectCount * HASH_MULTIPLIER) >>> 1 : 0;
   }
 
   /** Counts {@code arrayCount} arrays of {@code length} elements, and returns the product. */

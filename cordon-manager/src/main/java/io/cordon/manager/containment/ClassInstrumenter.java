@@ -11,6 +11,7 @@ import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.FieldModel;
 import java.lang.classfile.Label;
+import java.lang.classfile.MethodModel;
 import java.lang.classfile.attribute.CodeAttribute;
 import java.lang.classfile.instruction.BranchInstruction;
 import java.lang.classfile.instruction.ExceptionCatch;
@@ -110,20 +111,19 @@ public final class ClassInstrumenter {
                     method.with(element);
                   }
                 })
-            .andThen(CacheInstrumenter.TRANSFORM));
+            .andThen(CacheInstrumenter.TRANSFORM)
+            .andThen(HashInstrumenter.addMembers(model)));
   }
 
   private void instrumentCode(CodeBuilder builder, CodeAttribute code) {
-    String superclass =
-        code.parent()
-            .orElseThrow()
-            .parent()
-            .orElseThrow()
-            .superclass()
-            .orElseThrow()
-            .asInternalName();
+    MethodModel method = code.parent().orElseThrow();
+    ClassModel model = method.parent().orElseThrow();
+    String superclass = model.superclass().orElseThrow().asInternalName();
     FrameInstrumenter frame = new FrameInstrumenter(builder, code, containmentVersion);
     frame.emitEntry();
+    if (method.methodName().equalsString(ConstantDescs.INIT_NAME)) {
+      HashInstrumenter.assignHash(builder, model);
+    }
     Set<Label> earlierLabels = new HashSet<>();
     for (CodeElement element : code) {
       switch (element) {

@@ -1,6 +1,7 @@
 package io.cordon.manager.jdkhooks;
 
 import java.lang.reflect.Executable;
+import java.lang.reflect.Member;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.util.Arrays;
@@ -12,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * or a string concatenation, and only this class file is copied into the patch.
  */
 public final class JdkHooks implements Comparator<Executable> {
+  public static final String HASH_FIELD_NAME = "cordon$hash";
+
   /** A returned string of this length exceeds the step limit too. It decides results. */
   private static final int MAX_BUFFER_LENGTH = 64 << 20;
 
@@ -57,6 +60,25 @@ public final class JdkHooks implements Comparator<Executable> {
   /** The JVM lists methods in the order of their names' addresses. */
   public static void sortExecutables(Executable[] executables) {
     Arrays.sort(executables, new JdkHooks());
+  }
+
+  /** Returns {@code members} without the field or the method that holds an object's hash. */
+  public static Member[] hideAddedMember(Member[] members) {
+    for (int index = 0; index < members.length; index++) {
+      if (isAddedMember(members[index])) {
+        Member[] visible = Arrays.copyOf(members, members.length - 1);
+        System.arraycopy(members, index + 1, visible, index, visible.length - index);
+        return visible;
+      }
+    }
+    return members;
+  }
+
+  private static boolean isAddedMember(Member member) {
+    return member.isSynthetic()
+        && (member instanceof Method method
+            ? method.getName().equals("hashCode") && !method.isBridge()
+            : member.getName().equals(HASH_FIELD_NAME));
   }
 
   @Override

@@ -58,11 +58,7 @@ final class JdkPatch {
             code -> callHook(code.pop().aload(0), "hashEnum", "(Ljava/lang/Enum;)I")));
     patchClass(
         "java/lang/Class",
-        insertAfterCall(
-                "privateGetDeclared",
-                "getDeclared(Methods|Constructors)0",
-                code ->
-                    callHook(code.dup(), "sortExecutables", "([Ljava/lang/reflect/Executable;)V"))
+        transformMethods("privateGetDeclared", this::normalizeMembers)
             .andThen(
                 ClassTransform.endHandler(
                     type ->
@@ -73,6 +69,19 @@ final class JdkPatch {
                             code ->
                                 callHook(code.aload(0), "hashClass", "(Ljava/lang/Class;)I")
                                     .ireturn()))));
+  }
+
+  private void normalizeMembers(CodeBuilder code, CodeElement element) {
+    code.with(element);
+    if (element instanceof InvokeInstruction call
+        && call.name().stringValue().matches("getDeclared(Methods|Constructors|Fields)0")) {
+      callHook(code, "hideAddedMember", "([Ljava/lang/reflect/Member;)[Ljava/lang/reflect/Member;")
+          .checkcast(call.typeSymbol().returnType());
+      if (!call.name().equalsString("getDeclaredFields0")) {
+        callHook(code.dup(), "sortExecutables", "([Ljava/lang/reflect/Executable;)V");
+      }
+      editCount++;
+    }
   }
 
   private void limitBuffers() throws IOException {

@@ -46,9 +46,12 @@ final class ServiceProcess {
           "--add-opens=java.base/java.lang.invoke=ALL-UNNAMED",
           "--add-exports=java.base/" + JdkHooks.class.getPackageName() + "=ALL-UNNAMED");
 
-  /** {@code service check} varies these options, and containment version 0 can depend on them. */
+  /**
+   * {@code service check} varies most of these options, and containment version 0 can depend on
+   * them. The manager's properties show whose child a process is.
+   */
   private static final Pattern INHERITED_OPTIONS =
-      Pattern.compile("-Xint|-Xss.*|-D(user[.]|file[.]encoding=).*");
+      Pattern.compile("-Xint|-Xss.*|-D(user[.]|cordon[.]|file[.]encoding=).*");
 
   private static @Nullable ServiceProcess current;
 
