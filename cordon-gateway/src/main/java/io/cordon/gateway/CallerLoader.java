@@ -8,6 +8,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * not thread-safe.
  */
 public final class CallerLoader {
+  /** Absent tokens are created concurrently, so that the file system combines their syncs. */
+  private static final int TOKEN_THREAD_COUNT = 8;
+
   /**
    * The last read of one caller's files. With an error, {@code content} is from an earlier read.
    */
@@ -43,7 +50,11 @@ public final class CallerLoader {
    */
   public void loadCallers(List<CallerFiles> listing, boolean readsUnchangedFiles) {
     Map<CallerFiles, Entry> newEntries = new LinkedHashMap<>();
-    listing.forEach(files -> newEntries.put(files, readEntry(files, readsUnchangedFiles)));
+    Map<CallerFiles, CompletableFuture<Entry>> reads = new LinkedHashMap<>();
+    try (ExecutorService executor = Executors.newFixedThreadPool(TOKEN_THREAD_COUNT)) {
+      listing.forEach(files -> reads.put(files, startRead(files, readsUnchangedFiles, executor)));
+    }
+    reads.forEach((files, read) -> newEntries.put(files, read.join()));
     if (newEntries.equals(entries)) {
       return;
     }
@@ -60,7 +71,8 @@ public final class CallerLoader {
         errors);
   }
 
-  private Entry readEntry(CallerFiles files, boolean readsUnchangedFiles) {
+  private CompletableFuture<Entry> startRead(
+      CallerFiles files, boolean readsUnchangedFiles, Executor executor) {
     // The versions precede the content, so a concurrent write causes another read.
     List<FileVersion> versions = files.readVersions();
     Entry previous = entries.getOrDefault(files, new Entry(List.of(), null, null));
@@ -68,8 +80,14 @@ public final class CallerLoader {
         && previous.error() == null
         && previous.versions().equals(versions)
         && !versions.contains(FileVersion.ABSENT)) {
-      return previous;
+      return CompletableFuture.completedFuture(previous);
     }
+    return CompletableFuture.supplyAsync(
+        () -> readEntry(files, versions, previous),
+        versions.contains(FileVersion.ABSENT) ? executor : Runnable::run);
+  }
+
+  private Entry readEntry(CallerFiles files, List<FileVersion> versions, Entry previous) {
     try {
       return new Entry(versions, files.readContent(cluster), null);
     } catch (IOException e) {
