@@ -35,7 +35,9 @@ public final class CordonCommand {
   static final int EXIT_USAGE = 2;
 
   private static final List<String> SHORT_ONLINE_COMMANDS =
-      List.of("request", "status", "top", "wait", "drain", "change", "clients", "epochs");
+      List.of(
+          "request", "status", "top", "wait", "drain", "change", "clients", "epochs", "audit",
+          "backup");
 
   private static final List<Class<?>> SUBCOMMANDS =
       List.of(
@@ -87,6 +89,8 @@ public final class CordonCommand {
     } else if (SHORT_ONLINE_COMMANDS.contains(name)) {
       GenesisPreloader.startReading(List.of(arguments));
       LibraryPreloader.startLoading();
+    } else if (name.equals("verify")) {
+      GenesisPreloader.startReading(List.of(arguments));
     }
     try {
       StandardOutput.exitProcess(createCommandLine(name).execute(arguments));
