@@ -2,6 +2,7 @@ package io.cordon.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cordon.cluster.state.ReplicaIds;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.proto.Cause;
 import io.cordon.protocol.proto.Member;
@@ -28,6 +29,22 @@ class LaggingDomainTest {
 
     driver.silentDomains.clear();
     driver.runUntil(() -> !listLaggingMembers().isEmpty(), 5_000);
+  }
+
+  @Test
+  void underProtocolVersion4ItsMembersStayUntilTheyDelayEightCheckpoints() {
+    driver = createDriver(4);
+    runWithReports(3, 20_000);
+    assertThat(driver.getRemovalCauses()).isEmpty();
+
+    Member member = listLaggingMembers().getFirst();
+    for (int second = 0; second < 12; second++) {
+      driver.orderBatch(ReplicaIds.getObject(member.getReplicaId()));
+      runWithReports(3, 1_000);
+    }
+
+    assertThat(driver.getRemovalCauses()).containsExactly(Cause.CAUSE_COMPLAINTS);
+    assertThat(listLaggingMembers()).isNotEmpty().doesNotContain(member);
   }
 
   @ParameterizedTest

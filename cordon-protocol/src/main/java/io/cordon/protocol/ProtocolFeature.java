@@ -65,6 +65,12 @@ public enum ProtocolFeature {
   /** Removed domains and hosts do not count toward the limits on their numbers. */
   UNCOUNTED_REMOVALS(4),
 
+  /**
+   * Complaints about withholding add up over a host's members. The members of a host in purgatory
+   * and of a lagging domain are displaced where they delay their group.
+   */
+  HOST_COMPLAINTS(4),
+
   /** Domains outside a group hold complete copies of its object. */
   LEARNERS(4);
 

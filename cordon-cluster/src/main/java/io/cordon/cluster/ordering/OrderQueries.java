@@ -74,6 +74,8 @@ public final class OrderQueries {
               .setReportedHeight(member.reportedHeight)
               .setInGracePeriod(state.getActiveMs() < graceEndMs)
               .setDomainLagging(lagMs > state.timeouts.maxLagMs)
+              .setStoppedVoting(
+                  state.getActiveMs() - member.lastVoteMs > state.timeouts.suspicionMs / 2)
               .setComplainedAsSlow(member.slowComplaints.get(domain))
               .setComplained(member.complaints.get(domain)));
     }

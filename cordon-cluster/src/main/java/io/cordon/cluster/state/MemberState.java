@@ -35,6 +35,9 @@ public final class MemberState {
   public long nextMarkerMs;
   public long earliestDrainMs;
 
+  /** The active time of its last vote. Snapshots omit it, so only queries may read it. */
+  public long lastVoteMs;
+
   public MemberState(ReplicaRecord record) {
     member = record.getMember();
     id = member.getReplicaId();

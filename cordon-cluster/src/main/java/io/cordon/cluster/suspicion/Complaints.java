@@ -22,6 +22,9 @@ public final class Complaints {
 
   private static final int HOSTS_PER_LATE_HOST = 5;
 
+  /** With this many checkpoints that are not final, the log limits an object's rate. */
+  private static final int MAX_AWAITED_CHECKPOINTS = 8;
+
   private final ClusterState state;
 
   public Complaints(ClusterState state) {
@@ -81,6 +84,12 @@ public final class Complaints {
    */
   public List<Integer> findLateDomains() {
     BitSet[] complainantsByHost = collectComplainants(Complaints::getWithholdingComplainants);
+    // A displaced member takes its complaints with it.
+    for (int host = 0; host < complainantsByHost.length; host++) {
+      if (state.getActiveMs() < state.hosts.get(host).getWithholdingEndMs()) {
+        complainantsByHost[host].set(0, state.domains.size());
+      }
+    }
     return state.roster.getActiveDomains().stream()
         .filter(
             domain ->
@@ -108,6 +117,7 @@ public final class Complaints {
       activeDomains.set(domain);
       heardDomainCount += state.domains.get(domain).getSilent() || isLagging(domain) ? 0 : 1;
     }
+    BitSet withholdingHosts = findWithholdingHosts(activeDomains);
     BitSet domains = new BitSet();
     for (GroupState group : state.groups) {
       List<ComplaintLevel> levels = new ArrayList<>();
@@ -119,7 +129,9 @@ public final class Complaints {
         int complaintCount = domains.cardinality();
         domains.andNot(member.slowComplaints);
         ComplaintLevel level =
-            computeLevel(complaintCount, domains.cardinality(), heardDomainCount);
+            withholdingHosts.get(member.host) && !domains.isEmpty()
+                ? ComplaintLevel.PURGATORY
+                : computeLevel(complaintCount, domains.cardinality(), heardDomainCount);
         if (state.changes.update.hasMembership() && !member.complaintLevel.isAtLeast(level)) {
           // The member may have recovered long ago. Witnesses that still find it late complain
           // again.
@@ -127,9 +139,15 @@ public final class Complaints {
           member.previousComplaints.clear();
           level = ComplaintLevel.NONE;
         }
+        if (level == ComplaintLevel.PURGATORY && withholdingHosts.get(member.host)) {
+          state
+              .hosts
+              .get(member.host)
+              .setWithholdingEndMs(state.getActiveMs() + state.timeouts.complaintPeriodMs);
+        }
         if (!level.isAtLeast(ComplaintLevel.DISPLACE)
             && (state.hosts.get(member.host).getPurgatory().getDomainLate()
-                || isLagging(member.domain))) {
+                || (isLagging(member.domain) && !canWaitForReports(group)))) {
           level = ComplaintLevel.DISPLACE;
         }
         levels.add(level);
@@ -138,12 +156,40 @@ public final class Complaints {
     }
   }
 
-  /** The members of slow domains become displaceable if the others are no quorum. */
+  /**
+   * Returns the hosts of which a majority of all domains each complain that a member withholds. The
+   * witnesses need not have probed the same one.
+   */
+  private BitSet findWithholdingHosts(BitSet activeDomains) {
+    BitSet hosts = new BitSet();
+    if (state.isEnabled(ProtocolFeature.HOST_COMPLAINTS)) {
+      BitSet[] complainantsByHost = collectComplainants(Complaints::getWithholdingComplainants);
+      for (int host = 0; host < complainantsByHost.length; host++) {
+        complainantsByHost[host].and(activeDomains);
+        hosts.set(host, isMajority(complainantsByHost[host].cardinality()));
+      }
+    }
+    return hosts;
+  }
+
+  private boolean canWaitForReports(GroupState group) {
+    return state.isEnabled(ProtocolFeature.HOST_COMPLAINTS)
+        && group.checkpoints.pending.size() < MAX_AWAITED_CHECKPOINTS;
+  }
+
+  /** Returns whether the host or domain of {@code member} has been late elsewhere. */
+  private boolean isSuspected(MemberState member) {
+    return state.isSlowDomain(member.domain)
+        || (state.isEnabled(ProtocolFeature.HOST_COMPLAINTS)
+            && (isLagging(member.domain) || state.hosts.get(member.host).hasPurgatory()));
+  }
+
+  /** Suspected members become displaceable if the others are no quorum. */
   private void setLevels(GroupState group, List<ComplaintLevel> levels) {
     int timelyCount = 0;
     for (int index = 0; index < levels.size(); index++) {
       if (!levels.get(index).isAtLeast(ComplaintLevel.DISPLACE)
-          && !state.isSlowDomain(group.members.get(index).domain)) {
+          && !isSuspected(group.members.get(index))) {
         timelyCount++;
       }
     }
@@ -151,7 +197,7 @@ public final class Complaints {
       MemberState member = group.members.get(index);
       ComplaintLevel level = levels.get(index);
       if (timelyCount < group.getQuorum()
-          && state.isSlowDomain(member.domain)
+          && isSuspected(member)
           && !level.isAtLeast(ComplaintLevel.DISPLACE)) {
         level = ComplaintLevel.DISPLACE;
       }
@@ -215,7 +261,10 @@ public final class Complaints {
                 .count());
   }
 
-  /** Such a domain's members are displaceable, so complaints would only add a purgatory. */
+  /**
+   * Such a domain's members are displaced where they delay a group, so complaints would only add a
+   * purgatory.
+   */
   private boolean isLagging(int domain) {
     return state.domains.get(domain).getLagging();
   }

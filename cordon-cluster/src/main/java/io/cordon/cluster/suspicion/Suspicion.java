@@ -87,6 +87,7 @@ public final class Suspicion {
 
   /** A replica that votes has replayed its disk, so it and its host need no more grace. */
   public void recordReplicaHeard(DomainBlock block, MemberState member) {
+    member.lastVoteMs = state.getActiveMs();
     if (isAfterStall(block)) {
       member.graceEndMs = shortenGrace(member.graceEndMs);
       recordHostHeard(state.hosts.get(member.host));

@@ -33,13 +33,13 @@ final class ProbeClock {
   }
 
   /**
-   * Returns the time that counts since the previous status. None does on a {@code saturated} host,
+   * Returns the time that counts since the previous status. None does on a {@code starved} host,
    * where answers wait in the queue.
    */
-  long advanceTo(OrderStatus status, boolean saturated) {
+  long advanceTo(OrderStatus status, boolean starved) {
     long roundCount = Math.max(0, status.getCommitIndex() - lastStatus.getCommitIndex());
     long elapsedMs =
-        saturated
+        starved
             ? 0
             : Math.clamp(
                 status.getActiveTimeMs() - lastStatus.getActiveTimeMs(),

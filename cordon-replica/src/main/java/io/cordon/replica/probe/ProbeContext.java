@@ -45,6 +45,13 @@ public record ProbeContext(
     return saturation.getAsDouble() >= 1;
   }
 
+  /**
+   * Returns whether this host is so slow that it cannot tell a silent member from its own backlog.
+   */
+  boolean isStarved() {
+    return saturation.getAsDouble() >= 2;
+  }
+
   /** Returns by how much probe work shrinks: 1 on an idle host, and 8 where it refuses requests. */
   double getLoadFactor() {
     return Math.max(1, 8 * saturation.getAsDouble());

@@ -107,16 +107,22 @@ public final class ProbeRequester {
       }
       return;
     }
+    boolean urgent =
+        stalled
+            && !context.isStarved()
+            && !awaitsSubstitutes()
+            && context.requesterBudget().tryAcquireUrgency(copy.getObject(), context.getNowMs());
     // A saturated host is probably the cause of its own waits, and new connections would keep it
     // saturated.
-    if (!context.isSaturated() && (hasGap || !awaitsSubstitutes())) {
+    if (urgent || (!context.isSaturated() && (hasGap || !awaitsSubstitutes()))) {
       overdueTicks = Math.min(2 * RAMP_TICKS, overdueTicks + 1);
       double fullRate = overdue.unreportedReplicaIds().isEmpty() ? 0 : REPORT_REQUESTS_PER_TICK;
-      if (hasGap || (stalled && isWithinBudget())) {
+      if (urgent || hasGap || (stalled && isWithinBudget())) {
         fullRate = Math.ceilDiv(context.getRoster().getActiveDomains().size(), TICKS_PER_ROTATION);
       }
       requestCredit +=
-          Math.min(fullRate, 2.0 * overdueTicks / RAMP_TICKS) / context.getLoadFactor();
+          Math.min(fullRate, 2.0 * overdueTicks / RAMP_TICKS)
+              / (urgent ? 1 : context.getLoadFactor());
     }
     Set<Integer> domains = takeDomains(stalled);
     if (!domains.isEmpty()) {

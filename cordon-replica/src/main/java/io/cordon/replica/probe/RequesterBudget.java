@@ -1,7 +1,9 @@
 package io.cordon.replica.probe;
 
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Selects the objects of one host whose stalled batches go to other domains' witnesses. While the
@@ -9,15 +11,39 @@ import java.util.List;
  * objects would use up the processor time and the budgets that blocked objects need.
  */
 public final class RequesterBudget {
+  private static final long URGENCY_LIFETIME_MS = 500;
+
   /** The objects in which the local witness has found a member late since its last delivery. */
   private final BitSet lateObjects = new BitSet();
 
   /** The domains that any object of the host has asked in the tick {@link #askedTick}. */
   private final BitSet askedDomains = new BitSet();
 
+  private final Map<Integer, Long> silenceEndMsByObject = new HashMap<>();
   private long askedTick;
+  private int urgentObject;
+  private long urgentEndMs = Long.MIN_VALUE;
   private int timelyObject;
   private long timelyObjectRound = -1;
+
+  /** Records that the local witness gets nothing from a late member of {@code object}. */
+  void recordSilence(int object, long nowMs) {
+    silenceEndMsByObject.put(object, nowMs + URGENCY_LIFETIME_MS);
+  }
+
+  /**
+   * Returns whether {@code object} may ask at the full rate on a busy host too. One object with a
+   * silent member suffices, because complaints add up over a host's members.
+   */
+  boolean tryAcquireUrgency(int object, long nowMs) {
+    if (nowMs >= silenceEndMsByObject.getOrDefault(object, Long.MIN_VALUE)
+        || (object != urgentObject && nowMs < urgentEndMs)) {
+      return false;
+    }
+    urgentObject = object;
+    urgentEndMs = nowMs + URGENCY_LIFETIME_MS;
+    return true;
+  }
 
   void setLate(int object, boolean late) {
     lateObjects.set(object, late);

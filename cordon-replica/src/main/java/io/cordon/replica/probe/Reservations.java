@@ -9,8 +9,11 @@ import io.cordon.replica.proto.Reservation;
 
 /** The rules for the ranges of rounds that a proposer reserves for its probed batches. */
 public final class Reservations {
-  /** A witness demands a vote for this many rounds from the reservation's first. */
-  static final int LIFETIME_ROUNDS = 80;
+  /**
+   * A witness demands a vote for this many rounds from the reservation's first. At 32 rounds a
+   * second, one request then still suffices for a complaint.
+   */
+  static final int LIFETIME_ROUNDS = 128;
 
   /** The vote quota has room for one probed batch of each proposer in this many rounds. */
   private static final int MIN_ROUNDS = 2;

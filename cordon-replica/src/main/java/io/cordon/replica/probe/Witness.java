@@ -31,26 +31,12 @@ public final class Witness {
   private static final long POLL_INTERVAL_MS = 100;
   private static final long QUERY_TIMEOUT_MS = 500;
 
-  /** A host that is 80% busy works off a pause in four times its duration. */
-  private static final int CATCH_UP_FACTOR = 4;
-
   private final ProbeContext context;
   private final Consumer<OrderQuery> querySender;
   private final LongConsumer complaintSender;
   private final ProbeClock clock;
 
-  /** Its tolerated level depends on the member's oldest item: see {@link #getToleranceMs}. */
-  private final LatenessBuckets shortTermBuckets;
-
-  /** Holds about ten pauses of half the suspicion timeout, and not periodic ones. */
-  private final LatenessBuckets longTermBuckets;
-
-  /**
-   * As {@link #shortTermBuckets}, but emptied by each item that the member supplies, however late,
-   * and while its domain lags in the log. A host that works off a backlog does not fill it.
-   */
-  private final LatenessBuckets withholdingBuckets;
-
+  private final LatenessPolicy policy;
   private final WitnessBudget budget;
   private final AnswerValidator validator;
   private final LongConsumer latenessCounter;
@@ -60,13 +46,6 @@ public final class Witness {
   /** By replica id, when a complaint was submitted that the log does not show yet. */
   private final Map<Long, ProbeClock.Instant> submittedComplaints = new HashMap<>();
 
-  /**
-   * By object, the active time until which a complaint has used up most of the tolerated pause.
-   * Otherwise members could withhold in turn, each for a whole pause.
-   */
-  private final Map<Integer, Long> outageEndMsByObject = new HashMap<>();
-
-  private final long suspicionMs;
   private long querySequence;
   private long queriedCommitIndex;
   private long nextQueryMs = Long.MIN_VALUE;
@@ -78,11 +57,7 @@ public final class Witness {
     this.querySender = querySender;
     this.complaintSender = complaintSender;
     clock = new ProbeClock(context.host().cluster().getParameters());
-    suspicionMs = context.host().cluster().getParameters().getSuspicionTimeoutMs();
-    shortTermBuckets =
-        new LatenessBuckets(getToleranceMs(/* overdueMs= */ 0), /* leakDivisor= */ 4);
-    longTermBuckets = new LatenessBuckets(suspicionMs * 4, /* leakDivisor= */ 64);
-    withholdingBuckets = new LatenessBuckets(suspicionMs * 3 / 4, /* leakDivisor= */ 4);
+    policy = new LatenessPolicy(context.host().cluster().getParameters().getSuspicionTimeoutMs());
     budget = new WitnessBudget(context);
     validator = new AnswerValidator(context);
     Metrics metrics = context.host().environment().getMetrics();
@@ -98,7 +73,7 @@ public final class Witness {
         .scheduleRepeating(
             POLL_INTERVAL_MS,
             () -> {
-              longTermBuckets.refillAbsentDomains(context.clusterState());
+              policy.refillAbsentDomains(context.clusterState());
               sendQuery();
             });
   }
@@ -139,7 +114,7 @@ public final class Witness {
     }
     querySequence++;
     nextQueryMs = Long.MIN_VALUE;
-    long elapsedMs = clock.advanceTo(status, context.isSaturated());
+    long elapsedMs = clock.advanceTo(status, context.isStarved());
     for (ObjectStatus objectStatus : status.getObjectsList()) {
       if (objects.get(objectStatus.getObject()) instanceof ObjectWitness witness) {
         witness
@@ -160,7 +135,7 @@ public final class Witness {
         clock,
         budget,
         validator,
-        member -> withholdingBuckets.emptyBucket(object, member.getDomain()));
+        member -> policy.recordProgress(object, member.getDomain()));
   }
 
   private void chargeLateness(int object, LateMember late, long lateMs, long activeTimeMs) {
@@ -168,44 +143,29 @@ public final class Witness {
     Member member = status.getMember();
     latenessCounter.accept(1);
     context.requesterBudget().setLate(object, true);
-    boolean full =
-        chargeBuckets(object, member.getDomain(), late.overdueMs(), lateMs, activeTimeMs);
-    if (status.getDomainLagging()) {
-      withholdingBuckets.emptyBucket(object, member.getDomain());
+    // Answers wait in a saturated witness's queues, so it relies on what the log shows.
+    if (context.isSaturated() && !status.getStoppedVoting()) {
+      return;
     }
-    boolean slow =
-        !withholdingBuckets.addLateness(object, member.getDomain(), lateMs, activeTimeMs);
-    if ((full || !slow)
+    int domain = member.getDomain();
+    if (status.getDomainLagging()) {
+      policy.recordProgress(object, domain);
+    }
+    boolean exceeded = policy.addSilence(object, domain, lateMs, activeTimeMs);
+    if (!context.isSaturated()) {
+      exceeded |= policy.addLateness(object, domain, late.overdueMs(), lateMs, activeTimeMs);
+    }
+    if (policy.isSilent(object, domain)) {
+      context.requesterBudget().recordSilence(object, context.getNowMs());
+    }
+    boolean slow = !policy.isWithholding(object, domain);
+    if (exceeded
         && (!status.getComplained() || (status.getComplainedAsSlow() && !slow))
         && submittedComplaints.putIfAbsent(member.getReplicaId(), clock.getNow()) == null) {
-      // The domain gets no free pause when it returns to the group.
-      longTermBuckets.fillBucket(object, member, activeTimeMs);
-      outageEndMsByObject.put(object, activeTimeMs + suspicionMs * 3 / 2);
+      policy.recordComplaint(object, member, activeTimeMs);
       complaintCounter.accept(1);
       complaintSender.accept(new Complaint(member.getReplicaId(), slow).encodeComplaint());
     }
-  }
-
-  /** Returns whether the member's short-term or long-term lateness exceeds the tolerance. */
-  private boolean chargeBuckets(
-      int object, int domain, long overdueMs, long lateMs, long activeTimeMs) {
-    shortTermBuckets.addLateness(object, domain, lateMs, activeTimeMs);
-    long toleranceMs =
-        activeTimeMs < outageEndMsByObject.getOrDefault(object, 0L)
-            ? suspicionMs / 4
-            : getToleranceMs(overdueMs);
-    return longTermBuckets.addLateness(object, domain, lateMs, activeTimeMs)
-        || shortTermBuckets.getLatenessMs(object, domain) >= toleranceMs;
-  }
-
-  /**
-   * Returns for how long a member may be late whose oldest item is {@code overdueMs} overdue. One
-   * that answers nothing gets one pause. One that works off a backlog keeps its oldest item recent,
-   * so that requests still get receipts, and gets longer.
-   */
-  private long getToleranceMs(long overdueMs) {
-    long pauseMs = suspicionMs * 3 / 4;
-    return pauseMs + CATCH_UP_FACTOR * Math.max(0, pauseMs - overdueMs);
   }
 
   /** Only a new commit advances the clock or shows a vote. */

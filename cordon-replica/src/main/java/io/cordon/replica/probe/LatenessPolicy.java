@@ -1,0 +1,94 @@
+package io.cordon.replica.probe;
+
+import io.cordon.protocol.LocalClusterState;
+import io.cordon.protocol.proto.Member;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Decides when a member has been late for long enough that its witness complains. */
+final class LatenessPolicy {
+  /** A host that is 80% busy works off a pause in four times its duration. */
+  private static final int CATCH_UP_FACTOR = 4;
+
+  private final long suspicionMs;
+
+  /** Holds one pause of half the suspicion timeout. */
+  private final long maxSilenceMs;
+
+  /** Its tolerated level depends on the member's oldest item. */
+  private final LatenessBuckets shortTermBuckets;
+
+  /** Holds about ten pauses, and not periodic ones. */
+  private final LatenessBuckets longTermBuckets;
+
+  /** The lateness since the member last made progress. A host with a backlog does not fill it. */
+  private final LatenessBuckets silenceBuckets;
+
+  /**
+   * By object, the active time until which a complaint has used up most of the tolerance. Otherwise
+   * members could withhold in turn, each for a whole pause.
+   */
+  private final Map<Integer, Long> outageEndMsByObject = new HashMap<>();
+
+  LatenessPolicy(long suspicionMs) {
+    this.suspicionMs = suspicionMs;
+    maxSilenceMs = suspicionMs * 3 / 4;
+    shortTermBuckets =
+        new LatenessBuckets((1 + CATCH_UP_FACTOR) * maxSilenceMs, /* leakDivisor= */ 4);
+    longTermBuckets = new LatenessBuckets(suspicionMs * 4, /* leakDivisor= */ 64);
+    silenceBuckets = new LatenessBuckets(maxSilenceMs, /* leakDivisor= */ 4);
+  }
+
+  /**
+   * Adds {@code lateMs}, and returns whether the member of {@code domain} exceeds the tolerance.
+   */
+  boolean addLateness(int object, int domain, long overdueMs, long lateMs, long activeTimeMs) {
+    shortTermBuckets.addLateness(object, domain, lateMs, activeTimeMs);
+    return longTermBuckets.addLateness(object, domain, lateMs, activeTimeMs)
+        || shortTermBuckets.getLatenessMs(object, domain)
+            >= getToleranceMs(object, overdueMs, activeTimeMs);
+  }
+
+  /** As {@link #addLateness}, for the time since {@link #recordProgress}. */
+  boolean addSilence(int object, int domain, long lateMs, long activeTimeMs) {
+    silenceBuckets.addLateness(object, domain, lateMs, activeTimeMs);
+    return silenceBuckets.getLatenessMs(object, domain)
+        >= getToleranceMs(object, /* overdueMs= */ maxSilenceMs, activeTimeMs);
+  }
+
+  void recordProgress(int object, int domain) {
+    silenceBuckets.emptyBucket(object, domain);
+  }
+
+  /** Returns whether the member has been silent for longer than one with a backlog usually is. */
+  boolean isSilent(int object, int domain) {
+    return silenceBuckets.getLatenessMs(object, domain) >= suspicionMs / 8;
+  }
+
+  boolean isWithholding(int object, int domain) {
+    return silenceBuckets.getLatenessMs(object, domain) >= maxSilenceMs;
+  }
+
+  /** The domain of {@code member} gets no free pause when it returns to the group. */
+  void recordComplaint(int object, Member member, long activeTimeMs) {
+    longTermBuckets.fillBucket(object, member, activeTimeMs);
+    outageEndMsByObject.put(object, activeTimeMs + suspicionMs * 3 / 2);
+  }
+
+  void refillAbsentDomains(LocalClusterState clusterState) {
+    longTermBuckets.refillAbsentDomains(clusterState);
+  }
+
+  /**
+   * Returns for how long a member may be late whose oldest item is {@code overdueMs} overdue. One
+   * that answers nothing gets one pause. One that works off a backlog keeps its oldest item recent,
+   * so that requests still get receipts, and gets longer.
+   */
+  private long getToleranceMs(int object, long overdueMs, long activeTimeMs) {
+    long pauseMs =
+        activeTimeMs < outageEndMsByObject.getOrDefault(object, 0L)
+            ? suspicionMs / 4
+            : maxSilenceMs;
+    return pauseMs + CATCH_UP_FACTOR * Math.max(0, pauseMs - overdueMs);
+  }
+}
