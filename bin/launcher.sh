@@ -76,7 +76,10 @@ select_aot_cache() {
   [[ -e ${cache_files[0]} ]] || return 0
   cache_file=$(get_aot_cache_path "$1")
   if [[ -r $cache_file ]]; then
-    JVM_OPTIONS+=("${AOT_OPTIONS[@]}" "-XX:AOTCache=$cache_file" -XX:+AOTCompileEagerly
+    # -XX:+AOTCompileEagerly saves 6% of a core in the first seconds of a process's first flood. It
+    # is off because it delays a restart on one core beyond the suspicion timeout. Add it on hosts
+    # with more cores. See journal/copy-cost.md.
+    JVM_OPTIONS+=("${AOT_OPTIONS[@]}" "-XX:AOTCache=$cache_file"
       "-Dcordon.trained.classes=$cache_file.classes")
   else
     echo "warning: ${cache_files[0]} is for another JDK or other jars, and is not used" >&2

@@ -105,28 +105,6 @@ public final class BatchExecutor {
         clientIds);
   }
 
-  /**
-   * Loads the nodes that {@code request} would read in a stored {@code state} into the cache, so
-   * that its execution need not wait for the disk. Only the service knows the keys, so this calls
-   * it, and discards the outcome. The caller has authenticated the request.
-   */
-  public void prefetchRequest(
-      ObjectState state,
-      SignedRequest request,
-      long logTimeMs,
-      ClientDirectory clients,
-      Service service) {
-    OrderEntry entry =
-        OrderEntry.newBuilder()
-            .setObject(request.getRequest().getObject())
-            .setLogTimeMs(logTimeMs)
-            .setAuthenticated(true)
-            .build();
-    BatchRun run = new BatchRun(state, entry, clients, service);
-    run.applyRetention();
-    run.executeRequest(request, /* digest= */ ByteString.EMPTY, /* index= */ 0);
-  }
-
   static Result.Builder setPosition(Result.Builder result, OrderEntry entry, int index) {
     return result.setHeight(entry.getHeight()).setIndex(index).setLogTimeMs(entry.getLogTimeMs());
   }

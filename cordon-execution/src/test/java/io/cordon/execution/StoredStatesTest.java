@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import io.cordon.protocol.proto.SignedRequest;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -124,21 +123,16 @@ class StoredStatesTest {
   }
 
   @Test
-  void aPrefetchedRequestExecutesWithoutReadingTheStore() throws IOException {
+  void aLargeCacheKeepsTheUpperGroupsAndFewPages() throws IOException {
     MemoryPageStore store = new MemoryPageStore();
-    ExecutorHarness harness = new ExecutorHarness();
-    harness.state =
-        new StoredStates(store, new NodeCache(1 << 20))
-            .writeState(buildState(5000, 200, Entry.NEVER_EXPIRES));
-    SignedRequest request = harness.cluster.signRequest(harness.createRequest("r").build());
+    NodeCache cache = new NodeCache(1 << 30);
+    ObjectState state =
+        new StoredStates(store, cache).writeState(buildState(30_000, 200, Entry.NEVER_EXPIRES));
+    readAllKeys(state);
+    assertThat(cache.getUsedBytes()).isLessThan(3 << 20);
 
-    new BatchExecutor(harness.cluster.getIdentity(), harness.authenticator)
-        .prefetchRequest(
-            harness.state, request, harness.logTimeMs, harness.clients, harness.createService());
     store.readCount = 0;
-    harness.executeBatch(List.of(request));
-
-    assertThat(harness.getCounter()).isEqualTo(1);
-    assertThat(store.readCount).isZero();
+    assertThat(state.findValue(encodeKey(0), 0)).isPresent();
+    assertThat(store.readCount).isLessThanOrEqualTo(2);
   }
 }

@@ -8,9 +8,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Initializes the classes that the training run of the ahead-of-time cache used. The JVM compiles a
- * trained method once the classes that it depends on are initialized, which for fault handling
- * would otherwise be during the first fault. See journal/aot-cache.md.
+ * Initializes the classes that the training run of the ahead-of-time cache used. With
+ * AOTCompileEagerly, the JVM compiles a trained method once the classes that it depends on are
+ * initialized, which for fault handling would otherwise be during the first fault. See
+ * journal/aot-cache.md.
  */
 final class TrainedClasses {
   private static final Logger LOG = LoggerFactory.getLogger(TrainedClasses.class);

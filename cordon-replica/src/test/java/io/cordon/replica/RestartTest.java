@@ -70,7 +70,7 @@ class RestartTest {
     harness.runLoad(0, COMPACTION_MS);
     assertThat(countLogKeys()).isLessThan(earlierCount * 11 / 10);
     assertThat(harness.getHost(1).getStateDisk().countBytes())
-        .isLessThan(MAX_STATE_VERSIONS * harness.getMetric(1, "replica_state_bytes") * 2);
+        .isLessThan(MAX_STATE_VERSIONS * harness.getMetric(1, "replica_state_bytes"));
     assertThat(harness.getMetric(1, "replica_state_versions"))
         .isLessThanOrEqualTo(MAX_STATE_VERSIONS);
   }

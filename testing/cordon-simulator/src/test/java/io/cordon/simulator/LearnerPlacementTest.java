@@ -52,6 +52,27 @@ class LearnerPlacementTest {
     assertJoinAfterPurgatory(/* allowsTransfers= */ false);
   }
 
+  @Test
+  void aLearnerThatLeavesPurgatoryAfterFewWritesFetchesLittle() {
+    RankedCluster cluster = new RankedCluster(RankedCluster.createBuilder(7, 4), IntStream.of(0));
+    int host = 4;
+    cluster.runSteps(
+        () -> {
+          cluster.simulation.workload.stopLoad();
+          cluster.getHost(host).pause();
+          cluster.waitUntil(
+              "the learner is in purgatory", () -> isInPurgatory(cluster, host), 10_000);
+          cluster.getHost(host).resume();
+          cluster.getHost(0).crash();
+          cluster.waitUntil(
+              "the host has joined", () -> cluster.listMemberDomains().contains(host), 60_000);
+
+          // Only the requests of the first two seconds are above the host's snapshot.
+          assertThat(getCounter(cluster.getHost(host), "replica_transferred_bytes"))
+              .isLessThan(getCounter(cluster.getHost(1), "replica_state_bytes") / 8);
+        });
+  }
+
   /** The hostile learner has the last rank, and is complete while the correct ones still fill. */
   @Test
   void anEarlyClaimOfACompleteCopyWinsNoVacancy() {

@@ -1,0 +1,44 @@
+package io.cordon.pages;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class GroupCacheTest {
+  @Test
+  void aHitHasTheAddedBytesAndABusyGroupOutlastsManyTurnsOfTheRing() {
+    for (int capacityBytes : new int[] {50_000, 5 << 20}) {
+      GroupCache cache = new GroupCache(capacityBytes);
+      Random random = new Random(1);
+      int hitCount = 0;
+      int busyMissCount = 0;
+      for (int key = 0; key < 20_000; key++) {
+        cache.addGroup(key % 3, createAddress(key), new StoredGroup(createBytes(key)));
+        if (cache.findGroup(0, createAddress(0)) == null) {
+          busyMissCount++;
+          cache.addGroup(0, createAddress(0), new StoredGroup(createBytes(0)));
+        }
+        int oldKey = Math.max(0, key - random.nextInt(capacityBytes / 300));
+        if (cache.findGroup(oldKey % 3, createAddress(oldKey)) instanceof StoredGroup group) {
+          assertThat(group.nodeRecord.getBytes()).isEqualTo(createBytes(oldKey));
+          hitCount++;
+        }
+      }
+      assertThat(hitCount).isBetween(5_000, 18_000);
+      // The small ring turns 270 times. Only a full bucket evicts a busy group.
+      assertThat(busyMissCount).isLessThan(10);
+    }
+  }
+
+  /** Three stores use each address. */
+  private static RecordAddress createAddress(int key) {
+    return new RecordAddress(1 + key / 300, key / 3 % 100, 100 + key % 961, /* isGroup= */ true);
+  }
+
+  private static byte[] createBytes(int key) {
+    byte[] bytes = new byte[createAddress(key).length()];
+    new Random(key).nextBytes(bytes);
+    return bytes;
+  }
+}
