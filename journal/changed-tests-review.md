@@ -10,7 +10,7 @@ A model that wrote none of them read the changed and deleted fault tests, checke
 | Groups of 6 in `EndorsementTest` and `StoredReceiptTest` | Justified: 6 is the smallest size that keeps their premises, n = f + 2 and q = f + 2 |
 | `MassReplacementTest`'s flood | 45 is the new default capacity, and with 16 it fails. The failing case had lost its test, while the README named the passing one. It is an expected failure again, with one learner. |
 | `BlockLimitsTest` | It pins a formula. A hostile block can be 2.7 times as large, so `WithheldBacklogTest` gets 4 GiB of heap instead of 2; its assertions are unchanged. |
-| `VoteWaitPolicyTest`, `AdmissionWindowTest`, cases of protocol version 2 | Their code is deleted. `AdmissionTest` and `OverloadTest` cover the second's properties. No simulation asserts a revocation any more. |
+| `VoteWaitPolicyTest`, `AdmissionWindowTest`, cases of protocol version 2 | Their code is deleted. `AdmissionTest` and `OverloadTest` cover the second's properties. No simulation asserted a revocation any more; `CapturedGroupTest` does again. |
 | `ScriptedGroup`, `RetirementTest` | As strict: that test keeps the former member listed, as before. An unlisted copy does not follow again. |
 | `UnknownOutcomeTest`, `HostMaintenanceTest` | As strict. The expected failure keeps its revision and seed, and the query covers the whole history. |
 | The swapped objects of `LearnerAttackTest` | Justified. The first order fails because `withhold-replies.answers_delayed` is 0: that attack did not occur. |

@@ -62,6 +62,21 @@ Time for one call. Three alternating runs on three cores of a busy machine, each
 The socket replaces the former switch to a thread with a large stack. A read is a further round trip; a write or a charge is none while it cannot exceed the budget.
 The gains of rows 3 to 5 may be the serial collector's, where the manager has G1; that was not isolated. The process adds 0.5 s to the first load, and had 150 MB resident with Jackson.
 
+Two later changes, each measured in three runs:
+
+| change | service | before, µs | after, µs |
+|---|---|---|---|
+| A hash from the order of construction (`HashInstrumenter`) | The set of 10,000 | 224,595 to 405,022 | 265 to 442 |
+| Restoring fields by their offsets. A method handle for each took 60 ns, and Jackson has 2,688. | Jackson, as the constructor has | 341 to 406 | 70 to 127 |
+| | The map of 100,000 | 1,399 to 4,577 | 462 to 582 |
+
+The last runs alternated with the manager's JVM, which took 265 to 2,383 and 1,841 to 10,491 µs. One read and one write stay slower: 86 to 146 µs against 61 to 84.
+
+## Faults
+
+Five managers at 7142c2e2 served eight sequential counters. Every 7 s, one service process was killed, all five were, or one was paused for 4 s, three times each.
+Every request got a receipt within its 20 s, no increment was lost or repeated, and no host was sanctioned. That was one run, by the model that wrote the code.
+
 ## Mistakes
 
 - Two earlier entries rejected a process for the cost of its round trips. A call already paid as much for the switch of threads.

@@ -53,6 +53,7 @@ class ServiceIsolationTest {
           """
       return ++total;                          | static long total;
       return ++self.total;                     | static CounterService self; long total; { self = this; }
+      return (flag = !flag) ? ++b * ++c * ++s * (long) (++f * ++d) : 0; | static boolean flag; static byte b; static char c; static short s; static float f; static double d;
       return ++TABLE[0][1];                    | static final int[][] TABLE = new int[2][2];
       return ++Lazy.total;                     | static class Lazy { static long total; }
       return MAP.merge(1, 1, Integer::sum);    | static final java.util.Map<Integer, Integer> MAP = new java.util.concurrent.ConcurrentHashMap<>();

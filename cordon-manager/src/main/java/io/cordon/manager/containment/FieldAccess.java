@@ -1,6 +1,5 @@
 package io.cordon.manager.containment;
 
-import static java.lang.invoke.MethodType.methodType;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -8,20 +7,40 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.FieldModel;
+import java.lang.classfile.TypeKind;
 import java.lang.invoke.MethodHandle;
-import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
-import java.lang.invoke.VarHandle;
-import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Reads and writes one field of any class, also of the JDK. A static field ignores its owner. */
+/**
+ * Reads and writes one field of any class, also of the JDK. A static field's owner is its class. It
+ * uses the field's offset, because a method handle for each field took 60 ns.
+ */
 final class FieldAccess {
-  static final MethodHandles.Lookup LOOKUP = readTrustedLookup();
+  private static final MethodHandle REFERENCE_READER =
+      JdkInternals.findReader("Reference", Object.class);
+  private static final MethodHandle REFERENCE_WRITER =
+      JdkInternals.findWriter("Reference", Object.class);
+  private static final MethodHandle BYTE_READER = JdkInternals.findReader("Byte", byte.class);
+  private static final MethodHandle BYTE_WRITER = JdkInternals.findWriter("Byte", byte.class);
+  private static final MethodHandle SHORT_READER = JdkInternals.findReader("Short", short.class);
+  private static final MethodHandle SHORT_WRITER = JdkInternals.findWriter("Short", short.class);
+  private static final MethodHandle INT_READER = JdkInternals.findReader("Int", int.class);
+  private static final MethodHandle INT_WRITER = JdkInternals.findWriter("Int", int.class);
+  private static final MethodHandle LONG_READER = JdkInternals.findReader("Long", long.class);
+  private static final MethodHandle LONG_WRITER = JdkInternals.findWriter("Long", long.class);
+
+  private enum Storage {
+    REFERENCE,
+    BYTE,
+    SHORT,
+    INT,
+    LONG
+  }
 
   record Declaration(Class<?> owner, String name, Class<?> type, int modifiers) {
     boolean isStatic() {
@@ -33,17 +52,26 @@ final class FieldAccess {
     }
   }
 
-  private final boolean isPrimitive;
-  private final MethodHandle getter;
-  private final @Nullable MethodHandle setter;
+  private final Storage storage;
+  private final boolean isMutable;
+  private final long offset;
 
   FieldAccess(Declaration field) throws ReflectiveOperationException {
-    isPrimitive = field.type().isPrimitive();
-    getter = findGetter(field).asType(methodType(Object.class, Object.class));
-    setter =
-        field.isFinal()
-            ? null
-            : findSetter(field).asType(methodType(void.class, Object.class, Object.class));
+    storage =
+        switch (TypeKind.from(field.type())) {
+          case REFERENCE, VOID -> Storage.REFERENCE;
+          case BOOLEAN, BYTE -> Storage.BYTE;
+          case CHAR, SHORT -> Storage.SHORT;
+          case INT, FLOAT -> Storage.INT;
+          case LONG, DOUBLE -> Storage.LONG;
+        };
+    isMutable = !field.isFinal();
+    offset =
+        JdkInternals.findFieldOffset(
+            field.isStatic()
+                ? JdkInternals.LOOKUP.findStaticGetter(field.owner(), field.name(), field.type())
+                : JdkInternals.LOOKUP.findGetter(field.owner(), field.name(), field.type()),
+            field.isStatic());
   }
 
   /** Returns the fields that {@code type} declares, without those whose class is missing. */
@@ -60,25 +88,24 @@ final class FieldAccess {
     }
   }
 
-  static VarHandle findVarHandle(Class<?> owner, String name, Class<?> type) {
-    try {
-      return LOOKUP.findVarHandle(owner, name, type);
-    } catch (ReflectiveOperationException e) {
-      throw new InternalError(owner + " lacks the field " + name, e);
-    }
-  }
-
   boolean isPrimitive() {
-    return isPrimitive;
+    return storage != Storage.REFERENCE;
   }
 
   boolean isMutable() {
-    return setter != null;
+    return isMutable;
   }
 
+  /** Returns a reference, or the boxed bits of a primitive value. */
   @Nullable Object readValue(Object owner) {
     try {
-      return (Object) getter.invokeExact(owner);
+      return switch (storage) {
+        case REFERENCE -> (Object) REFERENCE_READER.invokeExact(owner, offset);
+        case BYTE -> (byte) BYTE_READER.invokeExact(owner, offset);
+        case SHORT -> (short) SHORT_READER.invokeExact(owner, offset);
+        case INT -> (int) INT_READER.invokeExact(owner, offset);
+        case LONG -> (long) LONG_READER.invokeExact(owner, offset);
+      };
     } catch (Throwable e) {
       throw new InternalError("cannot read a field of " + owner.getClass(), e);
     }
@@ -87,28 +114,20 @@ final class FieldAccess {
   /** An unchanged reference is not written, because the garbage collector tracks each write. */
   void restoreValue(Object owner, @Nullable Object value) {
     try {
-      if (isPrimitive || readValue(owner) != value) {
-        requireNonNull(setter).invokeExact(owner, value);
+      switch (storage) {
+        case REFERENCE -> {
+          if ((Object) REFERENCE_READER.invokeExact(owner, offset) != value) {
+            REFERENCE_WRITER.invokeExact(owner, offset, value);
+          }
+        }
+        case BYTE -> BYTE_WRITER.invokeExact(owner, offset, (byte) requireNonNull(value));
+        case SHORT -> SHORT_WRITER.invokeExact(owner, offset, (short) requireNonNull(value));
+        case INT -> INT_WRITER.invokeExact(owner, offset, (int) requireNonNull(value));
+        case LONG -> LONG_WRITER.invokeExact(owner, offset, (long) requireNonNull(value));
       }
     } catch (Throwable e) {
       throw new InternalError("cannot write a field of " + owner.getClass(), e);
     }
-  }
-
-  private static MethodHandle findGetter(Declaration field) throws ReflectiveOperationException {
-    return field.isStatic()
-        ? ignoreOwner(LOOKUP.findStaticGetter(field.owner(), field.name(), field.type()))
-        : LOOKUP.findGetter(field.owner(), field.name(), field.type());
-  }
-
-  private static MethodHandle findSetter(Declaration field) throws ReflectiveOperationException {
-    return field.isStatic()
-        ? ignoreOwner(LOOKUP.findStaticSetter(field.owner(), field.name(), field.type()))
-        : LOOKUP.findSetter(field.owner(), field.name(), field.type());
-  }
-
-  private static MethodHandle ignoreOwner(MethodHandle handle) {
-    return MethodHandles.dropArguments(handle, 0, Object.class);
   }
 
   private static List<Declaration> parseDeclarations(Class<?> type) {
@@ -132,16 +151,5 @@ final class FieldAccess {
       throw new UncheckedIOException(e);
     }
     return declarations;
-  }
-
-  /** The service process opens {@code java.lang.invoke}. */
-  private static MethodHandles.Lookup readTrustedLookup() {
-    try {
-      Field field = MethodHandles.Lookup.class.getDeclaredField("IMPL_LOOKUP");
-      field.setAccessible(true);
-      return (MethodHandles.Lookup) field.get(null);
-    } catch (ReflectiveOperationException e) {
-      throw new InternalError("cannot read the JDK's trusted lookup", e);
-    }
   }
 }

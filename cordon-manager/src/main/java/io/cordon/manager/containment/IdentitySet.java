@@ -1,8 +1,7 @@
 package io.cordon.manager.containment;
 
 import java.lang.invoke.MethodHandle;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.MethodType;
+import java.lang.invoke.VarHandle;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.List;
@@ -15,11 +14,15 @@ import org.jspecify.annotations.Nullable;
 final class IdentitySet {
   private static final List<GarbageCollectorMXBean> COLLECTORS =
       ManagementFactory.getGarbageCollectorMXBeans();
-  private static final MethodHandle ADDRESS_READER = createAddressReader();
+  private static final MethodHandle ADDRESS_READER = JdkInternals.findReader("Int", int.class);
+  private static final long CELL_OFFSET = findCellOffset();
   private static final int HASH_MULTIPLIER = 0x9e3779b9;
 
   private @Nullable Object[] slots = new Object[64];
-  private final @Nullable Object[] addressCell = new Object[1];
+
+  @SuppressWarnings("UnusedVariable") // It is read by its offset.
+  private @Nullable Object addressCell;
+
   private int size;
   private long tableCollectionCount = countCollections();
 
@@ -62,28 +65,22 @@ final class IdentitySet {
 
   /** Allocates nothing, so that rebuilding the table causes no further collection. */
   private int readAddress(Object object) {
-    addressCell[0] = object;
+    addressCell = object;
+    VarHandle.fullFence();
     try {
-      return (int) ADDRESS_READER.invokeExact((Object) addressCell);
+      return (int) ADDRESS_READER.invokeExact((Object) this, CELL_OFFSET);
     } catch (Throwable e) {
       throw new InternalError(e);
     }
   }
 
-  /** The handle reads 32 bits of an array's first reference. */
-  private static MethodHandle createAddressReader() {
+  private static long findCellOffset() {
     try {
-      Class<?> type = Class.forName("jdk.internal.misc.Unsafe");
-      MethodHandles.Lookup lookup = FieldAccess.LOOKUP;
-      return MethodHandles.insertArguments(
-          lookup.bind(
-              (Object) lookup.findStaticVarHandle(type, "theUnsafe", type).get(),
-              "getInt",
-              MethodType.methodType(int.class, Object.class, long.class)),
-          1,
-          (long) lookup.findStaticVarHandle(type, "ARRAY_OBJECT_BASE_OFFSET", long.class).get());
+      return JdkInternals.findFieldOffset(
+          JdkInternals.LOOKUP.findGetter(IdentitySet.class, "addressCell", Object.class),
+          /* isStatic= */ false);
     } catch (ReflectiveOperationException e) {
-      throw new InternalError("cannot read the addresses of objects", e);
+      throw new InternalError(e);
     }
   }
 

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class ServiceInstance {
   /** Decides the levels of a {@code ConcurrentSkipListMap}, and so its calls of a comparator. */
   private static final VarHandle SKIP_LIST_SEED =
-      FieldAccess.findVarHandle(Thread.class, "threadLocalRandomSecondarySeed", int.class);
+      JdkInternals.findVarHandle(Thread.class, "threadLocalRandomSecondarySeed", int.class);
 
   private final ClassFailures classFailures = new ClassFailures();
   private final JdkCaches caches = new JdkCaches();

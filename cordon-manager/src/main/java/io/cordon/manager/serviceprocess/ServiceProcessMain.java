@@ -24,6 +24,7 @@ final class ServiceProcessMain {
     JdkHooks.setOversizeHandler(CallMeter::countOversizedBuffer);
     Thread.setDefaultUncaughtExceptionHandler((_, thrown) -> haltProcess(thrown));
     Path directory = Path.of(arguments[0]);
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> deleteDirectory(directory)));
     try {
       ServerSocketChannel server = ServerSocketChannel.open(StandardProtocolFamily.UNIX);
       server.bind(UnixDomainSocketAddress.of(directory.resolve(ServiceProcess.SOCKET_NAME)));
