@@ -57,10 +57,12 @@ class ServiceCheckTest {
         .assertExitCode(0);
   }
 
-  @Test
-  void aSystemPropertyIsDetected() throws IOException {
+  /** {@code java.vm.info} names the interpreter. */
+  @ParameterizedTest
+  @CsvSource({"user.language", "java.vm.info"})
+  void aSystemPropertyIsDetected(String property) throws IOException {
     assertThat(
-            checkService("System.getProperty(\"user.language\").hashCode()", "")
+            checkService("System.getProperty(\"" + property + "\").hashCode()", "")
                 .assertExitCode(1)
                 .output())
         .contains("another JVM")

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The service of a jar, which runs in the {@link ServiceProcess}. It is thread-safe. */
 public final class RemoteService implements CachingService {
+  /** If this system property is true, the service process compiles no code. */
+  public static final String INTERPRETER_PROPERTY = "cordon.service.interpreted";
+
   private record Retention(Map<String, String> settings, OptionalLong retentionMs) {}
 
   private final ConnectionPool pool;

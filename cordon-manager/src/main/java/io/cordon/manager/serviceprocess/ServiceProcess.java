@@ -51,7 +51,7 @@ final class ServiceProcess {
    * them. The manager's properties show whose child a process is.
    */
   private static final Pattern INHERITED_OPTIONS =
-      Pattern.compile("-Xint|-Xss.*|-D(user[.]|cordon[.]|file[.]encoding=).*");
+      Pattern.compile("-Xss.*|-D(user[.]|cordon[.]|file[.]encoding=).*");
 
   private static @Nullable ServiceProcess current;
 
@@ -89,6 +89,9 @@ final class ServiceProcess {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(JVM_OPTIONS);
+    if (Boolean.getBoolean(RemoteService.INTERPRETER_PROPERTY)) {
+      command.add("-Xint");
+    }
     ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
         .filter(INHERITED_OPTIONS.asMatchPredicate())
         .forEach(command::add);

@@ -9,6 +9,7 @@ import io.cordon.execution.ObjectState;
 import io.cordon.execution.OfflineObject;
 import io.cordon.execution.ServiceFailures;
 import io.cordon.manager.ServiceJar;
+import io.cordon.manager.serviceprocess.RemoteService;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.files.InvalidFileException;
@@ -46,7 +47,8 @@ public final class DeterminismCheck {
   private static final String OUTCOME_PREFIX = "cordon-outcome ";
   private static final List<String> CHILD_JVM_OPTIONS =
       List.of(
-          "-Xint",
+          "-D" + RemoteService.INTERPRETER_PROPERTY + "=true",
+          "-XX:TieredStopAtLevel=1",
           "-Duser.language=tr",
           "-Duser.country=TR",
           "-Duser.timezone=Pacific/Chatham",
